@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from hearthline.protocol.authority import Authority
+from hearthline.protocol.pki.authority import Authority
 
 CLUSTER_DIRECTORIES = ("replicas", "faults", "e2e", "cluster", "operations", "metros", "node")
 

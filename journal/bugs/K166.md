@@ -11,7 +11,7 @@ That is an expected failure in `tests/known_issues/test_partial_fixes.py`.
 
 **Fix:** The journal stores the cluster ID under which its registry was verified. A router that reads another one accepts no key and is not ready
 until it has waited 2 s for running routers, merged the copy of each one that has a session, and tried every other metro. See
-`router/cluster/registry_verification.py`. Each router also syncs every revocation that it sees to `revocations-ID.db` in its `witness_directory`, and starts with
+`router/registry/verification.py`. Each router also syncs every revocation that it sees to `revocations-ID.db` in its `witness_directory`, and starts with
 those. The router that handles the command does so before it answers.
 
 **Test:** `tests/simulator/test_registry_staleness.py::test_restarted_router_never_accepts_a_key_that_was_revoked_after_the_backup` and the last tests

@@ -15,7 +15,7 @@ which the machine has, and says how to recover it.
 
 Without a fleet file, `credentials revoke` and `rotate-authority` merge and update a copy in the user's configuration directory
 (`deployment/published_lists.py`). If that is lost too, the fleet still accumulates: routers and homes save the union of their revocations
-(`protocol/trust_cache.py`), an older signed list adds those that the newest lacks, and routers keep up to 16 such lists and send them on every link.
+(`protocol/pki/trust_cache.py`), an older signed list adds those that the newest lacks, and routers keep up to 16 such lists and send them on every link.
 
 What remains: on another machine, the new list itself lacks them, so the operator's commands and a replica that never applied the
 earlier list accept the revoked machine. Saved revocations are matched to roots by subject name. That is no defect: each name has 32 random bits.

@@ -10,7 +10,7 @@
 either.
 
 **Fix:** Every crash counts. `Stopped.is_shared_crash` marks those of the two cases above, and they still do not count against a tenant that cancels
-or is blocked. So that this fails no bystander, `node/suspects.py` starts no other prefill beside a request that one more crash would fail. `crashes`
+or is blocked. So that this fails no bystander, `node/scheduling/suspects.py` starts no other prefill beside a request that one more crash would fail. `crashes`
 passed (seed 1) with its rule unchanged.
 
 **Test:** `tests/simulator/test_crash_isolation.py::test_request_that_crashes_engines_in_others_prefills_is_found`, and `tests/node/test_suspects.py`

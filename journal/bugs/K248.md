@@ -10,7 +10,7 @@ That is an expected failure in `tests/known_issues/test_core_finds.py`.
 **Cause:** In `RateLimits`, each router has the whole bucket, and learns of the others' requests a tick later.
 
 **Fix:** A request that passes that bucket also needs a grant from one router, chosen by rendezvous hashing of the tenant. If it does not answer, the next in that order grants.
-With one of four routers paused, 6 of 18 concurrent requests were accepted, and all 18 without that standby. See `router/cluster/rate_grants.py`.
+With one of four routers paused, 6 of 18 concurrent requests were accepted, and all 18 without that standby. See `router/rpc/rate_grants.py`.
 
 **Test:** `tests/simulator/test_rate_limits.py`
 

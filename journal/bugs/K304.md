@@ -6,7 +6,7 @@
 
 **Symptom:** Ollama was killed after its disk had filled. Each start copied the GGUF file again, although the store had it, and failed with ENOSPC. The GPU was still withheld after 54 s.
 
-**Cause:** `_SERVE_SCRIPT` in `node/kinds/ollama.py` always runs `ollama create`, and ended the server if that failed.
+**Cause:** `_SERVE_SCRIPT` in `node/engines/ollama/adapter.py` always runs `ollama create`, and ended the server if that failed.
 
 **Fix:** After a failed import, the server keeps running if its store has the model with the file's SHA-256. A changed file still ends it, so no old weights are served. The import is still tried first, because a newer Ollama may recognize a template.
 

@@ -17,7 +17,7 @@ With SQLite, a key that is damaged in the index reads as absent, and such a valu
 Only then does it restart at its address. It repeats the comparison about every 30 s, or every 100 times its duration. If a majority agrees on other data, it archives its own and rejoins.
 A rejoin and a backup first compare their source with another replica.
 
-Both stores also append a CRC-32 of the key and the value (`journal/checksums.py`). A router repeats a transaction that has read a damaged entry on the next member, and otherwise fails it as unavailable.
+Both stores also append a CRC-32 of the key and the value (`store/checksums.py`). A router repeats a transaction that has read a damaged entry on the next member, and otherwise fails it as unavailable.
 SQLite returns an undecodable value. Earlier releases ignore what follows a zstd frame, so the format needs no gate.
 
 A router compares each value without a checksum with other members' copies of the same key and revision (`etcd/cross_check.py`). If all that answer differ, it repeats the transaction on the next member.

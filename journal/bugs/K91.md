@@ -12,7 +12,7 @@ was spliced from two generations, and deleted text returned.
 **Fix:** `journal/generation.py`. The first router to see a new cluster ID records it, and ends all sessions in the same transaction. A
 claim of a request whose prompt is older than that key commits 410 `request_expired`. A backup of 0.7.0 lacks the key, and is recognized by
 the cluster ID of its last usage batch, by a running router's memory, or by the restore's marker ([K334](K334.md)). A delete is
-confirmed once a majority of the routers with a session has synced it to `witness_directory` (`router/cluster/erasures.py`); a failed write
+confirmed once a majority of the routers with a session has synced it to `witness_directory` (`router/lookup/erasures.py`); a failed write
 does not count, and a damaged file is rebuilt from memory. A repeated delete logs it again, because the first may have failed in between.
 After a restore each router repeats its logs, and its session says so until it has finished. Meanwhile the others ask it before they serve an outcome.
 

@@ -8,7 +8,7 @@
 
 **Cause:** A router opened the file once. The restore created a new inode.
 
-**Fix:** `journal/sqlite_file.py`. Before and after each batch, the store compares the inodes of the database, its log and its index with
+**Fix:** `store/sqlite/file.py`. Before and after each batch, the store compares the inodes of the database, its log and its index with
 those that it has open. It fails the batch if one differs, and opens a replaced database. A restore now always renames a new file into
 place, so it also replaces a journal with a damaged header. It first drops a table of the old file that every transaction reads.
 

@@ -8,7 +8,7 @@
 
 **Cause:** The store converted only `OperationalError`, and SQLite cannot delete the rows of a damaged page.
 
-**Fix:** `journal/sqlite_repair.py`. The store that meets the damage copies every readable row into a new table in one transaction, gives
+**Fix:** `store/sqlite/repair.py`. The store that meets the damage copies every readable row into a new table in one transaction, gives
 the others an empty value, and vacuums. Those are then ordinary corrupt values. Each transaction of the failed batch is repeated alone, so
 the damage does not fail its neighbours. Damage to both the table and its index, or to the schema, still needs a restore.
 

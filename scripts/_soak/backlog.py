@@ -13,25 +13,20 @@ import msgspec
 
 from _soak.exporter import EXPORT_INTERVAL_S
 from hearthline.config import ConfigError
-from hearthline.journal import keys
 from hearthline.journal.batches import ExpiryBatch, get_batch_key
 from hearthline.journal.clock import decode_reading
 from hearthline.journal.config import JournalConfig
-from hearthline.journal.etcd.endpoint import Endpoint
-from hearthline.journal.etcd.security import create_client_context
 from hearthline.journal.packs import PACK_INTERVAL_MS, encode_packs
-from hearthline.journal.records import (
-    Mode,
-    Outcome,
-    RequestInfo,
-    UsageRecord,
-    encode_value,
-)
-from hearthline.journal.scans import PAGE_SIZE
-from hearthline.journal.store import StoreFullError, StoreUnavailableError, Transaction
+from hearthline.journal.records import Mode, Outcome, RequestInfo, UsageRecord
 from hearthline.journal.stores import open_store
 from hearthline.protocol.events import Chunk
 from hearthline.protocol.request_ids import SECRET_BYTES, format_request_id
+from hearthline.store import keys
+from hearthline.store.etcd.endpoint import Endpoint
+from hearthline.store.etcd.security import create_client_context
+from hearthline.store.interface import StoreFullError, StoreUnavailableError, Transaction
+from hearthline.store.scans import PAGE_SIZE
+from hearthline.store.values import encode_value
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.fake_engine.prefix_cache import BYTES_PER_TOKEN
 from hearthline.testbed.workload.bodies import build_text

@@ -13,7 +13,7 @@ import click
 import msgspec
 import psutil
 
-from hearthline.journal.store import StoreUnavailableError, Transaction
+from hearthline.store.interface import StoreUnavailableError, Transaction
 from hearthline.testbed.load.worker import Counts
 
 PROBE_INTERVAL_S = 0.05

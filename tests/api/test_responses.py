@@ -10,9 +10,9 @@ import pytest
 from msgspec.structs import replace
 from openai.types.responses import Response, ResponseStreamEvent
 
-from hearthline.journal.models import Model
 from hearthline.journal.records import Mode
 from hearthline.protocol.errors import RequestError
+from hearthline.registry.models import Model
 from hearthline.router import failures
 from hearthline.router.catalogue import Catalogue
 from tests.support.api import (

@@ -7,8 +7,8 @@ import time
 
 import pytest
 
-from hearthline.protocol.authority import CREDENTIAL_FILE, Authority
 from hearthline.protocol.link import Identity, Role
+from hearthline.protocol.pki.authority import CREDENTIAL_FILE, Authority
 from hearthline.router.api import connection, response
 from tests.api.test_deliveries import CHAT, REQUEST, UnbilledService, wait_for_handlers
 from tests.support.api import API_KEY, REQUEST_ID, build_text_events

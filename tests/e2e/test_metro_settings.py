@@ -9,7 +9,7 @@ import openai
 import pytest
 from msgspec.structs import replace
 
-from hearthline.protocol.credentials import hash_secret
+from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.router.config import RouterConfig, TenantConfig
 from hearthline.testbed.fake_engine.config import MODEL
 from tests.support.api import MESSAGES

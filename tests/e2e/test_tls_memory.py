@@ -10,8 +10,8 @@ import ssl
 import psutil
 from msgspec.structs import replace
 
-from hearthline.protocol.authority import CREDENTIAL_FILE, Authority
 from hearthline.protocol.link import Identity, Role
+from hearthline.protocol.pki.authority import CREDENTIAL_FILE, Authority
 from hearthline.router.config import RouterConfig
 from hearthline.testbed.cluster.local import DEFAULT_SCENARIO, resize_scenario, run_local_cluster
 from hearthline.testbed.cluster.settings import ClusterSettings

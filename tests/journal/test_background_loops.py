@@ -5,10 +5,10 @@ import socket
 
 import pytest
 
-from hearthline.journal.etcd.background_loops import restart_on_error
-from hearthline.journal.etcd.store import EtcdStore
-from hearthline.journal.witness.client import Witness
-from hearthline.journal.witness.state_file import StateFile
+from hearthline.store.etcd.background_loops import restart_on_error
+from hearthline.store.etcd.store import EtcdStore
+from hearthline.store.witness.client import Witness
+from hearthline.store.witness.state_file import StateFile
 from tests.support.waiting import wait_for_result
 
 

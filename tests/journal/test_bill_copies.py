@@ -3,18 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
-from hearthline.journal import keys
 from hearthline.journal.deliveries import encode_pending_usage
-from hearthline.journal.records import (
-    Outcome,
-    PendingUsage,
-    Receipt,
-    TextState,
-    decode_value,
-    encode_value,
-)
-from hearthline.journal.store import Transaction
+from hearthline.journal.records import Outcome, PendingUsage, Receipt, TextState
 from hearthline.router import failures
+from hearthline.store import keys
+from hearthline.store.interface import Transaction
+from hearthline.store.values import decode_value, encode_value
 from tests.journal.test_receipt_orders import TOKEN_COUNT, finish_request, send_receipt
 from tests.journal.test_usage_adjustments import run_maintenance
 from tests.support.records import RETENTION_S, build_id, create_journal, read_usage

@@ -3,13 +3,14 @@ import sqlite3
 
 import pytest
 
-from hearthline.journal import keys, packs
-from hearthline.journal.checksums import add_checksum, remove_checksum
+from hearthline.journal import packs
 from hearthline.journal.config import JournalConfig
-from hearthline.journal.records import CorruptValueError, decode_value, encode_value
-from hearthline.journal.registry_log import FORMAT_2_MARKER, VERIFIED_CLUSTER_KEY
-from hearthline.journal.store import Entry, Transaction
 from hearthline.journal.stores import open_store
+from hearthline.registry.log import FORMAT_2_MARKER, VERIFIED_CLUSTER_KEY
+from hearthline.store import keys
+from hearthline.store.checksums import add_checksum, remove_checksum
+from hearthline.store.interface import Entry, Transaction
+from hearthline.store.values import CorruptValueError, decode_value, encode_value
 from tests.support.records import build_id
 
 KEY = b"outcome/1"

@@ -6,11 +6,12 @@ import random
 
 import pytest
 
-from hearthline.journal import claims, keys
+from hearthline.journal import claims
 from hearthline.journal.expiry import ExpiryBound, expire_batches
-from hearthline.journal.records import CorruptValueError, encode_value
 from hearthline.journal.requests import ConditionFailedError, DuplicateKeyError
-from hearthline.journal.store import ABSENT, StoreStatus, Transaction, select_prefix
+from hearthline.store import keys
+from hearthline.store.interface import ABSENT, StoreStatus, Transaction, select_prefix
+from hearthline.store.values import CorruptValueError, encode_value
 from hearthline.testbed.simulator.database import MemoryDatabase
 from tests.support.records import (
     RECORD,

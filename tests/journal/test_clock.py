@@ -3,10 +3,10 @@
 import itertools
 from types import SimpleNamespace
 
-from hearthline.journal import keys
 from hearthline.journal.clock import JournalClock
 from hearthline.journal.expiry import ExpiryBound, expire_batches
-from hearthline.journal.store import Transaction
+from hearthline.store import keys
+from hearthline.store.interface import Transaction
 from hearthline.testbed.simulator.database import MemoryDatabase
 from tests.support.records import batch_usage, build_work, create_journal, finish_request
 from tests.support.simulator import MemoryStore

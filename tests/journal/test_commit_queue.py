@@ -7,9 +7,9 @@ import weakref
 
 import pytest
 
-from hearthline.journal.commit_queue import MAX_QUEUED_TRANSACTIONS, CommitQueue
-from hearthline.journal.commit_scheduler import CommitScheduler
-from hearthline.journal.store import Result, StoreUnavailableError, Transaction
+from hearthline.store.commit_queue import MAX_QUEUED_TRANSACTIONS, CommitQueue
+from hearthline.store.commit_scheduler import CommitScheduler
+from hearthline.store.interface import Result, StoreUnavailableError, Transaction
 
 HOUR_S = 3600.0
 

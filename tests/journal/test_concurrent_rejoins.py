@@ -7,8 +7,8 @@ import msgspec
 import pytest
 
 from hearthline.config import load_config
-from hearthline.journal.supervisor import membership
-from hearthline.journal.supervisor.config import SupervisorConfig
+from hearthline.replica import membership
+from hearthline.replica.config import SupervisorConfig
 
 MAX_CALL_COUNT = 6
 REPLICAS = [

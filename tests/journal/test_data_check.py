@@ -5,11 +5,11 @@ from unittest import mock
 import pytest
 
 from hearthline.config import load_config
-from hearthline.journal.store import StoreUnavailableError
-from hearthline.journal.supervisor import membership
-from hearthline.journal.supervisor.config import SupervisorConfig
-from hearthline.journal.supervisor.consistency import Digest
-from hearthline.journal.supervisor.data_check import DataCheck, Verdict
+from hearthline.replica import membership
+from hearthline.replica.config import SupervisorConfig
+from hearthline.replica.consistency import Digest
+from hearthline.replica.data_check import DataCheck, Verdict
+from hearthline.store.interface import StoreUnavailableError
 from tests.journal.test_concurrent_rejoins import REPLICAS
 
 

@@ -2,9 +2,9 @@ import asyncio
 import itertools
 from unittest.mock import AsyncMock, Mock
 
-from hearthline.journal.supervisor.durable_index import DurableIndexTracker
-from hearthline.journal.supervisor.member import MemberRunner
-from hearthline.journal.supervisor.state import ReplicaState
+from hearthline.replica.durable_index import DurableIndexTracker
+from hearthline.replica.member import MemberRunner
+from hearthline.replica.state import ReplicaState
 from tests.support.waiting import wait_for_result
 
 

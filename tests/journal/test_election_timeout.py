@@ -2,7 +2,7 @@
 
 import pytest
 
-from hearthline.journal.supervisor.election_timeout import ElectionMonitor, Sample
+from hearthline.replica.election_timeout import ElectionMonitor, Sample
 
 HEALTHY = Sample(slowest_fsync_s=0.002, has_leader=1, commit_index=7, fsync_count=0)
 

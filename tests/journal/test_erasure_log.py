@@ -8,7 +8,7 @@ import pytest
 from hearthline.journal import erasure_file, erasure_log
 from hearthline.journal.erasure_file import FileErasureLog
 from hearthline.journal.erasure_log import Erasure
-from hearthline.journal.supervisor.backups import back_up_sqlite, restore_sqlite
+from hearthline.replica.backups import back_up_sqlite, restore_sqlite
 from tests.support.cluster import start_cluster
 from tests.support.sdk import MODEL
 

@@ -9,11 +9,11 @@ import msgspec
 import pytest
 from aiohttp import test_utils, web
 
-from hearthline.journal.checksums import add_checksum, mark_undecodable
-from hearthline.journal.etcd.endpoint import Endpoint
-from hearthline.journal.etcd.store import MAX_TRY_TIMEOUT_S, EtcdStore
-from hearthline.journal.store import QueueTimeoutError, StoreUnavailableError, Transaction
-from hearthline.journal.witness.client import Witness
+from hearthline.store.checksums import add_checksum, mark_undecodable
+from hearthline.store.etcd.endpoint import Endpoint
+from hearthline.store.etcd.store import MAX_TRY_TIMEOUT_S, EtcdStore
+from hearthline.store.interface import QueueTimeoutError, StoreUnavailableError, Transaction
+from hearthline.store.witness.client import Witness
 
 SUCCESS = {"header": {"revision": "7"}, "responses": [{"response_txn": {"succeeded": True}}]}
 
@@ -72,7 +72,7 @@ async def send_other_json(_):
 @pytest.mark.parametrize("failure", [hang, refuse, disconnect, send_other_json])
 async def test_failed_member_is_tried_once_and_then_avoided(open_mock_store, failure, monkeypatch):
     # On a busy machine the healthy members could miss the shortest timeout, and count as failed.
-    monkeypatch.setattr("hearthline.journal.etcd.store.MIN_TRY_TIMEOUT_S", MAX_TRY_TIMEOUT_S)
+    monkeypatch.setattr("hearthline.store.etcd.store.MIN_TRY_TIMEOUT_S", MAX_TRY_TIMEOUT_S)
     store, tried_indexes = await open_mock_store(failure, succeed, succeed)
     for _ in range(5):
         assert (await store.transact(Transaction())).revision == 7

@@ -5,8 +5,8 @@ from unittest import mock
 
 import pytest
 
-from hearthline.journal.supervisor import member, membership
-from hearthline.journal.witness.messages import Phase
+from hearthline.replica import member, membership
+from hearthline.store.witness.messages import Phase
 
 
 @pytest.mark.parametrize(

@@ -2,8 +2,8 @@ import asyncio
 import contextlib
 from types import SimpleNamespace
 
-from hearthline.journal.supervisor import operations
-from hearthline.journal.supervisor.group import Group
+from hearthline.replica import operations
+from hearthline.replica.group import Group
 from tests.support.journal import ReplicaGroup
 
 

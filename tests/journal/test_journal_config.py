@@ -4,11 +4,11 @@ import pytest
 
 from hearthline.config import ConfigError, load_config
 from hearthline.journal.config import JournalConfig
-from hearthline.journal.supervisor.config import SupervisorConfig
-from hearthline.journal.supervisor.credentials import check_journal_credentials
-from hearthline.journal.supervisor.programs import check_etcd_version, find_etcd
-from hearthline.protocol.authority import Authority
 from hearthline.protocol.link import Identity, Role
+from hearthline.protocol.pki.authority import Authority
+from hearthline.replica.config import SupervisorConfig
+from hearthline.replica.credentials import check_journal_credentials
+from hearthline.replica.programs import check_etcd_version, find_etcd
 
 REPLICA = {
     "name": "a",

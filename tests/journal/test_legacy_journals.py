@@ -6,13 +6,13 @@ import math
 import pytest
 from msgspec.structs import replace
 
-from hearthline.journal import keys
 from hearthline.journal.expiry import ExpiryBound
 from hearthline.journal.format_1_usage import expire_deferred_usage
 from hearthline.journal.generation import ForeignJournalError, check_metro, register_generation
 from hearthline.journal.records import Receipt
-from hearthline.journal.store import Transaction, select_prefix
-from hearthline.journal.supervisor.backups import back_up_sqlite, restore_sqlite
+from hearthline.replica.backups import back_up_sqlite, restore_sqlite
+from hearthline.store import keys
+from hearthline.store.interface import Transaction, select_prefix
 from tests.support.records import (
     RECORD,
     batch_usage,

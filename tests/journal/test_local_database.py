@@ -5,9 +5,9 @@ import pytest
 
 from hearthline.journal.erasure_file import FileErasureLog
 from hearthline.journal.erasure_log import Erasure
-from hearthline.journal.local_database import open_database
-from hearthline.journal.registry_entries import RegistryEntry
-from hearthline.journal.revocation_file import FileRevocationLog
+from hearthline.registry.entries import RegistryEntry
+from hearthline.registry.revocation_file import FileRevocationLog
+from hearthline.store.local_database import open_database
 
 REVOCATIONS = [RegistryEntry.create("revoked_homes", name, 1, True) for name in ("home-1", "other")]
 ERASURES = [Erasure("request-1", "acme", 12345), Erasure("other", "tenant", 7)]

@@ -4,9 +4,9 @@ from unittest import mock
 
 import pytest
 
-from hearthline.journal.supervisor import isolation
-from hearthline.journal.supervisor.state import ReplicaState
-from hearthline.journal.supervisor.supervisor import Supervisor
+from hearthline.replica import isolation
+from hearthline.replica.state import ReplicaState
+from hearthline.replica.supervisor import Supervisor
 
 
 @pytest.mark.parametrize(("commit_index", "is_stale"), [(0, False), (189, True), (297, False)])

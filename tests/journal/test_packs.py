@@ -8,13 +8,14 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from hearthline.journal import keys
 from hearthline.journal.expiry import ExpiryBound, expire_batches
 from hearthline.journal.packs import MAX_PACKED_OUTCOME_BYTES, decode_pack
-from hearthline.journal.records import Outcome, decode_value
+from hearthline.journal.records import Outcome
 from hearthline.journal.requests import OwnershipLostError
-from hearthline.journal.store import Transaction, select_prefix
 from hearthline.router.admin.history import read_history
+from hearthline.store import keys
+from hearthline.store.interface import Transaction, select_prefix
+from hearthline.store.values import decode_value
 from tests.support.records import (
     RECORD,
     DelayingStore,

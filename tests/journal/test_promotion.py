@@ -4,9 +4,9 @@ from unittest import mock
 
 import pytest
 
-from hearthline.journal.etcd.codec import Header
-from hearthline.journal.etcd.maintenance import MemberStatus
-from hearthline.journal.supervisor import membership
+from hearthline.replica import membership
+from hearthline.store.etcd.codec import Header
+from hearthline.store.etcd.maintenance import MemberStatus
 
 
 @pytest.mark.parametrize(("applied_index", "is_promoted"), [(99, False), (100, True)])

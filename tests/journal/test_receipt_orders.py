@@ -6,22 +6,15 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from hearthline.journal import keys
 from hearthline.journal.format_1_usage import bill_deferred_usage
-from hearthline.journal.records import (
-    Hold,
-    Outcome,
-    PendingUsage,
-    Prompt,
-    Receipt,
-    decode_value,
-    encode_value,
-)
-from hearthline.journal.store import StoreFullError, StoreStatus, Transaction
+from hearthline.journal.records import Hold, Outcome, PendingUsage, Prompt, Receipt
 from hearthline.protocol.events import TokenCounts
 from hearthline.router import failures
 from hearthline.router.requests.events import Completed
 from hearthline.router.requests.outcomes import Progress, settle_request
+from hearthline.store import keys
+from hearthline.store.interface import StoreFullError, StoreStatus, Transaction
+from hearthline.store.values import decode_value, encode_value
 from tests.journal.test_usage_adjustments import run_maintenance
 from tests.support.records import (
     RECORD,

@@ -4,9 +4,9 @@ import contextlib
 
 import pytest
 
-from hearthline.journal.supervisor import rules
-from hearthline.journal.supervisor.state import ReplicaState
-from hearthline.journal.witness.histories import History
+from hearthline.replica import rules
+from hearthline.replica.state import ReplicaState
+from hearthline.store.witness.histories import History
 from tests.support.recovery_model import LostWriteError, RecoveryModel
 
 

@@ -8,10 +8,10 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from hearthline.journal.supervisor import rules
-from hearthline.journal.supervisor.leadership import choose_successor
-from hearthline.journal.supervisor.state import Entropy, ReplicaState, create_first_epoch
-from hearthline.journal.witness.histories import (
+from hearthline.replica import rules
+from hearthline.replica.leadership import choose_successor
+from hearthline.replica.state import Entropy, ReplicaState, create_first_epoch
+from hearthline.store.witness.histories import (
     MAX_INCARNATIONS,
     MAX_MEMBERS_PER_NAME,
     History,

@@ -3,8 +3,8 @@
 import pytest
 
 from hearthline.config import ConfigError
-from hearthline.journal.supervisor.disk import ReplicaDisk
-from hearthline.journal.supervisor.state import ReplicaState
+from hearthline.replica.disk import ReplicaDisk
+from hearthline.replica.state import ReplicaState
 
 
 def move_aside(disk, content, should_archive=False):

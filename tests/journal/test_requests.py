@@ -3,20 +3,15 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from hearthline.journal import keys
 from hearthline.journal.config import JournalConfig
 from hearthline.journal.expiry import ExpiryBound, expire_batches
-from hearthline.journal.records import (
-    CorruptValueError,
-    Outcome,
-    Record,
-    decode_value,
-    encode_value,
-)
+from hearthline.journal.records import Outcome, Record
 from hearthline.journal.requests import DuplicateKeyError, OwnershipLostError
-from hearthline.journal.store import StoreFullError, Transaction
 from hearthline.journal.stores import open_store
 from hearthline.journal.usage_export import discard_usage
+from hearthline.store import keys
+from hearthline.store.interface import StoreFullError, Transaction
+from hearthline.store.values import CorruptValueError, decode_value, encode_value
 from tests.support.records import (
     RECORD,
     batch_usage,

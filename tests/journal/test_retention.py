@@ -7,20 +7,11 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from hearthline.journal import keys
 from hearthline.journal.batches import ExpiryBatch, get_batch_key
 from hearthline.journal.config import JournalConfig
 from hearthline.journal.expiry import ExpiryBound, expire_batches
-from hearthline.journal.records import (
-    HISTORY_MARGIN_FRACTION,
-    PendingUsage,
-    Record,
-    UsageRecord,
-    encode_value,
-)
-from hearthline.journal.scans import split_prefix
+from hearthline.journal.records import HISTORY_MARGIN_FRACTION, PendingUsage, Record, UsageRecord
 from hearthline.journal.state import JournalState
-from hearthline.journal.store import KeyRange, Transaction, select_prefix
 from hearthline.journal.stores import open_store
 from hearthline.journal.usage_export import (
     UsageReader,
@@ -29,8 +20,12 @@ from hearthline.journal.usage_export import (
 )
 from hearthline.protocol.request_ids import format_request_id
 from hearthline.router.admin.monitor import Monitor
-from hearthline.router.cluster.journal_maintenance import JournalMaintenance
+from hearthline.router.maintenance import JournalMaintenance
 from hearthline.runtime import Runtime
+from hearthline.store import keys
+from hearthline.store.interface import KeyRange, Transaction, select_prefix
+from hearthline.store.scans import split_prefix
+from hearthline.store.values import encode_value
 from tests.support.records import (
     NOW,
     RECORD,

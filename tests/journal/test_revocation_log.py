@@ -2,16 +2,16 @@
 
 import pytest
 
-from hearthline.journal import keys
-from hearthline.journal.records import encode_value
-from hearthline.journal.registry import AddKey, CreateTenant, Registry, RevokeKey
-from hearthline.journal.registry_client import RegistryClient
-from hearthline.journal.revocation_file import FileRevocationLog
 from hearthline.journal.state import JournalState
-from hearthline.journal.store import Transaction
-from hearthline.protocol.credentials import hash_secret
-from hearthline.router.cluster.revocation_writer import RevocationWriter
+from hearthline.protocol.pki.credentials import hash_secret
+from hearthline.registry.changes import AddKey, CreateTenant, Registry, RevokeKey
+from hearthline.registry.client import RegistryClient
+from hearthline.registry.revocation_file import FileRevocationLog
+from hearthline.router.registry.revocation_writer import RevocationWriter
 from hearthline.runtime import Runtime
+from hearthline.store import keys
+from hearthline.store.interface import Transaction
+from hearthline.store.values import encode_value
 from hearthline.testbed.simulator.database import MemoryDatabase
 from tests.support.simulator import MemoryStore
 

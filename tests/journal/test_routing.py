@@ -7,7 +7,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hearthline.journal.routing import ForwardingTable, Route, Routing, hash_conversation
+from hearthline.registry.routing import ForwardingTable, Route, Routing, hash_conversation
 
 ROUTES = [Route(random.Random(seed).randbytes(16)) for seed in range(4000)]
 WEIGHTS = {"entry": 0.0, "small": 150.0, "medium": 250.0, "large": 600.0}

@@ -7,14 +7,14 @@ from unittest import mock
 import pytest
 
 from hearthline.config import load_config
-from hearthline.journal.etcd.endpoint import Endpoint
-from hearthline.journal.store import StoreUnavailableError
-from hearthline.journal.supervisor import consistency, member, server
-from hearthline.journal.supervisor.config import SupervisorConfig
-from hearthline.journal.supervisor.data_check import DataCheck, Verdict
-from hearthline.journal.supervisor.disk import ReplicaDisk
-from hearthline.journal.supervisor.group import Group
-from hearthline.journal.supervisor.replica import Replica
+from hearthline.replica import consistency, member, server
+from hearthline.replica.config import SupervisorConfig
+from hearthline.replica.data_check import DataCheck, Verdict
+from hearthline.replica.disk import ReplicaDisk
+from hearthline.replica.group import Group
+from hearthline.replica.replica import Replica
+from hearthline.store.etcd.endpoint import Endpoint
+from hearthline.store.interface import StoreUnavailableError
 from tests.journal.test_concurrent_rejoins import REPLICAS
 
 START_TIMEOUT_S = 0.2

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.journal.config import DEFAULT_RETENTION_S
-from hearthline.journal.store import StoreFullError, StoreStatus, Transaction
+from hearthline.store.interface import StoreFullError, StoreStatus, Transaction
 from tests.support.records import (
     RECORD,
     batch_usage,

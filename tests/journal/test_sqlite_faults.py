@@ -11,23 +11,23 @@ import sys
 import pytest
 
 from hearthline.config import ConfigError
-from hearthline.journal.records import encode_value
-from hearthline.journal.sqlite_store import SqliteStore
-from hearthline.journal.store import (
+from hearthline.replica.backups import back_up_sqlite, restore_sqlite
+from hearthline.store.interface import (
     StoreFullError,
     StoreUnavailableError,
     Transaction,
     select_prefix,
 )
-from hearthline.journal.supervisor.backups import back_up_sqlite, restore_sqlite
+from hearthline.store.sqlite.store import SqliteStore
+from hearthline.store.values import encode_value
 
 PAGE_BYTES = 4096
 QUOTA_BYTES = 1 << 30
 ENTRIES = {b"key/%04d" % i: encode_value(b"%04d" % i * 200 + os.urandom(300)) for i in range(600)}
 FULL_DISK_SCRIPT = """
 import asyncio, contextlib, itertools, os, pathlib, sys
-from hearthline.journal.sqlite_store import SqliteStore
-from hearthline.journal.store import StoreFullError, Transaction
+from hearthline.store.sqlite.store import SqliteStore
+from hearthline.store.interface import StoreFullError, Transaction
 
 async def fill_and_free():
     store = await SqliteStore.open(pathlib.Path(sys.argv[1]) / "journal.db", 1 << 30)
@@ -46,8 +46,8 @@ asyncio.run(fill_and_free())
 """
 SHARED_DISK_SCRIPT = """
 import asyncio, contextlib, os, pathlib, sys
-from hearthline.journal.sqlite_store import SqliteStore
-from hearthline.journal.store import StoreUnavailableError, Transaction
+from hearthline.store.sqlite.store import SqliteStore
+from hearthline.store.interface import StoreUnavailableError, Transaction
 
 async def delete_on_full_disk():
     directory = pathlib.Path(sys.argv[1])

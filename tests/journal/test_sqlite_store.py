@@ -9,13 +9,13 @@ import sys
 import pytest
 
 from hearthline.config import ConfigError
-from hearthline.journal.sqlite_store import SqliteStore
-from hearthline.journal.store import StoreUnavailableError, Transaction
+from hearthline.store.interface import StoreUnavailableError, Transaction
+from hearthline.store.sqlite.store import SqliteStore
 
 INCREMENT_SCRIPT = """
 import asyncio, contextlib, pathlib, sys
-from hearthline.journal.sqlite_store import SqliteStore
-from hearthline.journal.store import StoreUnavailableError, Transaction
+from hearthline.store.sqlite.store import SqliteStore
+from hearthline.store.interface import StoreUnavailableError, Transaction
 
 async def increment_counter():
     store = await SqliteStore.open(pathlib.Path(sys.argv[1]), 1 << 30)

@@ -1,4 +1,4 @@
-"""The behaviour that `journal/store.py` specifies, on every store."""
+"""The behaviour that `store/interface.py` specifies, on every store."""
 
 import asyncio
 import functools
@@ -9,7 +9,8 @@ import secrets
 import pytest
 
 from hearthline.journal.config import JournalConfig
-from hearthline.journal.store import (
+from hearthline.journal.stores import open_store
+from hearthline.store.interface import (
     ABSENT,
     MAX_TRANSACTION_BYTES,
     MAX_TRANSACTION_OPERATIONS,
@@ -21,7 +22,6 @@ from hearthline.journal.store import (
     Transaction,
     select_prefix,
 )
-from hearthline.journal.stores import open_store
 from hearthline.testbed.simulator.database import MemoryDatabase
 from tests.support.journal import run_replica_group
 from tests.support.simulator import MemoryStore

@@ -5,13 +5,13 @@ import sqlite3
 
 import pytest
 
-from hearthline.journal import keys
 from hearthline.journal.generation import encode_generation, register_generation
-from hearthline.journal.records import encode_value
 from hearthline.journal.requests import OwnershipLostError
 from hearthline.journal.sessions import Member
-from hearthline.journal.store import StoreUnavailableError, Transaction, select_prefix
-from hearthline.journal.supervisor.backups import back_up_sqlite, restore_sqlite
+from hearthline.replica.backups import back_up_sqlite, restore_sqlite
+from hearthline.store import keys
+from hearthline.store.interface import StoreUnavailableError, Transaction, select_prefix
+from hearthline.store.values import encode_value
 from tests.support.records import (
     RECORD,
     batch_usage,

@@ -7,10 +7,10 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from hearthline.journal import keys
 from hearthline.journal.batching import RESUME_HOLD_S
 from hearthline.journal.expiry import ExpiryBound, expire_batches, expire_texts
 from hearthline.journal.format_1_usage import expire_deferred_usage
+from hearthline.store import keys
 from tests.support.records import (
     RECORD,
     RETENTION_S,

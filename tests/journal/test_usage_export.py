@@ -11,11 +11,11 @@ from aiohttp.test_utils import TestServer
 from click.testing import CliRunner
 
 from hearthline.cli.usage import command
-from hearthline.journal import keys
-from hearthline.journal.store import Transaction
 from hearthline.router.admin.application import convert_errors
 from hearthline.router.admin.usage_routes import list_usage_routes
 from hearthline.runtime import Runtime
+from hearthline.store import keys
+from hearthline.store.interface import Transaction
 from tests.support.records import (
     batch_usage,
     build_id,

@@ -13,7 +13,6 @@ from msgspec.structs import replace
 
 from hearthline.cli.usage import command
 from hearthline.config import ConfigError
-from hearthline.journal import keys
 from hearthline.journal.checked_store import CheckedStore
 from hearthline.journal.generation import (
     ForeignJournalError,
@@ -21,11 +20,12 @@ from hearthline.journal.generation import (
     register_generation,
 )
 from hearthline.journal.state import JournalState
-from hearthline.journal.store import Transaction, select_prefix
-from hearthline.journal.supervisor.backups import back_up_sqlite, restore_sqlite
+from hearthline.replica.backups import back_up_sqlite, restore_sqlite
 from hearthline.router.admin.application import convert_errors
 from hearthline.router.admin.usage_routes import list_usage_routes
 from hearthline.runtime import Runtime
+from hearthline.store import keys
+from hearthline.store.interface import Transaction, select_prefix
 from tests.support.records import (
     RECORD,
     batch_usage,

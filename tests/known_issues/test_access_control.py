@@ -4,9 +4,9 @@ import asyncio
 import contextlib
 from unittest.mock import Mock
 
-from hearthline.journal.registry import AddKey
 from hearthline.protocol.engine_request import rebuild_request
 from hearthline.protocol.errors import RequestError
+from hearthline.registry.changes import AddKey
 from hearthline.router.catalogue import Catalogue
 from hearthline.testbed.scenario import Metro
 from tests.known_issues.test_core_finds import expect_failure

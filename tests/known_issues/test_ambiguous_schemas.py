@@ -1,6 +1,6 @@
 """llama.cpp keeps a stack for each parse of the text so far, and checks tokens against each."""
 
-from hearthline.node.chunks import EngineError
+from hearthline.node.engines.chunks import EngineError
 from tests.node.test_structured_output import build_format, get_engine_schema
 from tests.support.expected_failures import check_setup, expect_failure_if
 

@@ -4,8 +4,8 @@ import asyncio
 
 from msgspec.structs import replace
 
-from hearthline.journal.models import Model
 from hearthline.protocol.events import TokenCounts
+from hearthline.registry.models import Model
 from hearthline.router.audit.evidence import find_anomaly
 from hearthline.testbed.scenario import Metro
 from tests.router.test_audit_evidence import ANSWER, RECOUNT

@@ -1,10 +1,10 @@
 """The age behind the alert `UsageNotExported`."""
 
-from hearthline.journal import keys
 from hearthline.journal.batches import get_batch_key
 from hearthline.journal.expiry import ExpiryBound, expire_batches
-from hearthline.journal.records import encode_value
-from hearthline.journal.store import Transaction
+from hearthline.store import keys
+from hearthline.store.interface import Transaction
+from hearthline.store.values import encode_value
 from tests.journal.test_retention import sample_backlog_age_s
 from tests.known_issues.test_core_finds import expect_failure
 from tests.support.records import (

@@ -4,8 +4,8 @@ import itertools
 
 import pytest
 
-from hearthline.journal import keys
 from hearthline.journal.batches import decode_usage_batch
+from hearthline.store import keys
 from hearthline.testbed.history import Call, RequestRecord
 from hearthline.testbed.load.transport import CallRecorder
 from hearthline.testbed.scenario import GpuClass, Metro

@@ -2,7 +2,7 @@
 
 import pytest
 
-from hearthline.protocol.authority import Authority, read_certificate
+from hearthline.protocol.pki.authority import Authority, read_certificate
 from tests.operations.test_authority_restores import create_authority_with_backup, revoke_router
 
 

@@ -9,7 +9,7 @@ from tests.support.records import create_journal, open_store_with_sessions
 
 @expect_failure("K35: the write-ahead log keeps a deleted value")
 async def test_deleted_text_is_in_no_file_of_the_journal(tmp_path, monkeypatch):
-    monkeypatch.setattr("hearthline.journal.records._MIN_COMPRESSED_BYTES", 1 << 30)
+    monkeypatch.setattr("hearthline.store.values._MIN_COMPRESSED_BYTES", 1 << 30)
 
     def list_files_with_text():
         paths = (path for path in tmp_path.rglob("*") if path.is_file())

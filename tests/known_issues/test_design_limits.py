@@ -7,9 +7,9 @@ import shutil
 import sys
 from unittest.mock import Mock
 
-from hearthline.protocol.authority import Authority, read_certificate
 from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.messages import StopReason
+from hearthline.protocol.pki.authority import Authority, read_certificate
 from hearthline.protocol.tls_network import TlsNetwork
 from hearthline.testbed.cluster.ports import LOOPBACK_HOST, PortReservations
 from hearthline.testbed.fake_engine.config import MODEL

@@ -4,8 +4,8 @@ import json
 
 import pytest
 
-from hearthline.node.chunks import EngineError
-from hearthline.node.kinds.llama_forced_calls import find_call_marker
+from hearthline.node.engines.chunks import EngineError
+from hearthline.node.engines.llama.forced_calls import find_call_marker
 from hearthline.protocol.events import Chunk, ChunkSanitizer
 from tests.node.test_llama_json_mode import adapt_json_mode
 from tests.node.test_llama_tokens import build_step, decode_argument, decode_steps

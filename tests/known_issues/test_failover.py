@@ -6,10 +6,10 @@ import contextlib
 import pytest
 from aiohttp import test_utils, web
 
-from hearthline.journal.etcd.endpoint import MIN_IDLE_CONNECTIONS
-from hearthline.journal.etcd.store import EtcdStore
-from hearthline.journal.store import StoreUnavailableError, Transaction
-from hearthline.journal.witness.client import Witness
+from hearthline.store.etcd.endpoint import MIN_IDLE_CONNECTIONS
+from hearthline.store.etcd.store import EtcdStore
+from hearthline.store.interface import StoreUnavailableError, Transaction
+from hearthline.store.witness.client import Witness
 
 MAX_TRANSACTION_COUNT = 10
 

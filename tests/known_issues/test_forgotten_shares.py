@@ -9,7 +9,7 @@ from tests.support.simulator import METRO, create_cluster, submit_request
 
 @expect_failure_if("is_restarted", "K392: the size of a tenant's outcomes is only in memory")
 def test_tenant_whose_outcomes_fill_its_share_stays_refused(monkeypatch, is_restarted):
-    monkeypatch.setattr("hearthline.journal.records._MIN_COMPRESSED_BYTES", 1 << 30)
+    monkeypatch.setattr("hearthline.store.values._MIN_COMPRESSED_BYTES", 1 << 30)
     cluster = create_cluster(
         gpu_classes=(GpuClass("fast", 1, 2, 8000, 4000, 0.0, 50, 40),),
         metros=(Metro(METRO, nodes=2, routers=1),),

@@ -6,8 +6,8 @@ from unittest.mock import Mock
 
 import pytest
 
-from hearthline.node.engine import HttpEngine
 from hearthline.node.engine_record import AgentPhase, EngineRecord
+from hearthline.node.engines.client import HttpEngine
 from hearthline.protocol.messages import Pull
 from tests.node.test_engine_lifecycle import stop_watchdog_beside_orphaned_call
 from tests.node.test_learning import serve_short_requests

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from hearthline.journal import keys
+from hearthline.store import keys
 from hearthline.testbed.simulator.journal import SimulatedStore
 from tests.support.background_requests import (
     create_uniform_metro,
@@ -18,7 +18,7 @@ READ_BYTES_PER_S = 3e6
 
 @expect_failure_if("has_many_prompts", "K121: a claim waits for the read of its prompt")
 def test_attempts_with_large_prompts_survive_their_router(monkeypatch, has_many_prompts):
-    monkeypatch.setattr("hearthline.journal.records._MIN_COMPRESSED_BYTES", 1 << 30)
+    monkeypatch.setattr("hearthline.store.values._MIN_COMPRESSED_BYTES", 1 << 30)
     cluster, transact = create_uniform_metro(6, 2), SimulatedStore.transact
     owner_id, request_count = next(iter(cluster.routers)), 48 if has_many_prompts else 12
     busy_until = 0.0

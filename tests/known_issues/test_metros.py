@@ -4,8 +4,8 @@ import asyncio
 
 from msgspec.structs import replace
 
-from hearthline.journal.routing import ForwardingTable, Routing
 from hearthline.protocol.request_ids import parse_metro
+from hearthline.registry.routing import ForwardingTable, Routing
 from hearthline.router.failures import ROUTER_BUSY
 from hearthline.testbed.plan import Plan
 from tests.known_issues.test_core_finds import expect_failure

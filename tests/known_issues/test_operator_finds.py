@@ -3,8 +3,9 @@
 import pytest
 
 from hearthline.journal.generation import encode_generation, register_generation
-from hearthline.journal.store import Transaction
-from hearthline.router.cluster.forwarding import calls, owner
+from hearthline.router.forwarding import owner
+from hearthline.router.metros import calls
+from hearthline.store.interface import Transaction
 from tests.journal.test_unregistered_restores import SESSIONS, is_adopted
 from tests.operations.test_models import add_large_canaries
 from tests.simulator import test_submitter_handles as handles

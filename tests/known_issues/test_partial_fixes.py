@@ -6,10 +6,10 @@ import sqlite3
 
 from msgspec.structs import replace
 
-from hearthline.journal import registry as changes
-from hearthline.journal.registry import ApiKey
-from hearthline.journal.registry_entries import INITIAL_VERSION, RegistryEntry
-from hearthline.journal.supervisor.backups import back_up_sqlite, restore_sqlite
+from hearthline.registry import changes
+from hearthline.registry.changes import ApiKey
+from hearthline.registry.entries import INITIAL_VERSION, RegistryEntry
+from hearthline.replica.backups import back_up_sqlite, restore_sqlite
 from hearthline.testbed.scenario import GpuClass, Journal, Metro
 from tests.journal.test_sqlite_faults import open_journal
 from tests.known_issues.test_core_finds import expect_failure, submit_background
@@ -78,7 +78,7 @@ def test_rotation_revokes_a_configured_key_that_its_metro_missed():
 
 @expect_failure("K183: the outputs of interactive requests are not reserved in the journal")
 def test_running_requests_of_one_tenant_do_not_fill_the_journal(monkeypatch):
-    monkeypatch.setattr("hearthline.journal.records._MIN_COMPRESSED_BYTES", 1 << 30)
+    monkeypatch.setattr("hearthline.store.values._MIN_COMPRESSED_BYTES", 1 << 30)
     cluster = create_cluster(
         gpu_classes=(GpuClass("fast", 1, 12, 8000, 1000, 0.0, 50, 40),),
         metros=(Metro(METRO, nodes=2, routers=1),),

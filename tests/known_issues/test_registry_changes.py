@@ -1,12 +1,12 @@
 """An earlier change of the registry undoes a later one."""
 
-from hearthline.journal import keys
-from hearthline.journal.records import encode_value
-from hearthline.journal.registry import AddKey, CreateTenant, Registry, Tenant, UpdateTenant
-from hearthline.journal.registry_client import RegistryClient
 from hearthline.journal.state import JournalState
-from hearthline.journal.store import Transaction
+from hearthline.registry.changes import AddKey, CreateTenant, Registry, Tenant, UpdateTenant
+from hearthline.registry.client import RegistryClient
 from hearthline.runtime import Runtime
+from hearthline.store import keys
+from hearthline.store.interface import Transaction
+from hearthline.store.values import encode_value
 from hearthline.testbed.simulator.database import MemoryDatabase
 from tests.known_issues.test_core_finds import expect_failure
 from tests.operations.test_repeated_rotations import LATER_HASH, ROTATED_HASH

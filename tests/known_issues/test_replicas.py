@@ -7,10 +7,10 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from hearthline.journal.store import Transaction
-from hearthline.journal.supervisor import rules
-from hearthline.journal.supervisor.election_timeout import Sample
-from hearthline.journal.witness.messages import Phase
+from hearthline.replica import rules
+from hearthline.replica.election_timeout import Sample
+from hearthline.store.interface import Transaction
+from hearthline.store.witness.messages import Phase
 from tests.journal.replicas import test_damaged_entries
 from tests.journal.replicas.test_damaged_disks import store_value
 from tests.journal.replicas.test_unwitnessed_rollback import roll_back_b, write_without_c

@@ -3,9 +3,9 @@
 import asyncio
 from unittest.mock import AsyncMock, Mock
 
-from hearthline.journal.store import StoreUnavailableError
-from hearthline.journal.witness.client import Witness
-from hearthline.journal.witness.state_file import StateFile
+from hearthline.store.interface import StoreUnavailableError
+from hearthline.store.witness.client import Witness
+from hearthline.store.witness.state_file import StateFile
 from tests.support.expected_failures import expect_failure_if
 
 

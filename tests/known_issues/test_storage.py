@@ -8,9 +8,9 @@ import openai
 import pytest
 
 from hearthline.journal.records import Receipt
-from hearthline.journal.sqlite_store import SqliteStore
-from hearthline.journal.store import StoreUnavailableError, Transaction
 from hearthline.router.api.responses.conversations import MAX_SOURCE_COUNT
+from hearthline.store.interface import StoreUnavailableError, Transaction
+from hearthline.store.sqlite.store import SqliteStore
 from tests.journal.test_receipt_orders import (
     COMPLETION,
     FETCH_RECEIPT,
@@ -33,8 +33,8 @@ from tests.support.sdk import MODEL
 
 PAUSED_WRITER_SCRIPT = """
 import asyncio, pathlib, signal, sys
-from hearthline.journal.sqlite_store import SqliteStore
-from hearthline.journal.store import Transaction
+from hearthline.store.sqlite.store import SqliteStore
+from hearthline.store.interface import Transaction
 
 def pause_process(*arguments):
     print(flush=True)

@@ -12,8 +12,8 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.cli.forwarding import _describe_state
-from hearthline.journal.routing import ForwardingTable, Routing
 from hearthline.protocol.request_ids import parse_metro
+from hearthline.registry.routing import ForwardingTable, Routing
 from hearthline.router.admin.schema import ForwardingState
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.scenario import Metro

@@ -2,8 +2,8 @@
 
 import pytest
 
-from hearthline.node.chunks import EngineError
-from hearthline.node.kinds.json_schema import SchemaChecker
+from hearthline.node.engines.chunks import EngineError
+from hearthline.node.engines.schemas.json_schema import SchemaChecker
 from tests.node.test_structured_output import build_format, build_tool, get_engine_schema, get_root
 from tests.support.engine_calls import adapt_request
 

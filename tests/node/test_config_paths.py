@@ -5,7 +5,7 @@ from pathlib import Path
 import tomli_w
 
 from hearthline.node.config import load_node_config
-from hearthline.node.kinds import create_adapter
+from hearthline.node.engines.adapters import create_adapter
 from tests.support.operations import invoke_command
 
 NODE_TABLE = {

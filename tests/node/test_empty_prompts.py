@@ -4,7 +4,7 @@ import contextlib
 
 import pytest
 
-from hearthline.node.chunks import EngineError
+from hearthline.node.engines.chunks import EngineError
 from hearthline.protocol.messages import StopReason
 from tests.node.test_llama_slots import create_llama_adapter
 from tests.support.engine_calls import adapt_request, build_request, encode_stream, run_request

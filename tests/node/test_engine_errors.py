@@ -5,7 +5,7 @@ import json
 
 import pytest
 
-from hearthline.node.kinds import create_adapter
+from hearthline.node.engines.adapters import create_adapter
 from hearthline.protocol.messages import StopReason
 from tests.support.api import build_chunk_fields
 from tests.support.engine_calls import (

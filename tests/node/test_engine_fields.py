@@ -6,8 +6,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hearthline.node.chunks import EngineError
-from hearthline.node.kinds import create_adapter
+from hearthline.node.engines.adapters import create_adapter
+from hearthline.node.engines.chunks import EngineError
 from tests.support.api import build_chunk_fields
 from tests.support.engine_calls import (
     STREAM_HEAD,

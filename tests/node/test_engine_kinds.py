@@ -6,8 +6,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hearthline.node.chunks import EngineError, Suspect, classify_error
-from hearthline.node.kinds.ollama_chat import OllamaStreamDecoder
+from hearthline.node.engines.chunks import EngineError, Suspect, classify_error
+from hearthline.node.engines.ollama.chat import OllamaStreamDecoder
 from hearthline.protocol.messages import StopReason
 from tests.support.engine_calls import adapt_request
 

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from hearthline.node import main as node_main
 from hearthline.node.config import EngineConfig, NodeConfig
 from hearthline.node.engine_record import AgentPhase, Phase
-from hearthline.node.kinds.ollama import OllamaAdapter
+from hearthline.node.engines.ollama.adapter import OllamaAdapter
 from hearthline.node.panel import HttpPanel
 from hearthline.node.state_files import AGENT_PID_FILE, lock_pid_file, map_engine_record
 from hearthline.node.watchdog.main import serve_watchdog, serve_watchdog_until_stopped

@@ -8,9 +8,9 @@ import pytest
 
 from hearthline.config import ConfigError
 from hearthline.node.calls import CallTable
-from hearthline.node.engine import HttpEngine
 from hearthline.node.engine_record import EngineRecord
-from hearthline.node.gauge import ActivityGauge
+from hearthline.node.engines.client import HttpEngine
+from hearthline.node.engines.gauge import ActivityGauge
 from hearthline.node.http import HttpPoller
 from hearthline.node.panel import HttpPanel
 from hearthline.protocol.messages import StopReason

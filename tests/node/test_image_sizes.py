@@ -8,9 +8,9 @@ from unittest.mock import Mock
 
 import pytest
 
-from hearthline.node.engine import HttpEngine
 from hearthline.node.engine_record import EngineRecord
-from hearthline.node.kinds.image_containers import has_intact_container
+from hearthline.node.engines.client import HttpEngine
+from hearthline.node.engines.image_containers import has_intact_container
 from tests.node.test_ollama_images import PNG, encode_image
 from tests.support.node import build_engine_config, with_home
 
@@ -47,7 +47,7 @@ async def test_small_file_with_many_pixels_is_refused(home, suffix):
 )
 @with_home()
 async def test_pixels_of_all_images_are_added(home, monkeypatch, image_format, options):
-    monkeypatch.setattr("hearthline.node.kinds.image_sizes.MAX_PIXEL_COUNT", 10 * 64)
+    monkeypatch.setattr("hearthline.node.engines.image_sizes.MAX_PIXEL_COUNT", 10 * 64)
     image = encode_image(image_format, **options)
     assert not await is_refused(home.runtime, [image] * 10)
     assert await is_refused(home.runtime, [image] * 11)

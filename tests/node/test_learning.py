@@ -5,8 +5,8 @@ from asyncio import sleep
 
 import pytest
 
-from hearthline.node.cache_model import MAX_PREFIX_COUNT, CacheModel
-from hearthline.node.prediction import PrefillModel
+from hearthline.node.scheduling.cache_model import MAX_PREFIX_COUNT, CacheModel
+from hearthline.node.scheduling.prediction import PrefillModel
 from hearthline.protocol.messages import Cached, Cancel, Prefix, Pull, Report
 from tests.support.node import build_engine_config, with_home
 

@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from hearthline.node.kinds.llama_forced_calls import find_call_marker
+from hearthline.node.engines.llama.forced_calls import find_call_marker
 from tests.node.test_llama_templates import inspect_template
 from tests.node.test_structured_output import build_tool
 from tests.support.engine_calls import (

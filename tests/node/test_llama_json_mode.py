@@ -5,7 +5,7 @@ from contextlib import nullcontext
 
 import pytest
 
-from hearthline.node.chunks import EngineError
+from hearthline.node.engines.chunks import EngineError
 from tests.node.test_llama_templates import inspect_template
 from tests.node.test_structured_output import build_format, build_tool
 from tests.support.api import build_chunk_fields

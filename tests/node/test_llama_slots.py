@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from hearthline.node.kinds import create_adapter
+from hearthline.node.engines.adapters import create_adapter
 from tests.support.engine_calls import build_request
 from tests.support.node import build_engine_config
 

@@ -4,8 +4,8 @@ import json
 
 import pytest
 
-from hearthline.node.chunks import EngineError
-from hearthline.node.kinds import create_adapter
+from hearthline.node.engines.adapters import create_adapter
+from hearthline.node.engines.chunks import EngineError
 from hearthline.protocol.messages import StopReason
 from tests.node.test_structured_output import build_format, build_tool
 from tests.support.engine_calls import (

@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from hearthline.node.chunks import EngineError
+from hearthline.node.engines.chunks import EngineError
 from tests.node.test_llama_templates import inspect_template
 from tests.node.test_structured_output import build_tool
 from tests.support.engine_calls import build_request

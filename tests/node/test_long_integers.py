@@ -5,8 +5,8 @@ from contextlib import nullcontext
 
 import pytest
 
-from hearthline.node.chunks import EngineError
-from hearthline.node.kinds.json_schema import resolve_reference
+from hearthline.node.engines.chunks import EngineError
+from hearthline.node.engines.schemas.json_schema import resolve_reference
 from tests.node.test_llama_templates import inspect_template
 from tests.node.test_structured_output import build_format, build_tool
 from tests.support.engine_calls import adapt_request, build_request

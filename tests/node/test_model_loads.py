@@ -5,7 +5,7 @@ from unittest.mock import AsyncMock, patch
 
 import pytest
 
-from hearthline.node.health import HealthMonitor
+from hearthline.node.engines.health import HealthMonitor
 from tests.node.test_watchdog import create_managed_home
 from tests.support.node import FULL_WATTS, build_engine_config, run_in_virtual_time
 
@@ -22,7 +22,9 @@ async def test_refused_model_is_not_loading(home, failing_method):
     monitor.adapter.fetch_limits, monitor.adapter.load_model = AsyncMock(), load_slowly
     if failing_method:
         setattr(monitor.adapter, failing_method, AsyncMock(side_effect=ValueError("refused")))
-    with patch("hearthline.node.health.fetch_body", AsyncMock(return_value=b'{"models":[]}')):
+    with patch(
+        "hearthline.node.engines.health.fetch_body", AsyncMock(return_value=b'{"models":[]}')
+    ):
         home.runtime.spawn_task(monitor.watch_health(lambda _: None))
         await sleep(10)
     assert not record.is_loading

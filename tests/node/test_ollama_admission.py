@@ -3,9 +3,9 @@
 from asyncio import sleep
 from unittest.mock import Mock
 
-from hearthline.node.engine import HttpEngine
 from hearthline.node.engine_record import EngineRecord
-from hearthline.node.kinds.ollama import OllamaAdapter
+from hearthline.node.engines.client import HttpEngine
+from hearthline.node.engines.ollama.adapter import OllamaAdapter
 from hearthline.node.main import _create_agent
 from hearthline.protocol.messages import Prefix
 from tests.support.node import build_node_config, with_home

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import json
 
-from hearthline.node.kinds import create_adapter
+from hearthline.node.engines.adapters import create_adapter
 from hearthline.protocol.messages import StopReason
 from tests.support.engine_calls import (
     build_request,

@@ -8,8 +8,8 @@ import random
 import pytest
 from PIL import Image
 
-from hearthline.node.chunks import EngineError
-from hearthline.node.kinds import create_adapter
+from hearthline.node.engines.adapters import create_adapter
+from hearthline.node.engines.chunks import EngineError
 from tests.support.engine_calls import build_request, encode_response, serve_script
 from tests.support.node import build_engine_config
 

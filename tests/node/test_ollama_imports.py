@@ -13,7 +13,7 @@ import pytest
 
 from hearthline.config import ConfigError
 from hearthline.node.engine_record import EngineRecord
-from hearthline.node.health import HealthMonitor
+from hearthline.node.engines.health import HealthMonitor
 from hearthline.node.state_files import map_engine_record
 from hearthline.runtime import Runtime
 from hearthline.testbed.cluster.managed_engines import wait_for_managed_engines
@@ -36,7 +36,7 @@ async def test_earlier_import_is_not_loaded_while_the_file_is_imported(tmp_path,
     monitor = HealthMonitor(config, record := EngineRecord(), Runtime())
     monitor.adapter.fetch_limits, monitor.adapter.load_model = AsyncMock(), AsyncMock()
     empty_list = AsyncMock(return_value=b'{"models": []}')
-    monkeypatch.setattr("hearthline.node.health.fetch_body", empty_list)
+    monkeypatch.setattr("hearthline.node.engines.health.fetch_body", empty_list)
     arguments = monitor.adapter.build_command().arguments
     with psutil.Popen(
         arguments, start_new_session=True, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0

@@ -8,8 +8,8 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from hearthline.node.engine import HttpEngine
 from hearthline.node.engine_record import EngineRecord
+from hearthline.node.engines.client import HttpEngine
 from hearthline.node.main import _create_agent
 from hearthline.node.status import _build_status
 from hearthline.node.watchdog.managed_engine import ManagedEngine
@@ -44,7 +44,7 @@ async def start_paused_agent(runtime, monkeypatch, **engine_keys):
     adapter.check_import = Mock()
     adapter.fetch_limits, adapter.load_model = AsyncMock(return_value=(1, 1)), AsyncMock()
     monkeypatch.setattr(
-        "hearthline.node.health.fetch_body", AsyncMock(return_value=b'{"models":[]}')
+        "hearthline.node.engines.health.fetch_body", AsyncMock(return_value=b'{"models":[]}')
     )
     monkeypatch.setattr(type(agent.lease), "get_newest_watts", lambda *_: FULL_WATTS)
     agent.set_pause_reason("paused")

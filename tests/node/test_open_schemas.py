@@ -5,8 +5,8 @@ import re
 
 import pytest
 
-from hearthline.node.chunks import EngineError
-from hearthline.node.kinds.structured_output import OutputSchemas
+from hearthline.node.engines.chunks import EngineError
+from hearthline.node.engines.schemas.structured_output import OutputSchemas
 from tests.node.test_schema_alternatives import find_refusal
 from tests.node.test_structured_output import build_format, build_tool, get_engine_schema, get_root
 from tests.support.engine_calls import adapt_request

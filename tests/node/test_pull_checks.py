@@ -6,7 +6,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from hearthline.node.engine_record import EngineRecord
-from hearthline.node.health import HealthMonitor
+from hearthline.node.engines.health import HealthMonitor
 from hearthline.node.http import HttpPoller
 from hearthline.protocol.messages import Pull, Report, Reserve
 from tests.support.node import build_engine_config, with_home

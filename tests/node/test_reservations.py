@@ -4,7 +4,7 @@ from asyncio import sleep
 
 import pytest
 
-from hearthline.node.ledger import MAX_HOLD_S, MAX_QUEUE_LENGTH
+from hearthline.node.scheduling.ledger import MAX_HOLD_S, MAX_QUEUE_LENGTH
 from hearthline.protocol import parameters
 from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.messages import (

@@ -9,9 +9,9 @@ import re
 import jsonschema
 import pytest
 
-from hearthline.node.chunks import EngineError
-from hearthline.node.kinds.grammar_patterns import PatternTranslator
-from hearthline.node.kinds.json_schema import SchemaChecker, SchemaError
+from hearthline.node.engines.chunks import EngineError
+from hearthline.node.engines.schemas.grammar_patterns import PatternTranslator
+from hearthline.node.engines.schemas.json_schema import SchemaChecker, SchemaError
 from tests.node.test_structured_output import KINDS, build_format, build_tool, get_engine_schema
 from tests.support.api import build_chunk_fields
 from tests.support.engine_calls import adapt_request

@@ -11,9 +11,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hearthline.node.chunks import EngineError
-from hearthline.node.kinds.json_formats import GRAMMAR_PATTERNS
-from hearthline.node.kinds.json_schema import SchemaChecker
+from hearthline.node.engines.chunks import EngineError
+from hearthline.node.engines.schemas.json_formats import GRAMMAR_PATTERNS
+from hearthline.node.engines.schemas.json_schema import SchemaChecker
 from tests.node.test_schema_alternatives import find_refusal
 from tests.node.test_structured_output import (
     KINDS,

@@ -6,9 +6,9 @@ from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 
-from hearthline.node.connection import EngineConnection
-from hearthline.node.engine import HttpEngine
 from hearthline.node.engine_record import EngineRecord
+from hearthline.node.engines.client import HttpEngine
+from hearthline.node.engines.connection import EngineConnection
 from hearthline.router.requests.stalls import STALL_TIMEOUT_S, TOOL_STALL_TIMEOUT_S
 from tests.node.test_engine_fields import TOOLS
 from tests.support.engine_calls import build_request, encode_stream
@@ -24,8 +24,8 @@ async def start_silent_call(home, monkeypatch, chunks, get_step_count, **fields)
     async def fetch_metrics(url, timeout_s):
         return f"llamacpp:n_decode_total {get_step_count()}\n".encode()
 
-    monkeypatch.setattr("hearthline.node.gauge.fetch_body", fetch_metrics)
-    monkeypatch.setattr("hearthline.node.health.fetch_body", AsyncMock())
+    monkeypatch.setattr("hearthline.node.engines.gauge.fetch_body", fetch_metrics)
+    monkeypatch.setattr("hearthline.node.engines.health.fetch_body", AsyncMock())
     monkeypatch.setattr(EngineConnection, "send_request", AsyncMock())
     engine = HttpEngine(build_engine_config(kind="llama-server"), EngineRecord(), home.runtime)
     health, listener = engine.health, Mock()

@@ -6,9 +6,9 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hearthline.node.chunks import ChunkTranslator, EngineError
+from hearthline.node.engines.chunks import ChunkTranslator, EngineError
+from hearthline.node.engines.sse import SseDecoder
 from hearthline.node.output import Output, OutputTooLargeError
-from hearthline.node.sse import SseDecoder
 from hearthline.protocol.events import MAX_OUTPUT_BYTES, Chunk, ChunkSanitizer
 
 FUZZ = settings(derandomize=True, max_examples=200, deadline=None, database=None)

@@ -7,7 +7,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hearthline.node.chunks import EngineError
+from hearthline.node.engines.chunks import EngineError
 from hearthline.protocol.messages import StopReason
 from tests.support.api import build_chunk_fields
 from tests.support.engine_calls import (

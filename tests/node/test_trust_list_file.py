@@ -5,9 +5,9 @@ from types import SimpleNamespace
 from unittest import mock
 
 from hearthline.node import main
-from hearthline.protocol.authority import Authority
 from hearthline.protocol.link import Identity, Role
-from hearthline.protocol.trust import TRUST_FILE
+from hearthline.protocol.pki.authority import Authority
+from hearthline.protocol.pki.trust import TRUST_FILE
 
 
 async def test_list_is_saved_once_the_disk_has_space_again(tmp_path, monkeypatch):

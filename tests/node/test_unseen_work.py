@@ -14,8 +14,8 @@ import pytest
 from hearthline.node import main as node_main
 from hearthline.node.calls import CallTable
 from hearthline.node.engine_record import EngineRecord, Phase
-from hearthline.node.health import HealthMonitor
-from hearthline.node.kinds.ollama import OllamaAdapter
+from hearthline.node.engines.health import HealthMonitor
+from hearthline.node.engines.ollama.adapter import OllamaAdapter
 from hearthline.node.status import _build_status
 from hearthline.node.watchdog.processes import ExternalEngine
 from hearthline.protocol.messages import Priority, Pull, StopReason
@@ -107,7 +107,9 @@ async def test_cut_suspends_a_model_load_that_the_agent_requested(home):
     monitor = HealthMonitor(build_engine_config(kind="ollama"), home.engine.record, home.runtime)
     monitor.adapter.fetch_limits, monitor.adapter.load_model = AsyncMock(), asyncio.Event().wait
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr("hearthline.node.health.fetch_body", AsyncMock(return_value=b'{"models":[]}'))
+        patch.setattr(
+            "hearthline.node.engines.health.fetch_body", AsyncMock(return_value=b'{"models":[]}')
+        )
         home.runtime.spawn_task(monitor._require_model())
         await home.set_budget(FULL_WATTS, 1)
     await home.set_budget(0, 2.9)
@@ -275,7 +277,7 @@ async def test_load_ends_with_the_health_check_although_the_inspection_fails(hom
     monitor.adapter.fetch_limits = AsyncMock(side_effect=ValueError)
     with pytest.MonkeyPatch.context() as patch, pytest.raises(ValueError, match=r"^$"):
         patch.setattr(
-            "hearthline.node.health.detect_adapter", AsyncMock(return_value=monitor.adapter)
+            "hearthline.node.engines.health.detect_adapter", AsyncMock(return_value=monitor.adapter)
         )
         await monitor._inspect_engine()
     await sleep(1)
@@ -414,8 +416,10 @@ async def test_partial_cut_spares_the_stream_of_an_ollama_that_fits(node, monkey
     health, adapter = HealthMonitor(config, home.engine.record, node.runtime), OllamaAdapter(config)
     health.adapter, adapter.check_health = adapter, Mock()
     adapter.fetch_limits = AsyncMock(return_value=health.offered_limits)
-    monkeypatch.setattr("hearthline.node.health.detect_adapter", AsyncMock(return_value=adapter))
-    monkeypatch.setattr("hearthline.node.health.fetch_body", AsyncMock())
+    monkeypatch.setattr(
+        "hearthline.node.engines.health.detect_adapter", AsyncMock(return_value=adapter)
+    )
+    monkeypatch.setattr("hearthline.node.engines.health.fetch_body", AsyncMock())
     await health._inspect_engine()
     home.start_watchdog()
     await sleep(1)

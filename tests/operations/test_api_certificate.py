@@ -11,8 +11,8 @@ from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import rsa
 
 from hearthline.protocol.addresses import split_address
-from hearthline.protocol.authority import encode_key, generate_key
-from hearthline.protocol.certificates import encode_certificates
+from hearthline.protocol.pki.authority import encode_key, generate_key
+from hearthline.protocol.pki.certificates import encode_certificates
 from hearthline.testbed.cluster.ports import LOOPBACK_HOST, PortReservations
 from tests.operations.test_logs import issue_router_credentials
 from tests.support.commands import HEARTHLINE

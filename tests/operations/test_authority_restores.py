@@ -7,11 +7,11 @@ from types import SimpleNamespace
 from unittest.mock import Mock
 
 from hearthline.node import main
-from hearthline.protocol.authority import Authority, read_certificate
 from hearthline.protocol.link import Identity, Role
+from hearthline.protocol.pki.authority import Authority, read_certificate
+from hearthline.protocol.pki.trust import TRUST_FILE
+from hearthline.protocol.pki.trust_cache import attach_trust_cache
 from hearthline.protocol.tls_network import TlsNetwork
-from hearthline.protocol.trust import TRUST_FILE
-from hearthline.protocol.trust_cache import attach_trust_cache
 from hearthline.testbed.cluster.ports import LOOPBACK_HOST, PortReservations
 from tests.support.operations import invoke_command
 

@@ -12,12 +12,12 @@ import pytest
 
 from hearthline.cli._admin import AdminConfig
 from hearthline.config import load_config
-from hearthline.journal.supervisor.config import SupervisorConfig
 from hearthline.node.config import NodeConfig
-from hearthline.protocol.authority import Authority, read_certificate
-from hearthline.protocol.credentials import hash_secret
 from hearthline.protocol.link import Identity, Role
-from hearthline.protocol.trust import TrustStore
+from hearthline.protocol.pki.authority import Authority, read_certificate
+from hearthline.protocol.pki.credentials import hash_secret
+from hearthline.protocol.pki.trust import TrustStore
+from hearthline.replica.config import SupervisorConfig
 from hearthline.router.config import RouterConfig
 from tests.support.commands import HEARTHLINE, run_hearthline
 from tests.support.operations import invoke_command

@@ -4,8 +4,8 @@ import json
 
 import openai
 
-from hearthline.journal.supervisor.backups import back_up_sqlite, restore_sqlite
-from hearthline.protocol.credentials import hash_secret
+from hearthline.protocol.pki.credentials import hash_secret
+from hearthline.replica.backups import back_up_sqlite, restore_sqlite
 from tests.support.operations import administer_cluster, call_url, invoke_command
 from tests.support.sdk import build_chat_request
 from tests.support.waiting import wait_until

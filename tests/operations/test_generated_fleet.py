@@ -27,9 +27,9 @@ from hearthline.cli import main
 from hearthline.config import load_config
 from hearthline.node.config import NodeConfig
 from hearthline.node.enrolment import EnrolmentError, Renewal
-from hearthline.protocol.authority import Authority, generate_key, write_credentials
-from hearthline.protocol.credentials import create_client_context
 from hearthline.protocol.link import Identity, Role
+from hearthline.protocol.pki.authority import Authority, generate_key, write_credentials
+from hearthline.protocol.pki.credentials import create_client_context
 from hearthline.protocol.tls_network import TlsNetwork
 from hearthline.runtime import Runtime
 from hearthline.testbed.fake_engine.config import MODEL

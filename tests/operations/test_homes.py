@@ -19,9 +19,9 @@ from msgspec.structs import replace
 from hearthline.config import load_config
 from hearthline.node.config import NodeConfig
 from hearthline.node.enrolment import EnrolmentError, Renewal
-from hearthline.protocol.authority import Authority, read_certificate
 from hearthline.protocol.enrolment import Token
 from hearthline.protocol.link import Identity, Role
+from hearthline.protocol.pki.authority import Authority, read_certificate
 from hearthline.router.config import RouterConfig
 from hearthline.runtime import Runtime
 from hearthline.testbed.cluster.ports import PortReservations
@@ -215,7 +215,7 @@ def test_added_router_of_the_next_version_serves_through_running_homes(cluster, 
 def issue_expired_credential(cluster, config_path, node_id, expired_days):
     """Sign as an authority whose clock is back in the certificate's lifetime."""
     issued_at = datetime.datetime.now(datetime.UTC) - datetime.timedelta(365 + expired_days)
-    with mock.patch("hearthline.protocol.certificates.datetime") as clock:
+    with mock.patch("hearthline.protocol.pki.certificates.datetime") as clock:
         clock.datetime.now.return_value = issued_at
         Authority.load(cluster.state_directory).issue_credentials(
             config_path.with_name("credentials"), Identity(Role.NODE, node_id, "east")

@@ -9,8 +9,8 @@ from cryptography import x509
 
 from hearthline.config import ConfigError, load_config
 from hearthline.deployment import bundle, configs, installer
-from hearthline.journal.supervisor.config import SupervisorConfig
-from hearthline.journal.supervisor.credentials import read_alternative_names
+from hearthline.replica.config import SupervisorConfig
+from hearthline.replica.credentials import read_alternative_names
 from hearthline.router.config import RouterConfig
 from tests.operations.test_fleet_file import EXAMPLE_PATH, regenerate_files
 from tests.support.generated_fleet import write_api_certificate

@@ -14,15 +14,15 @@ import uvloop
 
 from hearthline.process import create_loop
 from hearthline.protocol.addresses import split_address
-from hearthline.protocol.authority import Authority
-from hearthline.protocol.credentials import (
+from hearthline.protocol.link import Identity, Role
+from hearthline.protocol.messages import Ping
+from hearthline.protocol.pki.authority import Authority
+from hearthline.protocol.pki.credentials import (
     CREDENTIAL_FILE,
     ROUTER_HOSTNAME,
     create_client_context,
     create_server_context,
 )
-from hearthline.protocol.link import Identity, Role
-from hearthline.protocol.messages import Ping
 from hearthline.protocol.tls_network import TlsNetwork
 from hearthline.testbed.cluster.ports import LOOPBACK_HOST, PortReservations
 

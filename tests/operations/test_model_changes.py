@@ -9,14 +9,14 @@ from aiohttp import web
 from yarl import URL
 
 from hearthline.cli import _admin
-from hearthline.journal.models import Canary, Model
-from hearthline.journal.registry import (
+from hearthline.registry.changes import (
     Registry,
     SetModel,
     decode_change,
     describe_change,
     split_change,
 )
+from hearthline.registry.models import Canary, Model
 from hearthline.router.admin import application
 from hearthline.router.catalogue import ModelList
 from tests.support.operations import invoke_command

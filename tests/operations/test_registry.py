@@ -7,19 +7,21 @@ import random
 
 import pytest
 
-from hearthline.journal import keys, registry_client, registry_log
-from hearthline.journal import registry as changes
-from hearthline.journal.models import Canary, Model
-from hearthline.journal.records import decode_value, encode_value
-from hearthline.journal.registry import ApiKey, Registry, RegistryError
-from hearthline.journal.registry_client import RegistryClient
-from hearthline.journal.registry_entries import RegistryCache, RegistryEntry
 from hearthline.journal.sessions import Member
-from hearthline.journal.sqlite_store import SqliteStore
 from hearthline.journal.state import JournalState
-from hearthline.journal.store import Transaction
-from hearthline.protocol.credentials import hash_secret
+from hearthline.protocol.pki.credentials import hash_secret
+from hearthline.registry import changes
+from hearthline.registry import client as registry_client
+from hearthline.registry import log as registry_log
+from hearthline.registry.changes import ApiKey, Registry, RegistryError
+from hearthline.registry.client import RegistryClient
+from hearthline.registry.entries import RegistryCache, RegistryEntry
+from hearthline.registry.models import Canary, Model
 from hearthline.runtime import Runtime
+from hearthline.store import keys
+from hearthline.store.interface import Transaction
+from hearthline.store.sqlite.store import SqliteStore
+from hearthline.store.values import decode_value, encode_value
 from tests.support.records import DelayingStore, read_all_entries, restore_entries
 
 

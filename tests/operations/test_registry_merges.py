@@ -10,18 +10,18 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.config import ConfigError, load_config
-from hearthline.journal import keys
-from hearthline.journal import registry as changes
-from hearthline.journal.models import Canary, Model
-from hearthline.journal.records import encode_value
-from hearthline.journal.registry import Registry, RegistryError, Tenant
-from hearthline.journal.registry_client import RegistryClient
-from hearthline.journal.registry_entries import RegistryCache, RegistryEntry
 from hearthline.journal.state import JournalState
-from hearthline.journal.store import Transaction
-from hearthline.protocol.credentials import hash_secret
 from hearthline.protocol.link import Identity, Role
+from hearthline.protocol.pki.credentials import hash_secret
+from hearthline.registry import changes
+from hearthline.registry.changes import Registry, RegistryError, Tenant
+from hearthline.registry.client import RegistryClient
+from hearthline.registry.entries import RegistryCache, RegistryEntry
+from hearthline.registry.models import Canary, Model
 from hearthline.runtime import Runtime
+from hearthline.store import keys
+from hearthline.store.interface import Transaction
+from hearthline.store.values import encode_value
 from hearthline.testbed.simulator.database import MemoryDatabase
 from tests.support.simulator import MemoryStore
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from hearthline.journal.registry import AddKey, CreateTenant, Registry
+from hearthline.registry.changes import AddKey, CreateTenant, Registry
 
 OLD_HASH, ROTATED_HASH, LATER_HASH = (digit * 64 for digit in "abc")
 

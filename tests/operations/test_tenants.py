@@ -11,7 +11,7 @@ from unittest import mock
 import openai
 import pytest
 
-from hearthline.protocol.credentials import hash_secret
+from hearthline.protocol.pki.credentials import hash_secret
 from tests.support.cluster import start_cluster
 from tests.support.operations import TWO_METROS, administer_cluster, call_url
 from tests.support.sdk import build_chat_request, fetch_text

@@ -14,7 +14,7 @@ import openai
 import psutil
 import pytest
 
-from hearthline.protocol.credentials import hash_secret
+from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.testbed.cluster.description import read_description
 from hearthline.testbed.cluster.entry_points import HEARTHLINE_COMMAND
 from tests.support.operations import call_url, invoke_command, read_metrics, run_program

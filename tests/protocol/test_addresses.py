@@ -2,8 +2,8 @@ import pytest
 
 from hearthline.config import ConfigError, load_config
 from hearthline.protocol.addresses import split_address
-from hearthline.protocol.authority import Authority
 from hearthline.protocol.link import Identity, Role
+from hearthline.protocol.pki.authority import Authority
 from hearthline.protocol.tls_network import TlsNetwork
 from hearthline.router.config import RouterConfig
 

@@ -5,14 +5,14 @@ from pathlib import Path
 
 import pytest
 
-from hearthline.protocol.authority import Authority, generate_key, write_credentials
-from hearthline.protocol.credentials import (
+from hearthline.protocol.link import Identity, Role
+from hearthline.protocol.pki.authority import Authority, generate_key, write_credentials
+from hearthline.protocol.pki.credentials import (
     ROUTER_HOSTNAME,
     create_client_context,
     create_server_context,
     parse_identity,
 )
-from hearthline.protocol.link import Identity, Role
 
 
 @pytest.fixture

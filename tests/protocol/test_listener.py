@@ -9,10 +9,10 @@ import time
 
 import pytest
 
-from hearthline.protocol.authority import Authority
-from hearthline.protocol.credentials import ROUTER_HOSTNAME, create_client_context
 from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.listener import Listener
+from hearthline.protocol.pki.authority import Authority
+from hearthline.protocol.pki.credentials import ROUTER_HOSTNAME, create_client_context
 from hearthline.protocol.tls_network import TlsNetwork
 
 

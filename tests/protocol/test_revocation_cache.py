@@ -2,10 +2,10 @@
 
 import shutil
 
-from hearthline.protocol.authority import Authority, read_certificate
 from hearthline.protocol.link import Identity, Role
-from hearthline.protocol.trust import TrustStore
-from hearthline.protocol.trust_cache import attach_trust_cache
+from hearthline.protocol.pki.authority import Authority, read_certificate
+from hearthline.protocol.pki.trust import TrustStore
+from hearthline.protocol.pki.trust_cache import attach_trust_cache
 
 
 def test_restarted_router_keeps_a_revocation_that_a_newer_list_lacks(tmp_path):

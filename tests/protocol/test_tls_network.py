@@ -14,8 +14,8 @@ import uvloop
 
 from hearthline.process import create_loop
 from hearthline.protocol import tls_network
-from hearthline.protocol.authority import Authority
 from hearthline.protocol.link import Identity, Role
+from hearthline.protocol.pki.authority import Authority
 from hearthline.protocol.tls_network import TlsNetwork
 from hearthline.testbed.cluster.ports import LOOPBACK_HOST, PortReservations
 

@@ -6,11 +6,11 @@ import msgspec
 import pytest
 from cryptography import x509
 
-from hearthline.protocol.authority import Authority, generate_key, read_certificate
-from hearthline.protocol.certificates import verify_chain
-from hearthline.protocol.credentials import parse_identity
 from hearthline.protocol.link import Identity, Role
-from hearthline.protocol.trust import TrustList, TrustStore
+from hearthline.protocol.pki.authority import Authority, generate_key, read_certificate
+from hearthline.protocol.pki.certificates import verify_chain
+from hearthline.protocol.pki.credentials import parse_identity
+from hearthline.protocol.pki.trust import TrustList, TrustStore
 
 ROUTER = Identity(Role.ROUTER, "r1", "denver")
 

@@ -1,9 +1,9 @@
 """A router keeps a trust list that it got only from a peer."""
 
-from hearthline.protocol.authority import Authority, read_certificate
 from hearthline.protocol.link import Identity, Role
-from hearthline.protocol.trust import TRUST_FILE, TrustStore
-from hearthline.protocol.trust_cache import attach_trust_cache
+from hearthline.protocol.pki.authority import Authority, read_certificate
+from hearthline.protocol.pki.trust import TRUST_FILE, TrustStore
+from hearthline.protocol.pki.trust_cache import attach_trust_cache
 
 
 def start_store(credentials_directory, cache_path):

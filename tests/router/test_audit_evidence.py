@@ -6,8 +6,8 @@ import pytest
 from msgspec.structs import replace
 from tokenizers import Tokenizer, models, pre_tokenizers
 
-from hearthline.journal.models import Canary, Model
 from hearthline.protocol.events import TokenCounts
+from hearthline.registry.models import Canary, Model
 from hearthline.router.audit.evidence import Answer, find_anomaly, has_diverged, score_text
 from hearthline.router.audit.token_counter import TokenCounter
 

@@ -6,9 +6,9 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import make_mocked_request
 
-from hearthline.journal.registry import ApiKey, Registry
-from hearthline.protocol.credentials import hash_secret
 from hearthline.protocol.errors import RequestError
+from hearthline.protocol.pki.credentials import hash_secret
+from hearthline.registry.changes import ApiKey, Registry
 from hearthline.router.admin.access import create_access_middleware
 from hearthline.router.admission.tenants import Tenants
 

@@ -2,8 +2,8 @@
 
 from unittest import mock
 
-from hearthline.journal.registry import Registry
 from hearthline.protocol.link import GENERATIONS_PER_ENROLMENT, SERIAL_RANDOM_BITS, Identity, Role
+from hearthline.registry.changes import Registry
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.homes import Homes
 from hearthline.runtime import Runtime

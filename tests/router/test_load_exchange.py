@@ -10,8 +10,8 @@ from hearthline.journal.space import JournalSpace
 from hearthline.journal.state import JournalState
 from hearthline.router.admission.counters import MAX_RECIPIENT_COUNT, MetroCounters
 from hearthline.router.admission.rate_limits import RateLimits
-from hearthline.router.cluster.load_exchange import send_counters
 from hearthline.router.placement.shares import SlotShares
+from hearthline.router.rpc.load_exchange import send_counters
 
 POOL = SimpleNamespace(local=SimpleNamespace(slot_count=1000))
 

@@ -7,12 +7,12 @@ import random
 import pytest
 
 from hearthline.journal.records import Mode, Outcome, RequestInfo
-from hearthline.protocol.authority import Authority
 from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.peer_messages import Method
+from hearthline.protocol.pki.authority import Authority
 from hearthline.protocol.tls_network import TlsNetwork
-from hearthline.router.cluster import peers
-from hearthline.router.cluster.queries import Answer, Operation, Query
+from hearthline.router.rpc import peers
+from hearthline.router.rpc.queries import Answer, Operation, Query
 from hearthline.runtime import Runtime
 from hearthline.testbed.cluster.ports import LOOPBACK_HOST, PortReservations
 

@@ -5,13 +5,13 @@ import contextlib
 
 import pytest
 
-from hearthline.journal import keys
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.sessions import Membership
 from hearthline.node.agent import Agent
 from hearthline.node.links import LinkManager
 from hearthline.protocol.messages import Report
 from hearthline.router.admission import tickets
+from hearthline.store import keys
 from hearthline.testbed.simulator import engine
 from hearthline.testbed.simulator.journal import SimulatedStore
 from hearthline.testbed.simulator.network import cut_routes

@@ -6,7 +6,7 @@ import json
 import pytest
 from msgspec.structs import replace
 
-from hearthline.journal.models import Model
+from hearthline.registry.models import Model
 from hearthline.testbed.outcomes import get_status
 from hearthline.testbed.scenario import Event, GpuClass, Metro, Tenant
 from tests.support.background_requests import submit_background

@@ -2,8 +2,8 @@
 
 import asyncio
 
-from hearthline.journal import keys
 from hearthline.journal.packs import get_pack_key
+from hearthline.store import keys
 from tests.support.simulator import METRO, create_cluster, create_request, run_requests
 
 

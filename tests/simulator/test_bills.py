@@ -7,9 +7,9 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from hearthline.journal import keys
 from hearthline.journal.batches import decode_usage_batch
 from hearthline.protocol.request_ids import parse_metro
+from hearthline.store import keys
 from hearthline.testbed.history import Call, RequestRecord
 from hearthline.testbed.load.transport import CallRecorder
 from hearthline.testbed.scenario import Journal, Links, Metro

@@ -5,11 +5,11 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from hearthline.journal import keys
 from hearthline.journal.records import Record
-from hearthline.router.cluster.peers import Peers
-from hearthline.router.cluster.receipts import ReceiptSender
+from hearthline.router.billing.receipts import ReceiptSender
 from hearthline.router.requests import table
+from hearthline.router.rpc.peers import Peers
+from hearthline.store import keys
 from hearthline.testbed.history import RequestRecord
 from tests.simulator.test_bills import (
     ENTRY_ROUTER,

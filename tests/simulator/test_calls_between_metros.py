@@ -5,9 +5,9 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from hearthline.journal.store import StoreUnavailableError
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.request_ids import parse_metro
+from hearthline.store.interface import StoreUnavailableError
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.scenario import Metro
 from tests.simulator.test_forwarding import ENTRY_ROUTER, create_fleet, create_requests, submit_once

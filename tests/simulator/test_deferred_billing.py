@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from hearthline.journal import keys
 from hearthline.journal.batches import decode_usage_batch
+from hearthline.store import keys
 from hearthline.testbed.history import Call
 from hearthline.testbed.load.transport import CallRecorder
 from hearthline.testbed.scenario import Journal

@@ -5,14 +5,14 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from hearthline.journal import keys
 from hearthline.journal.batches import decode_usage_batch
 from hearthline.journal.erasure_log import ErasureLog
 from hearthline.journal.outcomes import OutcomeStore
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.sessions import Membership
-from hearthline.journal.store import StoreUnavailableError
 from hearthline.protocol.errors import RequestError
+from hearthline.store import keys
+from hearthline.store.interface import StoreUnavailableError
 from hearthline.testbed.scenario import Metro
 from tests.support.journal_simulation import (
     call_router,

@@ -6,7 +6,7 @@ import copy
 import pytest
 from msgspec.structs import replace
 
-from hearthline.journal import keys
+from hearthline.store import keys
 from hearthline.testbed.simulator.random_faults import trial
 
 RETENTION_S = 400

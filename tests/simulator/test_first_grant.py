@@ -5,7 +5,6 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from hearthline.journal import keys
 from hearthline.journal.requests import RequestJournal
 from hearthline.router.failures import FLEET_BUSY, ROUTER_STALLED
 from hearthline.router.fleet.loop_lag import LoopLag
@@ -14,6 +13,7 @@ from hearthline.router.requests.driver import OwnedRequest
 from hearthline.router.requests.events import Offered
 from hearthline.router.requests.table import RequestTable
 from hearthline.router.service import RouterService
+from hearthline.store import keys
 from hearthline.testbed.scenario import Journal, Metro
 from hearthline.testbed.simulator.scheduler import Process
 from tests.support.simulator import (

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from hearthline.journal.routing import ForwardingTable, Routing
+from hearthline.registry.routing import ForwardingTable, Routing
 from hearthline.testbed.scenario import Event, Metro
 from tests.support.simulator import METRO, create_cluster, create_request, run_requests
 

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from hearthline.node.ledger import GrantRejectedError, SlotLedger
+from hearthline.node.scheduling.ledger import GrantRejectedError, SlotLedger
 from hearthline.testbed.simulator import cluster as cluster_module
 from tests.support.background_requests import (
     create_uniform_metro,

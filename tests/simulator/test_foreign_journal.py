@@ -4,13 +4,13 @@ import asyncio
 
 import pytest
 
-from hearthline.journal import keys
 from hearthline.journal.checked_store import CheckedStore
 from hearthline.journal.generation import encode_generation
-from hearthline.journal.registry import AddKey, RevokeKey
 from hearthline.journal.state import JournalState
-from hearthline.journal.store import Entry, StoreUnavailableError, Transaction
-from hearthline.protocol.credentials import hash_secret
+from hearthline.protocol.pki.credentials import hash_secret
+from hearthline.registry.changes import AddKey, RevokeKey
+from hearthline.store import keys
+from hearthline.store.interface import Entry, StoreUnavailableError, Transaction
 from hearthline.testbed.simulator.database import MemoryDatabase
 from tests.simulator.test_registry_staleness import (
     KEY_HASH,

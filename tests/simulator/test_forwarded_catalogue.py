@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from hearthline.journal.models import Model
+from hearthline.registry.models import Model
 from hearthline.router import capabilities
 from hearthline.router.requests.idempotency import LookupBudget
 from tests.simulator.test_forwarding import (

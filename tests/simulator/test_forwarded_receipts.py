@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from hearthline.router.cluster.resolver import Resolver
+from hearthline.router.lookup.resolver import Resolver
 from hearthline.testbed.simulator.network import cut_routes
 from tests.simulator.test_bills import (
     ENTRY_ROUTER,

@@ -8,10 +8,10 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from hearthline.journal.routing import ForwardingTable, Routing
 from hearthline.protocol.framing import encode_frame
 from hearthline.protocol.peer_messages import Invoke, Method
 from hearthline.protocol.request_ids import parse_metro
+from hearthline.registry.routing import ForwardingTable, Routing
 from hearthline.router.failures import ROUTER_BUSY
 from hearthline.testbed.history import Call, RequestRecord
 from hearthline.testbed.load.transport import CallRecorder
@@ -258,7 +258,7 @@ def test_earlier_owner_is_fenced():
 
 def test_audit_finds_a_key_that_ran_twice_without_the_fence(monkeypatch):
     monkeypatch.setattr(
-        "hearthline.journal.registry_client.RegistryClient.get_condition", lambda *_: (b"none", 0)
+        "hearthline.registry.client.RegistryClient.get_condition", lambda *_: (b"none", 0)
     )
     assert any("key_used_twice" in str(race_two_owners(delay_s)) for delay_s in RACE_DELAYS_S)
 

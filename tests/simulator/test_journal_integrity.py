@@ -5,12 +5,9 @@ import random
 
 import pytest
 
-from hearthline.journal import keys
-from hearthline.journal.corruption import count_corrupt_values
-from hearthline.journal.models import Canary, Model
 from hearthline.journal.packs import get_outcome_keys
-from hearthline.journal.records import encode_value
-from hearthline.journal.registry import (
+from hearthline.protocol.pki.credentials import hash_secret
+from hearthline.registry.changes import (
     AddKey,
     AddToken,
     CreateTenant,
@@ -18,9 +15,12 @@ from hearthline.journal.registry import (
     RevokeKey,
     UpdateTenant,
 )
-from hearthline.journal.registry_entries import get_shard_index
-from hearthline.journal.store import Transaction
-from hearthline.protocol.credentials import hash_secret
+from hearthline.registry.entries import get_shard_index
+from hearthline.registry.models import Canary, Model
+from hearthline.store import keys
+from hearthline.store.corruption import count_corrupt_values
+from hearthline.store.interface import Transaction
+from hearthline.store.values import encode_value
 from hearthline.testbed.scenario import Journal, Metro
 from tests.support.journal_simulation import call_router, fetch_result, run_script
 from tests.support.simulator import METRO, create_cluster, submit_request

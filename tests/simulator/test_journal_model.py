@@ -3,7 +3,7 @@ from collections import Counter
 
 import pytest
 
-from hearthline.journal.store import StoreFullError, StoreUnavailableError, Transaction
+from hearthline.store.interface import StoreFullError, StoreUnavailableError, Transaction
 from hearthline.testbed.simulator.journal import SimulatedJournal, SimulatedStore
 from hearthline.testbed.simulator.network import Host
 from hearthline.testbed.simulator.scheduler import ProcessState, Scheduler

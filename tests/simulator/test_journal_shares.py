@@ -8,8 +8,8 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.journal.space import ADMISSION_QUOTA_FRACTION
-from hearthline.journal.store import Transaction
 from hearthline.router.service import RouterService
+from hearthline.store.interface import Transaction
 from hearthline.testbed.history import Call, RequestRecord
 from hearthline.testbed.load.transport import CallRecorder
 from hearthline.testbed.scenario import GpuClass, Journal, Metro
@@ -21,7 +21,7 @@ QUOTA_BYTES = 2_400_000
 
 
 def test_flex_batch_with_long_answers_waits_for_its_share(monkeypatch):
-    monkeypatch.setattr("hearthline.journal.records._MIN_COMPRESSED_BYTES", 1 << 30)
+    monkeypatch.setattr("hearthline.store.values._MIN_COMPRESSED_BYTES", 1 << 30)
     cluster = create_cluster(
         gpu_classes=(GpuClass("fast", 1, 2, 8000, 1000, 0.0, 50, 40),),
         metros=(Metro(METRO, nodes=2, routers=1),),
@@ -92,7 +92,7 @@ def test_burst_of_flex_prompts_stays_within_its_share():
 
 
 def test_running_flex_requests_of_one_tenant_do_not_fill_the_journal(monkeypatch):
-    monkeypatch.setattr("hearthline.journal.records._MIN_COMPRESSED_BYTES", 1 << 30)
+    monkeypatch.setattr("hearthline.store.values._MIN_COMPRESSED_BYTES", 1 << 30)
     cluster = create_cluster(
         gpu_classes=(GpuClass("fast", 1, 12, 8000, 1000, 0.0, 50, 40),),
         metros=(Metro(METRO, nodes=2, routers=1),),
@@ -111,7 +111,7 @@ def test_running_flex_requests_of_one_tenant_do_not_fill_the_journal(monkeypatch
 
 
 def test_deletes_through_another_router_lower_the_writers_count(monkeypatch):
-    monkeypatch.setattr("hearthline.journal.records._MIN_COMPRESSED_BYTES", 1 << 30)
+    monkeypatch.setattr("hearthline.store.values._MIN_COMPRESSED_BYTES", 1 << 30)
     cluster = create_cluster(
         gpu_classes=(GpuClass("fast", 1, 2, 8000, 1000, 0.0, 50, 40),),
         metros=(Metro(METRO, nodes=2, routers=2),),
@@ -217,7 +217,7 @@ def test_queued_prompts_count_until_their_requests_end(is_adopted):
 def test_queued_work_runs_above_90_percent_only_if_that_frees_space(
     monkeypatch, prompt_tokens, output_tokens
 ):
-    monkeypatch.setattr("hearthline.journal.records._MIN_COMPRESSED_BYTES", 1 << 30)
+    monkeypatch.setattr("hearthline.store.values._MIN_COMPRESSED_BYTES", 1 << 30)
     cluster = create_cluster(
         gpu_classes=(GpuClass("fast", 1, 2, 8000, 1000, 0.0, 50, 40),),
         metros=(Metro(METRO, nodes=2, routers=1),),

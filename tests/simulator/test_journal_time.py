@@ -4,13 +4,13 @@ import asyncio
 
 import pytest
 
-from hearthline.journal import keys
 from hearthline.journal.batches import ExpiryBatch, get_batch_key
-from hearthline.journal.records import encode_value
-from hearthline.journal.registry import Registry
 from hearthline.journal.sessions import Member
-from hearthline.journal.store import Transaction
-from hearthline.router.cluster import registry_follower
+from hearthline.registry.changes import Registry
+from hearthline.router.registry import follower as registry_follower
+from hearthline.store import keys
+from hearthline.store.interface import Transaction
+from hearthline.store.values import encode_value
 from hearthline.testbed.scenario import Journal
 from tests.support.journal_simulation import fetch_result, run_script
 from tests.support.simulator import METRO, create_cluster, submit_request

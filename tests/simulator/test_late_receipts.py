@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from hearthline.journal import keys
 from hearthline.journal.requests import VersionedRecord
+from hearthline.store import keys
 from hearthline.testbed.history import RequestRecord
 from hearthline.testbed.simulator.network import cut_routes
 from tests.simulator.test_bills import (

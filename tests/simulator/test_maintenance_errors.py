@@ -6,7 +6,7 @@ from unittest.mock import Mock
 import pytest
 
 from hearthline.journal.batching import UsageBatcher
-from hearthline.router.cluster import journal_maintenance
+from hearthline.router import maintenance as journal_maintenance
 from hearthline.testbed.scenario import Journal
 from tests.support.journal_simulation import fetch_result, run_script
 from tests.support.simulator import create_cluster, submit_request

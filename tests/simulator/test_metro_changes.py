@@ -10,10 +10,10 @@ import pytest
 
 from hearthline.cli import forwarding
 from hearthline.cli._admin import AdminError
-from hearthline.journal.registry import Registry
 from hearthline.journal.requests import RequestJournal
-from hearthline.journal.routing import ForwardingTable, Route, Routing
-from hearthline.router.cluster.forwarding.table import TableReplica
+from hearthline.registry.changes import Registry
+from hearthline.registry.routing import ForwardingTable, Route, Routing
+from hearthline.router.metros.table import TableReplica
 from hearthline.testbed.scenario import Journal, Metro
 from tests.simulator.test_forwarding import (
     ENTRY_ROUTER,

@@ -2,8 +2,8 @@
 
 import asyncio
 
-from hearthline.journal import keys
 from hearthline.protocol.messages import UNCLAIMED_TIMEOUT_S
+from hearthline.store import keys
 from hearthline.testbed.scenario import Metro
 from hearthline.testbed.simulator.journal import SimulatedStore
 from hearthline.testbed.simulator.network import cut_routes

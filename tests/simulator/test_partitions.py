@@ -4,9 +4,9 @@ import asyncio
 
 import pytest
 
-from hearthline.journal import keys
 from hearthline.journal.records import Outcome
 from hearthline.protocol.errors import RequestError
+from hearthline.store import keys
 from hearthline.testbed.outcomes import get_status
 from hearthline.testbed.scenario import Engines, Event, Metro
 from hearthline.testbed.simulator.network import cut_routes

@@ -5,16 +5,17 @@ import contextlib
 
 import pytest
 
-from hearthline.journal import keys, outcomes, requests
+from hearthline.journal import outcomes, requests
 from hearthline.journal.records import Receipt
-from hearthline.journal.store import ABSENT, PRESENT, Transaction
 from hearthline.node.attempts import AttemptTable
-from hearthline.node.ledger import SlotLedger
+from hearthline.node.scheduling.ledger import SlotLedger
 from hearthline.node.watchdog.enforcer import Enforcer
-from hearthline.router.cluster.receipts import ReceiptSender
-from hearthline.router.cluster.recovery import Recovery
+from hearthline.router.billing.receipts import ReceiptSender
+from hearthline.router.failover.recovery import Recovery
 from hearthline.router.placement.placer import Placer
 from hearthline.router.requests import driver, events, state
+from hearthline.store import keys
+from hearthline.store.interface import ABSENT, PRESENT, Transaction
 from hearthline.testbed.scenario import Event
 from hearthline.testbed.simulator.audit import Audit
 from hearthline.testbed.simulator.network import Host

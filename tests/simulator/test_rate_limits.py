@@ -10,8 +10,8 @@ from msgspec.structs import replace
 from hearthline.protocol.peer_messages import Method
 from hearthline.router.admission.rate_limits import RateLimits
 from hearthline.router.admission.tenants import Tenants
-from hearthline.router.cluster.forwarding.owner import Owner
 from hearthline.router.failures import ROUTER_BUSY
+from hearthline.router.forwarding.owner import Owner
 from hearthline.testbed.scenario import Metro
 from tests.simulator.test_blame_evidence import submit_background
 from tests.simulator.test_crash_isolation import GPU_CLASS

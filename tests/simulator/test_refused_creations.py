@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from hearthline.journal import keys
+from hearthline.store import keys
 from hearthline.testbed.scenario import Metro
 from tests.simulator.test_forwarding import create_requests, set_weights, submit_once
 from tests.simulator.test_overlap import measure_overlap_s

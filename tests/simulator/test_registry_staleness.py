@@ -5,13 +5,13 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from hearthline.journal.registry import AddKey, CreateTenant, RevokeHome, RevokeKey
-from hearthline.journal.store import Transaction
-from hearthline.protocol.credentials import hash_secret
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.peer_messages import Method
+from hearthline.protocol.pki.credentials import hash_secret
+from hearthline.registry.changes import AddKey, CreateTenant, RevokeHome, RevokeKey
 from hearthline.router.config import TenantConfig
 from hearthline.router.service import RouterService
+from hearthline.store.interface import Transaction
 from hearthline.testbed.scenario import Metro
 from tests.simulator.test_forwarding import ENTRY_ROUTER, create_fleet, create_requests, submit_once
 from tests.support.journal_simulation import call_router, replace_machine, run_script

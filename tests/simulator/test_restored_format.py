@@ -4,12 +4,12 @@ import asyncio
 
 import pytest
 
-from hearthline.journal import keys
 from hearthline.journal.generation import encode_generation
-from hearthline.journal.records import encode_value
-from hearthline.journal.registry import AddKey, Registry
 from hearthline.journal.sessions import Member
-from hearthline.journal.store import Transaction
+from hearthline.registry.changes import AddKey, Registry
+from hearthline.store import keys
+from hearthline.store.interface import Transaction
+from hearthline.store.values import encode_value
 from tests.simulator.test_forwarding import create_fleet
 from tests.simulator.test_registry_staleness import (
     KEY_HASH,

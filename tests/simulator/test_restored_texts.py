@@ -7,8 +7,8 @@ from unittest.mock import AsyncMock
 import pytest
 from msgspec.structs import replace
 
-from hearthline.journal import keys
 from hearthline.journal.delivery_log import DeliveryLog
+from hearthline.store import keys
 from tests.support.journal_simulation import fetch_result, restore_database, run_script
 from tests.support.simulator import METRO, create_cluster, make_call, submit_request
 

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from hearthline.journal import keys
+from hearthline.store import keys
 from tests.support.journal_simulation import (
     delete_and_restore,
     fetch_result,

@@ -4,11 +4,11 @@ import asyncio
 
 import pytest
 
-from hearthline.journal import keys
 from hearthline.journal.requests import RequestJournal
-from hearthline.journal.store import StoreUnavailableError
 from hearthline.protocol.messages import Cancel, Directory, Hello, Ping, Report, Welcome
 from hearthline.router.requests.events import ClientLeft
+from hearthline.store import keys
+from hearthline.store.interface import StoreUnavailableError
 from hearthline.testbed.history import FaultRecord
 from hearthline.testbed.outcomes import get_status
 from hearthline.testbed.scenario import Event, Metro

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from hearthline.journal import keys
+from hearthline.store import keys
 from hearthline.testbed.outcomes import get_status
 from hearthline.testbed.scenario import Metro
 from tests.support.simulator import METRO, create_cluster, submit_request

@@ -5,12 +5,12 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from hearthline.journal import keys
 from hearthline.journal.records import Mode
 from hearthline.journal.requests import RequestJournal
-from hearthline.journal.store import QueueTimeoutError
 from hearthline.protocol.messages import Finish
 from hearthline.router.service import RouterService
+from hearthline.store import keys
+from hearthline.store.interface import QueueTimeoutError
 from hearthline.testbed.scenario import Event, Links, Metro
 from hearthline.testbed.simulator.journal import SimulatedStore
 from tests.support.simulator import (

@@ -5,13 +5,13 @@ import functools
 
 import pytest
 
-from hearthline.journal import keys
-from hearthline.journal.records import encode_value
-from hearthline.journal.registry import Registry
-from hearthline.journal.routing import Route
 from hearthline.journal.sessions import Member
-from hearthline.journal.store import Transaction
+from hearthline.registry.changes import Registry
+from hearthline.registry.routing import Route
 from hearthline.router.requests.interfaces import Submission
+from hearthline.store import keys
+from hearthline.store.interface import Transaction
+from hearthline.store.values import encode_value
 from hearthline.testbed.scenario import Journal
 from hearthline.testbed.simulator import api
 from tests.support.journal_simulation import call_router, fetch_result, run_script
@@ -30,7 +30,7 @@ def test_history_is_stored_until_a_delete(monkeypatch, held_ratio, metro):
         return Submission(*arguments, **fields | {"route": Route(metro=metro)}, history=HISTORY)
 
     monkeypatch.setattr(api, "Submission", create_submission)
-    monkeypatch.setattr("hearthline.journal.records._MIN_COMPRESSED_BYTES", 1 << 30)
+    monkeypatch.setattr("hearthline.store.values._MIN_COMPRESSED_BYTES", 1 << 30)
     cluster = create_cluster()
     router_id, program = next(iter(cluster.routers.items()))
     database = cluster.journals[METRO].database

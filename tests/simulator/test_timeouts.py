@@ -5,8 +5,8 @@ import contextlib
 
 import pytest
 
-from hearthline.journal import keys
 from hearthline.router.requests.state import READER_TIMEOUT_S
+from hearthline.store import keys
 from hearthline.testbed.history import Call, RequestRecord
 from hearthline.testbed.load.transport import CallRecorder
 from hearthline.testbed.scenario import Engines, Event

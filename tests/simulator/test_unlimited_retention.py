@@ -2,7 +2,7 @@ import asyncio
 import logging
 import math
 
-from hearthline.journal import keys
+from hearthline.store import keys
 from hearthline.testbed.scenario import Journal
 from tests.support.journal_simulation import fetch_result, run_script
 from tests.support.simulator import METRO, create_cluster, submit_request

@@ -6,7 +6,7 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from hearthline.node.ledger import GrantRejectedError
+from hearthline.node.scheduling.ledger import GrantRejectedError
 from hearthline.protocol.messages import StopReason
 from hearthline.testbed.simulator import cluster as cluster_module
 from tests.simulator.test_blame import report_crash

@@ -2,9 +2,9 @@
 
 from msgspec.structs import replace
 
-from hearthline.journal import keys
-from hearthline.journal.corruption import decode_entry
 from hearthline.journal.records import Record
+from hearthline.store import keys
+from hearthline.store.corruption import decode_entry
 from hearthline.testbed.history import Call, RequestRecord
 from hearthline.testbed.load.transport import CallRecorder
 from hearthline.testbed.scenario import GpuClass, Metro

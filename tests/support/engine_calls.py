@@ -6,9 +6,9 @@ import json
 import re
 from pathlib import Path
 
-from hearthline.node.engine import HttpEngine
 from hearthline.node.engine_record import EngineRecord
-from hearthline.node.kinds import create_adapter
+from hearthline.node.engines.adapters import create_adapter
+from hearthline.node.engines.client import HttpEngine
 from hearthline.runtime import Runtime
 from tests.support.node import build_engine_config
 

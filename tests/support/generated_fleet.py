@@ -14,8 +14,8 @@ import openai
 import tomli_w
 
 from hearthline.config import ConfigError
-from hearthline.protocol.authority import Authority
 from hearthline.protocol.link import Identity, Role
+from hearthline.protocol.pki.authority import Authority
 from hearthline.testbed.cluster.ports import PORT_RANGE, PortReservations
 from hearthline.testbed.fake_engine.config import MODEL
 from tests.support.commands import HEARTHLINE

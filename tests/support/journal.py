@@ -21,10 +21,17 @@ import psutil
 import tomli_w
 
 from hearthline.config import load_config
-from hearthline.journal.checksums import remove_checksum
 from hearthline.journal.config import JournalConfig
-from hearthline.journal.etcd.maintenance import call_method
-from hearthline.journal.store import (
+from hearthline.journal.stores import open_store
+from hearthline.replica import operations
+from hearthline.replica.config import SupervisorConfig
+from hearthline.replica.credentials import issue_journal_credentials
+from hearthline.replica.disk import ReplicaDisk
+from hearthline.replica.group import Group
+from hearthline.replica.programs import find_etcd
+from hearthline.store.checksums import remove_checksum
+from hearthline.store.etcd.maintenance import call_method
+from hearthline.store.interface import (
     ABSENT,
     BATCH_DELAY_S,
     Store,
@@ -32,14 +39,7 @@ from hearthline.journal.store import (
     Transaction,
     select_prefix,
 )
-from hearthline.journal.stores import open_store
-from hearthline.journal.supervisor import operations
-from hearthline.journal.supervisor.config import SupervisorConfig
-from hearthline.journal.supervisor.credentials import issue_journal_credentials
-from hearthline.journal.supervisor.disk import ReplicaDisk
-from hearthline.journal.supervisor.group import Group
-from hearthline.journal.supervisor.programs import find_etcd
-from hearthline.journal.witness.messages import TICK_INTERVAL_S, Phase, SupervisorStatus
+from hearthline.store.witness.messages import TICK_INTERVAL_S, Phase, SupervisorStatus
 from hearthline.testbed.cluster import slow_disk
 from hearthline.testbed.cluster.ports import LOOPBACK_HOST, PortReservations
 from tests.support.commands import HEARTHLINE

@@ -3,9 +3,9 @@
 import asyncio
 
 from hearthline.journal.erasure_log import ErasureLogs
-from hearthline.journal.revocation_log import RevocationLog
-from hearthline.journal.store import Transaction
 from hearthline.protocol.errors import RequestError
+from hearthline.registry.revocation_log import RevocationLog
+from hearthline.store.interface import Transaction
 from tests.support.simulator import METRO, create_cluster, submit_request
 
 

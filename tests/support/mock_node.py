@@ -7,8 +7,6 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from hearthline.protocol.addresses import split_address
-from hearthline.protocol.authority import Authority
-from hearthline.protocol.credentials import ROUTER_HOSTNAME, create_client_context
 from hearthline.protocol.framing import FrameDecoder, encode_frame
 from hearthline.protocol.link import Identity, Message, Role
 from hearthline.protocol.messages import (
@@ -27,6 +25,8 @@ from hearthline.protocol.messages import (
     Stopped,
     StopReason,
 )
+from hearthline.protocol.pki.authority import Authority
+from hearthline.protocol.pki.credentials import ROUTER_HOSTNAME, create_client_context
 from hearthline.testbed.fake_engine.config import MODEL
 from tests.support.waiting import wait_for_result
 

@@ -2,27 +2,19 @@
 
 import contextlib
 
-from hearthline.journal import keys
 from hearthline.journal.batching import UsageBatcher
 from hearthline.journal.clock import ClockReading
 from hearthline.journal.config import JournalConfig
-from hearthline.journal.records import (
-    Mode,
-    Outcome,
-    Prompt,
-    Record,
-    RequestInfo,
-    UsageRecord,
-    Work,
-    encode_value,
-)
+from hearthline.journal.records import Mode, Outcome, Prompt, Record, RequestInfo, UsageRecord, Work
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.sessions import Member
 from hearthline.journal.state import JournalState
-from hearthline.journal.store import KeyRange, Transaction, select_prefix
 from hearthline.journal.stores import open_store
 from hearthline.journal.usage_export import UsageReader
 from hearthline.protocol.request_ids import format_request_id
+from hearthline.store import keys
+from hearthline.store.interface import KeyRange, Transaction, select_prefix
+from hearthline.store.values import encode_value
 
 RETENTION_S = 3600.0
 RECORD = Record("a", 1, "home-1")

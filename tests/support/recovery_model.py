@@ -11,9 +11,9 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from hearthline.journal.supervisor import rules
-from hearthline.journal.supervisor.state import Entropy, ReplicaState, create_first_epoch
-from hearthline.journal.witness.histories import Histories, merge_histories
+from hearthline.replica import rules
+from hearthline.replica.state import Entropy, ReplicaState, create_first_epoch
+from hearthline.store.witness.histories import Histories, merge_histories
 from tests.support.raft_model import Entry, Member, RaftDisk, RaftProcess
 
 ROUND_S = 1.25

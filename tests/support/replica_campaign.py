@@ -13,9 +13,9 @@ from collections.abc import AsyncIterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from hearthline.journal.supervisor.disk import ReplicaDisk
-from hearthline.journal.supervisor.group import Group
-from hearthline.journal.witness.messages import Phase
+from hearthline.replica.disk import ReplicaDisk
+from hearthline.replica.group import Group
+from hearthline.store.witness.messages import Phase
 from tests.support.journal import ReplicaGroup, WriteLoad, start_router_load
 from tests.support.replica_faults import ReplicaFaultInjector
 

@@ -16,7 +16,7 @@ from pathlib import Path
 
 import psutil
 
-from hearthline.journal.supervisor.disk import ReplicaDisk
+from hearthline.replica.disk import ReplicaDisk
 from tests.support.journal import BLOCK_BYTES, ReplicaGroup, corrupt_value
 
 _MAX_BACKUP_COUNT = 6

@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
-from hearthline.journal.store import StoreUnavailableError
+from hearthline.store.interface import StoreUnavailableError
 from hearthline.testbed.checker import check_history
 from hearthline.testbed.faults import FaultRunner
 from hearthline.testbed.history import Call, FaultRecord, History, RequestRecord

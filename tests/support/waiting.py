@@ -7,7 +7,7 @@ import time
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
-from hearthline.journal.store import StoreUnavailableError
+from hearthline.store.interface import StoreUnavailableError
 
 WAIT_TIMEOUT_S = 60.0
 _BACKOFF_FRACTION = 0.03

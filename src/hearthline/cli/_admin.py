@@ -19,9 +19,9 @@ from click.core import ParameterSource
 from hearthline.cli._options import state_directory_option
 from hearthline.config import ConfigError, load_config
 from hearthline.deployment.admin_config import AdminConfig
-from hearthline.journal.registry import Change, split_change
-from hearthline.protocol.credentials import read_admin_token
-from hearthline.protocol.trust import TrustStore, create_https_context
+from hearthline.protocol.pki.credentials import read_admin_token
+from hearthline.protocol.pki.trust import TrustStore, create_https_context
+from hearthline.registry.changes import Change, split_change
 
 _CALL_TIMEOUT_S = 5.0
 _MAX_THREAD_COUNT = 32

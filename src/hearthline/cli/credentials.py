@@ -12,12 +12,12 @@ from hearthline.cli._errors import convert_errors
 from hearthline.config import Config, ConfigError, Name, load_config
 from hearthline.deployment.published_lists import track_published_lists
 from hearthline.deployment.revocation import revoke_holder
-from hearthline.journal.supervisor.credentials import get_journal_authority_directory
-from hearthline.protocol.authority import AUTHORITY_KEY_FILE, Authority, RotationStep
-from hearthline.protocol.credentials import generate_admin_token, hash_secret
 from hearthline.protocol.files import write_private_file
 from hearthline.protocol.link import Identity, Role
-from hearthline.protocol.trust import TRUST_FILE
+from hearthline.protocol.pki.authority import AUTHORITY_KEY_FILE, Authority, RotationStep
+from hearthline.protocol.pki.credentials import generate_admin_token, hash_secret
+from hearthline.protocol.pki.trust import TRUST_FILE
+from hearthline.replica.credentials import get_journal_authority_directory
 
 
 class Holder(Config, frozen=True):

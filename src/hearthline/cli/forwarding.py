@@ -10,8 +10,8 @@ import msgspec
 from hearthline.cli import _admin
 from hearthline.cli._admin import AdminError, ConflictError, MetroClient, UnavailableError
 from hearthline.config import ConfigError
-from hearthline.journal.registry import MergeForwardingTable, split_change
-from hearthline.journal.routing import MAX_ROUTING_COUNT, ForwardingTable, Routing
+from hearthline.registry.changes import MergeForwardingTable, split_change
+from hearthline.registry.routing import MAX_ROUTING_COUNT, ForwardingTable, Routing
 from hearthline.router.admin.schema import ForwardingState
 
 _MAX_CONFLICT_COUNT = 20

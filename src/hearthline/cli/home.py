@@ -21,12 +21,12 @@ from hearthline.deployment.bundle import HOME_UNITS, build_systemd_files
 from hearthline.deployment.configs import format_node_config
 from hearthline.deployment.fleet_file import DEFAULT_STATE_DIRECTORY
 from hearthline.deployment.installer import Installer
-from hearthline.journal.models import Quarantine
-from hearthline.journal.registry import AddToken, DrainHome, ReleaseHome, RevokeHome
 from hearthline.node.config import NodeConfig, load_node_config
 from hearthline.node.enrolment import decode_token, enrol_home
-from hearthline.protocol.credentials import hash_secret
 from hearthline.protocol.enrolment import Token
+from hearthline.protocol.pki.credentials import hash_secret
+from hearthline.registry.changes import AddToken, DrainHome, ReleaseHome, RevokeHome
+from hearthline.registry.models import Quarantine
 from hearthline.router.admin.schema import Overview
 from hearthline.runtime import Runtime
 

@@ -8,12 +8,12 @@ import click
 
 from hearthline.cli.credentials import Holder
 from hearthline.config import ConfigError, load_config
-from hearthline.journal.supervisor import backups, operations
-from hearthline.journal.supervisor.config import SupervisorConfig
-from hearthline.journal.supervisor.credentials import check_new_authority, issue_journal_credentials
-from hearthline.journal.supervisor.server import serve_replica
-from hearthline.journal.witness.messages import SupervisorStatus
 from hearthline.process import run_until_signal
+from hearthline.replica import backups, operations
+from hearthline.replica.config import SupervisorConfig
+from hearthline.replica.credentials import check_new_authority, issue_journal_credentials
+from hearthline.replica.server import serve_replica
+from hearthline.store.witness.messages import SupervisorStatus
 
 _ConfigLoader = Callable[[], SupervisorConfig]
 _DIRECTORY = click.Path(file_okay=False, resolve_path=True, path_type=Path)

@@ -9,8 +9,8 @@ import click
 from hearthline.cli import _admin
 from hearthline.cli._admin import AdminError, MetroClient
 from hearthline.config import load_config
-from hearthline.journal.registry import KEY_ID_LENGTH, AddKey, RevokeKey
-from hearthline.protocol.credentials import generate_api_key, hash_secret
+from hearthline.protocol.pki.credentials import generate_api_key, hash_secret
+from hearthline.registry.changes import KEY_ID_LENGTH, AddKey, RevokeKey
 from hearthline.router.admin.schema import Readiness
 
 _key_hash_option = click.option(

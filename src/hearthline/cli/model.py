@@ -14,11 +14,11 @@ import msgspec
 from hearthline.cli import _admin
 from hearthline.cli._admin import MetroClient
 from hearthline.config import ConfigError, load_config
-from hearthline.journal.models import MAX_CANARY_COUNT, Canary, Capability, Model
-from hearthline.journal.registry import Registry, SetModel
-from hearthline.node.chunks import EngineError
-from hearthline.node.kinds.ollama import OllamaAdapter
-from hearthline.node.kinds.ollama_chat import OllamaStreamDecoder, translate_request
+from hearthline.node.engines.chunks import EngineError
+from hearthline.node.engines.ollama.adapter import OllamaAdapter
+from hearthline.node.engines.ollama.chat import OllamaStreamDecoder, translate_request
+from hearthline.registry.changes import Registry, SetModel
+from hearthline.registry.models import MAX_CANARY_COUNT, Canary, Capability, Model
 from hearthline.router.admin.schema import ForwardingState
 from hearthline.router.audit.evidence import CANARY_TOKENS, get_message_text
 from hearthline.router.catalogue import ModelList

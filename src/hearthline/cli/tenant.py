@@ -5,7 +5,7 @@ import click
 from hearthline.cli import _admin
 from hearthline.cli._admin import MetroClient
 from hearthline.config import load_config
-from hearthline.journal.registry import KEY_ID_LENGTH, CreateTenant, Registry, UpdateTenant
+from hearthline.registry.changes import KEY_ID_LENGTH, CreateTenant, Registry, UpdateTenant
 
 _weight_option = click.option("--weight", type=float, help="Relative share of an overloaded fleet.")
 _rate_option = click.option(

@@ -16,8 +16,8 @@ from hearthline.deployment.fleet_file import (
     Machine,
     format_address,
 )
-from hearthline.journal.supervisor.config import ReplicaConfig, SupervisorConfig
 from hearthline.node.config import NodeConfig
+from hearthline.replica.config import ReplicaConfig, SupervisorConfig
 from hearthline.router.config import AdminToken, RouterConfig, list_other_metros
 
 ADMIN_TOKEN_FILE = "admin-token"

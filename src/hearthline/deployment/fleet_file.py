@@ -9,8 +9,8 @@ import msgspec
 from msgspec.structs import force_setattr, replace
 
 from hearthline.config import Config, Name
-from hearthline.journal.supervisor.config import REPLICA_COUNTS
 from hearthline.protocol.addresses import check_addresses
+from hearthline.replica.config import REPLICA_COUNTS
 from hearthline.router.config import Scope
 
 DEFAULT_STATE_DIRECTORY = "/var/lib/hearthline"

@@ -24,24 +24,24 @@ from hearthline.deployment.configs import ADMIN_TOKEN_FILE
 from hearthline.deployment.fleet_file import Entry, FleetFile, Machine
 from hearthline.deployment.home_addresses import HomeAddresses, update_home_addresses
 from hearthline.deployment.revocation import revoke_holder
-from hearthline.journal.supervisor.config import SupervisorConfig
-from hearthline.journal.supervisor.credentials import (
-    JOURNAL_HOSTNAME,
-    get_journal_authority_directory,
-)
 from hearthline.protocol.addresses import split_address
-from hearthline.protocol.authority import AUTHORITY_KEY_FILE, CREDENTIAL_LIFETIME, Authority
-from hearthline.protocol.certificates import is_signed_by, list_alternative_names
-from hearthline.protocol.credentials import (
+from hearthline.protocol.files import update_private_file
+from hearthline.protocol.link import Identity, Role
+from hearthline.protocol.pki.authority import AUTHORITY_KEY_FILE, CREDENTIAL_LIFETIME, Authority
+from hearthline.protocol.pki.certificates import is_signed_by, list_alternative_names
+from hearthline.protocol.pki.credentials import (
     AUTHORITY_FILE,
     CREDENTIAL_FILE,
     generate_admin_token,
     hash_secret,
     read_admin_token,
 )
-from hearthline.protocol.files import update_private_file
-from hearthline.protocol.link import Identity, Role
-from hearthline.protocol.trust import TRUST_FILE
+from hearthline.protocol.pki.trust import TRUST_FILE
+from hearthline.replica.config import SupervisorConfig
+from hearthline.replica.credentials import (
+    JOURNAL_HOSTNAME,
+    get_journal_authority_directory,
+)
 from hearthline.router.config import AdminToken, Scope
 
 _MANIFEST_FILE = "manifest.json"

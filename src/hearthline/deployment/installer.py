@@ -16,14 +16,14 @@ from cryptography import x509
 
 from hearthline.config import ConfigError, load_config
 from hearthline.deployment import bundle, configs
-from hearthline.journal.supervisor.config import SupervisorConfig
-from hearthline.journal.supervisor.disk import ReplicaDisk
-from hearthline.journal.supervisor.snapshots import DATABASE_PATH
 from hearthline.protocol.addresses import split_address
-from hearthline.protocol.certificates import is_signed_by
-from hearthline.protocol.credentials import AUTHORITY_FILE
 from hearthline.protocol.files import update_private_file, write_private_file
-from hearthline.protocol.trust import TRUST_FILE, TrustList
+from hearthline.protocol.pki.certificates import is_signed_by
+from hearthline.protocol.pki.credentials import AUTHORITY_FILE
+from hearthline.protocol.pki.trust import TRUST_FILE, TrustList
+from hearthline.replica.config import SupervisorConfig
+from hearthline.replica.disk import ReplicaDisk
+from hearthline.replica.snapshots import DATABASE_PATH
 from hearthline.router.config import RouterConfig
 
 _READY_TIMEOUT_S = 300.0

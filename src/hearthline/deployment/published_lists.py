@@ -11,9 +11,9 @@ from pathlib import Path
 
 from cryptography import x509
 
-from hearthline.protocol.authority import Authority
 from hearthline.protocol.files import update_private_file
-from hearthline.protocol.trust import TRUST_FILE
+from hearthline.protocol.pki.authority import Authority
+from hearthline.protocol.pki.trust import TRUST_FILE
 
 _logger = logging.getLogger(__name__)
 

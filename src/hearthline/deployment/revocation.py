@@ -5,9 +5,9 @@ from pathlib import Path
 
 from cryptography import x509
 
-from hearthline.journal.supervisor.credentials import get_journal_authority_directory
-from hearthline.protocol.authority import Authority
-from hearthline.protocol.trust import TRUST_FILE
+from hearthline.protocol.pki.authority import Authority
+from hearthline.protocol.pki.trust import TRUST_FILE
+from hearthline.replica.credentials import get_journal_authority_directory
 
 
 def revoke_holder(

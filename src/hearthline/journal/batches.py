@@ -8,11 +8,12 @@ import zlib
 from collections.abc import Sequence
 from typing import Any
 
-from hearthline.journal import keys
-from hearthline.journal.corruption import decode_entry
-from hearthline.journal.records import Stored, UsageRecord, encode_value
-from hearthline.journal.scans import read_pages
-from hearthline.journal.store import Entry, KeyRange, Store, Transaction, select_prefix
+from hearthline.journal.records import UsageRecord
+from hearthline.store import keys
+from hearthline.store.corruption import decode_entry
+from hearthline.store.interface import Entry, KeyRange, Store, Transaction, select_prefix
+from hearthline.store.scans import read_pages
+from hearthline.store.values import Stored, encode_value
 
 WINDOW_SIZE = 256
 """The most batch numbers that one search reads or one transaction deletes."""

@@ -10,7 +10,6 @@ import itertools
 import math
 from collections.abc import Sequence
 
-from hearthline.journal import keys
 from hearthline.journal.batches import (
     BatchPosition,
     ExpiryBatch,
@@ -21,19 +20,13 @@ from hearthline.journal.batches import (
 )
 from hearthline.journal.claims import BucketPut, plan_bucket_puts
 from hearthline.journal.clock import MAX_STEP_S, decode_reading
-from hearthline.journal.corruption import decode_entry
 from hearthline.journal.packs import get_pack_key, plan_packing
-from hearthline.journal.records import (
-    HISTORY_MARGIN_FRACTION,
-    Hold,
-    PendingUsage,
-    TextState,
-    encode_value,
-)
-from hearthline.journal.scans import select_after
+from hearthline.journal.records import HISTORY_MARGIN_FRACTION, Hold, PendingUsage, TextState
 from hearthline.journal.sessions import SESSION_TIMEOUT_S
 from hearthline.journal.state import JournalState
-from hearthline.journal.store import (
+from hearthline.store import keys
+from hearthline.store.corruption import decode_entry
+from hearthline.store.interface import (
     MAX_TRANSACTION_BYTES,
     Entry,
     KeyRange,
@@ -41,6 +34,8 @@ from hearthline.journal.store import (
     Store,
     Transaction,
 )
+from hearthline.store.scans import select_after
+from hearthline.store.values import encode_value
 
 RESUME_HOLD_S = 30.0
 """How long a `Hold.RESUME` lasts, so that a resumed stream needs no second usage record."""

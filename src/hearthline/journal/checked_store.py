@@ -2,10 +2,16 @@
 
 from msgspec.structs import replace
 
-from hearthline.journal import keys
 from hearthline.journal.generation import check_metro, is_registered, record_renaming
 from hearthline.journal.state import JournalState
-from hearthline.journal.store import Result, Store, StoreStatus, StoreUnavailableError, Transaction
+from hearthline.store import keys
+from hearthline.store.interface import (
+    Result,
+    Store,
+    StoreStatus,
+    StoreUnavailableError,
+    Transaction,
+)
 
 
 class CheckedStore:

@@ -13,11 +13,12 @@ from typing import NamedTuple, TypeAlias
 
 import msgspec
 
-from hearthline.journal import keys
 from hearthline.journal.batches import find_first_batch, get_batch_key
-from hearthline.journal.corruption import decode_entry
-from hearthline.journal.records import CorruptValueError, IdempotencyClaim, encode_value
-from hearthline.journal.store import Entry, Store, Transaction
+from hearthline.journal.records import IdempotencyClaim
+from hearthline.store import keys
+from hearthline.store.corruption import decode_entry
+from hearthline.store.interface import Entry, Store, Transaction
+from hearthline.store.values import CorruptValueError, encode_value
 
 BUCKET_COUNT = 1 << 15
 """Part of the stored format."""

@@ -6,13 +6,13 @@ value, and by at most `MAX_STEP_S`. So it never runs fast, and it stops during a
 
 import math
 
-from hearthline.journal import keys
 from hearthline.journal.batches import ExpiryBatch, get_batch_key, read_next_position
-from hearthline.journal.corruption import decode_entry
-from hearthline.journal.records import Stored, encode_value
 from hearthline.journal.state import JournalState
-from hearthline.journal.store import ABSENT, Entry, Store, StoreFullError, Transaction
 from hearthline.runtime import Runtime
+from hearthline.store import keys
+from hearthline.store.corruption import decode_entry
+from hearthline.store.interface import ABSENT, Entry, Store, StoreFullError, Transaction
+from hearthline.store.values import Stored, encode_value
 
 MAX_STEP_S = 1.0
 """A reading plus this is an upper bound on the journal time of every earlier commit."""

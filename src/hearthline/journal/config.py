@@ -6,7 +6,7 @@ from typing import Annotated
 import msgspec
 
 from hearthline.config import Config, PositiveFloat, PositiveInt
-from hearthline.journal.etcd.security import check_url_security
+from hearthline.store.etcd.security import check_url_security
 
 DEFAULT_RETENTION_S = 3600.0
 DEFAULT_QUOTA_BYTES = 12 << 30

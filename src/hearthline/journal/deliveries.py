@@ -10,7 +10,6 @@ from typing import NamedTuple, TypeAlias
 
 from msgspec.structs import replace
 
-from hearthline.journal import keys
 from hearthline.journal.records import (
     Hold,
     Mode,
@@ -19,9 +18,10 @@ from hearthline.journal.records import (
     Receipt,
     TextState,
     UsageRecord,
-    encode_value,
 )
 from hearthline.protocol.events import decode_usage
+from hearthline.store import keys
+from hearthline.store.values import encode_value
 
 _PROMPT_RECEIPT_S = 30.0
 """A later receipt does not end a hold. That would prolong the retention, which starts then."""

@@ -10,13 +10,13 @@ import itertools
 import math
 from collections import OrderedDict, deque
 
-from hearthline.journal import keys
 from hearthline.journal.batching import TEXT_RETENTION_S
 from hearthline.journal.erasure_log import MAX_REMEMBERED_ERASURES, Erasure, ErasureLog
 from hearthline.journal.records import Receipt, RequestInfo
-from hearthline.journal.scans import PAGE_SIZE
 from hearthline.journal.state import JournalState
-from hearthline.journal.store import Store, Transaction
+from hearthline.store import keys
+from hearthline.store.interface import Store, Transaction
+from hearthline.store.scans import PAGE_SIZE
 
 
 class DeliveryLog:

@@ -7,13 +7,13 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from hearthline.journal.erasure_log import MAX_REMEMBERED_ERASURES, Erasure, ErasureLog
-from hearthline.journal.local_database import (
+from hearthline.protocol.files import sync_directory
+from hearthline.store.local_database import (
     append_checksum,
     is_damage_error,
     open_database,
     read_intact_rows,
 )
-from hearthline.protocol.files import sync_directory
 
 _FILE_ERRORS = (OSError, ValueError, TypeError, sqlite3.Error)
 _SCHEMA = (

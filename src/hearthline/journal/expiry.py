@@ -4,16 +4,16 @@ import asyncio
 import math
 from typing import NamedTuple
 
-from hearthline.journal import keys
 from hearthline.journal.batches import (
     ExpiryBatch,
     find_first_batch,
     get_batch_key,
     parse_batch_number,
 )
-from hearthline.journal.corruption import decode_entry
-from hearthline.journal.scans import PAGE_SIZE, read_pages
-from hearthline.journal.store import KeyRange, Store, Transaction
+from hearthline.store import keys
+from hearthline.store.corruption import decode_entry
+from hearthline.store.interface import KeyRange, Store, Transaction
+from hearthline.store.scans import PAGE_SIZE, read_pages
 
 
 class ExpiryBound(NamedTuple):

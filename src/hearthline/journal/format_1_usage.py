@@ -16,11 +16,9 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from hearthline.journal import keys
 from hearthline.journal.batches import get_batch_key
 from hearthline.journal.batching import TEXT_RETENTION_S
 from hearthline.journal.clock import MAX_STEP_S
-from hearthline.journal.corruption import decode_entry
 from hearthline.journal.deliveries import raise_open_bill, reduce_usage
 from hearthline.journal.expiry import ExpiryBound
 from hearthline.journal.records import (
@@ -30,13 +28,14 @@ from hearthline.journal.records import (
     PendingUsage,
     Receipt,
     RequestInfo,
-    Stored,
     UsageRecord,
-    encode_value,
 )
-from hearthline.journal.scans import PAGE_SIZE, read_pages
 from hearthline.journal.sessions import SESSION_TIMEOUT_S
-from hearthline.journal.store import Entry, Store, Transaction, select_prefix
+from hearthline.store import keys
+from hearthline.store.corruption import decode_entry
+from hearthline.store.interface import Entry, Store, Transaction, select_prefix
+from hearthline.store.scans import PAGE_SIZE, read_pages
+from hearthline.store.values import Stored, encode_value
 
 
 class DeferredUsage(Stored, frozen=True):

@@ -12,11 +12,11 @@ accepted is then older than the key too, so `Generation.restored_revision` repla
 
 from msgspec.structs import replace
 
-from hearthline.journal import keys
 from hearthline.journal.batches import decode_position, decode_usage_batch, get_batch_key
-from hearthline.journal.corruption import decode_entry
-from hearthline.journal.records import Stored, encode_value
-from hearthline.journal.store import (
+from hearthline.protocol.request_ids import parse_prefix_metro
+from hearthline.store import keys
+from hearthline.store.corruption import decode_entry
+from hearthline.store.interface import (
     Entry,
     KeyRange,
     Result,
@@ -25,7 +25,7 @@ from hearthline.journal.store import (
     Transaction,
     select_prefix,
 )
-from hearthline.protocol.request_ids import parse_prefix_metro
+from hearthline.store.values import Stored, encode_value
 
 _REQUEST_PREFIXES = (keys.PENDING_USAGE, keys.RECORD, keys.PACK)
 

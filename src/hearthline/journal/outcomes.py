@@ -9,10 +9,9 @@ from typing import TypeAlias
 
 from msgspec.structs import replace
 
-from hearthline.journal import keys, packs
+from hearthline.journal import packs
 from hearthline.journal.clock import MAX_STEP_S
 from hearthline.journal.config import DEFAULT_RETENTION_S
-from hearthline.journal.corruption import decode_entry
 from hearthline.journal.deliveries import (
     PendingValues,
     Puts,
@@ -29,7 +28,6 @@ from hearthline.journal.format_1_usage import (
     record_partial_delivery,
     schedule_deletion,
 )
-from hearthline.journal.operations import Operation, start_operation
 from hearthline.journal.records import (
     NEVER_FETCHED_STATUS,
     Hold,
@@ -40,12 +38,14 @@ from hearthline.journal.records import (
     RequestInfo,
     TextState,
     UsageRecord,
-    encode_value,
 )
 from hearthline.journal.sessions import SESSION_TIMEOUT_S
 from hearthline.journal.space import JournalSpace
 from hearthline.journal.state import JournalState
-from hearthline.journal.store import (
+from hearthline.protocol.errors import Failure
+from hearthline.store import keys
+from hearthline.store.corruption import decode_entry
+from hearthline.store.interface import (
     ABSENT,
     Entry,
     Result,
@@ -54,7 +54,8 @@ from hearthline.journal.store import (
     StoreUnavailableError,
     Transaction,
 )
-from hearthline.protocol.errors import Failure
+from hearthline.store.operations import Operation, start_operation
+from hearthline.store.values import encode_value
 
 _MAX_CONFLICT_COUNT = 50
 _CONCURRENT_ERASURE_COUNT = 16

@@ -11,12 +11,13 @@ import asyncio
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
-from hearthline.journal import keys
-from hearthline.journal.checksums import remove_valid_trailer
-from hearthline.journal.corruption import decode_entry
-from hearthline.journal.records import PendingUsage, encode_value
-from hearthline.journal.store import ABSENT, Entry, Store, Transaction
+from hearthline.journal.records import PendingUsage
 from hearthline.protocol.request_ids import truncate_id
+from hearthline.store import keys
+from hearthline.store.checksums import remove_valid_trailer
+from hearthline.store.corruption import decode_entry
+from hearthline.store.interface import ABSENT, Entry, Store, Transaction
+from hearthline.store.values import encode_value
 
 PACK_INTERVAL_MS = 125
 """Part of the stored format. It divides a second, so a range of whole seconds splits no pack."""

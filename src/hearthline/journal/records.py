@@ -1,20 +1,17 @@
-"""What the journal stores about a request, and its encoding.
+"""What the journal stores about a request.
 
-A request is a `Record` and its `Work` while unfinished, and an `Outcome` afterwards. Every value is
-one version byte and a msgpack map, so a field with a default can be added without a migration.
+A request is a `Record` and its `Work` while unfinished, and an `Outcome` afterwards.
 """
 
 import enum
-from typing import TypeVar
 
 import msgspec
-import zstandard
 from msgspec.structs import replace
 
-from hearthline.journal.store import StoreUnavailableError
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.events import Event
 from hearthline.protocol.messages import Prefix
+from hearthline.store.values import Stored
 
 MAX_ABANDONED_ATTEMPTS = 8
 NEVER_FETCHED_STATUS = "never_fetched"
@@ -23,28 +20,6 @@ HISTORY_MARGIN_FRACTION = 0.1
 LARGE_WORK_BYTES = 32 << 10
 
 _COUNT_FIELDS = ("prompt_tokens", "completion_tokens", "cached_tokens", "gpu_ms")
-_MAX_DECODED_BYTES = 1 << 30
-_COMPRESSED_FLAG = 0x80
-_MIN_COMPRESSED_BYTES = 512
-"""Without compression, one router's serial batches fall behind below 300 requests/s."""
-_compressor = zstandard.ZstdCompressor(level=1, write_checksum=True)
-_MAX_SMALL_BYTES = 32 << 10
-_small_compressor = zstandard.ZstdCompressor(
-    compression_params=zstandard.ZstdCompressionParameters(
-        compression_level=1, write_checksum=1, hash_log=11
-    )
-)
-"""Its hash table has 8 KiB instead of up to 128, for about 2% larger values."""
-_decompressor = zstandard.ZstdDecompressor()
-_T = TypeVar("_T")
-
-
-class CorruptValueError(StoreUnavailableError):
-    """A value cannot be decoded. By default that fails one call, like an outage, and no loop."""
-
-
-class Stored(msgspec.Struct, frozen=True, omit_defaults=True):
-    """Base class of the journal's values."""
 
 
 class Mode(enum.IntEnum):
@@ -341,26 +316,3 @@ def extend_history(
     """Return `record.abandoned_attempts` with the record's own attempt added."""
     latest = AbandonedAttempt(record.attempt, record.node_id, now, cause, token_count)
     return (*record.abandoned_attempts, latest)[-MAX_ABANDONED_ATTEMPTS:]
-
-
-def encode_value(value: object, version: int = 1) -> bytes:
-    """Use `version` 2 for a value that release 0.6.0 must refuse instead of rewriting it."""
-    payload = msgspec.msgpack.encode(value)
-    if len(payload) < _MIN_COMPRESSED_BYTES:
-        return bytes([version]) + payload
-    compressor = _small_compressor if len(payload) <= _MAX_SMALL_BYTES else _compressor
-    return bytes([version | _COMPRESSED_FLAG]) + compressor.compress(payload)
-
-
-def decode_value(data: bytes, value_type: type[_T]) -> _T:
-    version, payload = int.from_bytes(data[:1]) & ~_COMPRESSED_FLAG, data[1:]
-    if version not in (1, 2):
-        raise CorruptValueError(f"journal value has format version {version}, expected 1 or 2")
-    try:
-        if data[0] & _COMPRESSED_FLAG:
-            if (size_bytes := zstandard.frame_content_size(payload)) > _MAX_DECODED_BYTES:
-                raise ValueError(f"it has {size_bytes} bytes, limit {_MAX_DECODED_BYTES}")
-            payload = _decompressor.decompress(payload)
-        return msgspec.msgpack.decode(payload, type=value_type)
-    except (ValueError, RecursionError, zstandard.ZstdError) as error:
-        raise CorruptValueError(f"journal value cannot be decoded: {error}") from error

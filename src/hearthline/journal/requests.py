@@ -19,11 +19,9 @@ from collections.abc import AsyncIterator, Sequence
 import msgspec
 from msgspec.structs import replace
 
-from hearthline.journal import claims, keys, packs
+from hearthline.journal import claims, packs
 from hearthline.journal.batches import get_batch_key
-from hearthline.journal.corruption import decode_entry
 from hearthline.journal.generation import check_registration, predates_restore
-from hearthline.journal.operations import Operation, start_operation
 from hearthline.journal.outcomes import (
     OutcomeStore,
     build_corrupt_outcome,
@@ -33,7 +31,6 @@ from hearthline.journal.outcomes import (
 )
 from hearthline.journal.records import (
     AttemptOutput,
-    CorruptValueError,
     IdempotencyClaim,
     Outcome,
     Receipt,
@@ -41,10 +38,11 @@ from hearthline.journal.records import (
     RequestInfo,
     UsageRecord,
     Work,
-    encode_value,
 )
-from hearthline.journal.scans import read_slices, split_prefix
-from hearthline.journal.store import (
+from hearthline.protocol.errors import Failure
+from hearthline.store import keys
+from hearthline.store.corruption import decode_entry
+from hearthline.store.interface import (
     ABSENT,
     BATCH_DELAY_S,
     MAX_BATCH_DELAY_FACTOR,
@@ -56,7 +54,9 @@ from hearthline.journal.store import (
     Transaction,
     select_prefix,
 )
-from hearthline.protocol.errors import Failure
+from hearthline.store.operations import Operation, start_operation
+from hearthline.store.scans import read_slices, split_prefix
+from hearthline.store.values import CorruptValueError, encode_value
 
 _SHORT_REQUEST_S = 0.25
 """The outcome of a longer request may wait proportionally longer for its batch."""

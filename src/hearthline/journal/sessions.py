@@ -15,13 +15,13 @@ from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
-from hearthline.journal import keys
 from hearthline.journal.clock import decode_reading
-from hearthline.journal.corruption import decode_entry
 from hearthline.journal.generation import ForeignJournalError, is_registered, register_generation
-from hearthline.journal.records import Stored, encode_value
 from hearthline.journal.state import JournalState
-from hearthline.journal.store import (
+from hearthline.runtime import Runtime
+from hearthline.store import keys
+from hearthline.store.corruption import decode_entry
+from hearthline.store.interface import (
     BATCH_DELAY_S,
     PRESENT,
     Entry,
@@ -30,7 +30,7 @@ from hearthline.journal.store import (
     Transaction,
     select_prefix,
 )
-from hearthline.runtime import Runtime
+from hearthline.store.values import Stored, encode_value
 
 SESSION_TIMEOUT_S = 2.0
 MAX_SESSION_COUNT = 1000

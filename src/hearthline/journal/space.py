@@ -11,7 +11,7 @@ from collections import deque
 from collections.abc import Mapping
 
 from hearthline.journal.state import JournalState
-from hearthline.journal.store import StoreStatus
+from hearthline.store.interface import StoreStatus
 
 ADMISSION_QUOTA_FRACTION = 0.8
 """The free space of that rule ends at this fraction."""

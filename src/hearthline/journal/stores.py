@@ -3,14 +3,14 @@
 import asyncio
 
 from hearthline.journal.config import JournalConfig
-from hearthline.journal.etcd.security import create_client_context, list_authority_fingerprints
-from hearthline.journal.etcd.store import EtcdStore
-from hearthline.journal.etcd.trust import load_trust_store
-from hearthline.journal.sqlite_store import SqliteStore
-from hearthline.journal.store import Store
-from hearthline.journal.witness.client import Witness
-from hearthline.journal.witness.metrics import WitnessCollector
-from hearthline.protocol.trust_cache import attach_revocation_cache
+from hearthline.protocol.pki.trust_cache import attach_revocation_cache
+from hearthline.store.etcd.security import create_client_context, list_authority_fingerprints
+from hearthline.store.etcd.store import EtcdStore
+from hearthline.store.etcd.trust import load_trust_store
+from hearthline.store.interface import Store
+from hearthline.store.sqlite.store import SqliteStore
+from hearthline.store.witness.client import Witness
+from hearthline.store.witness.metrics import WitnessCollector
 
 
 async def open_store(config: JournalConfig, router_id: str = "") -> Store:

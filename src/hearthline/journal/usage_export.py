@@ -9,7 +9,6 @@ import asyncio
 import contextlib
 from typing import NamedTuple
 
-from hearthline.journal import keys
 from hearthline.journal.batches import (
     CHECKSUM_MODULUS,
     WINDOW_SIZE,
@@ -23,10 +22,12 @@ from hearthline.journal.batches import (
     read_batches,
 )
 from hearthline.journal.clock import MAX_STEP_S, decode_reading
-from hearthline.journal.corruption import decode_entry
 from hearthline.journal.generation import is_restored
-from hearthline.journal.records import CorruptValueError, UsageRecord, encode_value
-from hearthline.journal.store import Result, Store, StoreFullError, Transaction
+from hearthline.journal.records import UsageRecord
+from hearthline.store import keys
+from hearthline.store.corruption import decode_entry
+from hearthline.store.interface import Result, Store, StoreFullError, Transaction
+from hearthline.store.values import CorruptValueError, encode_value
 
 _AGE_SAMPLE_SIZE = 16
 _FORMAT_2_CURSOR_OFFSET = 10**15

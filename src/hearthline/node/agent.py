@@ -12,13 +12,13 @@ from hearthline.node.attempt import Attempt
 from hearthline.node.attempts import AttemptTable
 from hearthline.node.coalescer import Coalescer
 from hearthline.node.config import NodeConfig
-from hearthline.node.gpu import Gpu
 from hearthline.node.holder_leases import HolderLeases
 from hearthline.node.interfaces import Announcement, Panel
-from hearthline.node.ledger import GrantRejectedError, SlotLedger
 from hearthline.node.links import LinkManager
 from hearthline.node.power import PowerLease
 from hearthline.node.prefix_announcer import PrefixAnnouncer
+from hearthline.node.scheduling.gpu import Gpu
+from hearthline.node.scheduling.ledger import GrantRejectedError, SlotLedger
 from hearthline.node.time_budget import (
     LEASE_CHECK_INTERVAL_S,
     START_WINDOW_S,

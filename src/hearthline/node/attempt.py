@@ -13,9 +13,9 @@ from collections.abc import Callable
 
 from hearthline.node.coalescer import NON_STREAMING_DELAY_S, Coalescer, FlushPeriod
 from hearthline.node.interfaces import EngineCall, JsonObject
-from hearthline.node.ledger import Reservation, Route
 from hearthline.node.output import Output, OutputTooLargeError
-from hearthline.node.suspects import is_suspected
+from hearthline.node.scheduling.ledger import Reservation, Route
+from hearthline.node.scheduling.suspects import is_suspected
 from hearthline.node.time_budget import NOTICE_S, STOP_TIMEOUT_S
 from hearthline.node.usage import build_usage
 from hearthline.protocol.events import get_event_size

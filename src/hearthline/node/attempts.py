@@ -8,10 +8,10 @@ from typing import NamedTuple, TypeAlias
 from hearthline.node.abandoned_work import add_abandoned_slots
 from hearthline.node.attempt import Attempt, State, send_stop
 from hearthline.node.config import EngineConfig
-from hearthline.node.gpu import Gpu
-from hearthline.node.ledger import Route
 from hearthline.node.power import compute_spare_watts
-from hearthline.node.suspects import is_isolated
+from hearthline.node.scheduling.gpu import Gpu
+from hearthline.node.scheduling.ledger import Route
+from hearthline.node.scheduling.suspects import is_isolated
 from hearthline.protocol.link import Link
 from hearthline.protocol.messages import (
     LINK_TIMEOUT_S,

@@ -16,19 +16,6 @@ from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 from hearthline.config import ConfigError
 from hearthline.node.config import NodeConfig
 from hearthline.node.links import LinkManager
-from hearthline.protocol.authority import (
-    encode_key,
-    generate_key,
-    read_key,
-    write_credentials,
-)
-from hearthline.protocol.certificates import (
-    CLOCK_SKEW,
-    encode_certificates,
-    is_signed_by,
-    verify_chain,
-)
-from hearthline.protocol.credentials import CREDENTIAL_FILE, ROUTER_HOSTNAME
 from hearthline.protocol.enrolment import (
     ENROL_PATH,
     RENEW_PATH,
@@ -38,8 +25,21 @@ from hearthline.protocol.enrolment import (
 )
 from hearthline.protocol.files import write_private_file
 from hearthline.protocol.link import Identity, Role
+from hearthline.protocol.pki.authority import (
+    encode_key,
+    generate_key,
+    read_key,
+    write_credentials,
+)
+from hearthline.protocol.pki.certificates import (
+    CLOCK_SKEW,
+    encode_certificates,
+    is_signed_by,
+    verify_chain,
+)
+from hearthline.protocol.pki.credentials import CREDENTIAL_FILE, ROUTER_HOSTNAME
+from hearthline.protocol.pki.trust import TRUST_FILE, TrustStore, create_https_context
 from hearthline.protocol.tls_network import TlsNetwork
-from hearthline.protocol.trust import TRUST_FILE, TrustStore, create_https_context
 from hearthline.runtime import Runtime
 
 _PENDING_KEY_FILE = "pending-key.pem"

@@ -11,10 +11,10 @@ from hearthline.config import ConfigError
 from hearthline.node.agent import Agent
 from hearthline.node.config import NodeConfig
 from hearthline.node.directory_file import load_directories, save_directories
-from hearthline.node.engine import HttpEngine
 from hearthline.node.engine_record import AgentPhase, EngineRecord
+from hearthline.node.engines.client import HttpEngine
+from hearthline.node.engines.ollama.adapter import OllamaAdapter
 from hearthline.node.interfaces import Panel
-from hearthline.node.kinds.ollama import OllamaAdapter
 from hearthline.node.lease_relay import RelayedPanel
 from hearthline.node.panel import HttpPanel
 from hearthline.node.pauses import watch_pauses
@@ -31,8 +31,8 @@ from hearthline.node.watchdog.exit_handover import HandoverReceiver
 from hearthline.node.watchdog.exits import record_agent_exit, release_unwatched_engine
 from hearthline.node.watchdog.launcher import WatchdogLauncher
 from hearthline.node.watchdog.main import check_engines
+from hearthline.protocol.pki.trust import TrustStore
 from hearthline.protocol.tls_network import TlsNetwork
-from hearthline.protocol.trust import TrustStore
 from hearthline.runtime import Runtime, read_lease_clock
 
 _SAVE_RETRY_DELAY_S = 2.0
@@ -183,7 +183,7 @@ def _create_agent(
 
 def _create_network(config: NodeConfig) -> TlsNetwork:
     # Imported here, so that the watchdog does not hold `cryptography` in memory.
-    from hearthline.protocol.trust_cache import attach_revocation_cache
+    from hearthline.protocol.pki.trust_cache import attach_revocation_cache
 
     try:
         network = TlsNetwork(config.credentials_directory, config.source_host)

@@ -2,8 +2,8 @@
 
 from collections.abc import Iterable
 
-from hearthline.node.gpu import Gpu
-from hearthline.node.jobs import Job
+from hearthline.node.scheduling.gpu import Gpu
+from hearthline.node.scheduling.jobs import Job
 from hearthline.protocol.link import Link
 from hearthline.protocol.messages import (
     MAX_CACHED_FINGERPRINTS,

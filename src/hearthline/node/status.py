@@ -14,9 +14,9 @@ from hearthline.config import ConfigError
 from hearthline.node.agent import Agent
 from hearthline.node.config import NodeConfig
 from hearthline.node.engine_record import WAITING_FOR_POWER
-from hearthline.node.gpu import Gpu
-from hearthline.node.kinds.ollama import UNLOADED_MODEL_ERROR
+from hearthline.node.engines.ollama.adapter import UNLOADED_MODEL_ERROR
 from hearthline.node.power import compute_draw_watts
+from hearthline.node.scheduling.gpu import Gpu
 from hearthline.node.state_files import AGENT_PID_FILE, is_locked, open_state_file
 from hearthline.node.tracked_engine import TrackedEngine
 from hearthline.runtime import Runtime

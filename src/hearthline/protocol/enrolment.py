@@ -10,8 +10,12 @@ from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import Encoding
 
-from hearthline.protocol.certificates import SIGNATURE_ALGORITHM, verify_chain, verify_signatures
 from hearthline.protocol.link import Identity
+from hearthline.protocol.pki.certificates import (
+    SIGNATURE_ALGORITHM,
+    verify_chain,
+    verify_signatures,
+)
 
 ENROL_PATH = "/enrol"
 RENEW_PATH = "/renew"

@@ -13,12 +13,6 @@ from typing import cast
 import aiohappyeyeballs
 
 from hearthline.protocol.addresses import split_address
-from hearthline.protocol.credentials import (
-    ROUTER_HOSTNAME,
-    create_client_context,
-    create_server_context,
-    read_peer_identity,
-)
 from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.framing import MAX_FRAME_BYTES, FrameDecoder, encode_frame
 from hearthline.protocol.link import (
@@ -31,7 +25,13 @@ from hearthline.protocol.link import (
 )
 from hearthline.protocol.listener import Listener
 from hearthline.protocol.messages import Goodbye
-from hearthline.protocol.trust import TrustStore
+from hearthline.protocol.pki.credentials import (
+    ROUTER_HOSTNAME,
+    create_client_context,
+    create_server_context,
+    read_peer_identity,
+)
+from hearthline.protocol.pki.trust import TrustStore
 
 CONNECT_TIMEOUT_S = 5.0
 """For the TCP connection, and again for the TLS handshake."""

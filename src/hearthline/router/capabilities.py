@@ -3,8 +3,8 @@
 from collections.abc import Iterator
 from typing import Any
 
-from hearthline.journal.models import Capability, Model
 from hearthline.protocol.validation import create_unsupported_error
+from hearthline.registry.models import Capability, Model
 
 _PART_CAPABILITIES: dict[str, Capability] = {
     "image_url": "image",

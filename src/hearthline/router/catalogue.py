@@ -4,9 +4,9 @@ from collections.abc import Callable, Mapping
 
 import msgspec
 
-from hearthline.journal.models import Model
 from hearthline.journal.state import JournalState
 from hearthline.protocol.errors import RequestError
+from hearthline.registry.models import Model
 from hearthline.router import failures
 from hearthline.router.fleet.fleet import Fleet
 

@@ -9,9 +9,9 @@ import msgspec
 
 from hearthline.config import Address, Config, Name, PositiveFloat, PositiveInt, SecretHash
 from hearthline.journal.config import JournalConfig
-from hearthline.journal.models import Model
 from hearthline.protocol.addresses import check_addresses, split_address
 from hearthline.protocol.engine_request import ModelName
+from hearthline.registry.models import Model
 
 _ORIGIN = re.compile(r"\*|(?!http:.*:80$|https:.*:443$)[a-z-]+://[a-z0-9._:\[\]-]+")
 

@@ -7,14 +7,13 @@ from typing import Any
 from msgspec.structs import replace
 
 from hearthline.journal.erasure_log import ErasureLogs
-from hearthline.journal.registry import GRANT_KINDS
 from hearthline.journal.requests import RequestJournal
-from hearthline.journal.revocation_log import RevocationLog
 from hearthline.journal.sessions import SESSION_TIMEOUT_S, Member, Membership
-from hearthline.journal.store import Store
 from hearthline.protocol.link import Link, LinkHandler, Network, Role
 from hearthline.protocol.messages import LINK_TIMEOUT_S, Ping
 from hearthline.protocol.peer_messages import Method
+from hearthline.registry.changes import GRANT_KINDS
+from hearthline.registry.revocation_log import RevocationLog
 from hearthline.router.admission.control import AdmissionControl
 from hearthline.router.admission.counters import MetroCounters
 from hearthline.router.admission.rate_limits import HedgeBudget, RateLimits
@@ -26,35 +25,36 @@ from hearthline.router.audit.auditor import Auditor
 from hearthline.router.audit.examiner import Examiner
 from hearthline.router.audit.quarantines import Quarantines
 from hearthline.router.catalogue import Catalogue
-from hearthline.router.cluster.erasures import ErasureReplication
-from hearthline.router.cluster.forwarding.metros import RemoteMetros
-from hearthline.router.cluster.forwarding.table import TableReplica
-from hearthline.router.cluster.home_certificates import record_certificates
-from hearthline.router.cluster.journal_maintenance import JournalMaintenance
-from hearthline.router.cluster.load_exchange import send_counters
-from hearthline.router.cluster.peers import Peers
-from hearthline.router.cluster.rate_grants import RateGrants
-from hearthline.router.cluster.recovery import Recovery
-from hearthline.router.cluster.registry_follower import RegistryFollower
-from hearthline.router.cluster.registry_replication import RegistryReplication
-from hearthline.router.cluster.registry_verification import RegistryVerification
-from hearthline.router.cluster.resolver import Resolver
-from hearthline.router.cluster.revocation_writer import RevocationWriter
-from hearthline.router.cluster.transfers import Transfers
 from hearthline.router.config import RouterConfig
+from hearthline.router.failover.recovery import Recovery
+from hearthline.router.failover.transfers import Transfers
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.homes import Homes
 from hearthline.router.fleet.node_link import TICK_INTERVAL_S
 from hearthline.router.fleet.session_reports import SessionReports
+from hearthline.router.lookup.erasures import ErasureReplication
+from hearthline.router.lookup.resolver import Resolver
+from hearthline.router.maintenance import JournalMaintenance
 from hearthline.router.metrics import Metrics
+from hearthline.router.metros.metros import RemoteMetros
+from hearthline.router.metros.table import TableReplica
 from hearthline.router.placement.placer import Placer
+from hearthline.router.registry.follower import RegistryFollower
+from hearthline.router.registry.home_certificates import record_certificates
+from hearthline.router.registry.replication import RegistryReplication
+from hearthline.router.registry.revocation_writer import RevocationWriter
+from hearthline.router.registry.verification import RegistryVerification
 from hearthline.router.requests.blame import Blame
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.flush_schedule import FlushSchedule
 from hearthline.router.requests.state import REQUEST_TIMEOUT_S
 from hearthline.router.requests.table import RequestTable
+from hearthline.router.rpc.load_exchange import send_counters
+from hearthline.router.rpc.peers import Peers
+from hearthline.router.rpc.rate_grants import RateGrants
 from hearthline.router.service import RouterService
 from hearthline.runtime import Runtime
+from hearthline.store.interface import Store
 
 _KEEP_ALIVE_INTERVAL_S = LINK_TIMEOUT_S / 4
 """While every tick is late. Homes close a silent link, and a handshake costs a hundred pings."""

@@ -15,14 +15,14 @@ from aiohttp.log import server_logger
 from hearthline.config import ConfigError
 from hearthline.journal.erasure_file import FileErasureLog
 from hearthline.journal.erasure_log import ErasureLogs
-from hearthline.journal.revocation_file import FileRevocationLog
 from hearthline.journal.stores import create_replica_collector, open_store
 from hearthline.process import watch_stop_signals
-from hearthline.protocol.authority import check_identity
 from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.listener import Listener
+from hearthline.protocol.pki.authority import check_identity
+from hearthline.protocol.pki.trust_cache import attach_trust_cache
 from hearthline.protocol.tls_network import TlsNetwork
-from hearthline.protocol.trust_cache import attach_trust_cache
+from hearthline.registry.revocation_file import FileRevocationLog
 from hearthline.router.admin.application import create_admin_application
 from hearthline.router.admin.enrolment import create_enrolment_application
 from hearthline.router.admin.views import Views

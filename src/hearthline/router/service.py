@@ -18,13 +18,11 @@ from hearthline.router.admission.control import check_context
 from hearthline.router.admission.tenants import Tenants
 from hearthline.router.capabilities import check_capabilities
 from hearthline.router.catalogue import Catalogue
-from hearthline.router.cluster.forwarding.forwarder import Forwarder
-from hearthline.router.cluster.forwarding.metros import RemoteMetros
-from hearthline.router.cluster.forwarding.owner import CountedRefusalError
-from hearthline.router.cluster.forwarding.table import TableReplica
-from hearthline.router.cluster.queries import Answer, Operation, Query
-from hearthline.router.cluster.rate_grants import RateGrants
-from hearthline.router.cluster.resolver import Resolver
+from hearthline.router.forwarding.forwarder import Forwarder
+from hearthline.router.forwarding.owner import CountedRefusalError
+from hearthline.router.lookup.resolver import Resolver
+from hearthline.router.metros.metros import RemoteMetros
+from hearthline.router.metros.table import TableReplica
 from hearthline.router.placement.demand import MAX_SEARCH_S
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.driver import OwnedRequest
@@ -39,6 +37,8 @@ from hearthline.router.requests.interfaces import (
 from hearthline.router.requests.outcomes import was_refused
 from hearthline.router.requests.readers import Stream, find_cursor_conflict
 from hearthline.router.requests.table import RequestTable
+from hearthline.router.rpc.queries import Answer, Operation, Query
+from hearthline.router.rpc.rate_grants import RateGrants
 
 _FINAL_STATUSES = (HTTPStatus.BAD_REQUEST, HTTPStatus.NOT_FOUND)
 """No retry follows these, so the key is always looked up. The API limits refused bodies."""

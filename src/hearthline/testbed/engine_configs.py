@@ -7,8 +7,8 @@ import random
 import zlib
 from typing import get_args
 
-from hearthline.journal.models import Canary, Capability
 from hearthline.node.config import EngineConfig
+from hearthline.registry.models import Canary, Capability
 from hearthline.router.config import ModelConfig
 from hearthline.testbed.fake_engine.config import MODEL, EngineModel, FakeEngineConfig
 from hearthline.testbed.plan import Home

@@ -7,9 +7,9 @@ import sys
 
 import pytest
 
-from hearthline.journal.store import StoreUnavailableError, Transaction
-from hearthline.journal.supervisor import operations
-from hearthline.journal.witness.messages import Phase
+from hearthline.replica import operations
+from hearthline.store.interface import StoreUnavailableError, Transaction
+from hearthline.store.witness.messages import Phase
 from tests.support.journal import (
     BLOCK_BYTES,
     WITNESS_DELAY_S,
@@ -25,7 +25,7 @@ def create_supervisor_command(check_interval_s):
     return (
         sys.executable,
         "-c",
-        "import runpy, hearthline.journal.supervisor.member as member;"
+        "import runpy, hearthline.replica.member as member;"
         f"member.DATA_CHECK_INTERVAL_S = {check_interval_s};"
         "member._DATA_CHECK_INTERVAL_FACTOR = 1;"
         "runpy.run_module('hearthline', run_name='__main__')",

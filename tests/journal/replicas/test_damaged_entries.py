@@ -7,13 +7,13 @@ import sys
 import pytest
 
 from hearthline.config import ConfigError
-from hearthline.journal.etcd.maintenance import call_method
-from hearthline.journal.etcd.store import MAX_TRY_TIMEOUT_S, EtcdStore
-from hearthline.journal.records import CorruptValueError, decode_value
-from hearthline.journal.store import StoreUnavailableError, Transaction
-from hearthline.journal.supervisor import operations
-from hearthline.journal.supervisor.group import Group
-from hearthline.journal.witness.messages import Phase
+from hearthline.replica import operations
+from hearthline.replica.group import Group
+from hearthline.store.etcd.maintenance import call_method
+from hearthline.store.etcd.store import MAX_TRY_TIMEOUT_S, EtcdStore
+from hearthline.store.interface import StoreUnavailableError, Transaction
+from hearthline.store.values import CorruptValueError, decode_value
+from hearthline.store.witness.messages import Phase
 from tests.journal.replicas.test_damaged_disks import (
     FREQUENT_CHECKS_COMMAND,
     NO_PERIODIC_CHECKS_COMMAND,
@@ -27,7 +27,7 @@ READ = Transaction(reads=[b"key"])
 NO_SCAN_REQUESTS_COMMAND = (
     sys.executable,
     "-c",
-    "import asyncio, runpy, hearthline.journal.supervisor.supervisor as supervisor;"
+    "import asyncio, runpy, hearthline.replica.supervisor as supervisor;"
     "supervisor.request_peer_scans = lambda *_: asyncio.sleep(0);"
     "runpy.run_module('hearthline', run_name='__main__')",
 )
@@ -263,7 +263,7 @@ async def test_entry_that_is_damaged_on_a_serving_replica_is_read_elsewhere(
 
 async def test_damaged_value_without_checksum_is_read_elsewhere(start_group, monkeypatch):
     monkeypatch.setattr(EtcdStore, "_choose_member", lambda *_: asyncio.sleep(0))
-    monkeypatch.setattr("hearthline.journal.etcd.store.MIN_TRY_TIMEOUT_S", MAX_TRY_TIMEOUT_S)
+    monkeypatch.setattr("hearthline.store.etcd.store.MIN_TRY_TIMEOUT_S", MAX_TRY_TIMEOUT_S)
     group, load = await start_group(commands=dict.fromkeys("abc", NO_PERIODIC_CHECKS_COMMAND))
     value, path = await store_value(group, load, "b")
     corrupt_value(path, value)

@@ -3,8 +3,8 @@
 import pytest
 
 from hearthline.config import ConfigError
-from hearthline.journal.supervisor import operations
-from hearthline.journal.witness.messages import Phase
+from hearthline.replica import operations
+from hearthline.store.witness.messages import Phase
 from tests.journal.replicas.test_damaged_disks import (
     FREQUENT_CHECKS_COMMAND,
     NO_PERIODIC_CHECKS_COMMAND,

@@ -8,9 +8,9 @@ import signal
 import pytest
 
 from hearthline.config import ConfigError
-from hearthline.journal.store import Transaction
-from hearthline.journal.supervisor import operations
-from hearthline.journal.witness.messages import Phase
+from hearthline.replica import operations
+from hearthline.store.interface import Transaction
+from hearthline.store.witness.messages import Phase
 from tests.support.journal import WITNESS_DELAY_S, ReplicaGroup, assert_recovered
 from tests.support.waiting import wait_for_result
 

@@ -6,8 +6,8 @@ import resource
 
 import pytest
 
-from hearthline.journal.store import StoreUnavailableError, Transaction
-from hearthline.journal.witness.messages import Phase
+from hearthline.store.interface import StoreUnavailableError, Transaction
+from hearthline.store.witness.messages import Phase
 from tests.support.journal import ReplicaGroup, WriteLoad
 
 

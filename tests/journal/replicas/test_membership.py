@@ -9,10 +9,10 @@ import tomllib
 import pytest
 
 from hearthline.config import load_config
-from hearthline.journal.supervisor import operations
-from hearthline.journal.supervisor.config import SupervisorConfig
-from hearthline.journal.witness.messages import Phase
 from hearthline.protocol.addresses import split_address
+from hearthline.replica import operations
+from hearthline.replica.config import SupervisorConfig
+from hearthline.store.witness.messages import Phase
 from tests.support.journal import WITNESS_DELAY_S, assert_recovered
 from tests.support.waiting import wait_for_result
 

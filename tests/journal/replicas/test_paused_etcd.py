@@ -4,13 +4,13 @@ import os
 import signal
 import sys
 
-from hearthline.journal.witness.messages import Phase
+from hearthline.store.witness.messages import Phase
 from tests.support.journal import assert_recovered
 
 NO_ELECTION_TIMEOUT_COMMAND = (
     sys.executable,
     "-c",
-    "import runpy, hearthline.journal.supervisor.rules as rules;"
+    "import runpy, hearthline.replica.rules as rules;"
     "rules.ELECTION_TIMEOUT_S = 3600;"
     "runpy.run_module('hearthline', run_name='__main__')",
 )

@@ -13,8 +13,8 @@ import msgspec
 import pytest
 from aiohttp import test_utils, web
 
-from hearthline.journal.store import Transaction
-from hearthline.journal.supervisor import operations
+from hearthline.replica import operations
+from hearthline.store.interface import Transaction
 from tests.support.journal import WITNESS_DELAY_S, ReplicaGroup, WriteLoad, assert_recovered
 from tests.support.releases import extract_previous_release
 from tests.support.waiting import wait_for_result

@@ -7,13 +7,13 @@ import signal
 from hearthline.config import load_config
 from hearthline.journal.config import JournalConfig
 from hearthline.journal.stores import open_store
-from hearthline.journal.supervisor.config import SupervisorConfig
-from hearthline.journal.supervisor.credentials import (
+from hearthline.replica.config import SupervisorConfig
+from hearthline.replica.credentials import (
     ensure_journal_authority,
     issue_journal_credentials,
 )
-from hearthline.journal.supervisor.group import Group
-from hearthline.journal.witness.messages import Phase
+from hearthline.replica.group import Group
+from hearthline.store.witness.messages import Phase
 from hearthline.testbed.cluster.ports import LOOPBACK_HOST
 from tests.journal.replicas.test_replica_faults import (
     assert_unavailable,

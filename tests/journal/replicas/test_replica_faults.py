@@ -11,8 +11,8 @@ import time
 import psutil
 import pytest
 
-from hearthline.journal.store import StoreUnavailableError, Transaction
-from hearthline.journal.witness.messages import Phase
+from hearthline.store.interface import StoreUnavailableError, Transaction
+from hearthline.store.witness.messages import Phase
 from tests.support.commands import HEARTHLINE
 from tests.support.journal import WITNESS_DELAY_S, assert_recovered
 from tests.support.replica_campaign import CampaignSettings, run_campaign

@@ -4,7 +4,7 @@ import contextlib
 
 import pytest
 
-from hearthline.journal.supervisor import operations
+from hearthline.replica import operations
 from tests.support.journal import ReplicaGroup, WriteLoad, assert_recovered
 from tests.support.releases import extract_previous_release
 from tests.support.waiting import wait_for_result

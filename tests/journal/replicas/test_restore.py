@@ -7,13 +7,13 @@ from click.testing import CliRunner
 
 from hearthline.cli.journal import command
 from hearthline.config import ConfigError
-from hearthline.journal import keys
 from hearthline.journal.config import JournalConfig
 from hearthline.journal.generation import ForeignJournalError, register_generation
-from hearthline.journal.store import StoreUnavailableError, Transaction
 from hearthline.journal.stores import open_store
-from hearthline.journal.supervisor import operations
-from hearthline.journal.witness.messages import Phase
+from hearthline.replica import operations
+from hearthline.store import keys
+from hearthline.store.interface import StoreUnavailableError, Transaction
+from hearthline.store.witness.messages import Phase
 from tests.journal.replicas.test_damaged_disks import NO_PERIODIC_CHECKS_COMMAND, store_value
 from tests.journal.test_unregistered_restores import SESSIONS, is_adopted
 from tests.support.journal import WITNESS_DELAY_S, assert_recovered, corrupt_value

@@ -9,15 +9,15 @@ import aiohttp
 import pytest
 
 from hearthline.config import ConfigError
-from hearthline.journal.etcd import compaction
-from hearthline.journal.store import StoreFullError, Transaction
-from hearthline.journal.supervisor import operations
-from hearthline.journal.supervisor.credentials import issue_journal_credentials
-from hearthline.journal.supervisor.server import serve_replica
-from hearthline.journal.witness.messages import Phase
-from hearthline.protocol.authority import Authority
-from hearthline.protocol.credentials import AUTHORITY_FILE, CREDENTIAL_FILE
 from hearthline.protocol.link import Identity, Role
+from hearthline.protocol.pki.authority import Authority
+from hearthline.protocol.pki.credentials import AUTHORITY_FILE, CREDENTIAL_FILE
+from hearthline.replica import operations
+from hearthline.replica.credentials import issue_journal_credentials
+from hearthline.replica.server import serve_replica
+from hearthline.store.etcd import compaction
+from hearthline.store.interface import StoreFullError, Transaction
+from hearthline.store.witness.messages import Phase
 from tests.support.journal import WITNESS_DELAY_S, run_replica_group
 from tests.support.waiting import wait_for_result
 

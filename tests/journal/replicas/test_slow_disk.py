@@ -7,8 +7,8 @@ import re
 
 from prometheus_client import CollectorRegistry
 
-from hearthline.journal.supervisor.group import Group
-from hearthline.journal.witness.metrics import WitnessCollector
+from hearthline.replica.group import Group
+from hearthline.store.witness.metrics import WitnessCollector
 from tests.support.journal import ReplicaGroup, assert_recovered, start_router_load
 from tests.support.waiting import wait_for_result
 

@@ -5,8 +5,8 @@ import contextlib
 
 import psutil
 
-from hearthline.journal.supervisor import operations
-from hearthline.journal.witness.messages import Phase
+from hearthline.replica import operations
+from hearthline.store.witness.messages import Phase
 from tests.support.journal import ReplicaGroup
 from tests.support.waiting import wait_for_result
 

@@ -4,18 +4,18 @@ import os
 
 import pytest
 
-from hearthline.journal import keys
-from hearthline.journal.etcd.maintenance import (
+from hearthline.journal.generation import decode_generation
+from hearthline.replica import operations
+from hearthline.replica.group import Group
+from hearthline.store import keys
+from hearthline.store.etcd.maintenance import (
     call_method,
     clear_space_alarms,
     commit_barrier,
     compact_history,
 )
-from hearthline.journal.generation import decode_generation
-from hearthline.journal.store import StoreFullError, Transaction
-from hearthline.journal.supervisor import operations
-from hearthline.journal.supervisor.group import Group
-from hearthline.journal.witness.messages import Phase
+from hearthline.store.interface import StoreFullError, Transaction
+from hearthline.store.witness.messages import Phase
 from tests.journal.replicas.test_damaged_disks import store_value
 from tests.support.journal import assert_recovered, corrupt_value
 from tests.support.waiting import WAIT_TIMEOUT_S, wait_for_result

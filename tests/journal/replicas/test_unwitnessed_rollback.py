@@ -5,9 +5,9 @@ import contextlib
 import os
 import signal
 
-from hearthline.journal.store import StoreUnavailableError, Transaction
-from hearthline.journal.supervisor import operations
-from hearthline.journal.witness.messages import Phase
+from hearthline.replica import operations
+from hearthline.store.interface import StoreUnavailableError, Transaction
+from hearthline.store.witness.messages import Phase
 from tests.journal.replicas.test_damaged_disks import wait_for_durable_index
 from tests.journal.replicas.test_forced_recovery import roll_back_unwitnessed
 from tests.support.journal import assert_recovered

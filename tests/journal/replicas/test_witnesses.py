@@ -7,14 +7,14 @@ import shutil
 import pytest
 
 from hearthline.journal.config import JournalConfig
-from hearthline.journal.store import StoreUnavailableError, Transaction
 from hearthline.journal.stores import open_store
-from hearthline.journal.supervisor.credentials import (
+from hearthline.protocol.pki.credentials import AUTHORITY_FILE
+from hearthline.replica.credentials import (
     ensure_journal_authority,
     issue_journal_credentials,
 )
-from hearthline.journal.witness.messages import Phase
-from hearthline.protocol.credentials import AUTHORITY_FILE
+from hearthline.store.interface import StoreUnavailableError, Transaction
+from hearthline.store.witness.messages import Phase
 from hearthline.testbed.cluster.ports import LOOPBACK_HOST
 from tests.journal.replicas.test_replica_faults import lose_majority_with_stale_disks
 from tests.support.journal import ReplicaGroup, assert_recovered, start_router_load

@@ -16,7 +16,7 @@ import psutil
 from hearthline.config import ConfigError
 from hearthline.node.config import EngineConfig, NodeConfig
 from hearthline.node.engine_record import WAITING_FOR_POWER
-from hearthline.node.kinds.ollama import needs_separate_store
+from hearthline.node.engines.ollama.adapter import needs_separate_store
 from hearthline.node.watchdog.kernel import DeathSignal, confine_child
 from hearthline.node.watchdog.processes import EngineProcess
 from hearthline.runtime import Runtime

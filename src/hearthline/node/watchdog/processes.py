@@ -12,8 +12,8 @@ from hearthline.config import ConfigError
 from hearthline.node.abandoned_work import add_abandoned_slots, count_abandoned_slots
 from hearthline.node.config import EngineConfig, NodeConfig
 from hearthline.node.engine_record import EngineRecord, Phase, encode_error
+from hearthline.node.engines.adapters import create_adapter
 from hearthline.node.http import parse_endpoint
-from hearthline.node.kinds import create_adapter
 from hearthline.node.state_files import map_engine_record
 from hearthline.node.time_budget import NOTICE_S
 from hearthline.node.watchdog.exit_handover import send_continue_signals

@@ -11,9 +11,9 @@ from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler, Middleware
 from yarl import URL
 
-from hearthline.journal import registry
 from hearthline.protocol.addresses import is_loopback, split_address
-from hearthline.protocol.credentials import hash_secret
+from hearthline.protocol.pki.credentials import hash_secret
+from hearthline.registry import changes as registry
 from hearthline.router.config import AdminToken, RouterConfig, Scope
 
 TOKEN_KEY = web.RequestKey("admin_token", AdminToken)

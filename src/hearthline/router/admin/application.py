@@ -9,19 +9,19 @@ from aiohttp.typedefs import Handler
 from prometheus_client import ProcessCollector
 from prometheus_client.aiohttp import make_aiohttp_handler
 
-from hearthline.journal.registry import RegistryError, decode_change, describe_change
-from hearthline.journal.scans import has_any_request
-from hearthline.journal.store import StoreUnavailableError
 from hearthline.journal.usage_export import CursorDeletedError, CursorMismatchError
+from hearthline.protocol.pki.trust import TrustStore
 from hearthline.protocol.request_ids import parse_metro
-from hearthline.protocol.trust import TrustStore
+from hearthline.registry.changes import RegistryError, decode_change, describe_change
 from hearthline.router.admin.access import TOKEN_KEY, check_change_scope, create_access_middleware
 from hearthline.router.admin.schema import ForwardingState, RouterRemoval
 from hearthline.router.admin.usage_routes import list_usage_routes
 from hearthline.router.admin.views import Views
 from hearthline.router.audit.collector import AuditCollector
-from hearthline.router.cluster.peers import PeerUnavailableError
 from hearthline.router.core import Router
+from hearthline.router.rpc.peers import PeerUnavailableError
+from hearthline.store.interface import StoreUnavailableError
+from hearthline.store.scans import has_any_request
 
 _MAX_BODY_BYTES = 1 << 20
 """The largest change is a model with its canaries, and a registry entry may have this size."""

@@ -18,16 +18,16 @@ from cryptography.hazmat.primitives.serialization import load_der_public_key
 from msgspec.structs import replace
 
 from hearthline.config import ConfigError
-from hearthline.journal.registry import Registry, RegistryError
-from hearthline.journal.store import StoreUnavailableError
-from hearthline.protocol.authority import Authority
-from hearthline.protocol.certificates import get_metro, is_signed_by, verify_chain
-from hearthline.protocol.credentials import hash_secret, read_peer_identity
 from hearthline.protocol.enrolment import ENROL_PATH, RENEW_PATH, CertificateRequest, verify_renewal
 from hearthline.protocol.link import SERIAL_RANDOM_BITS, Identity, Role
-from hearthline.protocol.trust import TrustStore
+from hearthline.protocol.pki.authority import Authority
+from hearthline.protocol.pki.certificates import get_metro, is_signed_by, verify_chain
+from hearthline.protocol.pki.credentials import hash_secret, read_peer_identity
+from hearthline.protocol.pki.trust import TrustStore
+from hearthline.registry.changes import Registry, RegistryError
 from hearthline.router.config import EnrolmentConfig
 from hearthline.router.core import Router
+from hearthline.store.interface import StoreUnavailableError
 
 _MAX_BODY_BYTES = 4096
 _RENEWAL_GRACE_DAYS = 30

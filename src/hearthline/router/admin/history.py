@@ -2,10 +2,12 @@
 
 import msgspec
 
-from hearthline.journal import keys, packs
-from hearthline.journal.records import Outcome, Record, RequestInfo, Work, decode_value
-from hearthline.journal.store import Store, Transaction
+from hearthline.journal import packs
+from hearthline.journal.records import Outcome, Record, RequestInfo, Work
 from hearthline.router.admin.schema import RequestHistory
+from hearthline.store import keys
+from hearthline.store.interface import Store, Transaction
+from hearthline.store.values import decode_value
 
 
 async def read_history(store: Store, request_id: str) -> RequestHistory | None:

@@ -8,11 +8,9 @@ from prometheus_client import Metric
 from prometheus_client.core import GaugeMetricFamily
 from prometheus_client.registry import Collector
 
-from hearthline.journal.corruption import count_corrupt_values
-from hearthline.journal.store import StoreUnavailableError
 from hearthline.journal.usage_export import read_backlog_age_s, read_usage_backlog
-from hearthline.protocol.authority import read_certificate
 from hearthline.protocol.messages import SlotLimit
+from hearthline.protocol.pki.authority import read_certificate
 from hearthline.router.admin.schema import (
     PREVIOUS_RELEASE,
     Home,
@@ -25,6 +23,8 @@ from hearthline.router.core import Router
 from hearthline.router.fleet.homes import HomeState
 from hearthline.router.fleet.node_link import NodeLink
 from hearthline.runtime import get_release
+from hearthline.store.corruption import count_corrupt_values
+from hearthline.store.interface import StoreUnavailableError
 
 _JOURNAL_SAMPLE_MAX_AGE_S = 2.0
 """`/metrics` needs no token, so its callers must not be able to load the journal."""

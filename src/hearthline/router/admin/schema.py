@@ -5,7 +5,7 @@ from typing import Annotated
 import msgspec
 
 from hearthline.journal.records import AbandonedAttempt, UsageRecord
-from hearthline.journal.routing import ForwardingTable
+from hearthline.registry.routing import ForwardingTable
 
 MAX_USAGE_PAGE_RECORDS = 30_000
 MAX_LISTED_HOMES = 50

@@ -1,10 +1,10 @@
 """The roster's copy in the journal, which outlives a restart of all of a metro's routers."""
 
-from hearthline.journal import keys
-from hearthline.journal.corruption import decode_entry
-from hearthline.journal.records import encode_value
-from hearthline.journal.store import Store, Transaction
 from hearthline.router.admin.roster import Roster, RosterEntry
+from hearthline.store import keys
+from hearthline.store.corruption import decode_entry
+from hearthline.store.interface import Store, Transaction
+from hearthline.store.values import encode_value
 
 
 class StoredRoster:

@@ -6,8 +6,6 @@ import msgspec
 from aiohttp import web
 
 from hearthline.journal.generation import check_metro
-from hearthline.journal.scans import PAGE_SIZE
-from hearthline.journal.store import Store, StoreUnavailableError
 from hearthline.journal.usage_export import (
     CursorDeletedError,
     CursorMismatchError,
@@ -21,6 +19,8 @@ from hearthline.router.admin.schema import (
     UsagePage,
 )
 from hearthline.runtime import Runtime
+from hearthline.store.interface import Store, StoreUnavailableError
+from hearthline.store.scans import PAGE_SIZE
 
 _MAX_BATCHES_PER_READ = 32
 _MAX_PAGE_DURATION_S = 2.0

@@ -14,9 +14,7 @@ import msgspec
 from msgspec.structs import replace
 
 from hearthline.journal.checked_store import CheckedStore
-from hearthline.journal.store import StoreUnavailableError
 from hearthline.journal.stores import get_witness
-from hearthline.journal.witness.messages import Phase
 from hearthline.protocol.peer_messages import Method
 from hearthline.router.admin import summaries
 from hearthline.router.admin.history import read_history
@@ -34,9 +32,11 @@ from hearthline.router.admin.schema import (
 from hearthline.router.admin.stored_roster import StoredRoster
 from hearthline.router.admin.summaries import RouterReport
 from hearthline.router.admin.traffic import INTERVAL_S, TrafficHistory
-from hearthline.router.cluster.peers import PeerUnavailableError
 from hearthline.router.core import Router
+from hearthline.router.rpc.peers import PeerUnavailableError
 from hearthline.runtime import get_release
+from hearthline.store.interface import StoreUnavailableError
+from hearthline.store.witness.messages import Phase
 
 _ROUTER_TIMEOUT_S = 1.5
 _METRO_TIMEOUT_S = 3.5

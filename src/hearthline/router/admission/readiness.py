@@ -3,12 +3,12 @@
 import math
 from collections.abc import Callable
 
-from hearthline.journal.commit_queue import TRANSACTION_TIMEOUT_S
 from hearthline.journal.sessions import Membership
 from hearthline.protocol.errors import Failure
 from hearthline.router import failures
 from hearthline.router.admission.saturation import CommitLag
 from hearthline.runtime import Runtime
+from hearthline.store.commit_queue import TRANSACTION_TIMEOUT_S
 
 _REDIAL_S = 2.0
 _REDIAL_GAP_S = 0.3

@@ -2,9 +2,9 @@
 
 from collections.abc import Callable
 
-from hearthline.journal.registry import ApiKey, Registry, Tenant
-from hearthline.protocol.credentials import hash_secret
 from hearthline.protocol.errors import Failure, RequestError
+from hearthline.protocol.pki.credentials import hash_secret
+from hearthline.registry.changes import ApiKey, Registry, Tenant
 from hearthline.router import failures
 
 

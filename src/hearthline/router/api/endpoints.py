@@ -10,10 +10,10 @@ from typing import Any, NamedTuple, NotRequired, TypeAlias, TypedDict
 import msgspec
 
 from hearthline.journal.records import Mode, Outcome, Prompt, Receipt, RequestInfo
-from hearthline.journal.routing import Route, hash_conversation
-from hearthline.protocol.credentials import hash_secret
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.events import get_event_size
+from hearthline.protocol.pki.credentials import hash_secret
+from hearthline.registry.routing import Route, hash_conversation
 from hearthline.router import failures
 from hearthline.router.admission.control import check_context
 from hearthline.router.api import inputs

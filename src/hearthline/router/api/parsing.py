@@ -5,7 +5,6 @@ from typing import Annotated, Any, Literal, TypeAlias
 import msgspec
 from msgspec import Meta
 
-from hearthline.journal.models import Model
 from hearthline.journal.records import Mode
 from hearthline.protocol.engine_request import (
     ModelName,
@@ -14,6 +13,7 @@ from hearthline.protocol.engine_request import (
 )
 from hearthline.protocol.events import MAX_OUTPUT_BYTES
 from hearthline.protocol.validation import create_invalid_request_error
+from hearthline.registry.models import Model
 from hearthline.router.capabilities import check_capabilities
 
 Label: TypeAlias = Annotated[str, Meta(max_length=512)]

@@ -14,10 +14,10 @@ from dataclasses import dataclass
 
 import msgspec
 
-from hearthline.journal.models import Model, Quarantine
 from hearthline.journal.records import Work
 from hearthline.journal.sessions import Membership
 from hearthline.protocol.events import get_event_size
+from hearthline.registry.models import Model, Quarantine
 from hearthline.router.audit import evidence
 from hearthline.router.audit.examiner import Examiner, InconclusiveError
 from hearthline.router.audit.quarantines import Quarantines, redact_failure

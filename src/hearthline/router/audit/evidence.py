@@ -8,8 +8,8 @@ from typing import Any
 
 import msgspec
 
-from hearthline.journal.models import Canary, Model
 from hearthline.protocol.events import Event, TokenCounts
+from hearthline.registry.models import Canary, Model
 
 ENTRY_SCORE = 3
 ROUTINE_SCORE = 2

@@ -6,12 +6,12 @@ import dataclasses
 
 import msgspec
 
-from hearthline.journal.models import Canary, Model
 from hearthline.journal.records import Mode, Prompt
 from hearthline.protocol.engine_request import rebuild_request
 from hearthline.protocol.events import TokenCounts
 from hearthline.protocol.messages import Cancel, Confirm, Grant, Priority, StopReason
 from hearthline.protocol.request_ids import SECRET_BYTES, format_request_id
+from hearthline.registry.models import Canary, Model
 from hearthline.router.audit import evidence
 from hearthline.router.audit.evidence import Answer
 from hearthline.router.audit.token_counter import TokenCounter

@@ -4,12 +4,12 @@ import contextlib
 import logging
 import re
 
-from hearthline.journal.models import Quarantine
-from hearthline.journal.registry import Registry, RegistryError
-from hearthline.journal.store import StoreUnavailableError
-from hearthline.router.cluster.registry_follower import RegistryFollower
+from hearthline.registry.changes import Registry, RegistryError
+from hearthline.registry.models import Quarantine
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.homes import HomeState
+from hearthline.router.registry.follower import RegistryFollower
+from hearthline.store.interface import StoreUnavailableError
 
 _logger = logging.getLogger(__name__)
 

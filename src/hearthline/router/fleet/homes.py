@@ -4,8 +4,8 @@ import enum
 import logging
 from collections.abc import Callable
 
-from hearthline.journal.registry import Registry, RegistryError
 from hearthline.protocol.link import Identity, Link
+from hearthline.registry.changes import Registry, RegistryError
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.node_link import NodeLink
 

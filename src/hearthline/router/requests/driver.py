@@ -16,7 +16,6 @@ from msgspec.structs import replace
 from hearthline.journal.clock import MAX_STEP_S
 from hearthline.journal.records import AttemptOutput, Mode, Outcome, Receipt, UsageRecord, Work
 from hearthline.journal.requests import Finalized, OwnershipLostError, VersionedRecord
-from hearthline.journal.store import BATCH_DELAY_S, MAX_BATCH_DELAY_FACTOR, Result
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.messages import Adopt, Confirm, Grant, Priority
 from hearthline.router import failures
@@ -47,6 +46,7 @@ from hearthline.router.requests.retries import has_run
 from hearthline.router.requests.stalls import ProgressStatus
 from hearthline.router.requests.state import LINK_CLOSED, Phase, RequestState
 from hearthline.router.requests.writer import Write
+from hearthline.store.interface import BATCH_DELAY_S, MAX_BATCH_DELAY_FACTOR, Result
 
 _ADOPTION_LINK_TIMEOUT_S = 2.0
 """A router that has just started or woken may claim a request before its home redials."""

@@ -3,8 +3,8 @@
 import asyncio
 
 from hearthline.journal.records import Mode, Receipt, RequestInfo
-from hearthline.journal.store import Result
 from hearthline.router.requests.dependencies import Dependencies
+from hearthline.store.interface import Result
 
 
 class EarlyReceipt:

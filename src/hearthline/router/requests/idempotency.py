@@ -7,7 +7,6 @@ from http import HTTPStatus
 
 from hearthline.journal.records import IdempotencyClaim
 from hearthline.journal.requests import RequestJournal
-from hearthline.journal.store import StoreUnavailableError
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.parameters import TARGET_BUSY_REPLY_S
 from hearthline.router import failures
@@ -15,6 +14,7 @@ from hearthline.router.admission.rate_limits import TokenBucket
 from hearthline.router.decay import DecayingSum, DecayingSums
 from hearthline.router.placement.demand import MAX_SEARCH_S
 from hearthline.runtime import Runtime
+from hearthline.store.interface import StoreUnavailableError
 
 MAX_LOOKUPS_PER_S = 50
 """For requests that admission refuses. Beyond it, a flood of refusals would load the journal."""

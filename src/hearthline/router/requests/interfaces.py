@@ -10,9 +10,9 @@ from typing import Protocol
 import msgspec
 
 from hearthline.journal.records import AttemptOutput, Mode, Outcome, Prompt, Receipt, RequestInfo
-from hearthline.journal.routing import Route
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.events import Event
+from hearthline.registry.routing import Route
 
 
 class Submission(msgspec.Struct, frozen=True):

@@ -4,10 +4,10 @@ import math
 from collections.abc import Sequence
 
 from hearthline.journal.records import LARGE_WORK_BYTES, Mode, Receipt, Record, RequestInfo, Work
-from hearthline.journal.registry import KEY_ID_LENGTH
 from hearthline.journal.requests import VersionedRecord
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.request_ids import SECRET_BYTES, format_request_id
+from hearthline.registry.changes import KEY_ID_LENGTH
 from hearthline.router import failures
 from hearthline.router.requests import events
 from hearthline.router.requests.dependencies import Dependencies

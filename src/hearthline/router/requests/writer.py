@@ -9,10 +9,10 @@ from collections.abc import Awaitable, Callable
 from typing import Generic, TypeVar
 
 from hearthline.journal.requests import ConditionFailedError, DuplicateKeyError, OwnershipLostError
-from hearthline.journal.store import QueueTimeoutError, StoreUnavailableError
 from hearthline.router import failures
 from hearthline.router.requests import events
 from hearthline.router.requests.dependencies import Dependencies
+from hearthline.store.interface import QueueTimeoutError, StoreUnavailableError
 
 _RETRY_DELAY_S = 0.2
 

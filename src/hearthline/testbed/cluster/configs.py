@@ -8,10 +8,10 @@ from typing import TypeVar
 from msgspec.structs import asdict, replace
 
 from hearthline.journal.config import JournalConfig
-from hearthline.journal.supervisor.config import ReplicaConfig, SupervisorConfig
 from hearthline.node.config import NodeConfig
 from hearthline.protocol.addresses import split_address
-from hearthline.protocol.credentials import hash_secret
+from hearthline.protocol.pki.credentials import hash_secret
+from hearthline.replica.config import ReplicaConfig, SupervisorConfig
 from hearthline.router.config import EnrolmentConfig, RouterConfig, TenantConfig, list_other_metros
 from hearthline.testbed.cluster.layout import (
     HomeLayout,

@@ -14,11 +14,11 @@ import msgspec
 import tomli_w
 
 from hearthline.config import Config, ConfigError
-from hearthline.journal.supervisor.config import REPLICA_COUNTS
-from hearthline.journal.supervisor.credentials import issue_journal_credentials
-from hearthline.journal.supervisor.programs import find_etcd
 from hearthline.node.config import NodeConfig
 from hearthline.protocol.link import Identity, Role
+from hearthline.replica.config import REPLICA_COUNTS
+from hearthline.replica.credentials import issue_journal_credentials
+from hearthline.replica.programs import find_etcd
 from hearthline.testbed.cluster import slow_disk
 from hearthline.testbed.cluster.configs import ConfigBuilder, build_peer_home
 from hearthline.testbed.cluster.entry_points import (

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import psutil
 
-from hearthline.journal.supervisor.operations import find_leader
+from hearthline.replica.operations import find_leader
 from hearthline.testbed.cluster.configs import get_home_panel_url
 from hearthline.testbed.cluster.launcher import Cluster
 from hearthline.testbed.cluster.network import convert_link

@@ -7,9 +7,9 @@ import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 
 from hearthline.config import ConfigError
-from hearthline.journal.supervisor.config import SupervisorConfig
 from hearthline.node.pauses import read_pause_reason
 from hearthline.node.watchdog.enforcer import LOAD_TIMEOUT_S
+from hearthline.replica.config import SupervisorConfig
 from hearthline.testbed.cluster import readiness
 from hearthline.testbed.cluster.configs import ConfigBuilder
 from hearthline.testbed.cluster.deployment import Deployment

@@ -4,9 +4,9 @@ from collections.abc import Sequence
 from functools import partial
 
 from hearthline.deployment.configs import format_haproxy_config
-from hearthline.protocol.authority import encode_key, generate_key
 from hearthline.protocol.files import write_private_file
 from hearthline.protocol.link import Identity, Role
+from hearthline.protocol.pki.authority import encode_key, generate_key
 from hearthline.testbed.cluster.entry_points import execute_program
 from hearthline.testbed.cluster.layout import MetroLayout
 from hearthline.testbed.cluster.ports import LOOPBACK_HOST

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from hearthline.config import ConfigError
 from hearthline.node.config import EngineConfig, EngineKind, NodeConfig
 from hearthline.node.engine_record import WAITING_FOR_POWER
-from hearthline.node.kinds.ollama import MISSING_TEMPLATE_ERROR
+from hearthline.node.engines.ollama.adapter import MISSING_TEMPLATE_ERROR
 from hearthline.node.pauses import read_pause_reason
 from hearthline.node.state_files import map_engine_record
 from hearthline.node.status import read_status

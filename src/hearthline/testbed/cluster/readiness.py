@@ -7,11 +7,11 @@ from typing import TypeVar
 
 import aiohttp
 
-from hearthline.journal.supervisor.config import ReplicaConfig, SupervisorConfig
-from hearthline.journal.supervisor.group import Group
-from hearthline.journal.supervisor.operations import bootstrap_group
-from hearthline.journal.witness.messages import Phase, SupervisorStatus
 from hearthline.protocol.addresses import split_address
+from hearthline.replica.config import ReplicaConfig, SupervisorConfig
+from hearthline.replica.group import Group
+from hearthline.replica.operations import bootstrap_group
+from hearthline.store.witness.messages import Phase, SupervisorStatus
 from hearthline.testbed.cluster.layout import MetroLayout, RouterLayout
 
 _T = TypeVar("_T")

@@ -12,9 +12,9 @@ from typing import BinaryIO
 import msgspec
 
 from hearthline.config import ConfigError
-from hearthline.protocol.authority import Authority
-from hearthline.protocol.credentials import generate_admin_token, generate_api_key
 from hearthline.protocol.files import write_private_file
+from hearthline.protocol.pki.authority import Authority
+from hearthline.protocol.pki.credentials import generate_admin_token, generate_api_key
 from hearthline.testbed.cluster.description import DESCRIPTION_FILE, ClusterDescription
 
 ROUTER_LOG_FILE = "router.log"

@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 
 from hearthline.config import ConfigError, load_config
-from hearthline.journal.supervisor.credentials import ensure_journal_authority
+from hearthline.replica.credentials import ensure_journal_authority
 from hearthline.testbed.cluster.state import open_state_directory
 from hearthline.testbed.fleet.archive import read_archive, write_archive
 from hearthline.testbed.fleet.machines import Assignment, MachinesFile, assign_machines

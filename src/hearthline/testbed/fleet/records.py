@@ -6,7 +6,7 @@ from typing import TypeAlias
 import msgspec
 
 from hearthline.config import ConfigError
-from hearthline.journal.routing import Route, Routing, hash_conversation
+from hearthline.registry.routing import Route, Routing, hash_conversation
 from hearthline.testbed.bench.resources import ResourceUsage
 from hearthline.testbed.bench.stalls import read_stalls
 from hearthline.testbed.cluster.records import (

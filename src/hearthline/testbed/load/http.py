@@ -14,7 +14,7 @@ from urllib.parse import quote, urlsplit
 import httptools
 import msgspec
 
-from hearthline.protocol.credentials import ROUTER_HOSTNAME
+from hearthline.protocol.pki.credentials import ROUTER_HOSTNAME
 from hearthline.testbed.load.transport import CallRecorder, UnreachableError
 from hearthline.testbed.workload.bodies import Request, build_background_body, build_body
 

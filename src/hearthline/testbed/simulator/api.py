@@ -9,9 +9,9 @@ from typing import Any
 import msgspec
 
 from hearthline.journal.records import Mode, Outcome, Receipt, RequestInfo
-from hearthline.journal.routing import Route, hash_conversation
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.events import Event
+from hearthline.registry.routing import Route, hash_conversation
 from hearthline.router.api.errors import build_error_headers
 from hearthline.router.placement.prompts import build_prompt
 from hearthline.router.requests.deliveries import build_receipt, build_stream_receipt

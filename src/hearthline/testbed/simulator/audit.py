@@ -13,7 +13,6 @@ from http import HTTPStatus
 import msgspec
 from msgspec.structs import replace
 
-from hearthline.journal import keys
 from hearthline.journal.batches import decode_usage_batch
 from hearthline.journal.records import (
     NEVER_FETCHED_STATUS,
@@ -24,12 +23,13 @@ from hearthline.journal.records import (
     RequestInfo,
     UsageRecord,
     Work,
-    decode_value,
 )
-from hearthline.journal.store import Result, Transaction
 from hearthline.protocol.link import Message
 from hearthline.protocol.messages import Grant
 from hearthline.router.requests.outcomes import was_refused
+from hearthline.store import keys
+from hearthline.store.interface import Result, Transaction
+from hearthline.store.values import decode_value
 from hearthline.testbed.checker.violation import Promise, Violation, create_violation
 from hearthline.testbed.history import Call, RequestRecord, format_submission_label
 from hearthline.testbed.outcomes import reports_failure

@@ -7,9 +7,9 @@ from collections.abc import Iterable
 
 from hearthline.config import ConfigError
 from hearthline.journal.generation import encode_generation
-from hearthline.journal.registry_log import encode_verification
-from hearthline.journal.store import Transaction
 from hearthline.node.config import NodeConfig
+from hearthline.registry.log import encode_verification
+from hearthline.store.interface import Transaction
 from hearthline.testbed.history import FaultRecord, History, RequestRecord, TargetRole
 from hearthline.testbed.load.client import RetryingClient
 from hearthline.testbed.peers.sparrow import PLACERS

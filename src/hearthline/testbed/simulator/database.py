@@ -3,8 +3,8 @@
 import bisect
 from collections.abc import Sequence
 
-from hearthline.journal.commit_queue import validate_transaction
-from hearthline.journal.store import (
+from hearthline.store.commit_queue import validate_transaction
+from hearthline.store.interface import (
     ABSENT,
     PRESENT,
     Entry,

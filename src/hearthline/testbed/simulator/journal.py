@@ -13,15 +13,15 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any, TypeVar
 
-from hearthline.journal.answer_timeout import AnswerTimeout
-from hearthline.journal.store import (
+from hearthline.replica.rules import WITNESS_TIMEOUT_S, count_majority
+from hearthline.store.answer_timeout import AnswerTimeout
+from hearthline.store.interface import (
     Result,
     StoreFullError,
     StoreStatus,
     StoreUnavailableError,
     Transaction,
 )
-from hearthline.journal.supervisor.rules import WITNESS_TIMEOUT_S, count_majority
 from hearthline.testbed.simulator.database import MemoryDatabase
 from hearthline.testbed.simulator.network import Host
 from hearthline.testbed.simulator.scheduler import Process, ProcessState, Scheduler

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from hearthline.journal import keys
+from hearthline.store import keys
 from hearthline.testbed.simulator.cluster import SimulatedCluster
 
 _POLL_INTERVAL_S = 1.1

@@ -3,8 +3,8 @@
 import asyncio
 
 from hearthline.journal.erasure_log import ErasureLogs
-from hearthline.journal.revocation_log import RevocationLog
 from hearthline.protocol.link import Identity, Role
+from hearthline.registry.revocation_log import RevocationLog
 from hearthline.router.config import RouterConfig
 from hearthline.router.core import Router
 from hearthline.router.placement.placer import Placer

@@ -3,11 +3,12 @@
 import logging
 from collections.abc import Callable
 
-from hearthline.journal import keys
-from hearthline.journal.records import Record, decode_value
-from hearthline.journal.store import Result, Transaction
+from hearthline.journal.records import Record
 from hearthline.protocol.link import Message
 from hearthline.protocol.messages import Ping, Report
+from hearthline.store import keys
+from hearthline.store.interface import Result, Transaction
+from hearthline.store.values import decode_value
 from hearthline.testbed.simulator.cluster import SimulatedCluster
 from hearthline.testbed.simulator.network import SimulatedLink
 from hearthline.testbed.simulator.scheduler import START_TIME_S, Process

@@ -8,8 +8,8 @@ from typing import Any
 import msgspec
 
 from hearthline.journal.records import HISTORY_MARGIN_FRACTION, Outcome, RequestInfo
-from hearthline.journal.routing import Route
 from hearthline.protocol.errors import Failure, RequestError
+from hearthline.registry.routing import Route
 from hearthline.router import failures
 from hearthline.router.api.accounts import MAX_CONCURRENT_READS
 from hearthline.router.api.body_hashes import hash_body

@@ -8,9 +8,9 @@ from typing import Any
 
 import msgspec
 
-from hearthline.journal import keys
-from hearthline.journal.routing import Routing
-from hearthline.journal.store import Result, Transaction
+from hearthline.registry.routing import Routing
+from hearthline.store import keys
+from hearthline.store.interface import Result, Transaction
 from hearthline.testbed.history import FaultRecord, ProcessAction
 from hearthline.testbed.simulator.cluster import SimulatedCluster
 from hearthline.testbed.simulator.network import cut_routes

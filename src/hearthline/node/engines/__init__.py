@@ -1,0 +1,1 @@
+"""The client of an inference engine, and an adapter for each kind of engine."""

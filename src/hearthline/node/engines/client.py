@@ -1,0 +1,440 @@
+"""The client of an engine: it checks each request, and finds out whom to blame for a failure."""
+
+import asyncio
+import contextlib
+import math
+from collections.abc import Callable
+
+from hearthline.node.config import EngineConfig
+from hearthline.node.engine_record import EngineRecord
+from hearthline.node.engines.chunks import EngineError, Suspect
+from hearthline.node.engines.connection import EngineConnection
+from hearthline.node.engines.generic import OpenAiStreamDecoder, StreamDecoder, create_refusal
+from hearthline.node.engines.health import HealthMonitor
+from hearthline.node.engines.image_sizes import check_image_sizes
+from hearthline.node.interfaces import EngineCall, EngineListener, HealthHandler, JsonObject
+from hearthline.node.time_budget import HIDDEN_WORK_TIMEOUT_S, STOP_TIMEOUT_S
+from hearthline.protocol.engine_request import compute_logprob_token_limit, decode_granted_request
+from hearthline.protocol.errors import RequestError
+from hearthline.protocol.messages import MAX_TOOL_SILENCE_S, StopReason
+from hearthline.runtime import Runtime
+
+_SILENCE_CHECK_INTERVAL_S = 1.0
+_STEP_QUERY_TIMEOUT_S = 30.0
+"""llama-server answers between two batches."""
+_UNCONFIRMED_TOOL_SILENCE_S = 30.0
+"""Replaces `MAX_TOOL_SILENCE_S` for an engine whose steps or bytes show that it generates."""
+_MAX_HIDDEN_OUTPUT_S = 100.0
+"""Without tools. It is below a router's `STALL_TIMEOUT_S`."""
+_PREFILL_OVERHEAD_S = 1.0
+_REFUSAL_REASONS = (StopReason.CONTEXT_OVERFLOW, StopReason.INVALID_REQUEST)
+_PROBE_FIELDS = {"messages": [{"role": "user", "content": "Hi"}]}
+_PROMPT_KEYS = (
+    *("messages", "tools", "tool_choice"),
+    *("reasoning_effort", "chat_template_kwargs", "cache_salt"),
+)
+
+
+class _Probe:
+    """The `EngineListener` of a generation of one token, whose text nobody needs."""
+
+    def __init__(self) -> None:
+        self.has_finished = False
+        self.error: EngineError | None = None
+        self.usage: JsonObject = {}
+        self.is_closed = asyncio.Event()
+        self.connection: EngineConnection
+
+    def mark_provisional(self) -> None:
+        """The output is discarded."""
+
+    def handle_text(self, text: str, token_count: int) -> None:
+        """The output is discarded."""
+
+    def handle_chunk(self, chunk: JsonObject) -> None:
+        """The output is discarded."""
+
+    def handle_progress(self) -> None:
+        """The stall timeout of the call that sent the probe goes on."""
+
+    def handle_finish(self, chunk: JsonObject, usage: JsonObject | None) -> None:
+        self.has_finished, self.usage = True, usage or {}
+
+    def handle_failure(self, reason: StopReason, message: str) -> None:
+        self.error = EngineError(message, reason, self.connection.suspect)
+        self.connection.cancel()
+
+    def handle_close(self) -> None:
+        self.is_closed.set()
+
+
+class _Call:
+    """Sits between a connection and its listener. It keeps the slot while it diagnoses an error."""
+
+    def __init__(
+        self, engine: "HttpEngine", body: bytes, listener: EngineListener, runtime: Runtime
+    ) -> None:
+        self.connection: EngineConnection
+        self.has_tools = False
+        self.has_output = False
+        self.is_settled = False
+        """Whether the engine itself has finished or failed the call."""
+        self.is_cancelled = False
+        self.silent_check_count = 0
+        self.prefill_deadline = math.inf
+        """From then on, silence is taken for a buffered tool call rather than a prefill."""
+        self.fallback_body: bytes | None = None
+        """Sent again without `max_tokens` if the engine refuses it."""
+        self._hidden_output_since = math.inf
+        self._is_retrying = False
+        self._body = body
+        self._token_count = 0
+        self._engine = engine
+        self._listener = listener
+        self._runtime = runtime
+        self._is_connection_closed: asyncio.Event | None = None
+        """Exists from the start of a diagnosis."""
+
+    def cancel(self) -> None:
+        self.is_cancelled = True
+        is_overdue = self._runtime.get_time() >= self.prefill_deadline
+        may_be_in_prefill = not (self.has_ended_prefill() or is_overdue)
+        if not (may_be_in_prefill and self._engine.health.adapter.defers_cancel):
+            self.connection.cancel()
+
+    def has_ended_prefill(self) -> bool:
+        return self.has_output or self.is_settled or self.connection.has_hidden_output()
+
+    def is_silent(self) -> bool:
+        """Return whether the call has awaited output for a whole check interval."""
+        return self.silent_check_count > 1 and not (self.is_settled or self.is_cancelled)
+
+    def may_buffer_call(self) -> bool:
+        silence_s = self.silent_check_count * _SILENCE_CHECK_INTERVAL_S
+        return self.has_tools and not self.is_settled and silence_s < MAX_TOOL_SILENCE_S
+
+    def handle_hidden_step(self) -> None:
+        """The engine has run a step during the silence, as it does for invalid UTF-8."""
+        if not (prompt_tokens := self.connection.get_prompt_tokens()):
+            # Such an engine reports no end of a prefill, so the step may be this call's.
+            if self._engine.health.adapter.hides_prefills and self.may_buffer_call():
+                self.handle_progress()
+            return
+        now = self._runtime.get_time()
+        self._hidden_output_since = min(self._hidden_output_since, now)
+        timeout_s = MAX_TOOL_SILENCE_S if self.has_tools else _MAX_HIDDEN_OUTPUT_S
+        if now - self._hidden_output_since < timeout_s:
+            self.handle_progress()
+        else:
+            self.connection.cancel()
+            self._finish_truncated_answer(prompt_tokens)
+
+    def pause_output(self) -> None:
+        self.connection.pause_output()
+
+    def resume_output(self) -> None:
+        self.connection.resume_output()
+
+    def mark_provisional(self) -> None:
+        self._listener.mark_provisional()
+
+    def handle_text(self, text: str, token_count: int) -> None:
+        if self._record_output():
+            self._token_count += token_count
+            self._listener.handle_text(text, token_count)
+
+    def handle_chunk(self, chunk: JsonObject) -> None:
+        if self._record_output():
+            self._token_count += 1
+            self._listener.handle_chunk(chunk)
+
+    def handle_progress(self) -> None:
+        self._listener.handle_progress()
+
+    def handle_finish(self, chunk: JsonObject, usage: JsonObject | None) -> None:
+        self.is_settled = True
+        if self._record_output():
+            self._listener.handle_finish(chunk, usage)
+
+    def handle_failure(self, reason: StopReason, message: str) -> None:
+        if self.connection.decoder.get_continuation():
+            self.connection.cancel()
+            return
+        if reason in _REFUSAL_REASONS and self.fallback_body and not self.is_cancelled:
+            self._is_retrying = True
+            self.connection.cancel()
+            return
+        self.is_settled = True
+        suspect = self.connection.suspect
+        # A request usually crashes an engine before its first token.
+        has_other_cause = self.has_output and self._engine.has_prefill()
+        if suspect is Suspect.NOTHING:
+            self._report_failure(reason, message, has_other_cause)
+        else:
+            self.connection.cancel()
+            self._is_connection_closed = asyncio.Event()
+            self._runtime.spawn_task(self._diagnose_failure(suspect, message, has_other_cause))
+
+    def handle_close(self) -> None:
+        if self._is_connection_closed:
+            self._is_connection_closed.set()
+        elif (build_body := self.connection.decoder.get_continuation()) and not self.is_cancelled:
+            self._engine.continue_call(build_body(), self)
+        elif self._is_retrying and self.fallback_body and not self.is_cancelled:
+            request, self.fallback_body = decode_granted_request(self.fallback_body), None
+            del request["max_tokens"]
+            self._engine.send_request(request, self)
+        else:
+            self._release_slot()
+
+    def _record_output(self) -> bool:
+        """Return whether the listener takes the output."""
+        self.silent_check_count, self._hidden_output_since = 0, math.inf
+        if not self.has_output:
+            self.has_output, self.fallback_body = True, None
+            self._engine.publish_hidden_work()
+            if self.connection.is_provisional():
+                self.mark_provisional()
+            if self.is_cancelled:
+                self.connection.cancel()
+        return not self.is_cancelled
+
+    def _finish_truncated_answer(self, prompt_tokens: int) -> None:
+        choice = {"index": 0, "delta": {}, "finish_reason": "length"}
+        usage = {"prompt_tokens": prompt_tokens, "completion_tokens": self._token_count}
+        self.handle_finish({"choices": [choice]}, usage)
+
+    def _report_failure(self, reason: StopReason, message: str, has_other_cause: bool) -> None:
+        if self.is_cancelled:
+            self.connection.cancel()
+        elif reason is StopReason.ENGINE_CRASHED and has_other_cause:
+            self._listener.handle_failure(StopReason.SHARED_CRASH, message)
+        else:
+            self._listener.handle_failure(reason, message)
+
+    def _release_slot(self) -> None:
+        self._engine.remove_call(self)
+        self._listener.handle_close()
+
+    async def _diagnose_failure(
+        self, suspect: Suspect, message: str, has_other_cause: bool
+    ) -> None:
+        """A request is at fault if the engine fails it, and then serves another in its slot."""
+        is_closed, reason = self._is_connection_closed, StopReason.ENGINE_FAILED
+        assert is_closed is not None
+        prompt_probe = None
+        if await self._engine.health.has_crashed():
+            reason, message = StopReason.ENGINE_CRASHED, f"the engine crashed: {message}"
+        elif suspect is not Suspect.CRASH:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(is_closed.wait(), STOP_TIMEOUT_S)
+            if is_closed.is_set():
+                if suspect is Suspect.CRASH_OR_TRUNCATION and self.has_output:
+                    # A truncated answer has no usage. Its prompt is cached, so this is quick.
+                    prompt_probe = await self._run_probe(decode_granted_request(self._body))
+                if not prompt_probe and await self._run_probe(_PROBE_FIELDS):
+                    reason = StopReason.INVALID_REQUEST
+        if prompt_probe:
+            self._finish_truncated_answer(prompt_probe.usage.get("prompt_tokens", 0))
+        else:
+            self._report_failure(reason, message, has_other_cause)
+        await is_closed.wait()
+        self._release_slot()
+
+    async def _run_probe(self, fields: JsonObject) -> _Probe | None:
+        """Return the probe if it has finished."""
+        if self.is_cancelled:
+            return None
+        probe = self._engine.start_probe(fields)
+        self.connection = probe.connection
+        await probe.is_closed.wait()
+        return probe if probe.has_finished else None
+
+
+class HttpEngine:
+    def __init__(self, config: EngineConfig, record: EngineRecord, runtime: Runtime) -> None:
+        self.health = HealthMonitor(config, record, runtime)
+        self._config = config
+        self._record = record
+        self._runtime = runtime
+        self._calls: dict[_Call, None] = {}
+        self._cache_salt: str | None = None
+        """Of every request since the last cache reset. None if the cache may be anyone's."""
+        self._silence_timer: asyncio.TimerHandle | None = None
+        self._step_task: asyncio.Task[None] | None = None
+        self._hidden_work_until = min(
+            record.hidden_work_until, runtime.get_time() + HIDDEN_WORK_TIMEOUT_S
+        )
+        self.publish_hidden_work()
+
+    def start_call(self, body: bytes, listener: EngineListener) -> EngineCall:
+        call = _Call(self, body, listener, self._runtime)
+        self._calls[call] = None
+        self.publish_hidden_work()
+        try:
+            request = decode_granted_request(body)
+        except RequestError as error:
+            self._refuse_call(call, error.failure.message)
+        except RecursionError as error:
+            self._refuse_call(call, str(error))
+        else:
+            if request.get("tools"):
+                # A token has at least one byte, and usually four.
+                prefill_s = _PREFILL_OVERHEAD_S + len(body) / self._config.prefill_tokens_per_s
+                call.has_tools, call.prefill_deadline = True, self._runtime.get_time() + prefill_s
+            # vLLM refuses the router's default limit if the context ends the answer earlier.
+            default_limit = compute_logprob_token_limit(request.get("top_logprobs", 0))
+            if request.get("logprobs") and request.get("max_tokens") == default_limit:
+                call.fallback_body = body
+            self.send_request(request, call)
+        self._schedule_silence_check()
+        return call
+
+    def send_request(self, request: JsonObject, call: _Call) -> None:
+        if feature_probe := self.health.adapter.build_feature_probe(request):
+            self._run_after_probe(feature_probe, call, lambda: self.send_request(request, call))
+            return
+        cache_salt = request.get("cache_salt")
+        try:
+            http_request, decoder = self._encode_request(request)
+        except (EngineError, RecursionError) as error:
+            self._refuse_call(call, str(error))
+            return
+
+        def start_generation() -> None:
+            call.connection = self._open_connection(http_request, decoder, call)
+
+        def send_prompt() -> None:
+            self._cache_salt = cache_salt
+            if prompt_probe := decoder.get_prompt_probe():
+                self._run_after_probe(prompt_probe, call, start_generation, has_prompt=True)
+            else:
+                start_generation()
+
+        owns_cache = cache_salt and cache_salt == self._cache_salt
+        if owns_cache:
+            send_prompt()
+        elif cache_reset := self.health.adapter.build_cache_reset():
+            self._cache_salt = None
+            self._run_after_probe(cache_reset, call, send_prompt)
+        else:
+            start_generation()
+
+    def continue_call(self, body: JsonObject, call: _Call) -> None:
+        http_request = self.health.adapter.encode_request(body)
+        call.connection = self._open_connection(http_request, call.connection.decoder, call)
+
+    def _run_after_probe(
+        self,
+        probe_request: tuple[bytes, StreamDecoder],
+        call: _Call,
+        callback: Callable[[], None],
+        *,
+        has_prompt: bool = False,
+    ) -> None:
+        """Only if the probe has the prompt of `call` can its failure be the request's fault."""
+        probe = _Probe()
+        call.connection = probe.connection = self._open_connection(*probe_request, probe)
+
+        async def wait_for_probe() -> None:
+            await probe.is_closed.wait()
+            if probe.has_finished and not call.is_cancelled:
+                callback()
+            elif has_prompt and probe.error:
+                self._abort_call(call, probe.error)
+            else:
+                message = "the engine did not reset its prompt cache, or failed a probe"
+                self._abort_call(call, EngineError(message))
+
+        self._runtime.spawn_task(wait_for_probe())
+
+    def defer_until_checked(self, callback: Callable[[], None]) -> bool:
+        return self.health.defer_until_checked(callback)
+
+    async def watch_health(self, handle_health: HealthHandler) -> None:
+        await self.health.watch_health(handle_health)
+
+    def start_probe(self, fields: JsonObject) -> _Probe:
+        """Generate one token for the prompt of the request `fields`."""
+        probe, request = _Probe(), {key: fields[key] for key in _PROMPT_KEYS if key in fields}
+        request |= {"model": self._config.model, "max_tokens": 1}
+        probe.connection = self._open_connection(*self._encode_request(request), probe)
+        return probe
+
+    def has_prefill(self) -> bool:
+        return any(not call.has_output for call in self._calls)
+
+    def remove_call(self, call: _Call) -> None:
+        del self._calls[call]
+        if self.health.hides_prefills and not call.has_ended_prefill():
+            self._hidden_work_until = self._runtime.get_time() + HIDDEN_WORK_TIMEOUT_S
+        self.publish_hidden_work()
+
+    def publish_hidden_work(self) -> None:
+        is_open = self.health.hides_prefills and self.has_prefill()
+        self._record.hidden_work_until = math.inf if is_open else self._hidden_work_until
+
+    def _refuse_call(self, call: _Call, message: str) -> None:
+        self._abort_call(call, create_refusal(message))
+
+    def _abort_call(self, call: _Call, error: EngineError) -> None:
+        call.connection = EngineConnection(b"", OpenAiStreamDecoder(), call)
+        asyncio.get_running_loop().call_soon(call.connection.abort, error)
+
+    def _encode_request(self, request: JsonObject) -> tuple[bytes, StreamDecoder]:
+        check_image_sizes(request)
+        body, decoder = self.health.adapter.adapt_request(request)
+        return self.health.adapter.encode_request(body), decoder
+
+    def _open_connection(
+        self, http_request: bytes, decoder: StreamDecoder, listener: EngineListener
+    ) -> EngineConnection:
+        endpoint = self.health.adapter.chat_endpoint
+        connection = EngineConnection(http_request, decoder, listener)
+
+        async def send_request() -> None:
+            try:
+                await connection.send_request(endpoint)
+            except OSError as error:
+                self.health.report_error(error)
+                connection.abort(EngineError(f"cannot connect to the engine: {error!r}"))
+
+        self._runtime.spawn_task(send_request())
+        return connection
+
+    def _schedule_silence_check(self) -> None:
+        if self._calls and self._silence_timer is None:
+            loop = asyncio.get_running_loop()
+            self._silence_timer = loop.call_later(_SILENCE_CHECK_INTERVAL_S, self._check_silence)
+
+    def _check_silence(self) -> None:
+        """Report progress for a call that is buffering a tool call."""
+        self._silence_timer = None
+        has_step_counter = self.health.has_step_counter
+        for call in list(self._calls):
+            if call.is_cancelled and call.has_tools:
+                call.cancel()  # It may have been deferred for a prefill that is now over.
+            call.silent_check_count += 1
+            check_count = call.silent_check_count if has_step_counter else 0
+            if self.health.adapter.streams_buffered_tokens and call.connection.has_response():
+                call.connection.silent_check_count += 1
+                check_count = call.connection.silent_check_count
+            is_within_limit = check_count * _SILENCE_CHECK_INTERVAL_S < _UNCONFIRMED_TOOL_SILENCE_S
+            if call.may_buffer_call() and is_within_limit and not self._record.unhealthy_since:
+                call.handle_progress()
+            is_watched = self._step_task and not self._step_task.done()
+            if has_step_counter and call.is_silent() and not is_watched:
+                self._step_task = self._runtime.spawn_task(self._watch_steps())
+        self._schedule_silence_check()
+
+    async def _watch_steps(self) -> None:
+        """Report the engine's steps to its silent calls, for as long as there are any."""
+        previous_count = None
+        while any(call.is_silent() for call in self._calls):
+            with contextlib.suppress(OSError, ValueError):
+                step_count = await self.health.adapter.fetch_step_count(_STEP_QUERY_TIMEOUT_S)
+                if previous_count is not None and step_count > previous_count:
+                    for call in list(filter(_Call.is_silent, self._calls)):
+                        call.handle_hidden_step()
+                previous_count = step_count
+            await asyncio.sleep(_SILENCE_CHECK_INTERVAL_S)

@@ -1,0 +1,272 @@
+"""Any OpenAI-compatible server. The adapters of the known kinds override what differs."""
+
+from collections.abc import Callable, Iterator
+from typing import ClassVar, NamedTuple, TypeVar
+
+import msgspec
+
+from hearthline.node.config import DEFAULT_CONTEXT_TOKENS, DEFAULT_SLOTS, EngineConfig
+from hearthline.node.engines.chunks import EngineError, decode_chunk
+from hearthline.node.engines.gauge import ActivityGauge, fetch_samples
+from hearthline.node.engines.sse import SseDecoder
+from hearthline.node.http import fetch_body, parse_endpoint
+from hearthline.node.interfaces import JsonObject
+from hearthline.protocol.messages import StopReason
+
+QUERY_TIMEOUT_S = 2.0
+
+_STREAM_FIELDS = {"stream": True, "stream_options": {"include_usage": True}}
+_T = TypeVar("_T")
+
+
+class EngineLimits(NamedTuple):
+    slots: int
+    context_tokens: int
+
+
+class EngineCommand(NamedTuple):
+    arguments: list[str]
+    environment: dict[str, str]
+
+
+class ServedModel(msgspec.Struct):
+    id: str
+    owned_by: str | None = None
+    max_model_len: int | None = None
+
+
+class _ModelList(msgspec.Struct):
+    data: list[ServedModel]
+
+
+class StreamDecoder:
+    def decode_chunks(self, received: bytes) -> Iterator[JsonObject | None]:
+        """Yield the Chat Completions chunks that `received` completes, and None at the end."""
+        raise NotImplementedError
+
+    def has_hidden_output(self) -> bool:
+        """Return whether the engine has shown that it generates, without sending output."""
+        return False
+
+    def get_prompt_tokens(self) -> int:
+        """Return the prompt's length once the engine has reported the end of its prefill, or 0."""
+        return 0
+
+    def get_prompt_probe(self) -> "tuple[bytes, StreamDecoder] | None":
+        """Return an HTTP request that must finish before this one, and its response's decoder."""
+        return None
+
+    def get_continuation(self) -> Callable[[], JsonObject] | None:
+        """Return what builds the next request's body, if the decoder has interrupted the answer.
+
+        It is called after `close`, and the same decoder then reads the next response.
+        """
+        return None
+
+    def is_provisional(self) -> bool:
+        """Return whether the complete answer may fail a check that no grammar anticipates."""
+        return False
+
+    def check_end(self) -> None:
+        """May raise `EngineError` for a complete HTTP response that did not yield None."""
+
+    def close(self) -> None:
+        """Called for each request, when the engine has closed the call or was never reached."""
+
+
+class ChunkFilter(StreamDecoder):
+    """Changes the chunks of another decoder. `ChunkTranslator` validates them only afterwards."""
+
+    def __init__(self, decoder: StreamDecoder) -> None:
+        self._decoder = decoder
+
+    def filter_chunk(self, chunk: JsonObject | None) -> Iterator[JsonObject | None]:
+        raise NotImplementedError
+
+    def decode_chunks(self, received: bytes) -> Iterator[JsonObject | None]:
+        for chunk in self._decoder.decode_chunks(received):
+            yield from self.filter_chunk(chunk)
+
+    def has_hidden_output(self) -> bool:
+        return self._decoder.has_hidden_output()
+
+    def get_prompt_tokens(self) -> int:
+        return self._decoder.get_prompt_tokens()
+
+    def get_prompt_probe(self) -> tuple[bytes, StreamDecoder] | None:
+        return self._decoder.get_prompt_probe()
+
+    def get_continuation(self) -> Callable[[], JsonObject] | None:
+        return self._decoder.get_continuation()
+
+    def is_provisional(self) -> bool:
+        return self._decoder.is_provisional()
+
+    def check_end(self) -> None:
+        self._decoder.check_end()
+
+    def close(self) -> None:
+        self._decoder.close()
+
+
+class OpenAiStreamDecoder(StreamDecoder):
+    def __init__(self) -> None:
+        self._decoder = SseDecoder()
+
+    def decode_chunks(self, received: bytes) -> Iterator[JsonObject | None]:
+        for payload in self._decoder.decode_payloads(received):
+            if payload:
+                yield None if payload == b"[DONE]" else decode_chunk(payload)
+
+
+class EngineAdapter:
+    chat_path: ClassVar[str] = "/v1/chat/completions"
+    default_metric: ClassVar[str | None] = None
+    """The `active_requests_metric` of this kind."""
+    step_metric: ClassVar[str | None] = None
+    """It rises with each step, which generates a token for every call after its prefill."""
+    hides_prefills: ClassVar[bool] = False
+    """Whether a prefill may be running although the gauge does not count it."""
+    defers_cancel: ClassVar[bool] = False
+    """Whether the engine finishes a cancelled prefill, so that only its output shows the end."""
+
+    def __init__(self, config: EngineConfig) -> None:
+        self._config = config
+        self._root_url = config.url.rstrip("/")
+        self.chat_endpoint = parse_endpoint(self._root_url + self.chat_path)
+        self.health_url = self._root_url + config.health_path
+        metric = config.active_requests_metric or (config.kind and self.default_metric)
+        self.gauge = ActivityGauge(config.url, metric) if metric else None
+        """It depends on `config` alone, because the watchdog does not detect an engine's kind."""
+        self.streams_buffered_tokens = False
+        """Whether the engine goes on sending bytes while it buffers a tool call."""
+        self.configured_limits = EngineLimits(
+            config.slots or DEFAULT_SLOTS, config.context_tokens or DEFAULT_CONTEXT_TOKENS
+        )
+
+    def build_command(self) -> EngineCommand:
+        """Return how to run a managed engine, which always has a `kind`."""
+        raise NotImplementedError
+
+    async def recognize_server(self) -> bool:
+        """Return whether the server is of this kind, or raise `OSError` or `ValueError`."""
+        return True
+
+    def check_health(self, body: bytes) -> None:
+        """Raise `ValueError` if `body`, from `health_url`, shows that the engine is not ready."""
+
+    def check_import(self, process_id: int) -> None:
+        """Raise `ValueError` if the managed server `process_id` may have an outdated model."""
+
+    async def load_model(self) -> None:
+        """Load the model, if the engine does not do so by itself. This draws power."""
+
+    async def fetch_limits(self) -> EngineLimits:
+        """Return the limits to offer. Raise `ValueError` if the engine's settings are unusable."""
+        return self.configured_limits
+
+    async def fetch_step_count(self, timeout_s: float) -> float:
+        """Return the value of `step_metric`, or raise `OSError` or `ValueError`."""
+        metric = self.step_metric
+        if not (metric and (samples := await fetch_samples(self._root_url, metric, timeout_s))):
+            raise ValueError("the engine has no counter of its steps")
+        return sum(sample.value for sample in samples)
+
+    def adapt_request(self, request: JsonObject) -> tuple[JsonObject, StreamDecoder]:
+        """Return the body for a validated `request`, and the decoder of its response.
+
+        Raise `EngineError` for a request that the engine would answer wrongly.
+        """
+        return request | self._config.extra_request_fields | _STREAM_FIELDS, OpenAiStreamDecoder()
+
+    def encode_request(self, body: JsonObject) -> bytes:
+        """Return the HTTP request for a `body` from `adapt_request`."""
+        return self.chat_endpoint.encode_post(body)
+
+    def build_feature_probe(self, request: JsonObject) -> tuple[bytes, StreamDecoder] | None:
+        """Return a generation that must finish before `adapt_request`, and its decoder."""
+        return None
+
+    def build_cache_reset(self) -> tuple[bytes, StreamDecoder] | None:
+        """Return an HTTP request that overwrites the cached prompt, and its response's decoder.
+
+        None if the engine separates its cache by `cache_salt`, or if nothing can overwrite it.
+        """
+        return None
+
+    async def _fetch_json(
+        self, path: str, reply_type: type[_T], body: JsonObject | None = None
+    ) -> _T:
+        content = await fetch_body(self._root_url + path, QUERY_TIMEOUT_S, body)
+        try:
+            return msgspec.json.decode(content, type=reply_type)
+        except (ValueError, RecursionError) as error:
+            raise ValueError(f"unexpected reply from {path}: {error}") from error
+
+    async def _has_model_owner(self, owner: str) -> bool:
+        return any(model.owned_by == owner for model in await self._fetch_models())
+
+    async def _fetch_models(self) -> list[ServedModel]:
+        return (await self._fetch_json("/v1/models", _ModelList)).data
+
+
+def create_refusal(message: str) -> EngineError:
+    return EngineError(message, StopReason.INVALID_REQUEST)
+
+
+def rename_field(request: JsonObject, name: str, engine_name: str) -> None:
+    if name in request:
+        request[engine_name] = request.pop(name)
+
+
+def take_stop_sequences(request: JsonObject) -> list[str]:
+    """Remove `stop`, and return it without empty strings, which would match at once."""
+    stop = request.pop("stop", ())
+    return list(filter(None, [stop] if isinstance(stop, str) else stop))
+
+
+def normalize_seed(request: JsonObject) -> None:
+    """llama.cpp takes the low 32 bits of `seed`, and a random seed if all of them are set."""
+    if "seed" in request:
+        request["seed"] %= (1 << 32) - 1
+
+
+def normalize_messages(request: JsonObject) -> None:
+    """Move the text of replayed messages into the fields that chat templates read."""
+    for message in request["messages"]:
+        if reasoning := message.get("reasoning") or message.get("reasoning_content"):
+            message["reasoning"] = message["reasoning_content"] = reasoning
+        if (refusal := message.pop("refusal", None)) and not message.get("content"):
+            message["content"] = refusal
+        if isinstance(parts := message.get("content"), list):
+            message["content"] = [
+                {"type": "text", "text": part["refusal"]} if "refusal" in part else part
+                for part in parts
+            ]
+        for call in message.get("tool_calls", ()):
+            call["function"]["arguments"] = normalize_arguments(call["function"]["arguments"])
+
+
+def move_names_to_content(request: JsonObject) -> None:
+    """For a template that ignores `name`. A model would imitate a prefix in its own messages."""
+    for message in request["messages"]:
+        role, content = message["role"], message.get("content")
+        if role in ("user", "system", "developer") and message.get("name") not in (None, "", role):
+            prefix = f"{message.pop('name')}: "
+            match content:
+                case str():
+                    message["content"] = prefix + content
+                case [{"text": str(text)} as part, *others]:
+                    message["content"] = [{**part, "text": prefix + text}, *others]
+                case _:
+                    message["content"] = [{"type": "text", "text": prefix}, *content]
+
+
+def normalize_arguments(arguments: str | JsonObject) -> str | JsonObject:
+    """Engines refuse a replayed call that is no JSON, as one is that a token limit has ended."""
+    if arguments and isinstance(arguments, str):
+        try:
+            msgspec.json.decode(arguments, type=msgspec.Raw)
+        except ValueError:
+            return msgspec.json.encode({"incomplete_arguments": arguments}).decode()
+    return arguments or "{}"

@@ -1,0 +1,78 @@
+"""A bound on a request's pixels. An engine decodes each image whole, into about 8 bytes a pixel."""
+
+import base64
+import struct
+from string import ascii_letters, digits
+
+from hearthline.node.engines.generic import create_refusal
+from hearthline.node.engines.image_containers import (
+    PNG_SIGNATURE,
+    iterate_jpeg_segments,
+    read_bmp_header,
+)
+from hearthline.node.interfaces import JsonObject
+
+MAX_PIXEL_COUNT = 1 << 26
+_MIN_HEADER_BYTES = 12
+"""No format declares a large image in fewer."""
+_NON_BASE64_BYTES = bytes(set(range(256)) - set(f"{ascii_letters}{digits}+/".encode()))
+_FRAME_MARKERS = frozenset(range(0xC0, 0xD0)) - {0xC4, 0xC8, 0xCC}
+
+
+def check_image_sizes(request: JsonObject) -> None:
+    """Raise `EngineError` if the images of `request` exceed `MAX_PIXEL_COUNT` together."""
+    pixel_count = 0
+    for message in request.get("messages", ()):
+        for part in message["content"] if isinstance(message.get("content"), list) else ():
+            match part:
+                case {"image_url": {"url": url}}:
+                    pixel_count += _count_pixels(_decode_url(url))
+    if pixel_count > MAX_PIXEL_COUNT:
+        raise create_refusal(
+            f"the images have {pixel_count} pixels, expected at most {MAX_PIXEL_COUNT}"
+        )
+
+
+def _decode_url(url: str) -> bytes:
+    """Engines accept bad padding and trailing characters. The suffix completes any last group."""
+    text = url.partition(",")[2].partition("=")[0]
+    data = text.encode().translate(None, _NON_BASE64_BYTES)
+    return base64.b64decode(data + b"A" * (-len(data) % 4))
+
+
+def _count_pixels(image: bytes) -> int:
+    """Return 0 for a truncated header. Raise `EngineError` if the size cannot be read."""
+    try:
+        width, height = _read_size(image)
+    except struct.error:
+        return 0
+    return abs(width * height)
+
+
+def _read_size(image: bytes) -> tuple[int, ...]:
+    if image.startswith(PNG_SIGNATURE):
+        return struct.unpack_from(">II", image, image.find(b"IHDR") + 4)
+    if image.startswith(b"GIF8"):
+        return struct.unpack_from("<HH", image, 6)
+    if image.startswith(b"BM"):
+        return read_bmp_header(image)[:2]
+    if image.startswith(b"RIFF") and image.startswith(b"WEBP", 8):
+        return _read_webp_size(image)
+    if image.startswith(b"\xff\xd8"):
+        for marker, offset in iterate_jpeg_segments(image):
+            if marker in _FRAME_MARKERS:
+                return struct.unpack_from(">HH", image, offset + 5)
+    if len(image) < _MIN_HEADER_BYTES:
+        return 0, 0
+    raise create_refusal(
+        "the pixels of an `image_url` cannot be counted, expected PNG, JPEG, GIF, BMP or WebP"
+    )
+
+
+def _read_webp_size(image: bytes) -> tuple[int, ...]:
+    if image.startswith(b"VP8X", 12):
+        return tuple(int.from_bytes(image[at : at + 3], "little") + 1 for at in (24, 27))
+    if image.startswith(b"VP8L", 12):
+        (bits,) = struct.unpack_from("<I", image, 21)
+        return (bits & 0x3FFF) + 1, (bits >> 14 & 0x3FFF) + 1
+    return tuple(size & 0x3FFF for size in struct.unpack_from("<HH", image, 26))

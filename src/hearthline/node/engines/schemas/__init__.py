@@ -1,0 +1,1 @@
+"""Enforces and validates the JSON schemas of answers and tool calls."""

@@ -1,0 +1,1 @@
+"""Decides which work each GPU starts, and predicts its first token."""

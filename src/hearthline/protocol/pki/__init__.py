@@ -1,0 +1,1 @@
+"""Certificate authorities, machine credentials and trust lists."""

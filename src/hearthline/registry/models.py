@@ -1,0 +1,59 @@
+"""The entries of the model catalogue, and the record of a home that failed an audit."""
+
+import re
+from typing import Annotated, Literal, TypeAlias
+
+from msgspec import Meta
+
+from hearthline.store.values import Stored
+
+MAX_CANARY_COUNT = 200
+
+Capability: TypeAlias = Literal[
+    "tools", "structured_output", "logprobs", "reasoning", "image", "audio", "video"
+]
+_Answer: TypeAlias = Annotated[str, Meta(pattern=r"\S", max_length=1000)]
+_FieldPattern: TypeAlias = Annotated[str, Meta(pattern=r"\A[\w*?.-]{1,100}\Z")]
+
+
+class Canary(Stored, frozen=True):
+    """A prompt whose answer at temperature 0 is known. It has `answers` or a `pattern`."""
+
+    prompt: Annotated[str, Meta(min_length=1, max_length=20_000)]
+    answers: Annotated[tuple[_Answer, ...], Meta(max_length=32)] = ()
+    """The beginnings of the answers that a trusted engine gives, depending on rounding errors."""
+    pattern: Annotated[str, Meta(max_length=1000)] = ""
+    """A regular expression that occurs in every correct answer."""
+    prompt_tokens: Annotated[int, Meta(ge=1)] | None = None
+    """As the trusted engine counted them."""
+
+    def __post_init__(self) -> None:
+        if bool(self.answers) == bool(self.pattern):
+            raise ValueError("a canary needs exactly one of `answers` and `pattern`")
+        try:
+            re.compile(self.pattern)
+        except re.error as error:
+            raise ValueError(f"`pattern` is not a regular expression: {error}") from None
+
+
+class Model(Stored, frozen=True, kw_only=True):
+    context_tokens: Annotated[int, Meta(ge=1, lt=1 << 31)] | None = None
+    """With None, the largest context among the linked homes applies."""
+    capabilities: tuple[Capability, ...] | None = None
+    """With None they are unknown, and the engine decides about each request."""
+    allowed_fields: Annotated[tuple[_FieldPattern, ...], Meta(max_length=32)] = ()
+    """Shell-style patterns for the names of further request fields, which pass unchecked."""
+    tokenizer_path: Annotated[str, Meta(pattern=r"\A/", max_length=1000)] | None = None
+    """The model's `tokenizer.json`, at this absolute path on every router."""
+    canaries: Annotated[tuple[Canary, ...], Meta(max_length=MAX_CANARY_COUNT)] = ()
+    """With none, the model is not audited."""
+    max_tokens_per_s: Annotated[float, Meta(gt=0, le=1e9)] = 2000.0
+    """No home GPU generates one stream of this model faster."""
+    is_removed: bool = False
+    """The entry stays, so that neither a router's file nor a home's claim restores the model."""
+
+
+class Quarantine(Stored, frozen=True):
+    reason: str
+    quarantined_at: float
+    """Wall time."""

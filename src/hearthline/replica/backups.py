@@ -1,0 +1,153 @@
+"""Backups of a running journal, and the restore of an SQLite journal."""
+
+import contextlib
+import hashlib
+import secrets
+import sqlite3
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+from typing import BinaryIO
+
+from hearthline.config import ConfigError
+from hearthline.protocol.files import sync_directory
+from hearthline.replica.config import SupervisorConfig
+from hearthline.replica.data_check import DataCheck
+from hearthline.replica.group import Group
+from hearthline.replica.programs import find_tool, format_client_flags, run_program
+from hearthline.replica.restore_marker import encode_restore_marker
+from hearthline.store import keys
+from hearthline.store.checksums import remove_valid_trailer
+from hearthline.store.interface import StoreUnavailableError, select_prefix
+from hearthline.store.sqlite.file import replace_journal
+from hearthline.store.values import CorruptValueError, decode_value
+
+_BACKUP_APPLICATION_ID = int.from_bytes(b"HLBK")
+"""In the database header. It tells a backup that has lost its digest from one that had none."""
+_DIGEST_BYTES = 32
+_READ_BYTES = 1 << 20
+
+
+async def back_up_etcd(config: SupervisorConfig, output_path: Path) -> None:
+    """Save a snapshot with every write that was acknowledged before this call."""
+    etcdctl = find_tool("etcdctl", config.etcd_command)
+    async with Group(config) as group:
+        statuses = await group.probe_members(replica.name for replica in config.replicas)
+        if not statuses:
+            raise ConfigError("the journal has no leader, so no replica is known to be current")
+        names = sorted(statuses, key=lambda name: (statuses[name].is_leader, name != config.name))
+        url = group.get_endpoint(await _choose_intact_source(config, group, names)).url
+    with _create_atomically(output_path) as path:
+        flags = format_client_flags(url, config.credentials_directory)
+        await run_program(etcdctl, *flags, "snapshot", "save", str(path))
+
+
+async def _choose_intact_source(config: SupervisorConfig, group: Group, names: list[str]) -> str:
+    errors = []
+    for name in names:
+        try:
+            await DataCheck(config, group).check_source(name, (r.name for r in config.replicas))
+        except StoreUnavailableError as error:
+            errors.append(str(error))
+        else:
+            return name
+    raise ConfigError("; ".join(errors))
+
+
+def back_up_sqlite(sqlite_path: Path, output_path: Path) -> None:
+    """Write a copy of the database, followed by its SHA-256 digest, which SQLite ignores."""
+    if output_path.exists() and sqlite_path.exists() and output_path.samefile(sqlite_path):
+        raise ConfigError(f"{output_path} is the journal itself")
+    with _create_atomically(output_path) as path:
+        _copy_sqlite_journal(sqlite_path, path, _BACKUP_APPLICATION_ID)
+        with path.open("r+b") as file:
+            file.write(_compute_digest(file, path.stat().st_size))
+
+
+def restore_sqlite(backup_path: Path, sqlite_path: Path, may_replace: bool) -> None:
+    """Replace the journal's file, also a damaged one. Running routers then open the new one."""
+    if sqlite_path.exists() and not may_replace:
+        raise ConfigError(
+            f"{sqlite_path} exists; pass --accept-data-loss to discard every write since the backup"
+        )
+    _verify_backup(backup_path)
+    with tempfile.TemporaryDirectory(dir=sqlite_path.parent, prefix=".restore-") as directory:
+        path = Path(directory) / "journal"
+        _copy_sqlite_journal(backup_path, path, application_id=0)
+        with _open_database(path) as copy:
+            copy.execute("DROP TABLE IF EXISTS identity")
+            copy.execute(f"CREATE TABLE identity AS SELECT {secrets.randbits(63)} AS cluster_id")
+            _record_restore(copy)
+            sessions = select_prefix(keys.SESSION, 1)
+            query = "DELETE FROM entries WHERE key >= ? AND key < ?"
+            copy.execute(query, (sessions.start, sessions.end))
+        replace_journal(path, sqlite_path)
+
+
+def _record_restore(copy: sqlite3.Connection) -> None:
+    query = "SELECT revision, cluster_id FROM counter, identity"
+    revision, cluster_id = copy.execute(query).fetchone()
+    row = copy.execute("SELECT value FROM entries WHERE key = ?", [keys.GENERATION]).fetchone()
+    value = encode_restore_marker(row[0] if row else b"", cluster_id, revision)
+    copy.execute("REPLACE INTO entries VALUES (?, ?, ?)", (keys.GENERATION, revision, value))
+
+
+def _verify_backup(path: Path) -> None:
+    """A backup of release 0.7.0 has no digest, so its size and each of its values are checked."""
+    size_bytes = path.stat().st_size
+    with _open_database(path, "rw") as backup:
+        application_id, page_bytes = (
+            backup.execute(f"PRAGMA {name}").fetchone()[0]
+            for name in ("application_id", "page_size")
+        )
+        if application_id == _BACKUP_APPLICATION_ID or size_bytes % page_bytes:
+            with path.open("rb") as file:
+                if _compute_digest(file, size_bytes - _DIGEST_BYTES) != file.read():
+                    raise sqlite3.DatabaseError("it is truncated, or differs from its checksum")
+            return
+        for key, value in backup.execute("SELECT key, value FROM entries"):
+            try:
+                if not key.startswith(keys.CORRUPT) and remove_valid_trailer(key, value) is None:
+                    decode_value(value, object)
+            except (CorruptValueError, TypeError, AttributeError) as error:
+                raise sqlite3.DatabaseError(f"key {key!r} of table entries: {error}") from error
+
+
+def _compute_digest(file: BinaryIO, size_bytes: int) -> bytes:
+    digest = hashlib.sha256()
+    for offset in range(0, size_bytes, _READ_BYTES):
+        digest.update(file.read(min(_READ_BYTES, size_bytes - offset)))
+    return digest.digest()
+
+
+def _copy_sqlite_journal(source_path: Path, output_path: Path, application_id: int) -> None:
+    with _open_database(source_path, "rw") as source:
+        source.execute("SELECT counter.revision, key, value FROM counter, entries LIMIT 0")
+        with contextlib.closing(sqlite3.connect(output_path)) as copy:
+            source.backup(copy)
+            copy.execute("PRAGMA journal_mode = DELETE")
+            copy.execute(f"PRAGMA application_id = {application_id}")
+            if (result := copy.execute("PRAGMA integrity_check(1)").fetchone()[0]) != "ok":
+                raise sqlite3.DatabaseError(result)
+
+
+@contextlib.contextmanager
+def _open_database(path: Path, mode: str = "rwc") -> Iterator[sqlite3.Connection]:
+    uri = f"{path.absolute().as_uri()}?mode={mode}"
+    try:
+        with contextlib.closing(sqlite3.connect(uri, isolation_level=None, uri=True)) as connection:
+            yield connection
+    except (sqlite3.Error, UnicodeDecodeError) as error:
+        raise ConfigError(f"{path} is not a usable SQLite journal: {error}") from error
+
+
+@contextlib.contextmanager
+def _create_atomically(output_path: Path) -> Iterator[Path]:
+    """Yield a path in a private directory, whose file then durably replaces `output_path`."""
+    with tempfile.TemporaryDirectory(dir=output_path.parent, prefix=".backup-") as directory:
+        path = Path(directory) / "backup"
+        yield path
+        path.chmod(0o600)
+        sync_directory(path)  # It syncs a regular file too.
+        path.replace(output_path)
+        sync_directory(output_path.parent)

@@ -1,0 +1,77 @@
+"""The configuration file of `hearthline journal`."""
+
+from pathlib import Path
+
+from hearthline.config import Address, Config, Name, PositiveInt
+from hearthline.journal.config import Url
+from hearthline.store.etcd.security import check_url_security
+
+REPLICA_COUNTS = (1, 3, 5)
+
+
+class ReplicaConfig(Config, frozen=True):
+    name: Name
+    client_address: Address
+    """Where etcd serves routers."""
+    peer_address: Address
+    """Where etcd serves the other replicas."""
+    supervisor_address: Address
+
+
+class SupervisorConfig(Config, frozen=True):
+    name: Name
+    """Which of `replicas` this is."""
+    data_directory: Path
+    replicas: tuple[ReplicaConfig, ...]
+    router_admin_urls: tuple[Url, ...] = ()
+    """Ignored, and accepted so that a file of release 0.6.0 loads."""
+    credentials_directory: Path | None = None
+    """A journal credential. Without one, every address must be on loopback."""
+    etcd_command: str = "etcd"
+    heartbeat_interval_ms: PositiveInt = 25
+    election_timeout_ms: PositiveInt = 200
+    backend_quota_bytes: PositiveInt = 16 << 30
+    """etcd's limit on its file. Keep it well above the routers' `journal.quota_bytes`."""
+
+    def __post_init__(self) -> None:
+        names = [replica.name for replica in self.replicas]
+        if len(names) not in REPLICA_COUNTS:
+            raise ValueError(
+                f"`replicas` has {len(names)} entries, expected one of {REPLICA_COUNTS}"
+            )
+        if self.name not in names:
+            raise ValueError(f"`name` is {self.name}, expected one of {names}")
+        addresses = [
+            address
+            for replica in self.replicas
+            for address in (
+                replica.client_address,
+                replica.peer_address,
+                replica.supervisor_address,
+            )
+        ]
+        for values in (names, addresses):
+            if repeated := [value for value in values if values.count(value) > 1]:
+                raise ValueError(f"`replicas` uses {repeated[0]} twice")
+        for address in addresses:
+            check_url_security(self.format_url(address), self.credentials_directory)
+        if self.election_timeout_ms < 5 * self.heartbeat_interval_ms:
+            raise ValueError("`election_timeout_ms` must be at least 5 * `heartbeat_interval_ms`")
+
+    @property
+    def own_replica(self) -> ReplicaConfig:
+        return self.get_replica(self.name)
+
+    @property
+    def other_replicas(self) -> list[ReplicaConfig]:
+        return [replica for replica in self.replicas if replica.name != self.name]
+
+    @property
+    def supervisor_urls(self) -> tuple[str, ...]:
+        return tuple(self.format_url(replica.supervisor_address) for replica in self.replicas)
+
+    def get_replica(self, name: str) -> ReplicaConfig:
+        return next(replica for replica in self.replicas if replica.name == name)
+
+    def format_url(self, address: str) -> str:
+        return f"{'https' if self.credentials_directory else 'http'}://{address}"

@@ -1,0 +1,201 @@
+"""Compares this replica's database with the others'. etcd itself never verifies a stored value.
+
+A member applies no write while it hashes its data, so the members are asked one after another.
+"""
+
+import contextlib
+import enum
+import logging
+import random
+from collections.abc import Callable, Iterable, Mapping, Sequence
+
+import msgspec
+
+from hearthline.config import ConfigError
+from hearthline.replica import checksum_scan, membership
+from hearthline.replica.config import SupervisorConfig
+from hearthline.replica.consistency import Digest, fetch_digest, wait_while_responsive
+from hearthline.replica.group import REQUEST_TIMEOUT_S, Group
+from hearthline.replica.rules import count_majority
+from hearthline.replica.state import PeerReport
+from hearthline.store.etcd.maintenance import fetch_status
+from hearthline.store.interface import StoreFullError, StoreUnavailableError
+
+_logger = logging.getLogger(__name__)
+_MAX_ATTEMPT_COUNT = 2
+"""A compaction can overtake a comparison."""
+
+
+class Verdict(enum.Enum):
+    INTACT = enum.auto()
+    """A majority of the replicas, or of the voters, has the same data."""
+    DAMAGED = enum.auto()
+    """An entry differs from its checksum, or a majority of the replicas agree on other data."""
+    DISPUTED = enum.auto()
+    """Some replica has other data, and no majority has the same."""
+    UNKNOWN = enum.auto()
+
+
+class DataCheck:
+    def __init__(
+        self,
+        config: SupervisorConfig,
+        group: Group,
+        get_reports: Callable[[], Mapping[str, PeerReport]] = dict,
+        get_write_timeout_s: Callable[[], float] = lambda: REQUEST_TIMEOUT_S,
+    ) -> None:
+        self._config, self._group, self._get_reports = config, group, get_reports
+        self._get_write_timeout_s = get_write_timeout_s
+
+    async def verify_checksums(self) -> Verdict:
+        """Damage that every voter shares has no intact copy, so it counts against none of them."""
+        own_name = self._config.name
+        endpoint = self._group.get_endpoint(own_name)
+        try:
+            if not (entries := await checksum_scan.find_damaged_entries(endpoint)):
+                return Verdict.INTACT
+            for name in () if await self._is_sole_voter() else self._list_other_names():
+                if not await self._compare_pair_with_retry(own_name, name):
+                    return Verdict.DAMAGED
+            await checksum_scan.invalidate_entries(endpoint, entries)
+        except StoreFullError:
+            return Verdict.INTACT  # Only a router clears a space alarm, so the member must serve.
+        except StoreUnavailableError as error:
+            _logger.warning("cannot verify the checksums", extra={"error": str(error)})
+        return Verdict.UNKNOWN
+
+    async def check_own_data(self) -> Verdict:
+        """A compaction can disturb one hash, so `DAMAGED` takes two comparisons."""
+        verdict = await self._compare_with_others()
+        return await self._compare_with_others() if verdict is Verdict.DAMAGED else verdict
+
+    async def check_source(self, source_name: str, other_names: Iterable[str]) -> None:
+        """Raise `StoreUnavailableError` unless the data of `source_name` may be copied.
+
+        That needs equal data on a majority, if any of the replicas `other_names` serves, and
+        otherwise valid checksums.
+        """
+        results, candidate_names = {}, set(other_names) - {source_name}
+        if serving_names := await self._group.probe_members(candidate_names):
+            majority = await self._count_majority(source_name)
+            for name in (*serving_names, *candidate_names.difference(serving_names)):
+                results[name] = await self._compare_pair_with_retry(source_name, name)
+                if 1 + sum(map(bool, results.values())) >= majority:
+                    return
+        if differing_names := [name for name in results if results[name] is False]:
+            names = ", ".join(differing_names)
+            raise StoreUnavailableError(f"the data of {source_name} and of {names} differ")
+        if results:
+            raise StoreUnavailableError(f"cannot compare the data of {source_name} with another's")
+        if await checksum_scan.find_damaged_entries(self._group.get_endpoint(source_name)):
+            raise StoreUnavailableError(f"the data of {source_name} differ from their checksums")
+
+    async def is_majority_behind(self, cluster_id: int, revision: int) -> bool:
+        """Return whether a majority is below `revision` after a commit, given that this one is."""
+        behind_count = 1
+        for name in self._list_other_names():
+            with contextlib.suppress(ConfigError, StoreUnavailableError):
+                digest = await self._fetch_digest(name, 0)
+                behind_count += digest.cluster_id == cluster_id and digest.revision < revision
+            if behind_count >= count_majority(len(self._config.replicas)):
+                return True
+        return False
+
+    async def is_equal_to_all(self) -> bool:
+        """Return whether every other replica has the same data."""
+        for name in reversed(self._list_other_names()):
+            if not await self._compare_pair(self._config.name, name):
+                return False
+        return True
+
+    async def _is_sole_voter(self) -> bool:
+        return await self._count_voters(self._config.name) == 1
+
+    async def _count_voters(self, name: str) -> int:
+        members = await membership.list_members(self._group.get_endpoint(name))
+        return sum(not member.is_learner for member in members)
+
+    async def _count_majority(self, name: str) -> int:
+        """After a restore, etcd has fewer voters than there are replicas."""
+        return count_majority(min(await self._count_voters(name), len(self._config.replicas)))
+
+    async def _compare_with_others(self) -> Verdict:
+        equal_count, differing_names = 1, []
+        majority = count_majority(len(self._config.replicas))
+        try:
+            if await self._is_sole_voter():
+                return Verdict.INTACT
+            for name in self._list_other_names():
+                is_equal = await self._compare_pair(self._config.name, name)
+                if (equal_count := equal_count + bool(is_equal)) >= majority:
+                    return Verdict.INTACT
+                if is_equal is False:
+                    differing_names.append(name)
+            if not differing_names:
+                is_majority = equal_count >= await self._count_majority(self._config.name)
+                return Verdict.INTACT if is_majority else Verdict.UNKNOWN
+            while len(differing_names) >= majority:
+                name, *differing_names = differing_names
+                names = [name, *[n for n in differing_names if await self._compare_pair(name, n)]]
+                if len(names) >= majority and await self._is_authoritative(names):
+                    return Verdict.DAMAGED
+        except StoreUnavailableError:
+            return Verdict.UNKNOWN
+        return Verdict.DISPUTED
+
+    async def _is_authoritative(self, names: Sequence[str]) -> bool:
+        """Return whether the equal data of the replicas `names` may replace this replica's.
+
+        A copy shares the damage of its source, so two of them must be independent.
+        """
+        reports = self._get_reports()
+        present = [reports[name] for name in names if name in reports]
+        serving_names = [each.name for each in present if each.is_voter]
+        if sum(not each.is_unconfirmed_copy for each in present) < 2 or not serving_names:
+            return False
+        endpoint = self._group.get_endpoint(serving_names[0])
+        return not await checksum_scan.find_damaged_entries(endpoint)
+
+    def _list_other_names(self) -> list[str]:
+        """In random order, except that those which are likely to respond come first."""
+        names, reports = [each.name for each in self._config.other_replicas], self._get_reports()
+        likely_names = {name for name, each in reports.items() if each.is_voter or each.is_private}
+        return sorted(names, key=lambda name: (name not in likely_names, random.random()))
+
+    async def _compare_pair_with_retry(self, first_name: str, second_name: str) -> bool | None:
+        for _ in range(_MAX_ATTEMPT_COUNT):
+            if is_equal := await self._compare_pair(first_name, second_name):
+                break
+        return is_equal
+
+    async def _compare_pair(self, first_name: str, second_name: str) -> bool | None:
+        """Return whether the two replicas have the same data, or None if that is unknown."""
+        try:
+            revision = (await self._fetch_digest(first_name, 0)).revision
+            second = await self._fetch_digest(second_name, revision)
+            first = await self._fetch_digest(first_name, revision)
+        except (ConfigError, StoreUnavailableError):
+            return None
+        if first.cluster_id != second.cluster_id:
+            return None
+        # Each barrier follows the previous one in the log, so equal replicas' revisions rise.
+        if not revision <= second.revision <= first.revision:
+            return False
+        if first.compact_revision != second.compact_revision:
+            return None
+        return first.hash == second.hash
+
+    async def _fetch_digest(self, name: str, revision: int) -> Digest:
+        if not ((report := self._get_reports().get(name)) and report.is_private):
+            endpoint = self._group.get_endpoint(name)
+            if not ((status := await fetch_status(endpoint)) and status.leader):
+                raise StoreUnavailableError(f"{name} has no leader")
+            timeout_s = self._get_write_timeout_s()
+            return await fetch_digest(self._config, self._group, name, revision, timeout_s)
+
+        async def is_reporting() -> bool:
+            return name in self._get_reports()
+
+        call = self._group.send_command(self._config.get_replica(name), "digest", b"%d" % revision)
+        response = await wait_while_responsive(call, is_reporting, f"the supervisor of {name}")
+        return msgspec.json.decode(response, type=Digest)

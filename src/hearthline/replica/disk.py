@@ -1,0 +1,111 @@
+"""A replica's data directory. Only etcd's own programs read or write inside its subdirectories.
+
+state.db    the `ReplicaState`
+etcd/       etcd's data
+replaced/   a stale `etcd/`, until the replica votes again
+archived/   each earlier `etcd/` that may hold commits which the group lacks, for the operator
+restore/    the input and output of an unfinished restore
+scratch/    a temporary etcd's data, to test a failed start or to verify a copy of the database
+peer-tls/   the credential of the epoch in which etcd last started
+revoked.crl the revoked credentials, for etcd
+lock        held by the supervisor
+"""
+
+import contextlib
+import fcntl
+import shutil
+import tempfile
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from hearthline.config import ConfigError
+from hearthline.protocol.files import sync_directory
+from hearthline.replica.state import ReplicaState
+from hearthline.store.witness.state_file import CorruptStateError, StateFile
+
+
+class ReplicaDisk:
+    """Every method blocks."""
+
+    def __init__(self, data_directory: Path) -> None:
+        self._data_directory = data_directory
+        self.etcd_directory = data_directory / "etcd"
+        self.restore_directory = data_directory / "restore"
+        self.scratch_directory = data_directory / "scratch"
+        self.peer_tls_directory = data_directory / "peer-tls"
+        self.crl_path = data_directory / "revoked.crl"
+        self._replaced_directory = data_directory / "replaced"
+        self._archive_directory = data_directory / "archived"
+        self.state_file = StateFile(data_directory / "state.db", ReplicaState)
+
+    @contextlib.contextmanager
+    def hold_lock(self) -> Iterator[None]:
+        """Create the directory if needed, and keep other supervisors out of it."""
+        with contextlib.ExitStack() as stack:
+            try:
+                self._data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+                lock_file = stack.enter_context((self._data_directory / "lock").open("w"))
+                fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except OSError as error:
+                cause = "in use by another supervisor" if type(error) is BlockingIOError else error
+                raise ConfigError(f"data_directory {self._data_directory}: {cause}") from error
+            stack.callback(self.state_file.close)
+            yield
+
+    def read_state(self, initial: ReplicaState) -> ReplicaState:
+        """Return the stored state, or `initial` if there is none."""
+        # Release 0.6.0 marks a learner's data with this file.
+        initial = replace(initial, is_learner=(self._data_directory / "learner").exists())
+        try:
+            state = self.state_file.read_value() or initial
+        except CorruptStateError as error:
+            self.state_file.delete()
+            state = initial.mark_stale(f"its history is unreadable: {error}")
+            self.state_file.write_value(state)
+        except OSError as error:
+            raise ConfigError(f"data_directory: {error}") from error
+        if state.name != initial.name:
+            raise ConfigError(
+                f"data_directory {self._data_directory} belongs to the replica {state.name}, "
+                f"but `name` is {initial.name}"
+            )
+        return state
+
+    def has_data(self) -> bool:
+        return self.etcd_directory.exists()
+
+    def is_empty(self) -> bool:
+        return not (self.has_data() or self._replaced_directory.exists())
+
+    def has_archived_data(self) -> bool:
+        return any(self._archive_directory.glob("*"))
+
+    def move_data_aside(self, should_archive: bool) -> None:
+        """Free `etcd/`. The durable state must already be stale."""
+        if not self.has_data():
+            return
+        if should_archive:
+            self._archive_directory.mkdir(mode=0o700, exist_ok=True)
+            prefix = time.strftime("%Y%m%dT%H%M%SZ-", time.gmtime())
+            self.etcd_directory.rename(tempfile.mkdtemp(prefix=prefix, dir=self._archive_directory))
+            sync_directory(self._archive_directory)
+        elif self._replaced_directory.exists():  # `etcd/` is from an unfinished rejoin.
+            shutil.rmtree(self.etcd_directory)
+        else:
+            self.etcd_directory.rename(self._replaced_directory)
+        sync_directory(self._data_directory)
+
+    def install_data(self, directory: Path) -> None:
+        """Make `directory` the new `etcd/`, and archive the previous one."""
+        self.move_data_aside(should_archive=True)
+        directory.rename(self.etcd_directory)
+        sync_directory(self._data_directory)
+
+    def delete_replaced_data(self) -> None:
+        """Release 0.6.0 can have left `incoming/` and `learner`."""
+        for directory in (self._replaced_directory, self._data_directory / "incoming"):
+            shutil.rmtree(directory, ignore_errors=True)
+        (self._data_directory / "learner").unlink(missing_ok=True)

@@ -1,0 +1,167 @@
+"""Holds a replica's state, saves it, and exchanges it with the other supervisors and the routers.
+
+No incarnation, epoch or own tick is reported before it is on disk.
+"""
+
+import asyncio
+import contextlib
+import math
+from collections import deque
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from hearthline.replica.config import ReplicaConfig, SupervisorConfig
+from hearthline.replica.group import REQUEST_TIMEOUT_S, Group, LegacySupervisorError
+from hearthline.replica.rules import Check
+from hearthline.replica.state import PeerReport, ReplicaState
+from hearthline.store.witness.messages import TICK_INTERVAL_S, WitnessRequest
+from hearthline.store.witness.state_file import StateFile
+
+MAX_ROUTER_MACHINES = 256
+ROUTER_RETENTION_S = 600.0
+"""A machine counts as recently seen until it has been silent this long while another was not."""
+
+_REGRESSION_RETENTION_S = 3.0
+_MAX_CLUSTER_COUNT = 16
+_WRITE_SAMPLE_COUNT = 3
+
+
+class StateExchange:
+    def __init__(
+        self,
+        config: SupervisorConfig,
+        state_file: StateFile[ReplicaState],
+        state: ReplicaState,
+        build_report: Callable[[ReplicaState], PeerReport],
+    ) -> None:
+        self.state = state
+        """The latest state, which may not be on disk yet."""
+        self.check = Check.COMPARING
+        self.legacy_names: set[str] = set()
+        self.router_revisions: dict[int, int] = {}
+        """By cluster ID, the highest revision that a router has reported."""
+        self._config = config
+        self._file = state_file
+        self._build_report = build_report
+        self._loop = asyncio.get_running_loop()
+        self._saved_state = state
+        self._save_lock = asyncio.Lock()
+        self._has_news = {replica.name: asyncio.Event() for replica in config.other_replicas}
+        self._reports: dict[str, tuple[PeerReport, float]] = {}
+        self._routers_seen_at: dict[str, float] = {}
+        self._remembering_machines: set[str] = set()
+        self._routers_reachable_since = self._loop.time()
+        self._regression = "", -math.inf
+        self._write_durations_s: deque[float] = deque(maxlen=_WRITE_SAMPLE_COUNT)
+
+    def get_write_duration_s(self) -> float:
+        """Return the duration of the quickest recent write of the state, which takes one fsync."""
+        return min(self._write_durations_s, default=0.0)
+
+    def get_reports(self) -> dict[str, PeerReport]:
+        """Return the reports of the supervisors that answer now."""
+        oldest = self._loop.time() - REQUEST_TIMEOUT_S
+        return {name: report for name, (report, at) in self._reports.items() if at > oldest}
+
+    def get_router_machines(self) -> set[str]:
+        return self._routers_seen_at.keys() & self._remembering_machines
+
+    def get_forgetful_machines(self) -> set[str]:
+        return self._routers_seen_at.keys() - self._remembering_machines
+
+    def get_regression(self) -> str:
+        regression, reported_at = self._regression
+        is_recent = self._loop.time() - reported_at < _REGRESSION_RETENTION_S
+        return self.state.current_regression or (regression if is_recent else "")
+
+    def build_own_report(self) -> PeerReport:
+        saved = self._saved_state
+        if self._has_only_unsaved_ticks():
+            saved = replace(saved, witnessed=self.state.witnessed)
+        return self._build_report(saved)
+
+    async def save_state(self) -> None:
+        """Make the current state durable, or raise `OSError`."""
+        # A cancelled write would continue in its thread, and could overwrite a later one.
+        await asyncio.shield(self._write_state())
+
+    async def receive_report(self, report: PeerReport) -> None:
+        if report.name not in self._has_news:
+            raise ValueError(f"`name` is {report.name}, expected one of {list(self._has_news)}")
+        self.state = self.state.receive_report(report, self.check is Check.VERIFIED)
+        address = self._config.get_replica(report.name).peer_address
+        # A replaced machine that runs again is a witness, but does not speak for its successor.
+        if not report.is_stale or report.peer_addresses.get(report.name, address) == address:
+            self._reports[report.name] = report, self._loop.time()
+        self.legacy_names.discard(report.name)
+        await self._save_unless_only_ticks()
+
+    async def receive_witness_request(self, request: WitnessRequest) -> None:
+        now, seen_at = self._loop.time(), self._routers_seen_at
+        if now - max(seen_at.values(), default=-math.inf) > 2 * REQUEST_TIMEOUT_S:
+            self._routers_reachable_since = now
+        if request.machine in seen_at or len(seen_at) < MAX_ROUTER_MACHINES:
+            seen_at[request.machine] = now
+            if not request.has_forgotten:
+                self._remembering_machines.add(request.machine)
+        machines = set(self.state.router_machines)
+        if (request.is_durable or request.is_router) and request.machine in seen_at:
+            machines.add(request.machine)
+        if self._routers_reachable_since < (oldest := now - ROUTER_RETENTION_S):
+            self._routers_seen_at = {name: at for name, at in seen_at.items() if at > oldest}
+            machines &= self._routers_seen_at.keys()
+            self._remembering_machines &= self._routers_seen_at.keys()
+        self._record_commit(*request.last_commit)
+        if request.regression:
+            self._regression = f"the router on {request.machine} reports: {request.regression}", now
+        state = self.state.receive_histories(request.histories, self.check is Check.VERIFIED)
+        self.state = replace(state, router_machines=frozenset(machines))
+        await self._save_unless_only_ticks()
+
+    async def run_exchanges(self, group: Group, replica: ReplicaConfig) -> None:
+        """Send `replica` each saved state, and poll it while there is none, until cancelled."""
+        has_news = self._has_news[replica.name]
+        while True:
+            has_news.clear()
+            try:
+                report = await group.exchange_reports(replica, self.build_own_report())
+                self.legacy_names.discard(replica.name)
+                if report and report.name == replica.name:
+                    await self.receive_report(report)
+            except LegacySupervisorError:
+                self.legacy_names.add(replica.name)
+                self._reports.pop(replica.name, None)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(1.5 * TICK_INTERVAL_S):
+                    await has_news.wait()
+
+    def _record_commit(self, cluster_id: int, revision: int) -> None:
+        revisions = self.router_revisions
+        revisions[cluster_id] = max(revisions.pop(cluster_id, 0), revision)
+        if len(revisions) > _MAX_CLUSTER_COUNT:
+            del revisions[next(iter(revisions))]
+
+    async def _write_state(self) -> None:
+        async with self._save_lock:
+            if (state := self.state) != self._saved_state:
+                started_at = self._loop.time()
+                await asyncio.to_thread(self._file.write_value, state)
+                self._write_durations_s.append(self._loop.time() - started_at)
+                self._saved_state = state
+                for has_news in self._has_news.values():
+                    has_news.set()
+
+    async def _save_unless_only_ticks(self) -> None:
+        """The next periodic save covers the other replicas' ticks, and reports any failure."""
+        if not self._has_only_unsaved_ticks():
+            with contextlib.suppress(OSError):
+                await self.save_state()
+
+    def _has_only_unsaved_ticks(self) -> bool:
+        return _omit_ticks(self.state) == _omit_ticks(self._saved_state)
+
+
+def _omit_ticks(state: ReplicaState) -> object:
+    counts = [(history.member, history.incarnation_count) for history in state.witnessed]
+    return counts, state.epoch, state.stale_reason, state.has_forked, state.regression

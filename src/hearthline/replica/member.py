@@ -1,0 +1,483 @@
+"""One run of etcd: its ticks, its way to becoming a voter, and the checks that end it."""
+
+import asyncio
+import contextlib
+import dataclasses
+import logging
+import math
+from collections.abc import Awaitable, Callable, Sequence
+
+from msgspec.structs import replace
+
+from hearthline.replica import election_timeout, membership, rules
+from hearthline.replica.checksum_scan import CHECKSUM_MISMATCH_REASON, has_changed_value
+from hearthline.replica.data_check import DataCheck, Verdict
+from hearthline.replica.disk_monitor import parse_metrics
+from hearthline.replica.durable_index import DurableIndexTracker
+from hearthline.replica.etcd_process import (
+    NO_OVERRIDES,
+    Overrides,
+    format_listen_flag,
+    format_peer_url,
+    reserve_address,
+    run_etcd,
+    run_watchdog,
+)
+from hearthline.replica.group import REQUEST_TIMEOUT_S
+from hearthline.replica.replica import Replica
+from hearthline.replica.revocations import Revocations
+from hearthline.replica.state import PeerEpoch
+from hearthline.runtime import Runtime
+from hearthline.store.etcd.codec import Header
+from hearthline.store.etcd.endpoint import Endpoint
+from hearthline.store.etcd.maintenance import (
+    MemberStatus,
+    call_method,
+    commit_barrier,
+    fetch_status,
+)
+from hearthline.store.interface import StoreFullError, StoreUnavailableError
+from hearthline.store.witness.messages import SUPERVISORS_KEY, TICK_INTERVAL_S, Phase
+
+START_TIMEOUT_S = 60.0
+"""How long etcd may take to become a voter while the group has a leader. Each timeout doubles
+it, because the time to load or receive a database has no bound. Each passed check of the data
+starts it again."""
+
+DATA_CHECK_INTERVAL_S = 30.0
+"""The mean time between comparisons of a serving member's data, if they are quick."""
+
+_logger = logging.getLogger(__name__)
+_DATA_CHECK_INTERVAL_FACTOR = 100
+"""The least mean time between two comparisons, as a multiple of their duration."""
+_DISPUTE_INTERVAL_S = 1.0
+_DISPUTE_REASON = "its data differ from another replica's, and no independent majority agrees yet"
+_CHANGED_VALUE_REASON = "the values in the leader's snapshot differ from those that it had stored"
+_BARRIER_INTERVAL_S = 0.15
+_ELECTION_CHECK_INTERVAL_S = 1.0
+_FIRST_ELECTION_TIMEOUT_S = 10.0
+_MEMBERSHIP_INTERVAL_S = 2.0
+_POLL_INTERVAL_S = 0.05
+_START_CHECK_INTERVAL_S = 1.0
+_SNAPSHOT_COUNT_METRIC = "etcd_snap_db_fsync_duration_seconds_count"
+"""Rises when etcd has received a database from the leader, before it installs it."""
+
+
+class MemberRunner:
+    def __init__(self, replica: Replica, has_command: Callable[[], bool]) -> None:
+        self._replica = replica
+        self._exchange = replica.exchange
+        self._data_check = DataCheck(
+            replica.config,
+            replica.group,
+            replica.exchange.get_reports,
+            replica.compute_write_timeout_s,
+        )
+        self._has_command = has_command
+        self._runtime = Runtime()
+        self._start_timeout_s = START_TIMEOUT_S
+        self._start_elapsed_s = 0.0
+        self._check_lock = asyncio.Lock()
+        """Held during each scan or comparison of a start. Their requests have own timeouts."""
+        self._snapshot_count = 0.0
+        self._election_timeout_ms = replica.config.election_timeout_ms
+
+    @property
+    def _endpoint(self) -> Endpoint:
+        return self._replica.group.get_endpoint(self._replica.config.name)
+
+    async def run_private_member(self, flags: Sequence[str]) -> int | None:
+        """Like `run_member`, but out of the routers' reach, and only until its data is checked."""
+        replica, config = self._replica, self._replica.config
+        with (
+            reserve_address(config.own_replica.client_address) as address,
+            replica.group.redirect_endpoint(config.name, address),
+        ):
+            replica.is_private = True
+            try:
+                return await self.run_member(flags, Overrides(format_listen_flag(config, address)))
+            finally:
+                replica.is_private = replica.is_revision_checked = False
+
+    async def run_member(
+        self, flags: Sequence[str], overrides: Overrides = NO_OVERRIDES
+    ) -> int | None:
+        """Run etcd and return its exit code, or None if the supervisor stops it."""
+        replica, state = self._replica, self._exchange.state
+        await self._exchange.save_state()
+        if replica.revocations:
+            await replica.revocations.prepare_start()
+        self._election_timeout_ms = self._choose_first_election_timeout_ms(is_overdue=False)
+        override_flags = {**overrides.flags, "election-timeout": self._election_timeout_ms}
+        overrides = dataclasses.replace(overrides, flags=override_flags)
+        replica.set_phase(Phase.LEARNER if state.is_learner else Phase.STARTING, "")
+        async with (
+            run_etcd(replica.config, replica.disk, state, flags, overrides) as process,
+            run_watchdog(process.pid) as report_tick,
+        ):
+            replica.etcd_pid = process.pid
+            spawn_task = self._runtime.spawn_task
+            spawn_task(replica.disk_monitor.run(self._exchange.get_reports))
+            checks = [
+                spawn_task(_wait_for_exit(process)),
+                spawn_task(self._add_ticks(report_tick)),
+                spawn_task(self._apply_rules(state.epoch)),
+                spawn_task(self._detect_failed_start()),
+                spawn_task(self._follow_metrics()),
+                spawn_task(self._adapt_election_timeout()),
+                spawn_task(self._answer_scan_requests()),
+            ]
+            if replica.is_private:
+                checks.append(spawn_task(self._check_data_once()))
+                checks.append(spawn_task(self._record_log_progress()))
+            else:
+                checks.append(spawn_task(self._follow_status()))
+                checks.append(spawn_task(self._check_data_periodically()))
+                checks.append(spawn_task(self._request_scans_after_copies()))
+                checks.append(spawn_task(self._remove_unlisted_voters()))
+            if replica.revocations:
+                checks.append(spawn_task(self._wait_for_revocation(replica.revocations)))
+            try:
+                await asyncio.wait(checks, return_when=asyncio.FIRST_COMPLETED)
+                replica.set_phase(Phase.WAITING, next(c.result() for c in checks if c.done()))
+                return process.returncode
+            finally:
+                replica.etcd_pid = replica.etcd_status = None
+                replica.etcd_responded_at = replica.log_start_index = math.inf
+                replica.ready_at = self._runtime.get_time()
+                await self._runtime.cancel_tasks()
+
+    async def _add_ticks(self, report_tick: Callable[[], None]) -> str:
+        while True:
+            next_tick_at = self._runtime.get_time() + TICK_INTERVAL_S
+            self._exchange.state = self._exchange.state.add_tick()
+            try:
+                await self._exchange.save_state()
+                report_tick()
+            except OSError as error:
+                return f"stopped etcd, because its history cannot be recorded: {error}"
+            await asyncio.sleep(next_tick_at - self._runtime.get_time())
+
+    async def _apply_rules(self, epoch: PeerEpoch) -> str:
+        exchange = self._exchange
+        while not self._has_command():
+            should_probe = rules.needs_leader_probe(exchange.state, exchange.get_reports())
+            view = await self._replica.observe_group(should_probe)
+            if exchange.state.epoch != epoch:
+                return "restarting etcd in a new peer epoch"
+            if rules.decide_action(exchange.state, view) != rules.Run():
+                return "stopped etcd"
+            await asyncio.sleep(TICK_INTERVAL_S / 2)
+        return "stopped etcd for an operator's command"
+
+    async def _follow_status(self) -> str:
+        replica = self._replica
+        self._record_status(await self._wait_for_commit())
+        await asyncio.to_thread(replica.disk.delete_replaced_data)
+        replica.failed_start_count, self._start_timeout_s = 0, START_TIMEOUT_S
+        replica.committed_at = self._runtime.get_time()
+        replica.set_phase(Phase.VOTER, "")
+        return await self._record_log_progress()
+
+    async def _record_log_progress(self) -> str:
+        """Advance `position`, and make etcd sync its log. A private member votes too."""
+        replica = self._replica
+        while True:
+            status = await fetch_status(self._endpoint)
+            # `_mark_data_damaged` clears `position`, which must then stay None.
+            if status and not status.is_learner and not self._exchange.state.stale_reason:
+                self._record_status(status)
+            if status and status.leader:
+                with contextlib.suppress(StoreUnavailableError):
+                    await commit_barrier(self._endpoint, REQUEST_TIMEOUT_S)
+                    if not replica.is_private:
+                        replica.committed_at = self._runtime.get_time()
+            await asyncio.sleep(_BARRIER_INTERVAL_S)
+
+    async def _follow_metrics(self) -> str:
+        """Record `durable_index`, and that the database has become a copy of the leader's."""
+        replica, tracker = self._replica, DurableIndexTracker()
+        self._snapshot_count = 0
+        while True:
+            if text := await replica.group.fetch_metrics(replica.config.name):
+                replica.etcd_responded_at = self._runtime.get_time()
+            tracker.add_metrics(text)
+            index = max(self._exchange.state.durable_index, tracker.durable_index)
+            self._exchange.state = replace(self._exchange.state, durable_index=index)
+            self._record_snapshots(text)
+            await asyncio.sleep(_BARRIER_INTERVAL_S)
+
+    async def _adapt_election_timeout(self) -> str:
+        replica, config = self._replica, self._replica.config
+        current_ms = self._election_timeout_ms
+        monitor = election_timeout.ElectionMonitor(
+            config.election_timeout_ms, current_ms, config.replicas.index(config.own_replica)
+        )
+        timeout_ms, due_at = current_ms, self._runtime.get_time() + _FIRST_ELECTION_TIMEOUT_S
+        while timeout_ms == current_ms:
+            await asyncio.sleep(_ELECTION_CHECK_INTERVAL_S)
+            text = await replica.group.fetch_metrics(config.name)
+            if values := parse_metrics(text, *election_timeout.METRIC_NAMES):
+                reports = self._exchange.get_reports().values()
+                samples_s = [replica.disk_monitor.samples_s, *(r.fsync_samples_s for r in reports)]
+                slowest_fsync_s = max(min(each, default=0.0) for each in samples_s)
+                voter_count = sum(report.is_voter for report in reports)
+                timeout_ms = monitor.choose_timeout_ms(
+                    election_timeout.Sample(slowest_fsync_s, *values),
+                    self._runtime.get_time(),
+                    is_spare=voter_count >= rules.count_majority(len(config.replicas)),
+                )
+            elif replica.etcd_responded_at == math.inf and self._runtime.get_time() > due_at:
+                timeout_ms = self._choose_first_election_timeout_ms(is_overdue=True)
+        self._election_timeout_ms = timeout_ms
+        return f"restarting etcd with an election timeout of {timeout_ms} ms, to match the disks"
+
+    def _choose_first_election_timeout_ms(self, *, is_overdue: bool) -> int:
+        """etcd serves no metrics before its first election, so the supervisors' writes decide."""
+        reports = self._exchange.get_reports().values()
+        durations_s = [report.write_duration_s for report in reports if not report.is_stale]
+        if not is_overdue:
+            durations_s.clear()  # A faster majority may be about to start.
+        durations_s.append(self._exchange.get_write_duration_s())
+        majority = rules.count_majority(len(self._replica.config.replicas))
+        if majority == 1 or sum(report.is_voter for report in reports) >= majority:
+            return self._election_timeout_ms
+        return election_timeout.compute_timeout_ms(
+            self._election_timeout_ms,
+            1000 * max(sorted(filter(None, durations_s))[:majority], default=0),
+        )
+
+    def _record_snapshots(self, metrics_text: str) -> None:
+        (snapshot_count,) = parse_metrics(metrics_text, _SNAPSHOT_COUNT_METRIC) or [0]
+        if snapshot_count > self._snapshot_count:
+            self._snapshot_count, self._replica.log_start_index = snapshot_count, math.inf
+            self._exchange.state = replace(self._exchange.state, is_unconfirmed_copy=True)
+
+    def _record_status(self, status: MemberStatus) -> None:
+        self._replica.etcd_responded_at = self._runtime.get_time()
+        self._replica.etcd_status, position = status, (status.raft_term, status.raft_index)
+        self._exchange.state = replace(self._exchange.state, position=position)
+        if not self._snapshot_count:  # The status does not show when a snapshot is installed.
+            self._replica.log_start_index = min(self._replica.log_start_index, status.raft_index)
+
+    async def _wait_for_commit(self) -> MemberStatus:
+        """Return etcd's status once it is a voter, and a write has committed through it."""
+        replica = self._replica
+        while True:
+            # etcd responds only once it has applied a proposal that it made after starting.
+            if status := await fetch_status(self._endpoint):
+                replica.log_check = rules.LogCheck.PENDING
+                try:
+                    if status.is_learner:
+                        await membership.promote_if_caught_up(replica.group, replica.config.name)
+                    elif await replica.group.probe_member(
+                        replica.config.name, replica.compute_write_timeout_s()
+                    ):
+                        await self._publish_addresses(status.header.member_id)
+                        self._exchange.state = replace(self._exchange.state, is_learner=False)
+                        return status
+                except StoreUnavailableError as error:
+                    replica.set_phase(replica.phase, f"cannot become a voter yet: {error}")
+            await asyncio.sleep(_POLL_INTERVAL_S)
+
+    async def _check_data_once(self) -> str:
+        replica = self._replica
+        header, expected_revision = await self._fetch_revisions()
+        regression = ""
+        if header.revision < expected_revision:
+            regression = (
+                f"the journal went back from revision {expected_revision} to {header.revision} "
+                f"on {replica.config.name} and the replicas that ran with it"
+            )
+            if await self._data_check.is_majority_behind(header.cluster_id, expected_revision):
+                return await self._mark_regressed(regression)
+        replica.is_revision_checked, replica.needs_revision_check = not regression, bool(regression)
+        if replica.may_serve():
+            return "restarting etcd at its client address, because no commit is missing"
+        if await self._has_snapshot_changed_value():
+            return self._mark_data_damaged(_CHANGED_VALUE_REASON)
+        for check, activity, damage_reason in self._list_data_checks():
+            replica.set_phase(Phase.STARTING, activity)
+            while (verdict := await self._run_start_check(check)) is not Verdict.INTACT:
+                if verdict is Verdict.DAMAGED:
+                    return self._mark_data_damaged(damage_reason)
+                if verdict is Verdict.DISPUTED:
+                    replica.set_phase(Phase.STARTING, _DISPUTE_REASON)
+                    await asyncio.sleep(_DISPUTE_INTERVAL_S)
+                await asyncio.sleep(_POLL_INTERVAL_S)
+        if regression:  # Its database is not the cause, because the majority's is equal.
+            return await self._mark_regressed(regression)
+        async with self._check_lock:
+            await self._confirm_copy()
+            self._start_elapsed_s = 0.0
+        replica.is_data_checked = True
+        return "restarting etcd at its client address, because its data is intact"
+
+    async def _run_start_check(self, check: Callable[[], Awaitable[Verdict]]) -> Verdict:
+        async with self._check_lock:
+            if (verdict := await check()) in (Verdict.INTACT, Verdict.DAMAGED):
+                self._start_elapsed_s = 0.0
+            return verdict
+
+    async def _fetch_revisions(self) -> tuple[Header, int]:
+        """Return the header of a commit through this voter, and the routers' revision before it."""
+        while True:
+            await self._wait_for_commit()
+            router_revisions = dict(self._exchange.router_revisions)
+            with contextlib.suppress(StoreUnavailableError):
+                timeout_s = self._replica.compute_write_timeout_s()
+                header = await commit_barrier(self._endpoint, timeout_s)
+                return header, router_revisions.get(header.cluster_id, 0)
+
+    async def _has_snapshot_changed_value(self) -> bool:
+        replica = self._replica
+        while replica.prior_values:
+            if text := await replica.group.fetch_metrics(replica.config.name):
+                self._record_snapshots(text)
+                with contextlib.suppress(StoreUnavailableError):
+                    async with self._check_lock:
+                        if self._exchange.state.is_unconfirmed_copy and await has_changed_value(
+                            self._endpoint, replica.prior_values
+                        ):
+                            return True
+                        self._start_elapsed_s = 0.0
+                    replica.prior_values = None
+                    break
+            await asyncio.sleep(_POLL_INTERVAL_S)
+        return False
+
+    async def _mark_regressed(self, regression: str) -> str:
+        _logger.error("the journal has lost commits", extra={"error": regression})
+        self._exchange.state = self._exchange.state.mark_regressed(regression)
+        await self._exchange.save_state()
+        return f"stopped etcd, because {regression}"
+
+    async def _check_data_periodically(self) -> str:
+        while self._replica.phase is not Phase.VOTER:
+            await asyncio.sleep(_POLL_INTERVAL_S)
+        interval_s = DATA_CHECK_INTERVAL_S
+        while True:
+            await self._confirm_copy()
+            await asyncio.sleep(self._runtime.add_jitter(interval_s))
+            duration_s = 0.0
+            for check, _, damage_reason in self._list_data_checks():
+                started_at = self._runtime.get_time()
+                if (verdict := await check()) is Verdict.DAMAGED:
+                    return self._mark_data_damaged(damage_reason)
+                if verdict is Verdict.INTACT:
+                    duration_s += self._runtime.get_time() - started_at
+            interval_s = max(DATA_CHECK_INTERVAL_S, _DATA_CHECK_INTERVAL_FACTOR * duration_s)
+
+    async def _answer_scan_requests(self) -> str:
+        replica = self._replica
+        while True:
+            request_count = replica.scan_request_count
+            if replica.etcd_status and request_count > replica.answered_scan_request_count:
+                if await self._data_check.verify_checksums() is Verdict.DAMAGED:
+                    return self._mark_data_damaged(CHECKSUM_MISMATCH_REASON)
+                replica.answered_scan_request_count = request_count
+            await asyncio.sleep(_POLL_INTERVAL_S)
+
+    async def _request_scans_after_copies(self) -> str:
+        """Damage can arrive in a snapshot, or have reached a stale replica from this one."""
+        replica, snapshot_count = self._replica, 0.0
+        is_stale_by_name: dict[str, bool] = {}
+        while True:
+            # etcd counts a snapshot before it installs it, and applies a write only afterwards.
+            count = self._snapshot_count
+            if count > snapshot_count and await replica.group.probe_member(replica.config.name):
+                snapshot_count = count
+                replica.scan_request_count += 1
+            for name, report in self._exchange.get_reports().items():
+                replica.scan_request_count += report.is_stale and not is_stale_by_name.get(name)
+                is_stale_by_name[name] = report.is_stale
+            await asyncio.sleep(TICK_INTERVAL_S)
+
+    def _list_data_checks(self) -> list[tuple[Callable[[], Awaitable[Verdict]], str, str]]:
+        """Return each check, its description for `status`, and the reason if it finds damage."""
+        return [
+            (
+                self._data_check.verify_checksums,
+                "verifying its checksums",
+                CHECKSUM_MISMATCH_REASON,
+            ),
+            (
+                self._data_check.check_own_data,
+                "comparing its data with another replica's",
+                "its data differ from the majority's",
+            ),
+        ]
+
+    async def _confirm_copy(self) -> None:
+        """A copy that equals every other database is as good a witness as its source."""
+        self._record_snapshots(await self._replica.group.fetch_metrics(self._replica.config.name))
+        snapshot_count = self._snapshot_count
+        if (
+            self._exchange.state.is_unconfirmed_copy
+            and await self._data_check.is_equal_to_all()
+            and snapshot_count == self._snapshot_count
+        ):
+            self._exchange.state = replace(self._exchange.state, is_unconfirmed_copy=False)
+
+    def _mark_data_damaged(self, reason: str) -> str:
+        _logger.error("this replica's database is damaged", extra={"reason": reason})
+        self._exchange.state = self._exchange.state.mark_damaged(reason)
+        return f"stopped etcd, because {reason}"
+
+    async def _remove_unlisted_voters(self) -> str:
+        """The first replica does so, once all vote and have the same list of replicas."""
+        replica, config = self._replica, self._replica.config
+        names = {each.name for each in config.replicas}
+        while True:
+            await asyncio.sleep(_MEMBERSHIP_INTERVAL_S)
+            reports = self._exchange.get_reports().values()
+            agreeing_count = sum(r.is_voter and r.peer_addresses.keys() == names for r in reports)
+            is_responsible = config.name == min(names) and replica.is_voting()
+            if is_responsible and agreeing_count == len(config.other_replicas) > 0:
+                with contextlib.suppress(StoreUnavailableError):
+                    await membership.remove_unlisted_voter(self._endpoint, config)
+
+    async def _wait_for_revocation(self, revocations: Revocations) -> str:
+        while self._replica.phase is not Phase.VOTER and not self._replica.is_private:
+            await asyncio.sleep(TICK_INTERVAL_S)
+        await revocations.wait_for_restart()
+        return "restarting etcd to close the connections of revoked credentials"
+
+    async def _detect_failed_start(self) -> str:
+        """Only time with a leader counts, because without one a restart gains nothing."""
+        replica, self._start_elapsed_s = self._replica, 0.0
+        while not await self._is_start_overdue():
+            await asyncio.sleep(_START_CHECK_INTERVAL_S)
+            if replica.phase is Phase.VOTER or not (leader := await replica.group.find_leader()):
+                continue
+            self._start_elapsed_s += _START_CHECK_INTERVAL_S
+            with contextlib.suppress(StoreUnavailableError):
+                endpoint = replica.group.get_endpoint(leader[0])
+                if replica.phase is Phase.LEARNER and not await membership.has_own_member(
+                    endpoint, replica.config
+                ):
+                    return "stopped etcd, because another replica has removed this learner"
+        self._start_timeout_s *= 2
+        return "stopped etcd, because it did not become a voter in time"
+
+    async def _is_start_overdue(self) -> bool:
+        """Wait for the result of a running check, whose duration grows with the database."""
+        if self._start_elapsed_s < self._start_timeout_s:
+            return False
+        async with self._check_lock:
+            return self._start_elapsed_s >= self._start_timeout_s
+
+    async def _publish_addresses(self, member_id: int) -> None:
+        config, is_plain = self._replica.config, self._exchange.state.has_plain_peer_url
+        peer_url = format_peer_url(config.own_replica.peer_address, is_plain)
+        await membership.update_peer_url(self._endpoint, member_id, peer_url)
+        if self._replica.is_private:
+            return  # A put would raise the revision, which could hide a regression.
+        parameters = {"key": SUPERVISORS_KEY, "value": " ".join(config.supervisor_urls).encode()}
+        with contextlib.suppress(StoreFullError):
+            timeout_s = self._replica.compute_write_timeout_s()
+            await call_method(self._endpoint, b"kv/put", parameters, object, timeout_s)
+
+
+async def _wait_for_exit(process: asyncio.subprocess.Process) -> str:
+    return f"etcd exited with code {await process.wait()}"

@@ -1,0 +1,161 @@
+"""Changes to etcd's membership, each made by the replica that it concerns.
+
+etcd has no conditional change, but allows only one learner. So a replica removes a voter only while
+it is that learner, and two cannot both count on the same spare voter.
+"""
+
+import asyncio
+import ipaddress
+from collections.abc import Callable, Sequence
+from urllib.parse import urlsplit
+
+import msgspec
+
+from hearthline.replica.config import SupervisorConfig
+from hearthline.replica.etcd_process import format_membership_flags, format_peer_url
+from hearthline.replica.group import REQUEST_TIMEOUT_S, Group
+from hearthline.replica.rules import may_remove_voter
+from hearthline.store.etcd.endpoint import Endpoint
+from hearthline.store.etcd.maintenance import MemberStatus, call_method, fetch_status
+from hearthline.store.interface import StoreUnavailableError
+
+_CATCH_UP_DELAY_S = 0.05
+_PENDING_NUMBER = 0xFF
+"""The `retirement_number` of a voter that is still choosing one, as in the bakery algorithm."""
+
+
+class _Member(msgspec.Struct, frozen=True):
+    member_id: int = msgspec.field(name="ID")
+    peer_urls: Sequence[str] = msgspec.field(name="peerURLs")
+    name: str = ""
+    """Empty until the member has started."""
+    is_learner: bool = msgspec.field(name="isLearner", default=False)
+
+    @property
+    def retirement_number(self) -> int:
+        """Rises with each voter that gives up its URL, and so counts as down. 0 for any other."""
+        url = urlsplit(self.peer_urls[0])
+        return ipaddress.IPv4Address(url.hostname).packed[1] if url.port == 0 else 0
+
+    def get_replica_name(self, config: SupervisorConfig) -> str:
+        if self.retirement_number:
+            return f"retired-{self.member_id:x}"
+        names = {replica.peer_address: replica.name for replica in config.replicas}
+        return names.get(urlsplit(self.peer_urls[0]).netloc) or self.name or f"{self.member_id:x}"
+
+
+class _Membership(msgspec.Struct):
+    members: Sequence[_Member] = ()
+
+
+async def list_members(voter: Endpoint) -> Sequence[_Member]:
+    return await _call_cluster(voter, b"list")
+
+
+def describe_mismatch(members: Sequence[_Member], config: SupervisorConfig) -> str | None:
+    """Return which voters `config` does not list, if any."""
+    if not (unlisted := _list_unlisted_voters(members, config)):
+        return None
+    names = ", ".join(member.get_replica_name(config) for member in unlisted)
+    return (
+        f"etcd has voters that `replicas` does not list: {names}. They are removed once every "
+        "replica votes; start each with the same `replicas`"
+    )
+
+
+def list_pending_replacements(members: Sequence[_Member], config: SupervisorConfig) -> set[str]:
+    """Return the replicas that are no voters yet, if etcd still has a voter that they replace.
+
+    Otherwise return those without any member, as after a restore. The others are rejoining.
+    """
+    names = {replica.name for replica in config.replicas}
+    if all(member.retirement_number for member in _list_unlisted_voters(members, config)):
+        return names.difference(*((each.name, each.get_replica_name(config)) for each in members))
+    voter_names = {member.get_replica_name(config) for member in members if not member.is_learner}
+    return names - voter_names
+
+
+async def remove_unlisted_voter(voter: Endpoint, config: SupervisorConfig) -> None:
+    """Remove one voter that `config` does not list, if all that it lists are voters too."""
+    members = await list_members(voter)
+    names = {member.get_replica_name(config) for member in members if not member.is_learner}
+    if names >= {replica.name for replica in config.replicas}:
+        for member in _list_unlisted_voters(members, config)[:1]:
+            await _call_cluster(voter, b"remove", ID=member.member_id)
+
+
+async def prepare_join(
+    voter: Endpoint, config: SupervisorConfig, should_remove_learner: Callable[[str], bool]
+) -> None:
+    """Free the learner's slot, or raise `StoreUnavailableError` if a replica is using it."""
+    for member in await list_members(voter):
+        if member.is_learner:
+            if not should_remove_learner(name := member.get_replica_name(config)):
+                raise StoreUnavailableError(f"{name} is rejoining, and etcd allows one learner")
+            await _call_cluster(voter, b"remove", ID=member.member_id)
+
+
+async def has_own_member(voter: Endpoint, config: SupervisorConfig) -> bool:
+    members = await _call_cluster(voter, b"list")
+    return any(member.get_replica_name(config) == config.name for member in members)
+
+
+async def add_learner(
+    voter: Endpoint, config: SupervisorConfig, peer_url: str
+) -> tuple[int, list[str]]:
+    """Replace this replica's member. Return the join index, and the flags for the first start."""
+    for member in await list_members(voter):
+        is_interrupted = member.retirement_number == _PENDING_NUMBER and member.name == config.name
+        if is_interrupted or member.get_replica_name(config) == config.name:
+            members = await _retire_member(voter, member, _PENDING_NUMBER)
+            numbers = {0, *(each.retirement_number for each in members)} - {_PENDING_NUMBER}
+            await _retire_member(voter, member, min(1 + max(numbers), _PENDING_NUMBER - 1))
+    members = await _call_cluster(voter, b"add", peerURLs=[peer_url], isLearner=True)
+    is_order_final = all(member.retirement_number != _PENDING_NUMBER for member in members)
+    voter_count = sum(not member.is_learner for member in members)
+    if is_order_final and may_remove_voter(voter_count, len(config.replicas)):
+        for member in _list_unlisted_voters(members, config)[:1]:
+            members = await _call_cluster(voter, b"remove", ID=member.member_id)
+    status = await call_method(voter, b"maintenance/status", {}, MemberStatus)
+    peer_urls = {member.get_replica_name(config): member.peer_urls[0] for member in members}
+    return status.raft_index, format_membership_flags("existing", peer_urls)
+
+
+async def update_peer_url(voter: Endpoint, member_id: int, peer_url: str) -> None:
+    """List the member under `peer_url`, if its disk has moved there from another address."""
+    for member in await _call_cluster(voter, b"list"):
+        if member.member_id == member_id and peer_url not in member.peer_urls:
+            await _call_cluster(voter, b"update", ID=member_id, peerURLs=[peer_url])
+
+
+async def promote_if_caught_up(group: Group, name: str) -> None:
+    """Promote only at the leader's commit index: etcd itself accepts 90% of the log."""
+    if not (leader := await group.find_leader()):
+        return
+    leader_name, leader_status = leader
+    deadline = asyncio.get_running_loop().time() + REQUEST_TIMEOUT_S
+    while asyncio.get_running_loop().time() < deadline:
+        own = await fetch_status(group.get_endpoint(name))
+        if own and own.raft_applied_index >= leader_status.raft_index:
+            endpoint = group.get_endpoint(leader_name)
+            await _call_cluster(endpoint, b"promote", ID=own.header.member_id)
+            return
+        await asyncio.sleep(_CATCH_UP_DELAY_S)
+
+
+async def _retire_member(voter: Endpoint, member: _Member, number: int) -> Sequence[_Member]:
+    host = ipaddress.IPv4Address(127 << 24 | number << 16 | member.member_id & 0xFFFF)
+    retired_url = format_peer_url(f"{host}:0")  # Unique, and nothing listens on port 0.
+    return await _call_cluster(voter, b"update", ID=member.member_id, peerURLs=[retired_url])
+
+
+def _list_unlisted_voters(members: Sequence[_Member], config: SupervisorConfig) -> list[_Member]:
+    """A delayed removal must name the same member as a later one, so the order is stable."""
+    names = {replica.name for replica in config.replicas}
+    unlisted = (m for m in members if not m.is_learner and m.get_replica_name(config) not in names)
+    return sorted(unlisted, key=lambda each: (each.retirement_number or 0x100, each.member_id))
+
+
+async def _call_cluster(voter: Endpoint, action: bytes, **parameters: object) -> Sequence[_Member]:
+    method = b"cluster/member/" + action
+    return (await call_method(voter, method, parameters, _Membership, REQUEST_TIMEOUT_S)).members

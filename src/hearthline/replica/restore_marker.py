@@ -1,0 +1,52 @@
+"""Stores a backup's last revision in the restored journal, before any router can reach it."""
+
+import contextlib
+from collections.abc import Sequence
+
+import msgspec
+
+from hearthline.journal.generation import Generation
+from hearthline.store import keys
+from hearthline.store.checksums import add_checksum, remove_checksum
+from hearthline.store.etcd.codec import Header
+from hearthline.store.etcd.endpoint import Endpoint
+from hearthline.store.etcd.maintenance import call_method
+from hearthline.store.interface import select_prefix
+from hearthline.store.values import CorruptValueError, decode_value, encode_value
+
+_TIMEOUT_S = 60.0
+
+
+class _KeyValue(msgspec.Struct):
+    value: bytes = b""
+
+
+class _RangeResponse(msgspec.Struct):
+    header: Header
+    kvs: Sequence[_KeyValue] = ()
+
+
+def encode_restore_marker(stored: bytes, cluster_id: int, revision: int) -> bytes:
+    """Return the bytes that replace `stored` under `GENERATION`, which a backup of 0.7.0 lacks.
+
+    They leave `cluster_id` unregistered. They do not apply to any other cluster, because release
+    0.7.0 can restore a backup that contains them.
+    """
+    metro = ""
+    with contextlib.suppress(CorruptValueError):
+        metro = decode_value(remove_checksum(keys.GENERATION, stored) or b"\0", Generation).metro
+    marker = Generation(0, metro=metro, restored_revision=revision, restored_cluster_id=cluster_id)
+    return add_checksum(keys.GENERATION, encode_value(marker))
+
+
+async def write_restore_marker(endpoint: Endpoint) -> None:
+    """Also end every session. `endpoint` is an isolated etcd that serves the restored data."""
+    key, sessions = keys.GENERATION, select_prefix(keys.SESSION, 1)
+    read = await call_method(endpoint, b"kv/range", {"key": key}, _RangeResponse, _TIMEOUT_S)
+    stored = read.kvs[0].value if read.kvs else b""
+    value = encode_restore_marker(stored, read.header.cluster_id, read.header.revision)
+    writes = [
+        {"request_put": {"key": key, "value": value}},
+        {"request_delete_range": {"key": sessions.start, "range_end": sessions.end}},
+    ]
+    await call_method(endpoint, b"kv/txn", {"success": writes}, object, _TIMEOUT_S)

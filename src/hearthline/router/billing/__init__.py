@@ -1,0 +1,1 @@
+"""Reports what each client has received."""

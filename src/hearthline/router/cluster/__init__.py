@@ -1,1 +1,0 @@
-"""What a router does together with other routers: queries by ID, recovery and the registry."""

@@ -1,0 +1,1 @@
+"""Moves the ownership of requests from one router to another."""

@@ -1,0 +1,225 @@
+"""Changes of ownership: every unfinished request gets a live owner that can reach its home.
+
+A claim is a compare-and-swap on the record, and a node obeys only the highest revision. So taking a
+request from a live owner is as safe as taking it from a dead one, and loses no GPU work.
+"""
+
+import asyncio
+import contextlib
+import logging
+import zlib
+from collections import defaultdict
+from collections.abc import Sequence
+
+from hearthline.journal.records import LARGE_WORK_BYTES, Record
+from hearthline.journal.requests import OwnershipLostError, VersionedRecord
+from hearthline.protocol.messages import MAX_UNCLAIMED_COUNT
+from hearthline.protocol.request_ids import parse_metro
+from hearthline.router.failover.byte_limiter import ByteLimiter
+from hearthline.router.requests import events
+from hearthline.router.requests.dependencies import Dependencies
+from hearthline.router.requests.state import Phase
+from hearthline.router.requests.table import RequestTable
+from hearthline.store.interface import StoreUnavailableError
+
+_SWEEP_INTERVAL_S_PER_ROUTER = 5.0
+_RESWEEP_DELAY_S = 0.5
+_NO_FLEET_PASS_COUNT = 12
+"""Passes that a router without homes leaves to others before it claims orphans itself."""
+_MAX_CLAIM_BYTES = 4 << 20
+"""Of the prompts that are being read: for started requests, and again for queued flex work."""
+_UNCLAIMED_RETRY_DELAY_S = 0.5
+_PROBE_TIMEOUT_S = 0.5
+"""Beyond two round trips."""
+_PROBE_POLL_INTERVAL_S = 0.05
+
+_logger = logging.getLogger(__name__)
+
+
+def _is_queued_flex(record: Record) -> bool:
+    """Only flex work is created without a node."""
+    return record.node_id is None and record.attempt == 1
+
+
+class Recovery:
+    def __init__(self, metro: str, dependencies: Dependencies, requests: RequestTable) -> None:
+        self._metro = metro
+        self._runtime = dependencies.runtime
+        self._journal = dependencies.journal
+        self._membership = dependencies.membership
+        self._readiness = dependencies.readiness
+        self._fleet = dependencies.fleet
+        self._metrics = dependencies.metrics
+        self._has_flex_memory = dependencies.admission.can_adopt_flex
+        self._requests = requests
+        self._is_due = asyncio.Event()
+        self._membership.takeover_listeners.append(self._handle_takeover)
+        self._running_claims = ByteLimiter(_MAX_CLAIM_BYTES)
+        self._queued_claims = ByteLimiter(_MAX_CLAIM_BYTES)
+        self._claiming_ids: set[str] = set()
+        self._unclaimed_ids = defaultdict[str, set[str]](set)
+        """By node: the requests that it has reported, and that are being taken over."""
+        self._was_sweep_interrupted = False
+
+    def request_sweep(self) -> None:
+        if self._membership.session_id in self._membership.list_watchers():
+            self._is_due.set()
+
+    def _handle_takeover(self) -> None:
+        if any(each.state.phase is Phase.RUNNING for each in self._requests.by_id.values()):
+            self._is_due.set()
+
+    def handle_unclaimed(self, node_id: str, request_ids: Sequence[str]) -> None:
+        """Take over attempts that their node will soon stop, without waiting for a sweep."""
+        pending = self._unclaimed_ids[node_id]
+        for request_id in request_ids:
+            is_known = request_id in pending or request_id in self._claiming_ids
+            if is_known or parse_metro(request_id) != self._metro:
+                continue
+            if len(pending) < MAX_UNCLAIMED_COUNT and not self._readiness.is_withdrawn:
+                pending.add(request_id)
+                self._runtime.spawn_task(self._adopt_unclaimed(node_id, request_id))
+
+    async def run(self) -> None:
+        pass_index = 0
+        while True:
+            interval_s = _SWEEP_INTERVAL_S_PER_ROUTER * max(1, len(self._membership.members))
+            with contextlib.suppress(TimeoutError):
+                delay_s = self._runtime.add_jitter(_RESWEEP_DELAY_S if pass_index else interval_s)
+                await asyncio.wait_for(self._is_due.wait(), delay_s)
+            self._is_due.clear()
+            has_orphans = await self._sweep_records(pass_index)
+            pass_index = pass_index + 1 if has_orphans else 0
+
+    async def take_over_request(self, current: VersionedRecord, *, needs_node: bool) -> bool:
+        """Claim a request although its owner may be alive, and return whether that succeeded.
+
+        With `needs_node`, do so only if this router can continue it without a restart.
+        """
+        node_id = current.record.node_id or current.record.previous_node_id
+        if needs_node and not (await self.probe_node(node_id) if node_id else self._fleet.nodes):
+            return False
+        # A committed claim must be adopted even if the caller is cancelled.
+        task = self._runtime.spawn_task(self._adopt_request(current, is_forced=True))
+        is_taken = await asyncio.shield(task)
+        if is_taken and node_id and not needs_node:  # The node may never tell the previous owner.
+            self._runtime.spawn_task(self._membership.announce_takeover())
+        return is_taken
+
+    async def probe_node(self, node_id: str) -> bool:
+        """The link to a dead home may not have timed out yet."""
+        if not (node := self._fleet.nodes.get(node_id)):
+            return False
+        sent_at = self._runtime.get_time()
+        timeout_at = sent_at + _PROBE_TIMEOUT_S + 2 * node.health.rtt_s
+        node.send_ping(sent_at)
+        while node.is_open and self._runtime.get_time() < timeout_at:
+            await asyncio.sleep(_PROBE_POLL_INTERVAL_S)
+            if node.gpus[0].state_at > sent_at:
+                return node.is_open
+        return False
+
+    async def _adopt_unclaimed(self, node_id: str, request_id: str) -> None:
+        with contextlib.suppress(StoreUnavailableError):
+            found = await self._journal.read_record(request_id)
+            # A home's word counts only for its own attempts.
+            is_running = found and found.record.node_id == node_id
+            if found and is_running and request_id not in self._claiming_ids:
+                is_own = found.record.owner == self._membership.session_id
+                if not is_own or self._is_orphan(found):
+                    await self.take_over_request(found, needs_node=True)
+        await asyncio.sleep(_UNCLAIMED_RETRY_DELAY_S)
+        self._unclaimed_ids[node_id].discard(request_id)
+
+    async def _sweep_records(self, pass_index: int) -> bool:
+        """Claim this router's part of the orphans, and return whether there were any."""
+        unseen = {name: each for name, each in self._requests.by_id.items() if each.state.revision}
+        has_orphans = False
+        claims: list[asyncio.Task[bool]] = []
+        queued: list[VersionedRecord] = []
+        may_restart, self._was_sweep_interrupted = not self._was_sweep_interrupted, False
+        try:
+            async for page in self._journal.scan_records(
+                self._metro, self._runtime.get_wall_time()
+            ):
+                for current in page:
+                    if current.record.owner == self._membership.session_id:
+                        unseen.pop(current.request_id, None)
+                    is_queued = _is_queued_flex(current.record)
+                    if not self._is_orphan(current) or (is_queued and not self._has_flex_memory()):
+                        continue
+                    has_orphans = True
+                    if not self._should_claim(current, pass_index):
+                        continue
+                    if is_queued:
+                        queued.append(current)
+                    else:
+                        claims.append(self._runtime.spawn_task(self._adopt_request(current)))
+                if may_restart and self._is_due.is_set() and not (has_orphans or pass_index):
+                    # A session has ended. Most of its records are in the first pages.
+                    self._was_sweep_interrupted = True
+                    return False
+        except StoreUnavailableError:
+            has_orphans, unseen = True, {}
+        await asyncio.gather(*claims)
+        queued.sort(key=lambda each: each.request_id)  # IDs sort by creation time.
+        await asyncio.gather(*map(self._runtime.spawn_task, map(self._adopt_request, queued)))
+        # A request that waits or runs makes no write, which would show that it was taken over.
+        for request in unseen.values():
+            if request.state.phase in (Phase.WAITING, Phase.RUNNING):
+                request.handle_event(events.OwnershipLost())
+        return has_orphans
+
+    def _is_orphan(self, current: VersionedRecord) -> bool:
+        """This is a guess from stale knowledge. The claim's conditions make it safe."""
+        owner = current.record.owner
+        if owner == self._membership.session_id:
+            return current.request_id not in self._requests.by_id
+        return owner not in self._membership.members
+
+    def _should_claim(self, orphan: VersionedRecord, pass_index: int) -> bool:
+        if not self._fleet.nodes:
+            return pass_index >= _NO_FLEET_PASS_COUNT
+        if self._readiness.is_starting and orphan.record.node_id not in self._fleet.nodes:
+            return False  # Its home may still be waiting for a handshake.
+        # The first pass divides the orphans among the watchers. Later ones take what is left.
+        watchers = self._membership.list_watchers()
+        if pass_index or not watchers:
+            return True
+        index = zlib.crc32(orphan.request_id.encode()) % len(watchers)
+        return watchers[index] == self._membership.session_id
+
+    async def _adopt_request(self, previous: VersionedRecord, *, is_forced: bool = False) -> bool:
+        membership, limiter = self._membership, self._running_claims
+        byte_count = LARGE_WORK_BYTES
+        if is_backlog := _is_queued_flex(previous.record) and not is_forced:
+            limiter, byte_count = self._queued_claims, 2 * LARGE_WORK_BYTES
+        async with limiter.hold_bytes(max(byte_count, previous.record.large_work_bytes)):
+            adopted = self._requests.by_id.get(previous.request_id)
+            if adopted and adopted.state.revision > previous.revision:
+                return False
+            if is_backlog and not self._has_flex_memory():
+                return False  # It stays in the journal, until a router has memory for it.
+            session_id = membership.session_id
+            is_leaving = self._readiness.is_stopping if is_forced else self._readiness.is_withdrawn
+            if not session_id or is_leaving or not membership.is_journal_available:
+                return False
+            self._claiming_ids.add(previous.request_id)
+            try:
+                current, work = await self._journal.claim_request(
+                    previous, session_id, self._runtime.get_wall_time(), is_forced=is_forced
+                )
+            except OwnershipLostError:
+                return False
+            except StoreUnavailableError:
+                if is_forced:
+                    self._is_due.set()  # If the claim committed after all, a sweep finds it.
+                return False
+            finally:
+                self._claiming_ids.discard(previous.request_id)
+        if membership.session_id == session_id:
+            self._requests.adopt_request(work, current)
+            self._metrics.adoptions.inc()
+            fields = {"request_id": previous.request_id, "previous_owner": previous.record.owner}
+            _logger.info("request adopted", extra=fields)
+        return True

@@ -1,0 +1,233 @@
+"""A live owner hands a request to a router that has a link which the owner lacks.
+
+The payload of `Method.TRANSFER` is a subject and a revision. A router of release 0.7.0 takes every
+subject for a request ID, finds no record of a prefixed one, and answers False.
+
+| Subject              | Answer                                                         |
+|----------------------|----------------------------------------------------------------|
+| empty                | Whether any home is linked                                     |
+| a request ID         | Whether the callee reaches the record's home, and has taken it |
+| `waiting:` and an ID | Whether the callee has taken this request, which has no home   |
+| `probe:` and a node  | Whether the callee reaches this home                           |
+| `gpus:`              | The callee's GPUs that have free slots                         |
+"""
+
+import asyncio
+import contextlib
+import logging
+import math
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from hearthline.protocol.messages import UNCLAIMED_TIMEOUT_S, Fields
+from hearthline.protocol.peer_messages import Method
+from hearthline.router.failover.recovery import Recovery
+from hearthline.router.requests import events
+from hearthline.router.requests.dependencies import Dependencies
+from hearthline.router.requests.driver import OwnedRequest
+from hearthline.router.requests.state import Phase
+from hearthline.router.requests.table import RequestTable
+from hearthline.router.rpc.peers import Peers, PeerUnavailableError, PeerVersionError
+from hearthline.store.interface import StoreUnavailableError
+
+_TRANSFER_PEER_COUNT = 4
+_OFFER_RETRY_DELAY_S = 0.3
+_ISOLATION_TIMEOUT_S = 2.0
+_WAIT_CHECK_INTERVAL_S = 2.0
+"""A request is offered once two consecutive checks have found it waiting."""
+_MAX_LISTED_GPU_COUNT = 4096
+_MAX_WAITING_OFFER_COUNT = 64
+"""For each check."""
+
+_logger = logging.getLogger(__name__)
+
+
+class _FreeGpu(Fields, frozen=True):
+    node_id: str
+    model: str
+    context_tokens: int
+    is_local: bool
+    free_slots: int
+    is_idle: bool
+    """Whether it would pull flex work."""
+
+
+class Transfers:
+    def __init__(
+        self, dependencies: Dependencies, requests: RequestTable, peers: Peers, recovery: Recovery
+    ) -> None:
+        self._runtime = dependencies.runtime
+        self._journal = dependencies.journal
+        self._membership = dependencies.membership
+        self._readiness = dependencies.readiness
+        self._fleet = dependencies.fleet
+        self._requests = requests
+        self._peers = peers
+        self._recovery = recovery
+        self._isolation_check_at = math.inf
+
+    def handle_tick(self, now: float) -> None:
+        is_due = now >= self._isolation_check_at
+        if self._fleet.nodes or not self._requests.by_id or is_due:
+            self._isolation_check_at = now + _ISOLATION_TIMEOUT_S
+        if is_due and not self._fleet.nodes:
+            self._runtime.spawn_task(self._check_isolation())
+
+    async def run(self) -> None:
+        previous: dict[str, int] = {}
+        while True:
+            await asyncio.sleep(_WAIT_CHECK_INTERVAL_S)
+            current = {
+                request_id: request.state.revision
+                for request_id, request in self._requests.by_id.items()
+                if request.state.phase is Phase.WAITING
+            }
+            unchanged = {name: each for name, each in current.items() if previous.get(name) == each}
+            previous = current
+            if unchanged and (addresses := self._sample_addresses()):
+                await self._offer_waiting_requests(addresses[0], unchanged)
+
+    async def transfer_request(self, request_id: str, revision: int) -> bool:
+        """Return whether a router that reaches its home took the request.
+
+        A router that reaches the home may have declined for want of the journal, so the offer is
+        repeated for as long as the node keeps the attempt.
+        """
+        timeout_at = self._runtime.get_time() + UNCLAIMED_TIMEOUT_S
+        while request := self._get_request(request_id, revision, Phase.TRANSFERRING):
+            addresses, record = self._sample_addresses(), request.state.record
+            probe = f"probe:{record.node_id or record.previous_node_id}"
+            offers, probes = await asyncio.gather(
+                self._ask_peers(addresses, request_id, revision), self._ask_peers(addresses, probe)
+            )
+            if any(offers) or not any(probes) or self._runtime.get_time() > timeout_at:
+                return any(offers)
+            with contextlib.suppress(StoreUnavailableError):
+                found = await self._journal.read_record(request_id)
+                if not found or found.revision != revision:
+                    break
+            await asyncio.sleep(self._runtime.add_jitter(_OFFER_RETRY_DELAY_S))
+        return False
+
+    async def answer_transfer(self, payload: bytes) -> bytes:
+        subject, revision = msgspec.msgpack.decode(payload, type=tuple[str, int])
+        return msgspec.msgpack.encode(await self._answer_subject(subject, revision))
+
+    async def _answer_subject(self, subject: str, revision: int) -> bool | list[_FreeGpu]:
+        if not self._fleet.nodes or self._readiness.is_withdrawn:
+            return False
+        if not subject:
+            return True
+        kind, _, name = subject.rpartition(":")
+        if kind == "probe":
+            return await self._recovery.probe_node(name)
+        if kind == "gpus":
+            return self._list_free_gpus()
+        try:
+            found = await self._journal.read_record(name)
+        except StoreUnavailableError:
+            return False
+        if not found or found.revision != revision:
+            return False
+        if kind == "waiting":  # The owner has already stopped the previous attempt.
+            found = replace(found, record=replace(found.record, previous_node_id=None))
+        return await self._recovery.take_over_request(found, needs_node=True)
+
+    def _list_free_gpus(self) -> list[_FreeGpu]:
+        return [
+            _FreeGpu(
+                node.node_id,
+                gpu.info.model,
+                gpu.info.context_tokens,
+                node.is_local,
+                gpu.state.allowed_slots - gpu.state.used_slots,
+                is_idle=node.link.version > 1 and not gpu.state.used_slots + gpu.state.flex_slots,
+            )
+            for node in self._fleet.nodes.values()
+            for gpu in node.gpus
+            if gpu.state.allowed_slots > gpu.state.used_slots
+            and (pool := self._fleet.get_pool(gpu.info.model))
+            and pool.is_usable(gpu)
+        ][:_MAX_LISTED_GPU_COUNT]
+
+    async def _offer_waiting_requests(self, address: str, revisions: dict[str, int]) -> None:
+        """Offer one request for each free slot that only the router at `address` reaches."""
+        gpus = await self._ask_peer(address, "gpus:", 0, list[_FreeGpu] | bool)
+        if not isinstance(gpus, list):
+            return
+        slot_counts = {
+            index: gpu.free_slots
+            for index, gpu in enumerate(gpus)
+            if gpu.node_id not in self._fleet.nodes
+        }
+        waiting = [self._get_request(*each, Phase.WAITING) for each in revisions.items()]
+        offered: list[OwnedRequest] = []
+        for request in sorted(filter(None, waiting), key=_rank_request):
+            index = next((each for each in slot_counts if _is_suitable(gpus[each], request)), None)
+            if index is not None and len(offered) < _MAX_WAITING_OFFER_COUNT:
+                offered.append(request)
+                slot_counts[index] -= 1
+                if not slot_counts[index]:
+                    del slot_counts[index]
+        await asyncio.gather(*(self._offer_waiting_request(address, each) for each in offered))
+
+    async def _offer_waiting_request(self, address: str, request: OwnedRequest) -> None:
+        subject = f"waiting:{request.info.request_id}"
+        if await self._ask_peer(address, subject, request.state.revision, bool):
+            request.handle_event(events.OwnershipLost())
+
+    async def _check_isolation(self) -> None:
+        """Without homes, keep the requests only if another router answers and has none either."""
+        answers = await self._ask_peers(self._sample_addresses(), "")
+        is_unanswered = answers and answers.count(None) == len(answers)
+        if (any(answers) or is_unanswered) and not self._fleet.nodes:
+            _logger.warning("no home is linked, so other routers take over the requests")
+            await self._membership.resign()
+
+    def _get_request(self, request_id: str, revision: int, phase: Phase) -> OwnedRequest | None:
+        request = self._requests.by_id.get(request_id)
+        if request and request.state.revision == revision and request.state.phase is phase:
+            return request
+        return None
+
+    def _sample_addresses(self) -> list[str]:
+        members = self._membership.members
+        own = members.get(self._membership.session_id or "")
+        addresses = [
+            member.link_address
+            for member in members.values()
+            if own and member.link_address != own.link_address
+        ]
+        return self._runtime.rng.sample(addresses, min(_TRANSFER_PEER_COUNT, len(addresses)))
+
+    async def _ask_peers(self, addresses: list[str], subject: str, revision: int = 0) -> list[Any]:
+        calls = (self._ask_peer(address, subject, revision, bool) for address in addresses)
+        return await asyncio.gather(*calls)
+
+    async def _ask_peer(self, address: str, subject: str, revision: int, answer_type: Any) -> Any:
+        """Return None if the peer did not answer."""
+        payload = msgspec.msgpack.encode((subject, revision))
+        try:
+            answer = await self._peers.invoke(address, Method.TRANSFER, payload)
+        except PeerVersionError:
+            return False
+        except PeerUnavailableError:
+            return None
+        return msgspec.msgpack.decode(answer, type=answer_type)
+
+
+def _rank_request(request: OwnedRequest) -> tuple[bool, float]:
+    return request.info.is_flex, request.info.created_at
+
+
+def _is_suitable(gpu: _FreeGpu, request: OwnedRequest) -> bool:
+    demand = request.build_demand()
+    return (
+        gpu.model == demand.model
+        and gpu.context_tokens >= max(demand.prompt.token_count, demand.min_context_tokens)
+        and gpu.node_id not in demand.excluded_node_ids
+        and (gpu.is_local or demand.may_spill)
+        and (gpu.is_idle or not request.info.is_flex)
+    )

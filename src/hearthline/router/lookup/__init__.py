@@ -1,0 +1,1 @@
+"""Finds a request by its ID, in any router or metro."""

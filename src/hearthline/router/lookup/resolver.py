@@ -1,0 +1,428 @@
+"""Finds the answer to a query: here, in the journal, at the owner, or in another metro.
+
+A query is asked again whenever ownership changes, with its cursor where it stopped. So a client
+that is connected to a live router reads on through the owner's death.
+"""
+
+import asyncio
+import collections
+import contextlib
+import functools
+import math
+from http import HTTPStatus
+
+from msgspec.structs import replace
+
+from hearthline.journal.outcomes import build_unknown_info
+from hearthline.journal.records import LARGE_WORK_BYTES, Mode, Outcome, Receipt, RequestInfo
+from hearthline.journal.requests import OwnershipLostError, VersionedRecord
+from hearthline.journal.sessions import SESSION_TIMEOUT_S
+from hearthline.protocol.errors import RequestError
+from hearthline.protocol.request_ids import parse_request_id
+from hearthline.router import failures
+from hearthline.router.billing.receipt_forwarding import ReceiptForwarder
+from hearthline.router.billing.receipts import ReceiptSender
+from hearthline.router.failover.recovery import Recovery
+from hearthline.router.lookup.erasures import ErasureReplication
+from hearthline.router.metros.metros import RemoteMetros
+from hearthline.router.requests import events
+from hearthline.router.requests.dependencies import Dependencies
+from hearthline.router.requests.driver import OwnedRequest
+from hearthline.router.requests.interfaces import Sink
+from hearthline.router.requests.readers import Stream, find_cursor_conflict
+from hearthline.router.requests.state import REQUEST_TIMEOUT_S
+from hearthline.router.requests.table import RequestTable
+from hearthline.router.rpc.peers import Peers, PeerUnavailableError
+from hearthline.router.rpc.queries import Answer, Operation, Query
+from hearthline.store.interface import StoreUnavailableError
+
+_MIN_RETRY_DELAY_S = 0.15
+_MAX_RETRY_DELAY_S = 0.8
+_TARGET_RETRIES_PER_S = 400
+"""Of all queries together. Each retry reads the journal, which the adoption needs too."""
+_MAX_METRO_TRIES = 3
+"""How many routers of another metro may fail in a row before the metro counts as unavailable."""
+_ESTABLISHED_CALL_S = 5.0
+_UNREADY_CODES = (failures.JOURNAL_UNAVAILABLE.code, failures.REGISTRY_STALE.code)
+"""After these, another router of the same metro may have the answer."""
+_READ_OPERATIONS = (Operation.FOLLOW, Operation.FETCH)
+_CANCEL_OPERATIONS = (Operation.CANCEL, Operation.DELETE)
+_TAKEOVER_DELAY_S = SESSION_TIMEOUT_S + 1.0
+"""An owner that stays unreachable for this long is alive, or its adopter is slow."""
+_STALL_TIMEOUT_S = 12.0
+"""How long a query may go on without reaching an owner."""
+_MAX_POLLED_BYTES = 512 << 10
+"""Of the prompts that polls read at once, or one larger prompt. Adoptions share their queue."""
+_MAX_OWNER_QUERIES = 256
+"""Those that outlast a poll. A later poll of any other request tries again."""
+_OWNER_REPLY_TIMEOUT_S = 0.08
+"""Beyond a query's `wait_s`. The journal has already shown that the request was unfinished."""
+
+
+class Resolver:
+    def __init__(
+        self,
+        metro: str,
+        dependencies: Dependencies,
+        requests: RequestTable,
+        peers: Peers,
+        metros: RemoteMetros,
+        recovery: Recovery,
+        erasures: ErasureReplication,
+        retention_s: float,
+    ) -> None:
+        self.active_count = 0
+        self._waiting_count = 0
+        self._polled_bytes = 0
+        self._owner_query_ids: set[str] = set()
+        self._metro = metro
+        self._runtime = dependencies.runtime
+        self._journal = dependencies.journal
+        self._membership = dependencies.membership
+        self._readiness = dependencies.readiness
+        self._has_flex_memory = dependencies.admission.can_adopt_flex
+        self._requests = requests
+        self._peers = peers
+        self._metros = metros
+        self._recovery = recovery
+        self._erasures = erasures
+        self.retention_s = retention_s
+        self._retention_s_by_metro: dict[str, float] = {}
+        self._receipt_forwarder = ReceiptForwarder(dependencies, peers, metros)
+        self.receipts = ReceiptSender(metro, dependencies, requests, self._resolve_receipt)
+
+    async def resolve_query(
+        self, query: Query, sink: Sink | None = None, *, is_new_call: bool = True
+    ) -> Answer:
+        """A new call needs a current registry, because its API key may have been revoked."""
+        origin = parse_request_id(query.request_id, query.tenant)
+        if not origin:
+            raise RequestError(failures.NOT_FOUND)
+        self.active_count += 1
+        try:
+            if origin.metro != self._metro:
+                return await self._query_other_metro(origin.metro, query, sink)
+            if is_new_call and not self._membership.is_registry_current:
+                raise RequestError(failures.JOURNAL_UNAVAILABLE)
+            if await self._try_delivery(query):
+                return Answer(build_unknown_info(query.request_id, query.tenant), None)
+            answer = await self._query_own_metro(query, sink)
+            if answer.info.tenant != query.tenant:
+                raise RequestError(failures.NOT_FOUND)
+            if answer.outcome:
+                await self._settle_outcome(query, answer.outcome)
+            elif await self._erasures.is_erased(query.request_id):  # Unfinished in a backup.
+                raise RequestError(failures.DELETED)
+            return Answer(answer.info, None) if query.receipt else answer
+        except (RequestError, StoreUnavailableError) as error:
+            failure = failures.JOURNAL_UNAVAILABLE
+            if isinstance(error, RequestError):
+                failure = error.failure
+            raise failures.create_client_error(failure, self._runtime.add_jitter) from None
+        finally:
+            self.active_count -= 1
+
+    def get_retention_s(self, metro: str | None) -> float:
+        return self._retention_s_by_metro.get(metro or self._metro, self.retention_s)
+
+    async def query_accepting_router(
+        self, address: str, query: Query, sink: Sink | None
+    ) -> Answer | None:
+        """Ask the router that accepted a forwarded request. None means that it is not the owner."""
+        self.active_count += 1
+        try:
+            return await self._peers.call(address, replace(query, is_from_submitter=True), sink)
+        except PeerUnavailableError:
+            return None
+        except RequestError as error:
+            if error.failure.code != failures.JOURNAL_UNAVAILABLE.code:
+                raise
+            return None
+        finally:
+            self.active_count -= 1
+
+    async def answer_peer(self, query: Query, sink: Sink, peer_metro: str) -> Answer:
+        """A router of this metro has read the journal already, and needs only the owner."""
+        if peer_metro != self._metro and not query.is_from_submitter:
+            try:
+                answer = await self.resolve_query(query, sink, is_new_call=False)
+                return replace(answer, retention_s=self.retention_s)
+            except asyncio.CancelledError:
+                if query.receipt and not self._readiness.is_stopping:
+                    self.receipts.adopt_receipt(query)
+                raise
+            except RequestError as error:
+                if not self._readiness.is_stopping:
+                    if query.receipt and error.failure.status == HTTPStatus.SERVICE_UNAVAILABLE:
+                        self.receipts.adopt_receipt(query)
+                    raise
+        elif request := self._requests.by_id.get(query.request_id):
+            answer = await _query_owned_request(request, query, sink)
+            # If this fails, the caller asks again by ID.
+            with contextlib.suppress(StoreUnavailableError):
+                outcome = answer.outcome
+                is_older_stream = query.is_delivery and query.cursor  # It ignores `open_bill`.
+                if outcome and (query.is_from_submitter or (is_older_stream and outcome.open_bill)):
+                    await self._settle_outcome(query, outcome)
+                return answer
+        raise OwnershipLostError
+
+    async def _resolve_receipt(self, query: Query, excluded_addresses: set[str]) -> None:
+        origin = parse_request_id(query.request_id, query.tenant)
+        if not origin or origin.metro == self._metro:
+            await self.resolve_query(query, is_new_call=False)
+            return
+        self.active_count += 1
+        try:
+            await self._receipt_forwarder.forward_receipt(origin.metro, query, excluded_addresses)
+        finally:
+            self.active_count -= 1
+
+    async def _try_delivery(self, query: Query) -> bool:
+        """A complete receipt implies an outcome, so the request need not be located."""
+        if not (query.receipt and query.receipt.is_complete):
+            return False
+        now = self._runtime.get_wall_time()
+        return await self._journal.try_delivery(query.request_id, query.tenant, query.receipt, now)
+
+    async def _settle_outcome(self, query: Query, outcome: Outcome) -> None:
+        """Bill a receipt, erase the outcome, or check that the client may receive it."""
+        now = self._runtime.get_wall_time()
+        if query.receipt:
+            await self._journal.record_delivery(outcome, now, query.receipt)
+            return
+        if query.operation is Operation.DELETE:
+            # Also for a tombstone: the delete that wrote it may have failed before it was logged.
+            await self._erasures.erase_outcome(outcome)
+            if not outcome.is_deleted:
+                return
+        if outcome.is_deleted or await self._erasures.is_erased(query.request_id):
+            raise RequestError(failures.DELETED)
+        if query.cursor and not outcome.failure:
+            failure = find_cursor_conflict(
+                query.cursor, query.request_id, outcome.attempt, was_restarted=outcome.was_restarted
+            )
+            if failure:
+                raise RequestError(failure)
+        if not (query.is_delivery and (query.operation in _READ_OPERATIONS or query.cursor)):
+            return
+        receipt = replace(_presume_receipt(query), is_complete=True)
+        if not await self._journal.record_delivery(outcome, now, receipt):
+            tombstone = await self._journal.read_outcome(query.request_id, query.tenant)
+            raise RequestError(failures.DELETED if tombstone else failures.EXPIRED)
+
+    async def _query_own_metro(self, query: Query, sink: Sink | None) -> Answer:
+        get_time, timeout_at = self._runtime.get_time, self._get_timeout_at(query)
+        is_open_ended = query.operation in _READ_OPERATIONS and query.wait_s is None
+        stalled_at = get_time()
+        while not self._readiness.is_stopping:
+            tried_at, failure = get_time(), failures.OWNER_UNREACHABLE
+            try:
+                found = await self._read_request(query)
+            except StoreUnavailableError:
+                # A response that has begun cannot be retried by a stock client.
+                if not is_open_ended:
+                    raise
+                failure = failures.JOURNAL_UNAVAILABLE
+            else:
+                if isinstance(found, Outcome):
+                    return Answer(found.info, found)
+                is_foreign = found.record.owner != self._membership.session_id
+                owner = self._membership.members.get(found.record.owner)
+                # The caller has already waited for this owner, and its client has a stream open.
+                is_lost = owner and owner.link_address in query.unreachable_addresses
+                query = replace(query, unreachable_addresses=())
+                if is_foreign and (is_lost or tried_at - stalled_at > _TAKEOVER_DELAY_S):
+                    needs_node = query.operation not in _CANCEL_OPERATIONS
+                    if await self._recovery.take_over_request(found, needs_node=needs_node):
+                        stalled_at = get_time()
+                        continue
+                if answer := await self._query_owner(
+                    found, self._shorten_wait(query, timeout_at), sink
+                ):
+                    return answer
+                if query.is_poll and (info := await self._read_polled_info(query, found)):
+                    if found.record.node_id or info.mode is not Mode.BACKGROUND:
+                        self._start_owner_query(query, found)
+                    return Answer(info, None)
+                query = replace(query, is_poll=False)  # It now has to wait for an owner.
+                # A takeover ignores the memory limit, which polls of a large batch would exceed.
+                if get_time() >= timeout_at and (found.record.node_id or self._has_flex_memory()):
+                    self._start_owner_query(query, found)
+            if get_time() >= timeout_at:
+                raise RequestError(failures.PENDING)
+            if get_time() - tried_at > _TAKEOVER_DELAY_S:
+                stalled_at = get_time() - _MIN_RETRY_DELAY_S  # The call had reached an owner.
+            if get_time() - stalled_at > _STALL_TIMEOUT_S:
+                raise RequestError(failure)
+            await self._wait_before_retry(timeout_at)
+        raise RequestError(failures.DRAINING)
+
+    async def _read_polled_info(self, query: Query, current: VersionedRecord) -> RequestInfo | None:
+        """Return None if the request has finished, or other polls' reads are at their limit."""
+        size_bytes = max(LARGE_WORK_BYTES, current.record.large_work_bytes)
+        if self._polled_bytes and self._polled_bytes + size_bytes > _MAX_POLLED_BYTES:
+            return None
+        self._polled_bytes += size_bytes
+        try:
+            return await self._journal.read_info(current, query.tenant)
+        finally:
+            self._polled_bytes -= size_bytes
+
+    def _start_owner_query(self, query: Query, current: VersionedRecord) -> None:
+        """Continue a short call until the owner has seen a client, or has lost the request.
+
+        An owner cancels a first attempt that has had no client for `READER_TIMEOUT_S`.
+        """
+        request_id, record, request_ids = query.request_id, current.record, self._owner_query_ids
+        is_needed = record.attempt == 1 and record.owner in self._membership.members
+        if not is_needed or request_id in request_ids or len(request_ids) >= _MAX_OWNER_QUERIES:
+            return
+
+        async def query_owner() -> None:
+            try:
+                with contextlib.suppress(RequestError, StoreUnavailableError):
+                    description = Query(Operation.DESCRIBE, query.tenant, request_id)
+                    await self._query_own_metro(description, None)
+            finally:
+                request_ids.remove(request_id)
+
+        request_ids.add(request_id)
+        self._runtime.spawn_task(query_owner())
+
+    async def _read_request(self, query: Query) -> VersionedRecord | Outcome:
+        """Memory is not enough: another router may have taken over, served or deleted it."""
+        if found := await self._journal.read_request(query.request_id, query.tenant):
+            return found
+        if query.operation is Operation.DELETE and self._may_be_restored(query):
+            await self._erasures.erase_missing_request(query.request_id, query.tenant)
+        raise RequestError(failures.EXPIRED)  # A client learns an ID only after its commit.
+
+    def _may_be_restored(self, query: Query) -> bool:
+        """Return whether the request is recent, and may be of a journal that was replaced since."""
+        origin, runtime = parse_request_id(query.request_id, query.tenant), self._runtime
+        age_s = runtime.get_wall_time() - origin.created_at if origin else math.inf
+        session_age_s = runtime.get_time() - self._membership.session_started_at
+        return session_age_s < age_s < 2 * (REQUEST_TIMEOUT_S + self.retention_s)
+
+    async def _query_owner(
+        self, current: VersionedRecord, query: Query, sink: Sink | None
+    ) -> Answer | None:
+        """Return None if the journal has to be read again."""
+        owner_id = current.record.owner
+        wait_s = 0.0 if query.is_poll else query.wait_s
+        timeout_s = None if wait_s is None else wait_s + _OWNER_REPLY_TIMEOUT_S
+        with contextlib.suppress(OwnershipLostError, PeerUnavailableError, TimeoutError):
+            if owner_id != self._membership.session_id:
+                if owner := self._membership.members.get(owner_id):
+                    try:
+                        async with asyncio.timeout(timeout_s):
+                            return await self._peers.call(owner.link_address, query, sink)
+                    except RequestError as error:
+                        # If only the owner lacks the journal, another router adopts the request.
+                        is_outage = error.failure.code == failures.JOURNAL_UNAVAILABLE.code
+                        if not (is_outage and self._membership.is_session_certain):
+                            raise
+            elif request := self._requests.by_id.get(query.request_id):
+                return await _query_owned_request(request, query, sink)
+        return None
+
+    async def _wait_before_retry(self, timeout_at: float) -> None:
+        runtime = self._runtime
+        self._waiting_count += 1
+        delay_s = max(_MIN_RETRY_DELAY_S, self._waiting_count / _TARGET_RETRIES_PER_S)
+        delay_s = runtime.add_jitter(min(delay_s, _MAX_RETRY_DELAY_S))
+        try:
+            await asyncio.sleep(min(delay_s, timeout_at - runtime.get_time()))
+        finally:
+            self._waiting_count -= 1
+
+    async def _query_other_metro(self, metro: str, query: Query, sink: Sink | None) -> Answer:
+        runtime, peers = self._runtime, self._peers
+        if not (addresses := self._metros.list_addresses(metro)):
+            raise RequestError(failures.NOT_FOUND)
+        self._metros.used_at = runtime.get_time()
+        self._metros.queried_metros.add(metro)
+        # A client's new call would wait in one of its tenant's few query slots.
+        if query.key_hash and all(map(peers.has_dial_timed_out, addresses)):
+            peers.start_dials(addresses)
+            raise RequestError(failures.METRO_UNAVAILABLE)
+        timeout_at, failure = self._get_timeout_at(query), failures.METRO_UNAVAILABLE
+        is_ready = functools.partial(self._metros.is_router_ready, metro)
+        runtime.rng.shuffle(addresses)
+        addresses.sort(key=lambda each: (peers.is_unreachable(each), not is_ready(each)))
+        candidates = collections.deque(addresses)
+        tries_left = max(_MAX_METRO_TRIES, len(addresses))
+        while tries_left and candidates and not self._readiness.is_stopping:
+            started_at, forwarded = runtime.get_time(), self._shorten_wait(query, timeout_at)
+            if query.operation is Operation.FOLLOW:
+                lost_addresses = tuple(filter(peers.is_unreachable, addresses))
+                forwarded = replace(forwarded, unreachable_addresses=lost_addresses)
+            try:
+                answer = await peers.call(candidates[0], forwarded, sink)
+            except PeerUnavailableError:
+                candidates.rotate(-1)
+                tries_left -= runtime.get_time() - started_at < _ESTABLISHED_CALL_S
+            except RequestError as error:
+                if error.failure.code not in _UNREADY_CODES:
+                    raise
+                failure = error.failure
+                candidates.popleft()
+                if runtime.get_time() - started_at > _MAX_RETRY_DELAY_S:
+                    # If the whole metro has lost its journal, further tries only delay the 503.
+                    candidates = collections.deque(filter(is_ready, candidates))
+            else:
+                self._retention_s_by_metro[metro] = answer.retention_s or self.retention_s
+                return answer
+        raise RequestError(failures.DRAINING if self._readiness.is_stopping else failure)
+
+    def _get_timeout_at(self, query: Query) -> float:
+        now = self._runtime.get_time()
+        return math.inf if query.wait_s is None else now + query.wait_s
+
+    def _shorten_wait(self, query: Query, timeout_at: float) -> Query:
+        if query.wait_s is None:
+            return query
+        return replace(query, wait_s=max(0.0, timeout_at - self._runtime.get_time()))
+
+
+async def _query_owned_request(request: OwnedRequest, query: Query, sink: Sink | None) -> Answer:
+    if request.info.tenant != query.tenant:
+        raise RequestError(failures.NOT_FOUND)
+    is_recorded = not query.receipt or request.record_receipt(query.receipt)
+    if query.operation is Operation.ABANDON:
+        request.abandon()
+        return Answer(request.info, None)
+    if not is_recorded:
+        raise OwnershipLostError  # The next try finds the outcome.
+    if query.is_delivery and request.info.mode is Mode.BACKGROUND:
+        request.record_receipt(Receipt())
+    request.register_client()
+    if query.operation is Operation.DESCRIBE:
+        if query.cursor:
+            request.check_cursor(query.cursor)
+        return Answer(
+            request.info, None, await request.read_output() if query.needs_output else None
+        )
+    if request.info.mode is Mode.BACKGROUND:
+        request.record_receipt(Receipt())  # Only a client that has the ID makes such a call.
+    if query.operation is Operation.CANCEL:
+        await request.wait_for_replay()
+    if query.operation in _CANCEL_OPERATIONS:
+        request.handle_event(events.Failed(failures.CANCELLED))
+    stream = Stream(query.cursor, sink) if query.cursor and sink else None
+    try:
+        async with asyncio.timeout(query.wait_s):
+            return Answer(request.info, await request.wait_for_outcome(stream))
+    except TimeoutError:
+        raise RequestError(failures.PENDING) from None
+    except asyncio.CancelledError:
+        if query.is_delivery and stream:
+            request.record_receipt(_presume_receipt(query))
+        raise
+
+
+def _presume_receipt(query: Query) -> Receipt:
+    """For a caller that sends no receipts, the relayed events count as received."""
+    cursor = query.cursor
+    return Receipt(cursor.attempt, cursor.token_count, is_presumed=True) if cursor else Receipt()

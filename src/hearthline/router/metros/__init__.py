@@ -1,0 +1,1 @@
+"""What a router knows of the other metros: their routers, load and weights."""

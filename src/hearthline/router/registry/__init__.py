@@ -1,0 +1,1 @@
+"""Keeps a router's copy of the registry current."""

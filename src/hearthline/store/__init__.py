@@ -1,0 +1,1 @@
+"""The transactional key-value store below the journal: etcd or SQLite."""

@@ -1,0 +1,207 @@
+"""Group commit: transactions that arrive during one commit share the next."""
+
+import asyncio
+import math
+from collections import deque
+from collections.abc import Awaitable, Callable, Sequence
+
+import msgspec
+
+from hearthline.store.interface import (
+    MAX_TRANSACTION_BYTES,
+    MAX_TRANSACTION_OPERATIONS,
+    KeyRange,
+    QueueTimeoutError,
+    Result,
+    StoreUnavailableError,
+    Transaction,
+)
+
+TRANSACTION_TIMEOUT_S = 1.0
+MAX_QUEUED_TRANSACTIONS = 8192
+MAX_BATCH_TRANSACTIONS = 128
+MAX_BATCH_BYTES = 1 << 20
+"""A larger transaction is a batch by itself."""
+
+CommitBatch = Callable[[list[Transaction]], Awaitable[Sequence[Result | Exception]]]
+
+
+class _Submission(msgspec.Struct):
+    transaction: Transaction
+    written_keys: set[bytes]
+    size_bytes: int
+    submitted_at: float
+    future: asyncio.Future[Result]
+
+
+class CommitQueue:
+    """Commits one batch at a time, and starts the next early only when that batch stalls.
+
+    A transaction's `max_delay_s` counts from the start of the previous batch, so an idle queue
+    never delays it.
+
+    No transaction has a condition on, or writes, a key that an earlier one of its batch writes.
+    A store may therefore evaluate all conditions of a batch before it applies any write.
+    """
+
+    def __init__(
+        self,
+        commit_batch: CommitBatch,
+        get_stall_timeout_s: Callable[[], float],
+        max_batch_transactions: int = MAX_BATCH_TRANSACTIONS,
+        handle_idle: Callable[[], object] | None = None,
+        *,
+        get_timeout_s: Callable[[], float] = lambda: TRANSACTION_TIMEOUT_S,
+    ) -> None:
+        """`handle_idle` is called whenever the last unanswered transaction gets its result."""
+        self.queued_bytes_by_tenant: dict[str, int] = {}
+        """Bytes submitted since the queue was last empty."""
+        self._max_batch_transactions = max_batch_transactions
+        self._handle_idle = handle_idle
+        self._get_timeout_s = get_timeout_s
+        self._commit_batch = commit_batch
+        self._get_stall_timeout_s = get_stall_timeout_s
+        self._loop = asyncio.get_running_loop()
+        self._queue: deque[_Submission] = deque()
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._current_task: asyncio.Task[None] | None = None
+        self._started_at = -math.inf
+        self._delay_s = math.inf
+        """The least `max_delay_s` in the queue."""
+        self._start_timer: asyncio.TimerHandle | None = None
+        self._is_closed = False
+
+    def submit(self, transaction: Transaction) -> asyncio.Future[Result]:
+        """Queue `transaction`. Raises `ValueError` if it breaks a limit of the interface."""
+        written_keys, size_bytes = validate_transaction(transaction)
+        if self._is_closed:
+            raise StoreUnavailableError("the store is closed")
+        if len(self._queue) >= MAX_QUEUED_TRANSACTIONS:
+            raise StoreUnavailableError(f"{len(self._queue)} transactions are already queued")
+        future: asyncio.Future[Result] = self._loop.create_future()
+        now = self._loop.time()
+        self._queue.append(_Submission(transaction, written_keys, size_bytes, now, future))
+        queued_bytes = self.queued_bytes_by_tenant
+        queued_bytes[transaction.tenant] = queued_bytes.get(transaction.tenant, 0) + size_bytes
+        if transaction.max_delay_s < self._delay_s:
+            self._delay_s = transaction.max_delay_s
+            if self._current_task is None:
+                self._schedule_batch()
+        return future
+
+    async def wait_for_started_batches(self) -> None:
+        """Wait until every batch that has started by now has its result."""
+        if self._tasks:
+            await asyncio.wait(self._tasks)
+
+    async def close(self) -> None:
+        """Fail the queued transactions and wait for the started ones."""
+        self._is_closed = True
+        self._cancel_start_timer()
+        while self._queue:
+            _resolve(self._queue.popleft(), StoreUnavailableError("the store is closed"))
+        await self.wait_for_started_batches()
+
+    def _schedule_batch(self) -> None:
+        self._cancel_start_timer()
+        remaining_s = self._started_at + self._delay_s - self._loop.time()
+        if remaining_s > 0:
+            self._start_timer = self._loop.call_later(remaining_s, self._start_batch)
+        else:
+            self._start_batch()
+
+    def _cancel_start_timer(self) -> None:
+        if self._start_timer:
+            self._start_timer.cancel()
+            self._start_timer = None
+
+    def _start_batch(self) -> None:
+        self._started_at = self._loop.time()
+        self._current_task = self._loop.create_task(self._run_batch())
+        self._tasks.add(self._current_task)
+
+    def _release_turn(self, task: asyncio.Task[None] | None) -> None:
+        if self._current_task is task:
+            self._current_task = None
+            if self._queue:
+                self._schedule_batch()
+
+    async def _run_batch(self) -> None:
+        task = asyncio.current_task()
+        batch = self._take_batch()
+        timer = self._loop.call_later(self._get_stall_timeout_s(), self._release_turn, task)
+        try:
+            if batch:
+                results = await self._commit_batch([item.transaction for item in batch])
+                for submission, result in zip(batch, results, strict=True):
+                    _resolve(submission, result)
+        except Exception as error:
+            if isinstance(error, StoreUnavailableError):
+                # The traceback holds `batch`, whose futures hold the error: a cycle with prompts.
+                error.__traceback__ = None
+            for submission in batch:
+                _resolve(submission, error)
+        finally:
+            timer.cancel()
+            self._tasks.discard(task)
+            self._release_turn(task)
+            if self._handle_idle and not self._queue and not self._tasks:
+                self._handle_idle()
+
+    def _take_batch(self) -> list[_Submission]:
+        now, timeout_s = self._loop.time(), self._get_timeout_s()
+        batch: list[_Submission] = []
+        written_keys: set[bytes] = set()
+        size_bytes = 0
+        while self._queue and len(batch) < self._max_batch_transactions:
+            submission = self._queue[0]
+            if submission.submitted_at + timeout_s < now:
+                error = QueueTimeoutError(f"timed out in the queue after {timeout_s:.3g} s")
+                _resolve(self._queue.popleft(), error)
+                continue
+            size_bytes += submission.size_bytes
+            if batch and (
+                size_bytes > MAX_BATCH_BYTES
+                or not written_keys.isdisjoint(submission.written_keys)
+                or not written_keys.isdisjoint(dict(submission.transaction.conditions))
+            ):
+                break
+            written_keys |= submission.written_keys
+            batch.append(self._queue.popleft())
+        self._delay_s = 0.0 if self._queue else math.inf
+        if not self._queue:
+            self.queued_bytes_by_tenant.clear()
+        return batch
+
+
+def _resolve(submission: _Submission, result: Result | Exception) -> None:
+    if submission.future.done():
+        return
+    if isinstance(result, Exception):
+        submission.future.set_exception(result)
+    else:
+        submission.future.set_result(result)
+
+
+def validate_transaction(transaction: Transaction) -> tuple[set[bytes], int]:
+    """Return the written keys and their size with the values.
+
+    An invalid transaction is refused here, because etcd would refuse its whole batch.
+    """
+    written_keys = set(transaction.deletes)
+    size_bytes = sum(map(len, written_keys))
+    for key, value in transaction.puts:
+        written_keys.add(key)
+        size_bytes += len(key) + len(value)
+    if len(written_keys) != len(transaction.puts) + len(transaction.deletes):
+        raise ValueError("transaction writes a key twice")
+    if size_bytes > MAX_TRANSACTION_BYTES:
+        raise ValueError(f"transaction has {size_bytes} bytes, limit {MAX_TRANSACTION_BYTES}")
+    reads, conflict_reads = transaction.reads, transaction.conflict_reads
+    count = max(len(transaction.conditions), len(written_keys), len(reads), len(conflict_reads))
+    if count > MAX_TRANSACTION_OPERATIONS:
+        raise ValueError(f"transaction has {count} operations, limit {MAX_TRANSACTION_OPERATIONS}")
+    for read in (*reads, *conflict_reads):
+        if isinstance(read, KeyRange) and read.limit < 1:
+            raise ValueError(f"range has limit {read.limit}, expected at least 1")
+    return written_keys, size_bytes

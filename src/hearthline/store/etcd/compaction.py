@@ -1,0 +1,86 @@
+"""When etcd's history is compacted.
+
+A compaction delays commits while it visits every key, live or deleted since the previous one. So
+a store with few live keys is compacted often, and one with millions seldom.
+See journal/compaction.md.
+"""
+
+import asyncio
+import contextlib
+import time
+
+from hearthline.store import keys
+from hearthline.store.etcd.endpoint import Endpoint
+from hearthline.store.etcd.maintenance import REWRITE_TIMEOUT_S, MemberStatus, compact_history
+from hearthline.store.interface import (
+    ABSENT,
+    Store,
+    StoreFullError,
+    StoreUnavailableError,
+    Transaction,
+)
+
+MIN_INTERVAL_S = 5.0
+MAX_INTERVAL_S = 120.0
+
+_INTERVAL_FACTOR = 4
+"""The pause after a compaction, as a multiple of its duration."""
+_NEAR_QUOTA_SHARE = 0.7
+_RECLAIM_KEY = b"\0reclaim"
+
+
+class Compactor:
+    def __init__(self, store: Store, quota_bytes: int) -> None:
+        self._store = store
+        self._quota_bytes = quota_bytes
+        self._loop = asyncio.get_running_loop()
+        self._compacted_at = self._loop.time()
+        self._duration_s = 0.0
+
+    @property
+    def _interval_s(self) -> float:
+        return min(max(MIN_INTERVAL_S, _INTERVAL_FACTOR * self._duration_s), MAX_INTERVAL_S)
+
+    async def compact_if_due(self, endpoint: Endpoint, status: MemberStatus) -> None:
+        used_share = status.db_size_in_use / self._quota_bytes
+        idle_s = self._loop.time() - self._compacted_at
+        revision = status.header.revision
+        if (
+            status.has_space_alarm
+            or used_share >= 1
+            or (used_share > _NEAR_QUOTA_SHARE and idle_s > _INTERVAL_FACTOR * self._duration_s)
+        ):
+            await self._compact(endpoint, revision, REWRITE_TIMEOUT_S)
+            # etcd counts compacted pages as free only after later writes, which a full store lacks.
+            with contextlib.suppress(StoreFullError):
+                await self._put(_RECLAIM_KEY, b"")
+        elif idle_s > self._interval_s and await self._claim_turn():
+            # A timeout leaves the compaction running, and lengthens the next interval and timeout.
+            with contextlib.suppress(StoreUnavailableError):
+                await self._compact(endpoint, revision, self._interval_s)
+            await self._put(keys.COMPACTION_DUE_TIME, b"%f" % (time.time() + self._interval_s))
+
+    async def _claim_turn(self) -> bool:
+        """Return whether no other client's turn is in force. etcd would queue each compaction."""
+        entries = (
+            await self._store.transact(Transaction(reads=[keys.COMPACTION_DUE_TIME]))
+        ).entries
+        now = time.time()
+        if entries and now < float(entries[0].value) <= now + 2 * MAX_INTERVAL_S:
+            return False
+        claim = Transaction(
+            [(keys.COMPACTION_DUE_TIME, entries[0].revision if entries else ABSENT)],
+            [(keys.COMPACTION_DUE_TIME, b"%f" % (now + 2 * self._interval_s))],
+        )
+        return (await self._store.transact(claim)).is_applied
+
+    async def _compact(self, endpoint: Endpoint, revision: int, timeout_s: float) -> None:
+        started_at = self._loop.time()
+        try:
+            await compact_history(endpoint, revision, timeout_s)
+        finally:
+            self._compacted_at = self._loop.time()
+            self._duration_s = self._compacted_at - started_at
+
+    async def _put(self, key: bytes, value: bytes) -> None:
+        await self._store.transact(Transaction(puts=[(key, value)], is_quota_exempt=True))

@@ -1,0 +1,280 @@
+"""The store interface on an etcd cluster."""
+
+import asyncio
+import math
+import ssl
+from collections.abc import Sequence
+
+import msgspec
+
+from hearthline.runtime import Runtime
+from hearthline.store.checksums import has_value_checksum, verify_result
+from hearthline.store.commit_queue import TRANSACTION_TIMEOUT_S
+from hearthline.store.commit_scheduler import CommitScheduler, create_failed_future
+from hearthline.store.etcd import maintenance
+from hearthline.store.etcd.background_loops import restart_on_error
+from hearthline.store.etcd.codec import decode_batch, encode_batch
+from hearthline.store.etcd.compaction import Compactor
+from hearthline.store.etcd.cross_check import find_disputed_entries
+from hearthline.store.etcd.endpoint import Endpoint
+from hearthline.store.interface import (
+    Entry,
+    Result,
+    StoreFullError,
+    StoreStatus,
+    StoreUnavailableError,
+    Transaction,
+)
+from hearthline.store.witness.client import Witness
+
+MIN_TRY_TIMEOUT_S = 0.1
+MAX_TRY_TIMEOUT_S = 0.5
+STATUS_INTERVAL_S = 1.0
+
+_STALL_SHARE = 0.5
+"""Tries are this share of a stall's duration apart, so that a long stall draws few of them."""
+_MIN_THROUGHPUT_BYTES_PER_S = 4e6
+_BULK_PROCESSING_S = 0.2
+"""etcd's gateway takes about 50 us to parse each operation, and 100 us for each kB."""
+_REFUSAL_BACKOFF_S = 0.05
+_LATENCY_SMOOTHING = 0.1
+_LATENCY_MARGIN = 3
+
+_Tries = dict[asyncio.Future[bytearray], tuple[Endpoint, float]]
+"""The endpoint and start time of each unanswered try."""
+
+
+class EtcdStore:
+    """Sends each batch to the preferred member, and to the next ones while it has no answer.
+
+    A try that times out stays open: if the cluster is merely slow, its answer comes first. The
+    preferred member is a healthy one, drawn again every second, because translating a request's
+    JSON costs a member more CPU than replicating it.
+    """
+
+    def __init__(
+        self,
+        urls: Sequence[str],
+        ssl_context: ssl.SSLContext | None,
+        quota_bytes: int,
+        witness: Witness,
+    ) -> None:
+        self.witness = witness
+        self._endpoints = [Endpoint(url, ssl_context, trust=witness.trust) for url in urls]
+        """In order of preference."""
+        self._quota_bytes = quota_bytes
+        self._loop = asyncio.get_running_loop()
+        self._runtime = Runtime()
+        self._scheduler = CommitScheduler(self._commit_batch, self._get_try_timeout_s)
+        self._answered_at = -math.inf
+        self._latency_s = 0.0
+        self._stalled_at = math.inf
+        """When a try first timed out since the last answer."""
+        self._used_bytes = 0
+        self._compactor = Compactor(self, quota_bytes)
+        self._runtime.spawn_task(restart_on_error(self._poll_status))
+        self._runtime.spawn_task(restart_on_error(lambda: witness.run(self, urls, ssl_context)))
+
+    def transact(self, transaction: Transaction) -> asyncio.Future[Result]:
+        # etcd's own quota is only a backstop: it limits the file, which needs a rewrite to shrink.
+        if transaction.needs_quota and self._used_bytes >= self._quota_bytes:
+            error = StoreFullError(f"the quota of {self._quota_bytes} bytes is used up")
+            return create_failed_future(error)
+        return self._scheduler.submit(transaction)
+
+    async def get_status(self) -> StoreStatus:
+        status = await self._refresh_status()
+        return StoreStatus(status.db_size_in_use, self._quota_bytes)
+
+    async def reclaim_space(self) -> None:
+        status = await self._refresh_status()
+        await self._compactor.compact_if_due(self._endpoints[0], status)
+        if status.has_space_alarm:
+            statuses = await maintenance.fetch_statuses(self._endpoints)
+            if voters := [endpoint for endpoint in statuses if not statuses[endpoint].is_learner]:
+                await maintenance.clear_space_alarms(voters)
+
+    async def close(self) -> None:
+        await self._runtime.cancel_tasks()
+        await self._scheduler.close()
+        for endpoint in self._endpoints:
+            endpoint.close()
+
+    def _get_try_timeout_s(self, *, is_urgent: bool = False) -> float:
+        """A slow cluster gets one copy of one batch at a time. Only heartbeats probe it sooner."""
+        stall_s = self._loop.time() - self._stalled_at
+        timeout_s = min(max(MIN_TRY_TIMEOUT_S, _STALL_SHARE * stall_s), MAX_TRY_TIMEOUT_S)
+        timeout_s = max(timeout_s, _LATENCY_MARGIN * self._latency_s)
+        return min(timeout_s, MAX_TRY_TIMEOUT_S) if is_urgent else timeout_s
+
+    async def _commit_batch(self, batch: list[Transaction]) -> Sequence[Result | Exception]:
+        try:
+            return await self._send_batch(batch)
+        except StoreFullError as error:
+            remainder = [transaction for transaction in batch if not transaction.puts]
+            results = iter(await self._send_batch(remainder) if remainder else ())
+            return [error if transaction.puts else next(results) for transaction in batch]
+
+    async def _send_batch(self, batch: list[Transaction]) -> Sequence[Result | Exception]:
+        """A transaction that reads a damaged value is repeated on the next members.
+
+        A value that has the same damage on every replica is returned as an undecodable one.
+        """
+        results: dict[int, Result | Exception] = {}
+        holders: dict[Entry, set[Endpoint]] = {}
+        """The members that have returned each damaged entry."""
+        indexes = list(range(len(batch)))
+        for _ in range(len(self._endpoints)):
+            try:
+                stored_results, responder = await self._send_to_members([batch[i] for i in indexes])
+            except StoreUnavailableError:
+                if not results:
+                    raise
+                break
+            disputed_entries = await self._find_disputed_entries(stored_results, responder)
+            for index, stored in zip(indexes, stored_results, strict=True):
+                results[index], damaged_entries = verify_result(stored)
+                for entry in damaged_entries:
+                    holders.setdefault(entry, set()).add(responder)
+                if not all(self._is_every_replica(holders[entry]) for entry in damaged_entries):
+                    results[index] = StoreUnavailableError(
+                        f"{responder.url}: a journal entry differs from its checksum"
+                    )
+                elif disputed_entries and not disputed_entries.isdisjoint(stored.entries):
+                    results[index] = StoreUnavailableError(
+                        f"{responder.url}: a journal entry differs from another member's"
+                    )
+            if not (indexes := [i for i in indexes if isinstance(results[i], Exception)]):
+                break
+            self._demote_endpoint(responder)
+        return list(results.values())
+
+    async def _find_disputed_entries(self, results: list[Result], source: Endpoint) -> set[Entry]:
+        entries = [e for each in results for e in each.entries if not has_value_checksum(e.value)]
+        if not entries:
+            return set()
+        endpoints = [endpoint for endpoint in self._endpoints if endpoint is not source]
+        return await find_disputed_entries(entries, endpoints, self._get_try_timeout_s())
+
+    def _is_every_replica(self, endpoints: set[Endpoint]) -> bool:
+        return 0 < self.witness.replica_count <= len(endpoints) == len(self._endpoints)
+
+    async def _send_to_members(self, batch: list[Transaction]) -> tuple[list[Result], Endpoint]:
+        size_bytes = sum(len(value) for transaction in batch for _, value in transaction.puts)
+        transfer_s = (
+            size_bytes / _MIN_THROUGHPUT_BYTES_PER_S + batch[0].is_bulk * _BULK_PROCESSING_S
+        )
+        started_at, is_urgent = self._loop.time(), batch[0].is_urgent
+        get_timeout_s = self._scheduler.get_timeout_s
+        timeout_s = self._get_try_timeout_s(is_urgent=is_urgent) + transfer_s
+        error = StoreUnavailableError("no etcd member responded in time")
+        tries: _Tries = {}
+        failure_count, is_retry = 0, False
+        body, earlier_commit = encode_batch(batch), self.witness.get_last_commit()
+        try:
+            while (now := self._loop.time()) < (
+                deadline := started_at + get_timeout_s(is_urgent=is_urgent) + transfer_s
+            ):
+                endpoint = self._endpoints[0]
+                tries[endpoint.send(b"kv/txn", body)] = endpoint, now
+                done, _ = await asyncio.wait(
+                    tries, timeout=min(timeout_s, deadline - now), return_when="FIRST_COMPLETED"
+                )
+                for response in done:
+                    responder, sent_at = tries.pop(response)
+                    try:
+                        results = self._accept_response(response, responder, earlier_commit)
+                    except StoreFullError:
+                        raise
+                    except StoreUnavailableError as failure:
+                        # The traceback would make a cycle that holds the batch's prompts.
+                        error = failure.with_traceback(None)
+                        failure_count += 1
+                    else:
+                        self._record_latency(self._loop.time() - sent_at - transfer_s)
+                        if is_retry:
+                            self._prefer_endpoint(responder)
+                        return results, responder
+                self._demote_endpoint(endpoint)
+                is_retry = True
+                if not done:
+                    self._stalled_at = min(self._stalled_at, self._loop.time())
+                    jitter = self._runtime.rng.uniform(0.9, 1.1)
+                    timeout_s = jitter * self._get_try_timeout_s(is_urgent=is_urgent) + transfer_s
+                elif failure_count >= len(self._endpoints):
+                    failure_count = 0
+                    await asyncio.sleep(self._runtime.add_jitter(_REFUSAL_BACKOFF_S))
+            if tries and self._answered_at > started_at:
+                # Other batches were answered meanwhile, so the cluster is slow and not down.
+                self._latency_s = TRANSACTION_TIMEOUT_S
+            raise error
+        finally:
+            for response in tries:
+                if not response.cancel():
+                    response.exception()  # Marks a failure as retrieved.
+
+    def _accept_response(
+        self,
+        response: asyncio.Future[bytearray],
+        endpoint: Endpoint,
+        earlier_commit: tuple[int, int],
+    ) -> list[Result]:
+        try:
+            results = decode_batch(response.result())
+        except msgspec.DecodeError as error:
+            raise StoreUnavailableError(f"{endpoint.url}: not an etcd response: {error}") from error
+        self.witness.check_commit(results[0].cluster_id, results[0].revision, earlier_commit)
+        return results
+
+    def _record_latency(self, latency_s: float) -> None:
+        # One late answer shows a slow cluster, not a dead member, and more tries would harm it.
+        latency_s = min(max(0.0, latency_s), TRANSACTION_TIMEOUT_S)
+        gain = 1 if latency_s > max(MIN_TRY_TIMEOUT_S, self._latency_s) else _LATENCY_SMOOTHING
+        self._latency_s += gain * (latency_s - self._latency_s)
+        self._answered_at, self._stalled_at = self._loop.time(), math.inf
+
+    def _prefer_endpoint(self, endpoint: Endpoint) -> None:
+        if endpoint is not self._endpoints[0]:
+            self._endpoints.remove(endpoint)
+            self._endpoints.insert(0, endpoint)
+
+    def _demote_endpoint(self, endpoint: Endpoint) -> None:
+        self._endpoints.remove(endpoint)
+        self._endpoints.append(endpoint)
+
+    async def _poll_status(self) -> None:
+        previous_revision = 0
+        while True:
+            _, revision = self.witness.get_last_commit()
+            await self._choose_member(previous_revision)
+            previous_revision = revision
+            await asyncio.sleep(self._runtime.add_jitter(STATUS_INTERVAL_S))
+
+    async def _choose_member(self, min_revision: int) -> None:
+        """Prefer a random member that follows a leader, is at `min_revision` and is not slow."""
+        endpoints = self._runtime.rng.sample(self._endpoints, len(self._endpoints))
+        for index, endpoint in enumerate(endpoints):
+            status = await self._fetch_voter_status(endpoint)
+            if (
+                status
+                and status.header.revision >= min_revision
+                and not self.witness.has_slow_disk(status.header.member_id)
+            ):
+                self._endpoints = endpoints[index:] + endpoints[:index]
+                for each in endpoints[index:]:
+                    each.add_spare_connection()
+                return
+
+    async def _refresh_status(self) -> maintenance.MemberStatus:
+        for endpoint in self._endpoints[:]:
+            if status := await self._fetch_voter_status(endpoint):
+                return status
+        raise StoreUnavailableError("no etcd member reports a leader")
+
+    async def _fetch_voter_status(self, endpoint: Endpoint) -> maintenance.MemberStatus | None:
+        """Return the status of a voter that knows a leader, and update the space in use."""
+        status = await maintenance.fetch_status(endpoint)
+        if not status or not status.leader or status.is_learner:
+            return None
+        self._used_bytes = status.db_size_in_use
+        return status
