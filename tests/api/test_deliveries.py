@@ -7,9 +7,8 @@ import time
 from http.client import HTTPConnection
 
 import pytest
-from msgspec.structs import replace
 
-from hearthline.journal.records import Receipt, UsageRecord
+from hearthline.journal.records import Receipt
 from hearthline.protocol.errors import RequestError
 from hearthline.router import failures
 from hearthline.router.api.connection import ClientConnection
@@ -17,38 +16,20 @@ from hearthline.router.api.event_stream import IDLE_CHECK_DELAY_S
 from hearthline.router.requests.readers import write_new_events
 from tests.support.api import (
     API_KEY,
-    MESSAGES,
     MODEL,
     REQUEST_ID,
-    ScriptedService,
     build_chunk,
     build_text_events,
 )
+from tests.support.api_calls import CHAT, REQUEST, UnbilledService, wait_for_handlers
 
-CHAT = "/v1/chat/completions"
 RESPONSES = "/v1/responses"
 TOKENS_PER_EVENT = 3
-REQUEST = {"model": MODEL, "messages": MESSAGES}
-
-
-class UnbilledService(ScriptedService):
-    async def fetch(self, tenant, request_id, wait_s=None, key_hash=""):
-        outcome = await super().fetch(tenant, request_id, wait_s)
-        return replace(outcome, adjustment=UsageRecord(request_id, tenant, MODEL, None, 0.0, ""))
-
-    async def cancel(self, tenant, request_id, key_hash=""):
-        return await self.fetch(tenant, request_id)
 
 
 @pytest.fixture
 def service(request):
     return getattr(request, "param", UnbilledService)()
-
-
-async def wait_for_handlers(api_server):
-    async with asyncio.timeout(20):
-        while any(connection.is_serving for connection in api_server.accounts.connections):
-            await asyncio.sleep(0.01)
 
 
 @pytest.mark.parametrize(

@@ -1,7 +1,6 @@
 """One tenant's connections, bodies and queries leave the router to the others."""
 
 import asyncio
-import json
 import random
 import tracemalloc
 
@@ -14,26 +13,13 @@ from tests.support.api import (
     API_KEY,
     MAX_CONNECTION_COUNT,
     MAX_HELD_BYTES,
-    MESSAGES,
-    MODEL,
     OTHER_API_KEY,
     REQUEST_ID,
     build_text_events,
 )
+from tests.support.api_calls import BODY, CHAT, REQUEST, encode_head, encode_post
 
-CHAT = "/v1/chat/completions"
-REQUEST = {"model": MODEL, "messages": MESSAGES}
-BODY = json.dumps(REQUEST).encode()
 OTHER_TENANT = {"Authorization": f"Bearer {OTHER_API_KEY}"}
-
-
-def encode_head(*headers, line=f"POST {CHAT}", key=API_KEY):
-    lines = [f"{line} HTTP/1.1", "Host: test", f"Authorization: Bearer {key}", *headers, "", ""]
-    return "\r\n".join(lines).encode()
-
-
-def encode_post(*headers, key=API_KEY):
-    return encode_head(f"Content-Length: {len(BODY)}", *headers, key=key) + BODY
 
 
 FETCH = encode_head(line=f"GET {CHAT}/{REQUEST_ID}")

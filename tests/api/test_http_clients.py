@@ -13,14 +13,13 @@ from hearthline.client import AsyncResumingHttpClient, ResumingHttpClient, calls
 from hearthline.protocol.errors import RequestError
 from hearthline.router import failures
 from tests.support.api import API_KEY, MESSAGES, MODEL, REQUEST_ID, build_chunk, build_text_events
+from tests.support.api_calls import BASE_URLS
 
 HEADERS = {"Authorization": f"Bearer {API_KEY}"}
 BODIES = {
     "chat/completions": {"messages": MESSAGES, "stream_options": {"include_usage": True}},
     "responses": {"input": "Hello"},
 }
-BASE_URLS = ["http://127.0.0.1:1/v1", "http://127.0.0.1:2/v1"]
-"""For mock transports, which open no socket."""
 
 
 @pytest.fixture(autouse=True)

@@ -1,38 +1,12 @@
 """The stream helper of the Node SDK assembles the stored completion's message."""
 
-import asyncio
 import json
-import subprocess
 
 import pytest
 
-from tests.e2e.test_node_sdk import SDK_DIRECTORY, requires_node_sdk
-from tests.support.api import API_KEY, MESSAGES, MODEL, build_chunk
-
-PRINT_RESULTS = """
-import OpenAI from "openai";
-const [baseURL, apiKey, request] = process.argv.slice(1);
-const stream = new OpenAI({ baseURL, apiKey }).chat.completions.stream(JSON.parse(request));
-let reasoning = "";
-stream.on("chunk", (chunk) => (reasoning += chunk.choices[0].delta.reasoning ?? ""));
-let doneCount = 0;
-stream.on("tool_calls.function.arguments.done", () => doneCount++);
-const { message } = (await stream.finalChatCompletion()).choices[0];
-process.stdout.write(JSON.stringify([message, reasoning, doneCount]));
-"""
-CALL = {"id": "c", "type": "function", "function": {"name": "f", "arguments": "{}"}}
-CALL_DELTA = {"tool_calls": [{"index": 0} | CALL]}
-
-
-async def run_stream_helper(port, service, last_deltas):
-    deltas = {"role": "assistant", "reasoning": "1"}, {"reasoning": "2"}
-    service.events = [*map(build_chunk, deltas), "a", *map(build_chunk, last_deltas[:-1])]
-    service.events.append(build_chunk(last_deltas[-1], "stop"))
-    request = json.dumps({"model": MODEL, "messages": MESSAGES})
-    arguments = f"http://127.0.0.1:{port}/v1", API_KEY, request
-    command = ["node", "--input-type=module", "--eval", PRINT_RESULTS, *arguments]
-    output = await asyncio.to_thread(subprocess.check_output, command, cwd=SDK_DIRECTORY)
-    return json.loads(output)
+from tests.support.api import MESSAGES, MODEL, build_chunk
+from tests.support.api_calls import CALL, CALL_DELTA, run_stream_helper
+from tests.support.node_sdk import requires_node_sdk
 
 
 @requires_node_sdk

@@ -3,7 +3,7 @@
 import httpx2
 
 from hearthline.client import ResumingHttpClient
-from tests.api.test_http_clients import BASE_URLS
+from tests.support.api_calls import BASE_URLS
 
 
 def test_call_leaves_a_router_that_never_receives_its_body():

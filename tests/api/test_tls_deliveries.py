@@ -2,53 +2,18 @@
 
 import asyncio
 import socket
-import ssl
 import time
 
 import pytest
 
-from hearthline.protocol.link import Identity, Role
-from hearthline.protocol.pki.authority import CREDENTIAL_FILE, Authority
 from hearthline.router.api import connection, response
-from tests.api.test_deliveries import CHAT, REQUEST, UnbilledService, wait_for_handlers
-from tests.support.api import API_KEY, REQUEST_ID, build_text_events
+from tests.support.api import API_KEY, build_text_events
+from tests.support.api_calls import wait_for_handlers
+from tests.support.tls_deliveries import (
+    client,  # noqa: F401
+    service,  # noqa: F401
+)
 from tests.support.waiting import wait_for_result
-
-
-@pytest.fixture
-def service():
-    return UnbilledService()
-
-
-@pytest.fixture
-async def client(api_server, http, service, tmp_path, request):
-    """Return a blocking TLS socket whose fetch waits for `service.is_finished`."""
-    await (await http.post(CHAT, json=REQUEST)).read()
-    await wait_for_handlers(api_server)
-    for state in (service.receipts, service.is_finished, service.is_waiting):
-        state.clear()
-    identity = Identity(role=Role.ROUTER, metro="metro", name="router")
-    Authority.create(tmp_path / "authority").issue_credentials(tmp_path / "router", identity)
-    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    context.load_cert_chain(tmp_path / "router" / CREDENTIAL_FILE)
-    listener = socket.create_server(("127.0.0.1", 0))
-    listener.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4096)
-    address = listener.getsockname()
-    server = await asyncio.get_running_loop().create_server(
-        api_server.create_connection, sock=listener, ssl=context
-    )
-    client_context = ssl.create_default_context()
-    client_context.check_hostname, client_context.verify_mode = False, ssl.CERT_NONE
-    with client_context.wrap_socket(socket.socket()) as client:
-        client.settimeout(20)
-        client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16384)
-        await asyncio.to_thread(client.connect, address)
-        target = f"{CHAT}/{REQUEST_ID}{getattr(request, 'param', '')}"
-        head = f"GET {target} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {API_KEY}"
-        client.sendall(f"{head}\r\n\r\n".encode())
-        await service.is_waiting.wait()
-        yield client
-    server.close()
 
 
 async def test_large_reply_that_the_client_does_not_read_is_no_delivery(

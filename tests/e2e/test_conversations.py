@@ -9,9 +9,9 @@ import openai
 import pytest
 
 from hearthline.testbed.fake_engine.config import MODEL
-from tests.e2e.test_node_sdk import SDK_DIRECTORY, requires_node_sdk
 from tests.support.api import build_chunk_fields
 from tests.support.cluster import SINGLE_REPLICA, start_cluster, use_mock_engine
+from tests.support.node_sdk import SDK_DIRECTORY, requires_node_sdk
 from tests.support.scripted_engine import Script, build_stream, serve_scripted_engine
 from tests.support.sdk import expect_error
 

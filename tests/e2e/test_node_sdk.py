@@ -2,17 +2,9 @@
 
 import json
 import subprocess
-from pathlib import Path
 
-import pytest
-
+from tests.support.node_sdk import SDK_DIRECTORY
 from tests.support.sdk import MOVING_TOKEN_COUNT, assert_single_run
-
-SDK_DIRECTORY = Path(__file__).parent / "node_sdk"
-
-pytestmark = requires_node_sdk = pytest.mark.skipif(
-    not (SDK_DIRECTORY / "node_modules").exists(), reason=f"run `npm install` in {SDK_DIRECTORY}"
-)
 
 
 def run_scenario(cluster, name):

@@ -1,32 +1,19 @@
 """The open bill of a `store: false` failure outlasts a rewrite by release 0.7.0."""
 
 import pytest
-from msgspec.structs import replace
 
-from hearthline.journal.deliveries import encode_pending_usage
-from hearthline.journal.records import Outcome, PendingUsage, Receipt, TextState
+from hearthline.journal.records import Receipt
 from hearthline.router import failures
 from hearthline.store import keys
 from hearthline.store.interface import Transaction
-from hearthline.store.values import decode_value, encode_value
-from tests.journal.test_receipt_orders import TOKEN_COUNT, finish_request, send_receipt
-from tests.journal.test_usage_adjustments import run_maintenance
+from tests.support.receipts import (
+    TOKEN_COUNT,
+    deliver_as_release_0_7_0,
+    finish_request,
+    send_receipt,
+)
 from tests.support.records import RETENTION_S, build_id, create_journal, read_usage
-
-
-async def deliver_as_release_0_7_0(store, request_id):
-    reads = [prefix + request_id.encode() for prefix in (keys.TEXT, keys.PENDING_USAGE)]
-    text, pending = (await store.transact(Transaction(reads=reads))).entries
-    outcome, original = decode_value(text.value, Outcome), decode_value(pending.value, PendingUsage)
-    total = replace(outcome.adjustment.add_counts(original.usage), is_adjustment=False)
-    delivery = PendingUsage(total, text_state=TextState.DELIVERED, is_delivery=True)
-    emptied = replace(original, usage=outcome.adjustment.clear_counts(original.usage.status))
-    puts = [
-        (text.key, encode_value(replace(outcome, adjustment=None, open_bill=None, writer_id=""))),
-        encode_pending_usage(emptied),
-        encode_pending_usage(delivery, b"/delivery"),
-    ]
-    await store.transact(Transaction(puts=puts))
+from tests.support.retention import run_maintenance
 
 
 @pytest.mark.parametrize("is_complete", [False, True])

@@ -3,53 +3,14 @@
 import asyncio
 import itertools
 
-import msgspec
 import pytest
 
-from hearthline.config import load_config
-from hearthline.replica import membership
-from hearthline.replica.config import SupervisorConfig
-
-MAX_CALL_COUNT = 6
-REPLICAS = [
-    {"name": name}
-    | {
-        f"{kind}_address": f"127.0.0.1:{10 * ord(name) + offset}"
-        for offset, kind in enumerate(("client", "peer", "supervisor"))
-    }
-    for name in "abcde"
-]
-
-
-class FakeEndpoint:
-    """Applies one call for each release of `permits`."""
-
-    def __init__(self, members):
-        self.members, self.permits = members, asyncio.Semaphore(0)
-
-    async def call(self, method, body, timeout_s):
-        await self.permits.acquire()
-        parameters = msgspec.json.decode(body)
-        if method.endswith(b"update"):
-            self.members[parameters["ID"]].update(parameters)
-        elif method.endswith(b"remove"):
-            self.members.pop(parameters["ID"], None)
-        elif method.endswith(b"add"):  # As if the other learner were removed for its silence.
-            self.members[100] = {"ID": 100, **parameters}
-        return msgspec.json.encode({"header": {}, "members": list(self.members.values())})
-
-
-def create_members():
-    return {
-        index: {"ID": index, "name": each["name"], "peerURLs": [f"https://{each['peer_address']}"]}
-        for index, each in enumerate(REPLICAS)
-    }
-
-
-def add_learner(endpoint, name):
-    table = {"name": name, "data_directory": "data", "replicas": REPLICAS}
-    config = load_config(None, SupervisorConfig, table)
-    return membership.add_learner(endpoint, config, f"https://{config.own_replica.peer_address}")
+from tests.support.replica_states import (
+    MAX_CALL_COUNT,
+    FakeEndpoint,
+    add_learner,
+    create_members,
+)
 
 
 async def count_voters_after_rejoins(call_order):

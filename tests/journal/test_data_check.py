@@ -10,7 +10,7 @@ from hearthline.replica.config import SupervisorConfig
 from hearthline.replica.consistency import Digest
 from hearthline.replica.data_check import DataCheck, Verdict
 from hearthline.store.interface import StoreUnavailableError
-from tests.journal.test_concurrent_rejoins import REPLICAS
+from tests.support.replica_states import REPLICAS
 
 
 @pytest.fixture

@@ -2,15 +2,10 @@
 
 import pytest
 
-from hearthline.replica.election_timeout import ElectionMonitor, Sample
+from hearthline.replica.election_timeout import Sample
+from tests.support.replica_states import list_timeouts_ms
 
 HEALTHY = Sample(slowest_fsync_s=0.002, has_leader=1, commit_index=7, fsync_count=0)
-
-
-def list_timeouts_ms(samples, current_ms=200, replica_index=0, is_spare=True):
-    """The `samples` are 1 s apart."""
-    monitor = ElectionMonitor(200, current_ms, replica_index)
-    return [monitor.choose_timeout_ms(each, now, is_spare) for now, each in enumerate(samples)]
 
 
 @pytest.mark.parametrize(("fsync_s", "expected_ms"), [(0.35, 1400), (30, 10_000)])

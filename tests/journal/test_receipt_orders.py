@@ -4,62 +4,29 @@ import asyncio
 import random
 
 import pytest
-from msgspec.structs import replace
 
 from hearthline.journal.format_1_usage import bill_deferred_usage
-from hearthline.journal.records import Hold, Outcome, PendingUsage, Prompt, Receipt
-from hearthline.protocol.events import TokenCounts
+from hearthline.journal.records import Receipt
 from hearthline.router import failures
-from hearthline.router.requests.events import Completed
-from hearthline.router.requests.outcomes import Progress, settle_request
 from hearthline.store import keys
-from hearthline.store.interface import StoreFullError, StoreStatus, Transaction
-from hearthline.store.values import decode_value, encode_value
-from tests.journal.test_usage_adjustments import run_maintenance
+from hearthline.store.interface import StoreFullError, StoreStatus
+from tests.support.receipts import (
+    COMPLETION,
+    FETCH_RECEIPT,
+    TOKEN_COUNT,
+    erase_as_release_0_7_0,
+    finish_request,
+    send_receipt,
+)
 from tests.support.records import (
-    RECORD,
     RETENTION_S,
     DelayingStore,
     build_id,
-    build_work,
     create_journal,
     list_keys,
     read_usage,
 )
-
-PROMPT = Prompt(b'{"messages":[{"role":"user","content":"one two three"}]}', 3, [])
-TOKEN_COUNT = 100
-COMPLETION = Completed(["word "] * TOKEN_COUNT, TokenCounts(3, TOKEN_COUNT))
-FETCH_RECEIPT = Receipt(is_complete=True)
-
-
-async def finish_request(journal, index, result, receipt=None, *, is_adopted=False, **fields):
-    work = replace(build_work(build_id(index), **fields), prompt=PROMPT)
-    progress = Progress(TOKEN_COUNT, TOKEN_COUNT, 1300, 1000)
-    settlement = settle_request(
-        work,
-        RECORD,
-        result,
-        Progress(gpu_ms=1) if is_adopted else progress,
-        200.0,
-        receipt=receipt,
-        has_reader=False,
-        is_adopted=is_adopted,
-    )
-    finalized = await journal.finalize_request(
-        await journal.create_request(work, RECORD, b""),
-        settlement.outcome,
-        settlement.usage,
-        deferred_usage=settlement.deferred_usage,
-        is_delivered=False,
-    )
-    return finalized.outcome
-
-
-async def send_receipt(journal, request_id, receipt):
-    """As `Resolver` does."""
-    if outcome := await journal.read_outcome(request_id, "acme"):
-        await journal.record_delivery(outcome, 300.0, receipt)
+from tests.support.retention import run_maintenance
 
 
 def compute_bill(result, receipts):
@@ -189,17 +156,6 @@ async def test_receipts_rewrite_packs_only_within_the_tenants_share(store):
     journal.space.update_limit(StoreStatus(used_bytes=0, quota_bytes=10_000), router_count=1)
     await send_receipt(journal, build_id(index), FETCH_RECEIPT)
     assert not (await journal.read_outcome(build_id(index), "acme")).adjustment
-
-
-async def erase_as_release_0_7_0(store, outcome):
-    """Its tombstone has no billing fields, and its delete ends the hold of the usage."""
-    name = outcome.info.request_id.encode()
-    tombstone = Outcome(outcome.info, 1, outcome.node_id, outcome.finished_at, is_deleted=True)
-    puts = [(keys.OUTCOME + name, encode_value(tombstone))]
-    for entry in (await store.transact(Transaction(reads=[keys.PENDING_USAGE + name]))).entries:
-        pending = replace(decode_value(entry.value, PendingUsage), hold=Hold.NONE)
-        puts.append((entry.key, encode_value(pending, version=2)))
-    await store.transact(Transaction(puts=puts))
 
 
 @pytest.mark.parametrize(

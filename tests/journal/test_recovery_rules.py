@@ -1,6 +1,5 @@
 """Histories, and the supervisor's decisions that the seeded model does not reach."""
 
-import dataclasses
 import functools
 import itertools
 import random
@@ -10,7 +9,7 @@ from msgspec.structs import replace
 
 from hearthline.replica import rules
 from hearthline.replica.leadership import choose_successor
-from hearthline.replica.state import Entropy, ReplicaState, create_first_epoch
+from hearthline.replica.state import ReplicaState, create_first_epoch
 from hearthline.store.witness.histories import (
     MAX_INCARNATIONS,
     MAX_MEMBERS_PER_NAME,
@@ -19,18 +18,7 @@ from hearthline.store.witness.histories import (
     list_forks,
     merge_histories,
 )
-
-_wall_times_ms = itertools.count(1)
-
-
-def draw_entropy():
-    wall_time_ms = next(_wall_times_ms)
-    return Entropy(random.Random(wall_time_ms).randbytes(35), wall_time_ms)
-
-
-def create_states():
-    epoch = create_first_epoch(0, draw_entropy())
-    return [ReplicaState(name).start_generation(epoch, draw_entropy()).add_tick() for name in "abc"]
+from tests.support.replica_states import create_states, decide_action, draw_entropy
 
 
 def restart_behind_gate(state):
@@ -41,22 +29,6 @@ def receive_from(state, *senders):
     for sender in senders:
         state = state.receive_report(sender.build_report(is_voter=True), is_verified=False)
     return state
-
-
-def decide_action(state, others, **changes):
-    view = rules.View(
-        replica_count=3,
-        has_data=True,
-        is_etcd_running=False,
-        check=rules.Check.COMPARING,
-        uptime_s=0,
-        failed_start_count=0,
-        reports={other.name: other.build_report(is_voter=True) for other in others},
-        legacy_names=set(),
-        router_machines=set(),
-        serving_names=set(),
-    )
-    return rules.decide_action(state, dataclasses.replace(view, **changes))
 
 
 @pytest.mark.parametrize("seed", range(5))

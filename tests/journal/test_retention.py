@@ -19,7 +19,6 @@ from hearthline.journal.usage_export import (
     read_usage_backlog,
 )
 from hearthline.protocol.request_ids import format_request_id
-from hearthline.router.admin.monitor import Monitor
 from hearthline.router.maintenance import JournalMaintenance
 from hearthline.runtime import Runtime
 from hearthline.store import keys
@@ -38,6 +37,7 @@ from tests.support.records import (
     read_usage,
     set_journal_time,
 )
+from tests.support.retention import sample_backlog_age_s
 
 
 class ObservedStore:
@@ -205,14 +205,6 @@ async def test_maintenance_applies_the_margin_of_its_present_retention(tmp_path)
             )
             await maintenance._expire_outcomes()
             assert bool(await journal.read_outcome("r1", "acme")) == is_expected
-
-
-async def sample_backlog_age_s(store, wall_time):
-    """Return the value of the metric `usage_unexported_age_seconds`."""
-    config = Mock(credentials_directory=None, journal=Mock(credentials_directory=None))
-    runtime = Mock(get_time=lambda: 0.0, get_wall_time=lambda: wall_time)
-    monitor = Monitor(Mock(store=store, runtime=runtime, config=config))
-    return (await monitor.sample_journal()).unexported_age_s
 
 
 @pytest.mark.parametrize("is_first_empty", [False, True])

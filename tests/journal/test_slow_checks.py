@@ -15,7 +15,7 @@ from hearthline.replica.group import Group
 from hearthline.replica.replica import Replica
 from hearthline.store.etcd.endpoint import Endpoint
 from hearthline.store.interface import StoreUnavailableError
-from tests.journal.test_concurrent_rejoins import REPLICAS
+from tests.support.replica_states import REPLICAS
 
 START_TIMEOUT_S = 0.2
 ETCD_RESPONSE = b"""{

@@ -20,9 +20,9 @@ from hearthline.store.interface import (
 )
 from hearthline.store.sqlite.store import SqliteStore
 from hearthline.store.values import encode_value
+from tests.support.sqlite_journal import QUOTA_BYTES, open_journal
 
 PAGE_BYTES = 4096
-QUOTA_BYTES = 1 << 30
 ENTRIES = {b"key/%04d" % i: encode_value(b"%04d" % i * 200 + os.urandom(300)) for i in range(600)}
 FULL_DISK_SCRIPT = """
 import asyncio, contextlib, itertools, os, pathlib, sys
@@ -68,15 +68,6 @@ async def delete_on_full_disk():
 
 asyncio.run(delete_on_full_disk())
 """
-
-
-@contextlib.asynccontextmanager
-async def open_journal(path):
-    store = await SqliteStore.open(path, QUOTA_BYTES)
-    try:
-        yield store
-    finally:
-        await store.close()
 
 
 async def retry_transaction(store, transaction):

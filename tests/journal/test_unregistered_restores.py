@@ -6,12 +6,9 @@ import sqlite3
 import pytest
 
 from hearthline.journal.generation import encode_generation, register_generation
-from hearthline.journal.requests import OwnershipLostError
-from hearthline.journal.sessions import Member
 from hearthline.replica.backups import back_up_sqlite, restore_sqlite
 from hearthline.store import keys
-from hearthline.store.interface import StoreUnavailableError, Transaction, select_prefix
-from hearthline.store.values import encode_value
+from hearthline.store.interface import StoreUnavailableError, Transaction
 from tests.support.records import (
     RECORD,
     batch_usage,
@@ -22,24 +19,12 @@ from tests.support.records import (
     list_keys,
     open_store_with_sessions,
 )
-
-SESSIONS = select_prefix(keys.SESSION, 10)
+from tests.support.replica_states import SESSIONS, is_adopted
 
 
 def restore_own_backup(directory):
     back_up_sqlite(directory / "journal.db", directory / "backup")
     restore_sqlite(directory / "backup", directory / "journal.db", True)
-
-
-async def is_adopted(store, orphan):
-    """End the session `a`, and claim its request for `b`."""
-    puts = [(keys.SESSION + b"b", encode_value(Member("router", "")))]
-    await store.transact(Transaction(puts=puts, deletes=[keys.SESSION + b"a"]))
-    try:
-        await create_journal(store).claim_request(orphan, "b", 300.0)
-    except OwnershipLostError:
-        return False
-    return True
 
 
 async def test_registration_ends_only_the_requests_of_an_sqlite_backup(tmp_path):

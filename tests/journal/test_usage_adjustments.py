@@ -8,8 +8,6 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.journal.batching import RESUME_HOLD_S
-from hearthline.journal.expiry import ExpiryBound, expire_batches, expire_texts
-from hearthline.journal.format_1_usage import expire_deferred_usage
 from hearthline.store import keys
 from tests.support.records import (
     RECORD,
@@ -23,8 +21,8 @@ from tests.support.records import (
     list_keys,
     read_all_entries,
     read_usage,
-    set_journal_time,
 )
+from tests.support.retention import run_maintenance
 
 
 async def finish_undelivered(journal, work, delivered_tokens=None):
@@ -36,14 +34,6 @@ async def finish_undelivered(journal, work, delivered_tokens=None):
     return (
         await journal.finalize_request(current, outcome, delivered, deferred_usage=total)
     ).outcome
-
-
-async def run_maintenance(store, time_s, format_version=2):
-    await set_journal_time(store, time_s)
-    await expire_deferred_usage(store, ExpiryBound(time_s - RETENTION_S), 300.0)
-    await batch_usage(store, format_version=format_version)
-    await expire_texts(store, time_s)
-    await expire_batches(store, ExpiryBound(time_s - RETENTION_S))
 
 
 @pytest.mark.parametrize("format_version", [1, 2])

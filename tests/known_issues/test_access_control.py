@@ -9,12 +9,12 @@ from hearthline.protocol.errors import RequestError
 from hearthline.registry.changes import AddKey
 from hearthline.router.catalogue import Catalogue
 from hearthline.testbed.scenario import Metro
-from tests.known_issues.test_core_finds import expect_failure
-from tests.simulator.test_registry_staleness import KEY_HASH, check_key, commit_change
 from tests.support.engine_calls import build_request
 from tests.support.expected_failures import check_setup, expect_failure_if
 from tests.support.operations import call_url
 from tests.support.sdk import build_chat_request
+from tests.support.simulation.requests import expect_failure
+from tests.support.simulation.restores import KEY_HASH, check_key, commit_change
 from tests.support.simulator import create_cluster
 
 

@@ -1,7 +1,7 @@
 """The open part of K521."""
 
-from tests.known_issues.test_core_finds import expect_failure
-from tests.simulator.test_adopted_prefills import follow_moved_prefill
+from tests.support.simulation.failover import follow_moved_prefill
+from tests.support.simulation.requests import expect_failure
 
 
 @expect_failure("K521: only the home can tell an adopter that an attempt had no token")

@@ -1,8 +1,8 @@
 """llama.cpp keeps a stack for each parse of the text so far, and checks tokens against each."""
 
 from hearthline.node.engines.chunks import EngineError
-from tests.node.test_structured_output import build_format, get_engine_schema
 from tests.support.expected_failures import check_setup, expect_failure_if
+from tests.support.schemas import build_format, get_engine_schema
 
 DEPTH = 14
 MAX_PARSE_COUNT = 1000

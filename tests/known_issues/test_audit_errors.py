@@ -8,11 +8,11 @@ from hearthline.protocol.events import TokenCounts
 from hearthline.registry.models import Model
 from hearthline.router.audit.evidence import find_anomaly
 from hearthline.testbed.scenario import Metro
-from tests.router.test_audit_evidence import ANSWER, RECOUNT
-from tests.simulator.test_audits import TENANTS, corrupt_home, inflate_customers_prompt
 from tests.support.background_requests import submit_background
 from tests.support.expected_failures import check_setup, expect_failure_if
 from tests.support.journal_simulation import run_script
+from tests.support.router_parts import ANSWER, RECOUNT
+from tests.support.simulation.audits import TENANTS, corrupt_home, inflate_customers_prompt
 from tests.support.simulator import METRO, create_cluster
 
 

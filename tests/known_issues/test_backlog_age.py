@@ -5,8 +5,6 @@ from hearthline.journal.expiry import ExpiryBound, expire_batches
 from hearthline.store import keys
 from hearthline.store.interface import Transaction
 from hearthline.store.values import encode_value
-from tests.journal.test_retention import sample_backlog_age_s
-from tests.known_issues.test_core_finds import expect_failure
 from tests.support.records import (
     RECORD,
     batch_usage,
@@ -15,6 +13,8 @@ from tests.support.records import (
     create_journal,
     open_store_with_sessions,
 )
+from tests.support.retention import sample_backlog_age_s
+from tests.support.simulation.requests import expect_failure
 
 
 @expect_failure("K476: only the first 16 batches are read")

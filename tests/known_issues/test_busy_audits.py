@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.known_issues.test_core_finds import expect_failure
-from tests.simulator.test_audits import run_overload
+from tests.support.simulation.audits import run_overload
+from tests.support.simulation.requests import expect_failure
 
 
 @expect_failure("K350: a GPU whose slots stay taken is not examined")

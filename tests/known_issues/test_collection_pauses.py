@@ -5,8 +5,8 @@ import gc
 import pytest
 
 from hearthline.router.memory import collect_excess_garbage
-from tests.router.test_memory import Cycle
 from tests.support.expected_failures import expect_failure_if
+from tests.support.router_parts import Cycle
 
 STREAM_COUNT = 2000
 OBJECTS_PER_STREAM = 130

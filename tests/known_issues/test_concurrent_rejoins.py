@@ -2,13 +2,13 @@
 
 import asyncio
 
-from tests.journal.test_concurrent_rejoins import (
+from tests.support.expected_failures import expect_failure_if
+from tests.support.replica_states import (
     MAX_CALL_COUNT,
     FakeEndpoint,
     add_learner,
     create_members,
 )
-from tests.support.expected_failures import expect_failure_if
 
 
 @expect_failure_if("has_new_name", "K89: a replaced voter has no retirement number")

@@ -13,12 +13,16 @@ from hearthline.router.requests.blame import Blame
 from hearthline.router.requests.events import AttemptLost
 from hearthline.router.requests.retries import RetryHistory
 from hearthline.testbed.scenario import Metro
-from tests.node.test_scheduler import FLEX
-from tests.simulator.test_blame import report_crash
-from tests.simulator.test_crash_isolation import GPU_CLASS, create_metro
-from tests.simulator.test_waiting_work import crash_only_usable_engine, submit_crashing_requests
 from tests.support.background_requests import create_uniform_metro
 from tests.support.node import with_home
+from tests.support.node_scheduling import FLEX
+from tests.support.simulation.blame import (
+    GPU_CLASS,
+    crash_only_usable_engine,
+    create_metro,
+    report_crash,
+    submit_crashing_requests,
+)
 from tests.support.simulator import METRO, create_cluster, submit_request
 
 

@@ -3,7 +3,7 @@
 import pytest
 
 from hearthline.protocol.pki.authority import Authority, read_certificate
-from tests.operations.test_authority_restores import create_authority_with_backup, revoke_router
+from tests.support.operator_commands import create_authority_with_backup, revoke_router
 
 
 @pytest.mark.xfail(

@@ -1,10 +1,10 @@
 """A delete removes a key, but does not overwrite its value in the store's files."""
 
-from tests.journal.test_receipt_orders import COMPLETION, finish_request
-from tests.journal.test_usage_adjustments import run_maintenance
-from tests.known_issues.test_core_finds import expect_failure
 from tests.support.expected_failures import check_setup
+from tests.support.receipts import COMPLETION, finish_request
 from tests.support.records import create_journal, open_store_with_sessions
+from tests.support.retention import run_maintenance
+from tests.support.simulation.requests import expect_failure
 
 
 @expect_failure("K35: the write-ahead log keeps a deleted value")

@@ -14,15 +14,15 @@ from hearthline.protocol.tls_network import TlsNetwork
 from hearthline.testbed.cluster.ports import LOOPBACK_HOST, PortReservations
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.workload.bodies import build_body
-from tests.journal.test_receipt_orders import COMPLETION, finish_request
-from tests.known_issues.test_core_finds import expect_failure
-from tests.simulator.test_audits import corrupt_home, find_fastest_home, truncate_answer
-from tests.simulator.test_bills import count_received_tokens
-from tests.simulator.test_blame import intercept_runs
 from tests.support.expected_failures import check_setup, expect_failure_if
 from tests.support.journal_simulation import fetch_result, restore_database
+from tests.support.receipts import COMPLETION, finish_request
 from tests.support.records import create_journal, open_store_with_sessions
 from tests.support.releases import extract_previous_release
+from tests.support.simulation.audits import corrupt_home, find_fastest_home, truncate_answer
+from tests.support.simulation.bills import count_received_tokens
+from tests.support.simulation.blame import intercept_runs
+from tests.support.simulation.requests import expect_failure
 from tests.support.simulator import METRO, create_cluster, create_request, make_call, submit_request
 
 ROUTER_ID = f"{METRO}-router-0"

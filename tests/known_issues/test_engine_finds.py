@@ -7,20 +7,24 @@ import pytest
 from hearthline.node.engines.chunks import EngineError
 from hearthline.node.engines.llama.forced_calls import find_call_marker
 from hearthline.protocol.events import Chunk, ChunkSanitizer
-from tests.node.test_llama_json_mode import adapt_json_mode
-from tests.node.test_llama_tokens import build_step, decode_argument, decode_steps
-from tests.node.test_long_integers import is_integer_served, rewrite_format
-from tests.node.test_ollama_images import adapt_image, create_vision_adapter, encode_image
-from tests.node.test_ollama_reasoning import (
+from tests.support.engine_calls import adapt_request, build_request, read_recording
+from tests.support.llama import adapt_json_mode, build_step, decode_argument, decode_steps
+from tests.support.ollama import (
     CONVERSATION,
     PATTERN_FORMAT,
+    adapt_image,
+    create_vision_adapter,
+    encode_image,
+    fetch_answer,
     generate_without_reasoning,
 )
-from tests.node.test_ollama_tools import fetch_answer
-from tests.node.test_open_schemas import allows_string
-from tests.node.test_schema_alternatives import find_refusal
-from tests.node.test_structured_output import build_tool
-from tests.support.engine_calls import adapt_request, build_request, read_recording
+from tests.support.schemas import (
+    allows_string,
+    build_tool,
+    find_refusal,
+    is_integer_served,
+    rewrite_format,
+)
 from tests.support.scripted_ollama import build_end, build_line, join_content, serve_ollama
 
 

@@ -1,7 +1,7 @@
 """The open part of K492."""
 
-from tests.known_issues.test_core_finds import expect_failure
-from tests.simulator.test_isolated_owner import count_runs_after_partition
+from tests.support.simulation.failover import count_runs_after_partition
+from tests.support.simulation.requests import expect_failure
 
 
 @expect_failure("K492: a link that fails just before an attempt's end looks idle")

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.api.test_histories import encode_turn_after_skew
+from tests.support.api_conversations import encode_turn_after_skew
 
 
 @pytest.mark.xfail(

@@ -9,16 +9,14 @@ import pytest
 from hearthline.node.engine_record import AgentPhase, EngineRecord
 from hearthline.node.engines.client import HttpEngine
 from hearthline.protocol.messages import Pull
-from tests.node.test_engine_lifecycle import stop_watchdog_beside_orphaned_call
-from tests.node.test_learning import serve_short_requests
-from tests.node.test_unseen_work import create_calls, with_idle_home
-from tests.node.test_watchdog import with_busy_home
 from tests.support.node import (
     IDLE_WATTS,
     SLOT_WATTS,
     build_engine_config,
     with_home,
 )
+from tests.support.node_scheduling import create_calls, serve_short_requests, with_idle_home
+from tests.support.watchdog import stop_watchdog_beside_orphaned_call, with_busy_home
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K31: it waits for the full budget")

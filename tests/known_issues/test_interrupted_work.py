@@ -3,11 +3,13 @@
 import asyncio
 
 from hearthline.router.admission.control import AdmissionControl
-from tests.known_issues.test_core_finds import expect_failure
-from tests.simulator.test_absent_routers import run_on_slow_journal
-from tests.simulator.test_isolated_owner import poll_queued_request_in_partition
-from tests.simulator.test_overlap import start_long_request
 from tests.support.background_requests import create_uniform_metro, submit_background
+from tests.support.simulation.failover import (
+    poll_queued_request_in_partition,
+    run_on_slow_journal,
+    start_long_request,
+)
+from tests.support.simulation.requests import expect_failure
 from tests.support.simulator import METRO, create_cluster
 
 

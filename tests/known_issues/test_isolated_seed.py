@@ -6,8 +6,8 @@ from msgspec.structs import replace
 
 from hearthline.testbed.scenario import Metro
 from hearthline.testbed.simulator.network import cut_routes
-from tests.simulator.test_forwarding import create_requests, set_weights, submit_keyed
 from tests.support.expected_failures import expect_failure_if
+from tests.support.simulation.forwarding import create_requests, set_weights, submit_keyed
 from tests.support.simulator import create_cluster
 
 

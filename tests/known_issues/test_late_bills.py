@@ -2,10 +2,7 @@
 
 from hearthline.journal.records import Receipt
 from hearthline.router import failures
-from tests.journal.test_bill_copies import deliver_as_release_0_7_0
-from tests.journal.test_receipt_orders import finish_request, send_receipt
-from tests.journal.test_usage_adjustments import run_maintenance
-from tests.known_issues.test_core_finds import expect_failure
+from tests.support.receipts import deliver_as_release_0_7_0, finish_request, send_receipt
 from tests.support.records import (
     RETENTION_S,
     build_id,
@@ -13,6 +10,8 @@ from tests.support.records import (
     open_store_with_sessions,
     read_usage,
 )
+from tests.support.retention import run_maintenance
+from tests.support.simulation.requests import expect_failure
 
 
 @expect_failure("K482: a packed tombstone's copy of the bill is ignored")

@@ -4,15 +4,15 @@ import pytest
 
 from hearthline.protocol.messages import StopReason
 from hearthline.testbed.scenario import Metro
-from tests.node.test_long_integers import JSON_MODE
-from tests.simulator.test_bills import (
+from tests.support.engine_calls import adapt_request
+from tests.support.failed_answers import add_response_format, fail_answers
+from tests.support.schemas import JSON_MODE
+from tests.support.simulation.bills import (
     OWNER_ROUTER,
     count_received_tokens,
     run_and_read_bills,
     submit,
 )
-from tests.support.engine_calls import adapt_request
-from tests.support.failed_answers import add_response_format, fail_answers
 from tests.support.simulator import METRO, create_cluster
 
 

@@ -1,7 +1,7 @@
 """The router's lower bound on a prompt's tokens assumes at most 12 letters in a token."""
 
-from tests.known_issues.test_core_finds import expect_failure
-from tests.router.test_token_bounds import check_messages
+from tests.support.router_parts import check_messages
+from tests.support.simulation.requests import expect_failure
 
 
 @expect_failure("K147: the router has no tokenizer")

@@ -4,9 +4,9 @@ import asyncio
 
 from msgspec.structs import replace
 
-from tests.known_issues.test_core_finds import expect_failure
-from tests.simulator.test_bills import OWNER_ROUTER, TOKEN_COUNT
-from tests.simulator.test_pending_receipts import bill_delivery_during_outage
+from tests.support.simulation.bills import OWNER_ROUTER, TOKEN_COUNT
+from tests.support.simulation.receipts import bill_delivery_during_outage
+from tests.support.simulation.requests import expect_failure
 from tests.support.simulator import create_cluster, make_call, submit_request
 
 

@@ -8,14 +8,15 @@ from hearthline.protocol.request_ids import parse_metro
 from hearthline.registry.routing import ForwardingTable, Routing
 from hearthline.router.failures import ROUTER_BUSY
 from hearthline.testbed.plan import Plan
-from tests.known_issues.test_core_finds import expect_failure
-from tests.simulator.test_forwarding import (
+from tests.support.simulation.forwarding import (
     ENTRY_ROUTER,
     create_fleet,
     create_requests,
+    repeat_keys_after_late_restore,
+    repeat_keys_of_west,
     submit_keyed,
 )
-from tests.simulator.test_metro_changes import repeat_keys_after_late_restore, repeat_keys_of_west
+from tests.support.simulation.requests import expect_failure
 
 
 async def start_keyed_requests(cluster, requests):

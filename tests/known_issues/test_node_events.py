@@ -1,9 +1,9 @@
 """Events of the Node SDK's stream helper."""
 
-from tests.api.conftest import api_server, port, service  # noqa: F401
-from tests.api.test_node_helpers import CALL_DELTA, run_stream_helper
-from tests.e2e.test_node_sdk import requires_node_sdk
-from tests.known_issues.test_core_finds import expect_failure
+from tests.support.api_calls import CALL_DELTA, run_stream_helper
+from tests.support.api_fixtures import api_server, port, service  # noqa: F401
+from tests.support.node_sdk import requires_node_sdk
+from tests.support.simulation.requests import expect_failure
 
 
 @requires_node_sdk

@@ -3,12 +3,8 @@
 import pytest
 
 from hearthline.journal.generation import encode_generation, register_generation
-from hearthline.router.forwarding import owner
-from hearthline.router.metros import calls
 from hearthline.store.interface import Transaction
-from tests.journal.test_unregistered_restores import SESSIONS, is_adopted
-from tests.operations.test_models import add_large_canaries
-from tests.simulator import test_submitter_handles as handles
+from tests.support.operator_commands import add_large_canaries
 from tests.support.records import (
     RECORD,
     build_id,
@@ -16,6 +12,7 @@ from tests.support.records import (
     create_journal,
     open_store_with_sessions,
 )
+from tests.support.replica_states import SESSIONS, is_adopted
 from tests.support.usage_files import (
     build_page,
     export_after_restore,
@@ -44,12 +41,3 @@ async def test_request_accepted_after_an_unmarked_restore_survives_the_registrat
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K534: a model has at most 1 MiB")
 def test_model_accepts_the_most_canaries_with_the_longest_prompts(tmp_path):
     add_large_canaries(tmp_path, prompt_length=20_000)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K545: 0.7.0 sends no `has_outcome`")
-def test_repeat_that_is_forwarded_to_0_7_0_gets_its_outcome(monkeypatch):
-    def create_older_response(*arguments, has_outcome=False, **fields):
-        return calls.Response(*arguments, **fields)
-
-    monkeypatch.setattr(owner, "Response", create_older_response)
-    handles.test_forwarded_repeat_of_a_finished_background_request_gets_its_outcome(monkeypatch)

@@ -11,9 +11,8 @@ from hearthline.registry.changes import ApiKey
 from hearthline.registry.entries import INITIAL_VERSION, RegistryEntry
 from hearthline.replica.backups import back_up_sqlite, restore_sqlite
 from hearthline.testbed.scenario import GpuClass, Journal, Metro
-from tests.journal.test_sqlite_faults import open_journal
-from tests.known_issues.test_core_finds import expect_failure, submit_background
-from tests.operations.test_registry_merges import (
+from tests.support.journal_simulation import replace_machine
+from tests.support.registry_merges import (
     FIRST_HASH,
     OLD_HASH,
     apply_change,
@@ -21,17 +20,18 @@ from tests.operations.test_registry_merges import (
     list_valid_keys,
     replicate_caches,
 )
-from tests.router.test_billed_estimates import estimate_request
-from tests.simulator.test_journal_shares import run_logprob_batch
-from tests.simulator.test_registry_staleness import (
+from tests.support.router_parts import estimate_request
+from tests.support.simulation.limits import run_logprob_batch
+from tests.support.simulation.requests import expect_failure, submit_background
+from tests.support.simulation.restores import (
     KEY_HASH,
     check_key,
     commit_change,
     restore_database,
     sample_values,
 )
-from tests.support.journal_simulation import replace_machine
 from tests.support.simulator import METRO, create_cluster, create_request, submit_request
+from tests.support.sqlite_journal import open_journal
 
 
 @expect_failure("K273: a restore replaces the file, which release 0.7.0 opens only once")

@@ -1,8 +1,8 @@
 """An open bug of references to unfinished answers."""
 
-from tests.known_issues.test_core_finds import expect_failure
-from tests.simulator.test_bills import submit
-from tests.simulator.test_references import count_referenced_tokens
+from tests.support.simulation.bills import submit
+from tests.support.simulation.references import count_referenced_tokens
+from tests.support.simulation.requests import expect_failure
 from tests.support.simulator import create_cluster, make_call
 
 

@@ -8,9 +8,9 @@ from hearthline.store import keys
 from hearthline.store.interface import Transaction
 from hearthline.store.values import encode_value
 from hearthline.testbed.simulator.database import MemoryDatabase
-from tests.known_issues.test_core_finds import expect_failure
-from tests.operations.test_repeated_rotations import LATER_HASH, ROTATED_HASH
 from tests.support.journal_simulation import restore_database
+from tests.support.registry_merges import LATER_HASH, ROTATED_HASH
+from tests.support.simulation.requests import expect_failure
 from tests.support.simulator import MemoryStore
 
 

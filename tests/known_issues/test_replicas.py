@@ -11,15 +11,15 @@ from hearthline.replica import rules
 from hearthline.replica.election_timeout import Sample
 from hearthline.store.interface import Transaction
 from hearthline.store.witness.messages import Phase
-from tests.journal.replicas import test_damaged_entries
-from tests.journal.replicas.test_damaged_disks import store_value
-from tests.journal.replicas.test_unwitnessed_rollback import roll_back_b, write_without_c
-from tests.journal.test_election_timeout import list_timeouts_ms
-from tests.journal.test_recovery_rules import create_states, decide_action
 from tests.support.journal import ReplicaGroup, corrupt_value, start_router_load
+from tests.support.replica_damage import (
+    roll_back_b,
+    start_lagging_group,  # noqa: F401
+    store_value,
+    write_without_c,
+)
+from tests.support.replica_states import create_states, decide_action, list_timeouts_ms
 from tests.support.waiting import wait_for_result
-
-start_lagging_group = test_damaged_entries.start_lagging_group
 
 
 @pytest.fixture

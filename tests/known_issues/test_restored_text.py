@@ -2,9 +2,9 @@
 
 import asyncio
 
-from tests.known_issues.test_core_finds import expect_failure
-from tests.simulator.test_restored_texts import restore_erased_texts, submit_unstored
 from tests.support.journal_simulation import fetch_result, replace_machine, restore_database
+from tests.support.simulation.requests import expect_failure
+from tests.support.simulation.restores import restore_erased_texts, submit_unstored
 from tests.support.simulator import METRO, create_cluster, make_call
 
 

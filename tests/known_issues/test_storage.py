@@ -11,14 +11,14 @@ from hearthline.journal.records import Receipt
 from hearthline.router.api.responses.conversations import MAX_SOURCE_COUNT
 from hearthline.store.interface import StoreUnavailableError, Transaction
 from hearthline.store.sqlite.store import SqliteStore
-from tests.journal.test_receipt_orders import (
+from tests.support.journal_simulation import delete_and_restore
+from tests.support.receipts import (
     COMPLETION,
     FETCH_RECEIPT,
     erase_as_release_0_7_0,
     finish_request,
     send_receipt,
 )
-from tests.support.journal_simulation import delete_and_restore
 from tests.support.records import (
     RECORD,
     batch_usage,

@@ -8,10 +8,9 @@ from hearthline.router.placement.prompts import build_prompt
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.outcomes import get_ttft_ms
 from hearthline.testbed.scenario import Event, Links, Metro, Tenant
-from tests.known_issues.test_core_finds import expect_failure
-from tests.simulator.test_bills import ENTRY_ROUTER, create_fleet, submit
-from tests.simulator.test_fairness import LIGHT, simulate_tenants
-from tests.simulator.test_stalled_engines import is_refused_or_on_time
+from tests.support.simulation.bills import ENTRY_ROUTER, create_fleet, submit
+from tests.support.simulation.limits import LIGHT, is_refused_or_on_time, simulate_tenants
+from tests.support.simulation.requests import expect_failure
 from tests.support.simulator import (
     METRO,
     create_cluster,

@@ -6,10 +6,10 @@ import contextlib
 import pytest
 
 from hearthline.router.api import connection, server
-from tests.api.conftest import api_server, http, port  # noqa: F401
-from tests.api.test_deliveries import wait_for_handlers
-from tests.api.test_tls_deliveries import client, service  # noqa: F401
 from tests.support.api import build_text_events
+from tests.support.api_calls import wait_for_handlers
+from tests.support.api_fixtures import api_server, http, port  # noqa: F401
+from tests.support.tls_deliveries import client, service  # noqa: F401
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K550: the abort drops a buffer")

@@ -7,9 +7,9 @@ import ssl
 import pytest
 
 from hearthline.router.api.socket_wait import is_send_buffer_full
-from tests.api.conftest import api_server, http, port  # noqa: F401
-from tests.api.test_deliveries import wait_for_handlers
-from tests.api.test_tls_deliveries import client, service  # noqa: F401
+from tests.support.api_calls import wait_for_handlers
+from tests.support.api_fixtures import api_server, http, port  # noqa: F401
+from tests.support.tls_deliveries import client, service  # noqa: F401
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K555: the close ends the last wait")

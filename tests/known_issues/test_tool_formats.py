@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.node.test_schema_alternatives import find_refusal_beside_date
+from tests.support.schemas import find_refusal_beside_date
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K453: the alternatives overlap")

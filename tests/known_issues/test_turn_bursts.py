@@ -2,10 +2,10 @@
 
 import asyncio
 
-from tests.api.conftest import api_server, http, port, service  # noqa: F401
-from tests.api.test_histories import Responses, build_question
-from tests.known_issues.test_core_finds import expect_failure
 from tests.support.api import MODEL
+from tests.support.api_conversations import Responses, build_question
+from tests.support.api_fixtures import api_server, http, port, service  # noqa: F401
+from tests.support.simulation.requests import expect_failure
 
 
 @expect_failure("K469: 32 concurrent reads of 60 ms serve about 30 turns in 0.5 s")

@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.known_issues.test_core_finds import expect_failure
-from tests.simulator.test_overlap import measure_overlap_with_late_adopter
+from tests.support.simulation.failover import measure_overlap_with_late_adopter
+from tests.support.simulation.requests import expect_failure
 
 
 @expect_failure("K390: a home takes a partition from an unknown router for a journal outage")

@@ -4,17 +4,22 @@ import asyncio
 
 from hearthline.journal.records import Receipt
 from hearthline.router import failures
-from tests.journal.test_receipt_orders import erase_as_release_0_7_0, finish_request, send_receipt
-from tests.journal.test_usage_adjustments import run_maintenance
-from tests.simulator import test_bills
-from tests.simulator.test_forwarded_receipts import (
+from tests.support.expected_failures import check_setup, expect_failure_if
+from tests.support.receipts import erase_as_release_0_7_0, finish_request, send_receipt
+from tests.support.records import RETENTION_S, create_journal, open_store_with_sessions, read_usage
+from tests.support.retention import run_maintenance
+from tests.support.simulation.bills import (
+    ENTRY_ROUTER,
+    count_received_tokens,
+    create_fleet,
+    run_and_read_bills,
+)
+from tests.support.simulation.receipts import (
+    OTHER_ROUTER,
     cut_entry_from_owner,
     emulate_older_callees,
     start_unread_request,
 )
-from tests.simulator.test_late_receipts import OTHER_ROUTER
-from tests.support.expected_failures import check_setup, expect_failure_if
-from tests.support.records import RETENTION_S, create_journal, open_store_with_sessions, read_usage
 from tests.support.simulator import make_call
 
 
@@ -37,18 +42,20 @@ async def test_cancelled_stream_whose_receipt_follows_a_delete_is_billed(tmp_pat
 def test_closed_stream_is_billed_once_an_upgraded_router_is_reachable(
     monkeypatch, is_partition_long
 ):
-    monkeypatch.setattr(test_bills, "RETENTION_S", 400)  # The outcome outlasts the partition.
+    monkeypatch.setattr(
+        "tests.support.simulation.bills.RETENTION_S", 400
+    )  # The outcome outlasts the partition.
     dropped_receipts = emulate_older_callees(monkeypatch, OTHER_ROUTER)
-    cluster, records = test_bills.create_fleet(), []
+    cluster, records = create_fleet(), []
 
     async def close_stream():
         records.append(record := await start_unread_request(cluster))
         with cut_entry_from_owner(cluster):
-            router_id = test_bills.ENTRY_ROUTER
+            router_id = ENTRY_ROUTER
             await make_call(cluster, record, "resume", router_id, None, 0, timeout_s=2)
             await asyncio.sleep(330 if is_partition_long else 10)
 
-    bills, _ = test_bills.run_and_read_bills(cluster, close_stream)
+    bills, _ = run_and_read_bills(cluster, close_stream)
     check_setup(dropped_receipts, "the older router to drop a receipt")
     (record,) = records
-    assert bills[record.request_id][1] == test_bills.count_received_tokens(record)
+    assert bills[record.request_id][1] == count_received_tokens(record)

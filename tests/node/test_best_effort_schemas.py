@@ -4,8 +4,8 @@ import pytest
 
 from hearthline.node.engines.chunks import EngineError
 from hearthline.node.engines.schemas.json_schema import SchemaChecker
-from tests.node.test_structured_output import build_format, build_tool, get_engine_schema, get_root
 from tests.support.engine_calls import adapt_request
+from tests.support.schemas import build_format, build_tool, get_engine_schema, get_root
 
 UNIT = {"type": "string", "enum": ["c", "f"]}
 COUNT = {"type": "integer", "minimum": 1, "maximum": 3}

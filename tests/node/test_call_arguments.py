@@ -4,9 +4,9 @@ import json
 
 import pytest
 
-from tests.node.test_llama_templates import inspect_template
-from tests.node.test_structured_output import build_tool
 from tests.support.engine_calls import adapt_request, build_request
+from tests.support.llama import inspect_template
+from tests.support.schemas import build_tool
 
 STRING = {"type": "string"}
 OPTIONAL_STRING = {"type": ["string", "null"]}

@@ -6,8 +6,8 @@ import pytest
 
 from hearthline.node.engines.chunks import EngineError
 from hearthline.protocol.messages import StopReason
-from tests.node.test_llama_slots import create_llama_adapter
 from tests.support.engine_calls import adapt_request, build_request, encode_stream, run_request
+from tests.support.llama import create_llama_adapter
 
 EMPTY_PREFILL = {"role": "assistant", "content": ""}
 EMPTY_MESSAGES = pytest.mark.parametrize(

@@ -21,8 +21,7 @@ from tests.support.engine_calls import (
     serve_script,
 )
 from tests.support.node import build_engine_config
-
-TOOLS = [{"type": "function", "function": {"name": "f"}}]
+from tests.support.schemas import TOOLS
 
 
 def join_content(chunks):

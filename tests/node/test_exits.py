@@ -18,10 +18,10 @@ from hearthline.node.engine_record import Phase
 from hearthline.node.state_files import WATCHDOG_PID_FILE, find_process, map_engine_record
 from hearthline.router.config import ModelConfig, RouterConfig
 from hearthline.runtime import read_lease_clock
-from tests.node.test_managed_engines import has_exited
 from tests.support.cluster import override_config, start_cluster
 from tests.support.sdk import cancel_chat
 from tests.support.waiting import wait_until
+from tests.support.watchdog import has_exited
 
 NODE_ID = "local-node-0"
 MODEL = "mock-ollama"

@@ -7,7 +7,7 @@ import re
 import pytest
 
 from hearthline.node.engines.schemas.json_formats import matches_format
-from tests.node.test_schema_formats import get_grammar_pattern
+from tests.support.schemas import get_grammar_pattern
 
 VALID_VALUES = {
     "email": [

@@ -11,8 +11,8 @@ import pytest
 from hearthline.node.engine_record import EngineRecord
 from hearthline.node.engines.client import HttpEngine
 from hearthline.node.engines.image_containers import has_intact_container
-from tests.node.test_ollama_images import PNG, encode_image
 from tests.support.node import build_engine_config, with_home
+from tests.support.ollama import PNG, encode_image
 
 
 async def is_refused(runtime, images, suffix=""):

@@ -9,6 +9,7 @@ from hearthline.node.scheduling.cache_model import MAX_PREFIX_COUNT, CacheModel
 from hearthline.node.scheduling.prediction import PrefillModel
 from hearthline.protocol.messages import Cached, Cancel, Prefix, Pull, Report
 from tests.support.node import build_engine_config, with_home
+from tests.support.node_scheduling import serve_short_requests
 
 
 async def serve_request(home, prefill_s, cached_share=0.0, **fields):
@@ -169,16 +170,6 @@ async def test_deferred_announcement_is_flushed_when_its_request_ends(home):
     home.router.start_attempt(prompt_tokens=500, prefixes=[Prefix(7, 500)])
     home.engine.calls[0].finish()
     assert [type(message) for message in home.other_router.received[-2:]] == [Cached, Report]
-
-
-async def serve_short_requests(home, prefill_s, request_count, **fields):
-    for _ in range(request_count):
-        home.router.start_attempt(prompt_tokens=30, time_left_ms=60_000, **fields)
-        await sleep(prefill_s)
-        for _ in range(20):
-            home.engine.calls[-1].emit_text()
-            await sleep(prefill_s / 5)
-        home.engine.calls[-1].finish()
 
 
 @pytest.mark.parametrize("fast_request_count", [0, 15])

@@ -5,8 +5,6 @@ import json
 import pytest
 
 from hearthline.node.engines.llama.forced_calls import find_call_marker
-from tests.node.test_llama_templates import inspect_template
-from tests.node.test_structured_output import build_tool
 from tests.support.engine_calls import (
     build_request,
     create_engine_of_kind,
@@ -14,6 +12,8 @@ from tests.support.engine_calls import (
     serve_script,
     start_call,
 )
+from tests.support.llama import inspect_template
+from tests.support.schemas import build_tool
 from tests.support.scripted_ollama import list_deltas
 
 CALL = {"tool_calls": [{"index": 0, "id": "c", "function": {"name": "f", "arguments": "{}"}}]}

@@ -6,19 +6,9 @@ from contextlib import nullcontext
 import pytest
 
 from hearthline.node.engines.chunks import EngineError
-from tests.node.test_llama_templates import inspect_template
-from tests.node.test_structured_output import build_format, build_tool
 from tests.support.api import build_chunk_fields
-from tests.support.engine_calls import build_request
-
-
-async def adapt_json_mode(template="{{ content }}", marker="", **fields):
-    def render_prompt(request):
-        return marker.join(message["content"] for message in request["messages"])
-
-    adapter = await inspect_template(template, render_prompt)
-    fields.setdefault("response_format", {"type": "json_object"})
-    return adapter.adapt_request(build_request(**fields))
+from tests.support.llama import adapt_json_mode
+from tests.support.schemas import build_format, build_tool
 
 
 @pytest.mark.parametrize(("text", "is_valid"), [(f'{{"a": [1e0, {2**70}]}}', True), ("Hi", False)])

@@ -4,16 +4,11 @@ import random
 
 import pytest
 
-from hearthline.node.engines.adapters import create_adapter
 from tests.support.engine_calls import build_request
-from tests.support.node import build_engine_config
+from tests.support.llama import create_llama_adapter
 
 DOCUMENT = "word " * 200
 PROGRESS = b'data: {"choices": [], "prompt_progress": {"processed": 9}}\n\n'
-
-
-def create_llama_adapter():
-    return create_adapter(build_engine_config(kind="llama-server"))
 
 
 def compute_prompt(adapter, tenant, content):

@@ -4,52 +4,16 @@ import json
 
 import pytest
 
-from hearthline.node.engines.adapters import create_adapter
 from hearthline.node.engines.chunks import EngineError
 from hearthline.protocol.messages import StopReason
-from tests.node.test_structured_output import build_format, build_tool
 from tests.support.engine_calls import (
     adapt_request,
     build_request,
     encode_chunked_response,
-    encode_response,
     run_request,
-    serve_script,
 )
-from tests.support.node import build_engine_config
-
-
-async def inspect_template(
-    template,
-    render_prompt=lambda _: "",
-    grammar_fields=("response_format", "tools"),
-    extra_request_fields=(),
-    **capabilities,
-):
-    """Return the adapter. `render_prompt` returns None if the template raises an error.
-
-    The engine builds a grammar for `grammar_fields`, and then refuses a dangling `$ref`. If they
-    include `items`, it also refuses a nested `pattern`.
-    """
-    reply = {"total_slots": 1, "default_generation_settings": {"n_ctx": 9}}
-    reply |= {"chat_template": template, "data": [{"id": "test-model"}]}
-    reply["chat_template_caps"] = capabilities
-
-    async def respond(body, writer):
-        request = json.loads(body or "{}")
-        if "response_format" in request or "tool_choice" in request:
-            is_invalid = b"$ref" in body or (b"pattern" in body and "items" in grammar_fields)
-            prompt = None if is_invalid and request.keys() & grammar_fields else ""
-        else:
-            prompt = render_prompt(request) if body else ""
-        status = 500 if prompt is None else 200
-        writer.write(encode_response(status, json.dumps(reply | {"prompt": prompt}).encode()))
-
-    async with serve_script(respond) as url:
-        settings = {"url": url, "extra_request_fields": dict(extra_request_fields)}
-        adapter = create_adapter(build_engine_config(kind="llama-server", **settings))
-        await adapter.fetch_limits()
-    return adapter
+from tests.support.llama import inspect_template
+from tests.support.schemas import build_format, build_tool
 
 
 @pytest.mark.parametrize("encoding", ["json", "raw", "error"])

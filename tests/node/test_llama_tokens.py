@@ -1,61 +1,15 @@
 """Text and logprobs that llama-server omits. The steps are those of b9222 with SmolLM2."""
 
-import json
-
 import pytest
 
 from hearthline.node.engines.chunks import EngineError
-from tests.node.test_llama_templates import inspect_template
-from tests.node.test_structured_output import build_tool
-from tests.support.engine_calls import build_request
-
-
-def render_prompt(request):
-    call = '<tool_call><parameter=a>\nfirst"second'
-    return "".join(message["content"] or call for message in request["messages"])
-
-
-def build_step(token_count, token, content=None, arguments=None, own_text=None, **timings):
-    """`own_text` is the last token's, if `token` includes earlier ones."""
-    entry = {"id": 1, "token": token, "bytes": list(token.encode()), "logprob": -1}
-    entry["top_logprobs"] = [entry | {"bytes": list(own_text or token.encode())}]
-    call = {"index": 0, "function": {"arguments": arguments}}
-    delta = {"tool_calls": [call]} if arguments else {"content": content}
-    choice = {"delta": delta, "logprobs": {"content": [entry]}, "finish_reason": None}
-    return {"choices": [choice], "timings": {"predicted_n": token_count} | timings}
-
-
-async def decode_steps(steps, last_token_count=1, **fields):
-    adapter = await inspect_template("{{ tools }}", render_prompt)
-    body, decoder = adapter.adapt_request(build_request(tools=[build_tool({})], **fields))
-    timings = {"predicted_n": steps[-1]["timings"]["predicted_n"] + last_token_count}
-    end = {"choices": [{"delta": {}, "finish_reason": "stop"}]}, {"choices": [], "timings": timings}
-    for step in steps:
-        if not body.get("n_probs"):
-            del step["choices"][0]["logprobs"]
-        if not body.get("timings_per_token"):
-            del step["timings"]
-    stream = "".join(f"data: {json.dumps(chunk)}\n\n" for chunk in (*steps, *end))
-    return [one for chunk in decoder.decode_chunks(stream.encode()) for one in chunk["choices"]]
+from tests.support.llama import build_step, decode_argument, decode_steps
 
 
 async def list_logprobs(*steps):
     choices = await decode_steps(steps, logprobs=True)
     entries = [one for choice in choices for one in choice.get("logprobs", {}).get("content", ())]
     return [(entry["token"], entry["logprob"]) for entry in entries]
-
-
-async def decode_argument(*rows, **timings):
-    """Each row has a token count, a token, and a fragment of the arguments."""
-    rows = [(1, "\n", "{"), *rows, (50, "\n", '"'), (54, "\n", "}")]
-    steps = [build_step(count, token, arguments=text, **timings) for count, token, text in rows]
-    for step, (_, token, _) in zip(steps, rows, strict=True):
-        if not token:  # It is from a draft.
-            step["choices"][0]["logprobs"] = None
-    choices = await decode_steps(steps)
-    assert not any("logprobs" in choice for choice in choices)
-    calls = [call for choice in choices for call in choice["delta"].get("tool_calls", ())]
-    return json.loads("".join(call["function"]["arguments"] for call in calls))["a"]
 
 
 async def test_character_of_several_tokens_has_no_wrong_logprob():

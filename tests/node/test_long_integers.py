@@ -7,13 +7,18 @@ import pytest
 
 from hearthline.node.engines.chunks import EngineError
 from hearthline.node.engines.schemas.json_schema import resolve_reference
-from tests.node.test_llama_templates import inspect_template
-from tests.node.test_structured_output import build_format, build_tool
 from tests.support.engine_calls import adapt_request, build_request
+from tests.support.llama import inspect_template
+from tests.support.schemas import (
+    JSON_MODE,
+    PROMPT,
+    build_format,
+    build_tool,
+    is_integer_served,
+    rewrite_format,
+)
 from tests.support.scripted_ollama import build_end, build_line
 
-PROMPT = "Cancel order 1234567890123456789."
-JSON_MODE = build_format({})
 BOUNDS = {"minimum": 2 - 2**63, "maximum": 2**63 - 2}
 
 
@@ -21,26 +26,6 @@ def rewrite_argument(schema, prompt=PROMPT):
     tools = [build_tool({"properties": {"a": schema}})]
     body, _ = adapt_request("llama-server", content=prompt, tools=tools)
     return body["tools"][0]["function"]["parameters"]["properties"]["a"]
-
-
-def rewrite_format(schema, prompt=PROMPT):
-    response_format = {"type": "json_schema", "json_schema": {"schema": schema}}
-    body, _ = adapt_request("llama-server", content=prompt, response_format=response_format)
-    root = body["response_format"]["json_schema"]["schema"]
-    return resolve_reference(root, root["anyOf"][0]["$ref"])
-
-
-def is_integer_served(prompt, value, **bounds):
-    response_format = build_format({"type": "integer"} | bounds)
-    _, decoder = adapt_request("ollama", content=prompt, response_format=response_format)
-    lines = [build_line(str(value)), build_end()]
-    try:
-        list(decoder.decode_chunks("".join(f"{json.dumps(line)}\n" for line in lines).encode()))
-    except EngineError as error:
-        if "truncated an integer" not in str(error):
-            raise
-        return False
-    return True
 
 
 @pytest.mark.parametrize(

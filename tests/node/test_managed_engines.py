@@ -23,6 +23,7 @@ from tests.support.commands import run_hearthline
 from tests.support.managed_home import ManagedHome
 from tests.support.sdk import cancel_chat
 from tests.support.waiting import wait_until
+from tests.support.watchdog import has_exited
 
 KINDS = ("llama-server", "vllm", "ollama")
 NODE_IDS = {kind: f"local-node-{index}" for index, kind in enumerate(KINDS)}
@@ -30,12 +31,6 @@ SYSTEM_PYTHON = shutil.which("python3", path=os.defpath)
 CAN_CHANGE_USER = os.geteuid() == 0 and SYSTEM_PYTHON
 ENGINE_USER = "nobody" if CAN_CHANGE_USER else pwd.getpwuid(os.geteuid()).pw_name
 TOOLS = [{"type": "function", "function": {"name": "f"}}]
-
-
-def has_exited(process):
-    with contextlib.suppress(psutil.NoSuchProcess):
-        return process.status() == psutil.STATUS_ZOMBIE
-    return True
 
 
 @pytest.fixture(scope="module")

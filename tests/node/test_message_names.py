@@ -4,8 +4,8 @@ import json
 
 import pytest
 
-from tests.node.test_llama_templates import inspect_template
 from tests.support.engine_calls import adapt_request, build_request
+from tests.support.llama import inspect_template
 
 
 @pytest.mark.parametrize("kind", ["llama-server", "ollama", "vllm"])

@@ -6,8 +6,8 @@ from unittest.mock import AsyncMock, patch
 import pytest
 
 from hearthline.node.engines.health import HealthMonitor
-from tests.node.test_watchdog import create_managed_home
 from tests.support.node import FULL_WATTS, build_engine_config, run_in_virtual_time
+from tests.support.watchdog import create_managed_home
 
 
 @pytest.mark.parametrize("failing_method", ["fetch_limits", "load_model", None])

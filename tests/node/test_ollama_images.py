@@ -1,49 +1,12 @@
 """No image reaches Ollama as another tenant's bytes, or in a format that crashes its runner."""
 
-import base64
-import io
-import json
-import random
-
 import pytest
-from PIL import Image
 
-from hearthline.node.engines.adapters import create_adapter
 from hearthline.node.engines.chunks import EngineError
-from tests.support.engine_calls import build_request, encode_response, serve_script
-from tests.support.node import build_engine_config
+from tests.support.ollama import PNG, adapt_image, create_vision_adapter, encode_image
 
-
-def encode_image(image_format, mode="RGB", **options):
-    output, image = io.BytesIO(), Image.frombytes("RGB", (8, 8), random.Random(1).randbytes(192))
-    image.convert(mode).save(output, image_format, **options)
-    return output.getvalue()
-
-
-PNG = encode_image("PNG")
 CORRUPT_PNG = b"\x89PNG\r\n\x1a\n\0\0\0\rIHDR\0\0\0\0IEND\xaeB`\x82"
 WEBP = b"RIFF\0\0\0\0WEBPVP8 "
-
-
-async def create_vision_adapter(has_projector=True):
-    reply = {"version": "0.24.0", "capabilities": ["vision"], "model_info": {}}
-    if has_projector:
-        reply["projector_info"] = {"general.architecture": "clip"}
-
-    async def respond(body, writer):
-        writer.write(encode_response(200, json.dumps(reply).encode()))
-
-    async with serve_script(respond) as url:
-        adapter = create_adapter(build_engine_config(kind="ollama", url=url))
-        await adapter.fetch_limits()
-    return adapter
-
-
-def adapt_image(adapter, image, text="Hi", **fields):
-    url = f"data:image/png;base64,{base64.b64encode(image).decode()}"
-    parts = [{"type": "text", "text": text}, {"type": "image_url", "image_url": {"url": url}}]
-    body, _ = adapter.adapt_request(build_request(parts, **fields))
-    return base64.b64decode(body["messages"][0]["images"][0])
 
 
 async def test_only_one_tenants_copies_of_an_image_are_equal():

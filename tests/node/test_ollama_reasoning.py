@@ -3,15 +3,9 @@
 import pytest
 
 from hearthline.protocol.messages import StopReason
-from tests.node.test_structured_output import build_format
+from tests.support.ollama import CONVERSATION, PATTERN_FORMAT, generate_without_reasoning
+from tests.support.schemas import build_format
 from tests.support.scripted_ollama import build_end, build_line, join_content, serve_ollama
-
-PATTERN_FORMAT = build_format({"type": "string", "pattern": "^[A-Z]{2}[a-z]+$"}, strict=True)
-CONVERSATION = [{"role": role, "content": "Text"} for role in ("user", "assistant", "user")]
-
-
-def generate_without_reasoning(request):
-    return [build_line('"Paris"' if "messages" in request else '"PAris"'), build_end()]
 
 
 def generate_with_reasoning(request):

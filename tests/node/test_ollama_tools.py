@@ -5,8 +5,9 @@ import json
 import pytest
 
 from hearthline.node.engines.chunks import EngineError
-from tests.node.test_structured_output import build_tool
 from tests.support.engine_calls import adapt_request
+from tests.support.ollama import fetch_answer
+from tests.support.schemas import build_tool
 from tests.support.scripted_ollama import (
     build_end,
     build_line,
@@ -78,17 +79,6 @@ def build_call_lines(name, value, parsed_value):
         build_line("<tool_call>\n", content=""),
         build_line(text, content="", tool_calls=[call]),
         build_line("\n</tool_call>\n", content=""),
-    ]
-
-
-async def fetch_answer(lines, parser=None, **fields):
-    async with serve_ollama(lambda _: [*lines, build_end()], parser) as run_request:
-        recorder = await run_request(tools=[build_tool({})], **fields)
-    calls = [
-        call["function"] for delta in list_deltas(recorder) for call in delta.get("tool_calls", ())
-    ]
-    return join_content(recorder), [
-        (call["name"], json.loads(call["arguments"])["a"]) for call in calls
     ]
 
 

@@ -1,29 +1,25 @@
 """The grammar excludes no valid value silently: it is wider, or the check fails the answer."""
 
 import json
-import re
 
 import pytest
 
 from hearthline.node.engines.chunks import EngineError
 from hearthline.node.engines.schemas.structured_output import OutputSchemas
-from tests.node.test_schema_alternatives import find_refusal
-from tests.node.test_structured_output import build_format, build_tool, get_engine_schema, get_root
 from tests.support.engine_calls import adapt_request
+from tests.support.schemas import (
+    allows_string,
+    build_format,
+    build_tool,
+    find_refusal,
+    rewrite_schema,
+)
 from tests.support.scripted_ollama import build_end, build_line, join_content, serve_ollama
 
 BOOLEAN = {"type": "boolean"}
 CODE = {"type": "string", "pattern": "^a(bc)+d$"}
 OPEN_OBJECT = {"properties": {"größe": CODE}, "additionalProperties": BOOLEAN}
 OPEN_TUPLE = {"prefixItems": [BOOLEAN], "items": {"type": "string"}}
-
-
-def rewrite_schema(schema, **settings):
-    return get_root(get_engine_schema("llama-server", build_format(schema, **settings)))
-
-
-def allows_string(text, strict, **keywords):
-    return bool(re.fullmatch(rewrite_schema(keywords, strict=strict)["pattern"], text))
 
 
 @pytest.mark.parametrize("schema", [{"required": ["id"]}, {"properties": {}}])

@@ -8,8 +8,8 @@ import pytest
 
 from hearthline.node.state_files import lock_pid_file
 from hearthline.node.watchdog.orphaned_calls import release_orphaned_calls
-from tests.node.test_watchdog import with_busy_home
 from tests.support.node import FULL_WATTS
+from tests.support.watchdog import with_busy_home
 
 
 def start_release(home, pid_path, active_count):

@@ -18,13 +18,13 @@ from hearthline.node.watchdog.enforcer import HANG_TIMEOUT_S, LOAD_TIMEOUT_S, En
 from hearthline.node.watchdog.main import serve_watchdog
 from hearthline.node.watchdog.managed_engine import ManagedEngine
 from hearthline.runtime import Runtime, read_lease_clock
-from tests.node.test_watchdog import WatchedHome
 from tests.support.node import (
     FULL_WATTS,
     build_engine_config,
     build_node_config,
     run_in_virtual_time,
 )
+from tests.support.watchdog import WatchedHome
 
 ENGINE = build_engine_config(kind="ollama", model_path=Path("model"))
 

@@ -15,14 +15,13 @@ from hearthline.protocol.messages import (
     Finish,
     Grant,
     Prefix,
-    Priority,
     Pull,
     StopReason,
 )
 from tests.support.node import with_home
+from tests.support.node_scheduling import FLEX
 
 LONG = {"prompt_tokens": 4000, "time_left_ms": 12_000}
-FLEX = {"prompt_tokens": 0, "priority": Priority.FLEX, "queue_ms": 30_000}
 
 
 def start_flex(home, prompt_tokens=10):

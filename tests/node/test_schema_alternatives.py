@@ -12,36 +12,19 @@ import pytest
 from hearthline.node.engines.chunks import EngineError
 from hearthline.node.engines.schemas.grammar_patterns import PatternTranslator
 from hearthline.node.engines.schemas.json_schema import SchemaChecker, SchemaError
-from tests.node.test_structured_output import KINDS, build_format, build_tool, get_engine_schema
-from tests.support.api import build_chunk_fields
 from tests.support.engine_calls import adapt_request
+from tests.support.schemas import (
+    AMOUNT,
+    DIGITS,
+    KINDS,
+    build_format,
+    build_object,
+    find_refusal,
+    find_refusal_beside_date,
+    get_engine_schema,
+)
 
-DIGITS = {"type": "string", "pattern": "^[0-9]+$"}
 NUMBERED = {"type": "string", "pattern": "[0-9]"}
-AMOUNT = {"type": "number", "maximum": 1}
-
-
-def build_object(**properties):
-    return {"properties": properties, "required": list(properties), "additionalProperties": False}
-
-
-def find_refusal(schema, text, is_tool=False, **settings):
-    """Return the agent's error for the answer `text`, or None."""
-    fields, delta = {"response_format": build_format(schema, **settings)}, {"content": text}
-    if is_tool:
-        fields = {"tools": [build_tool(schema, **settings)]}
-        delta = {"tool_calls": [{"index": 0, "function": {"name": "f", "arguments": text}}]}
-    _, decoder = adapt_request("llama-server", **fields)
-    chunks = build_chunk_fields(delta), build_chunk_fields({}, "stop")
-    try:
-        list(
-            decoder.decode_chunks(
-                b"".join(b"data: %b\n\n" % json.dumps(chunk).encode() for chunk in chunks)
-            )
-        )
-    except EngineError as error:
-        return str(error)
-    return None
 
 
 def test_value_of_one_alternatives_grammar_does_not_pass_as_an_alternative_with_a_pattern():
@@ -111,12 +94,6 @@ def test_alternatives_that_the_grammar_separates_are_served(keyword, alternative
     schema["$defs"] = {"B": build_object(a={"const": 2}, b=DIGITS)}
     text = json.dumps({"value": value, "amount": 1})
     assert find_refusal(schema, text, is_tool, strict=True) is None
-
-
-def find_refusal_beside_date(keyword, is_tool):
-    alternatives = [{"format": "date"}, {"maxLength": 1}, {"enum": ["none"]}, DIGITS]
-    schema = build_object(value={keyword: alternatives}, amount=AMOUNT)
-    return find_refusal(schema, '{"value": "12", "amount": 1}', is_tool, strict=True)
 
 
 @pytest.mark.parametrize("keyword", ["anyOf", "oneOf"])

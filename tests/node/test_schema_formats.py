@@ -14,20 +14,16 @@ from hypothesis import strategies as st
 from hearthline.node.engines.chunks import EngineError
 from hearthline.node.engines.schemas.json_formats import GRAMMAR_PATTERNS
 from hearthline.node.engines.schemas.json_schema import SchemaChecker
-from tests.node.test_schema_alternatives import find_refusal
-from tests.node.test_structured_output import (
+from tests.support.engine_calls import adapt_request
+from tests.support.schemas import (
     KINDS,
     build_format,
     build_tool,
+    find_refusal,
     get_engine_schema,
+    get_grammar_pattern,
     get_root,
 )
-from tests.support.engine_calls import adapt_request
-
-
-def get_grammar_pattern(name):
-    response_format = build_format({"type": "string", "format": name}, strict=True)
-    return get_root(get_engine_schema("llama-server", response_format))["pattern"]
 
 
 @pytest.mark.parametrize(

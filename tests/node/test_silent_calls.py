@@ -10,9 +10,9 @@ from hearthline.node.engine_record import EngineRecord
 from hearthline.node.engines.client import HttpEngine
 from hearthline.node.engines.connection import EngineConnection
 from hearthline.router.requests.stalls import STALL_TIMEOUT_S, TOOL_STALL_TIMEOUT_S
-from tests.node.test_engine_fields import TOOLS
 from tests.support.engine_calls import build_request, encode_stream
 from tests.support.node import build_engine_config, with_home
+from tests.support.schemas import TOOLS
 
 PREFILL = {"choices": [], "prompt_progress": {"total": 31, "processed": 31}}
 TEXT = {"choices": [{"delta": {"content": "Hi"}}]}

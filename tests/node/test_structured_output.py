@@ -17,31 +17,7 @@ from tests.support.engine_calls import (
     read_recording,
     run_request,
 )
-
-KINDS = pytest.mark.parametrize("kind", ["llama-server", "ollama"])
-
-
-def build_format(schema, **settings):
-    return {"type": "json_schema", "json_schema": {"schema": schema} | settings}
-
-
-def build_tool(schema, **settings):
-    return {"type": "function", "function": {"name": "f", "parameters": schema} | settings}
-
-
-def get_engine_schema(kind, response_format):
-    body, _ = adapt_request(kind, response_format=response_format)
-    if kind == "ollama":
-        return body["format"]
-    return body["response_format"].get("json_schema", {}).get("schema")
-
-
-def get_root(schema):
-    """Skip the indirection at the top level."""
-    match schema:
-        case {"anyOf": [{"$ref": reference}]}:
-            return schema["$defs"][reference.rpartition("/")[2]]
-    return schema
+from tests.support.schemas import KINDS, build_format, build_tool, get_engine_schema, get_root
 
 
 @pytest.mark.parametrize("response_format", [{"type": "json_object"}, build_format({})])

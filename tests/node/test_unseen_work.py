@@ -12,7 +12,6 @@ import psutil
 import pytest
 
 from hearthline.node import main as node_main
-from hearthline.node.calls import CallTable
 from hearthline.node.engine_record import EngineRecord, Phase
 from hearthline.node.engines.health import HealthMonitor
 from hearthline.node.engines.ollama.adapter import OllamaAdapter
@@ -20,34 +19,20 @@ from hearthline.node.status import _build_status
 from hearthline.node.watchdog.processes import ExternalEngine
 from hearthline.protocol.messages import Priority, Pull, StopReason
 from hearthline.runtime import Runtime, read_lease_clock
-from tests.node.test_watchdog import WatchedHome, create_managed_home
 from tests.support.node import (
     FULL_WATTS,
     IDLE_WATTS,
     SLOT_WATTS,
-    ScriptedEngine,
     build_engine_config,
     build_node_config,
     run_in_virtual_time,
     with_home,
 )
+from tests.support.node_scheduling import create_calls, with_idle_home
 from tests.support.waiting import wait_until
+from tests.support.watchdog import WatchedHome, create_managed_home
 
 ONE_SLOT_WATTS = 2 * IDLE_WATTS + SLOT_WATTS
-
-
-async def create_idle_home(runtime):
-    home = WatchedHome(runtime)
-    home.start_watchdog()
-    await sleep(1)
-    return home
-
-
-with_idle_home = run_in_virtual_time(create_idle_home)
-
-
-def create_calls(home, gauge=None):
-    return CallTable(ScriptedEngine(), home.engine.record, gauge, home.runtime)
 
 
 def create_gauge(*readings):

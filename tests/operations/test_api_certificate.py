@@ -14,9 +14,9 @@ from hearthline.protocol.addresses import split_address
 from hearthline.protocol.pki.authority import encode_key, generate_key
 from hearthline.protocol.pki.certificates import encode_certificates
 from hearthline.testbed.cluster.ports import LOOPBACK_HOST, PortReservations
-from tests.operations.test_logs import issue_router_credentials
 from tests.support.commands import HEARTHLINE
 from tests.support.operations import run_program
+from tests.support.operator_commands import issue_router_credentials
 from tests.support.waiting import wait_until
 
 

@@ -2,31 +2,17 @@
 
 import asyncio
 import contextlib
-import shutil
 from types import SimpleNamespace
 from unittest.mock import Mock
 
 from hearthline.node import main
-from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.pki.authority import Authority, read_certificate
 from hearthline.protocol.pki.trust import TRUST_FILE
 from hearthline.protocol.pki.trust_cache import attach_trust_cache
 from hearthline.protocol.tls_network import TlsNetwork
 from hearthline.testbed.cluster.ports import LOOPBACK_HOST, PortReservations
 from tests.support.operations import invoke_command
-
-
-def create_authority_with_backup(tmp_path):
-    authority = Authority.create(tmp_path / "authority")
-    for name in ("j1", "j2", "r1"):
-        authority.issue_credentials(tmp_path / name, Identity(Role.ROUTER, name, "denver"))
-    authority.issue_credentials(tmp_path / "home", Identity(Role.NODE, "home", "denver"))
-    return authority.directory, shutil.copytree(authority.directory, tmp_path / "backup")
-
-
-def revoke_router(name, directory, **options):
-    arguments = "revoke", name, "--metro", "denver", "--authority-directory", directory
-    return invoke_command("credentials", *arguments, **options)
+from tests.support.operator_commands import create_authority_with_backup, revoke_router
 
 
 def publish_diverged_lists(tmp_path):

@@ -16,8 +16,8 @@ from hearthline.deployment.fleet_file import FleetFile
 from hearthline.router.config import RouterConfig
 from tests.support.generated_fleet import write_api_certificate
 from tests.support.operations import invoke_command
+from tests.support.operator_commands import EXAMPLE_PATH, regenerate_files
 
-EXAMPLE_PATH = Path(__file__).parents[2] / "deploy/fleet.toml"
 R2_LINE = '  { name = "r2", router_count = 3, enrols_homes = true },\n'
 needs_systemd = pytest.mark.skipif(
     os.geteuid() != 0 or not shutil.which("systemd-analyze"),
@@ -36,22 +36,6 @@ def example_directory(tmp_path_factory):
 @pytest.fixture
 def directory(example_directory, tmp_path):
     return shutil.copytree(example_directory, tmp_path / "fleet")
-
-
-def regenerate_files(directory, old="", new="", *options, exit_code=0):
-    """Return the command's output, and the generated files that it changed."""
-
-    def read_files():
-        paths = filter(Path.is_file, directory.glob("generated/*/**/*"))
-        return {
-            (str(path.relative_to(directory / "generated")), path.read_bytes()) for path in paths
-        }
-
-    path, before = directory / "fleet.toml", read_files()
-    assert old in path.read_text()
-    path.write_text(path.read_text().replace(old, new, 1))
-    result = invoke_command("deploy", "generate", path, *options, exit_code=exit_code)
-    return result.output, {name for name, _ in before ^ read_files()}
 
 
 def load_router(directory, machine_id, index=0):

@@ -12,9 +12,9 @@ from hearthline.deployment import bundle, configs, installer
 from hearthline.replica.config import SupervisorConfig
 from hearthline.replica.credentials import read_alternative_names
 from hearthline.router.config import RouterConfig
-from tests.operations.test_fleet_file import EXAMPLE_PATH, regenerate_files
 from tests.support.generated_fleet import write_api_certificate
 from tests.support.operations import invoke_command
+from tests.support.operator_commands import EXAMPLE_PATH, regenerate_files
 
 
 class MachineModel:

@@ -14,9 +14,7 @@ import uvloop
 
 from hearthline.process import create_loop
 from hearthline.protocol.addresses import split_address
-from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.messages import Ping
-from hearthline.protocol.pki.authority import Authority
 from hearthline.protocol.pki.credentials import (
     CREDENTIAL_FILE,
     ROUTER_HOSTNAME,
@@ -25,6 +23,7 @@ from hearthline.protocol.pki.credentials import (
 )
 from hearthline.protocol.tls_network import TlsNetwork
 from hearthline.testbed.cluster.ports import LOOPBACK_HOST, PortReservations
+from tests.support.operator_commands import issue_router_credentials
 
 
 def test_tcp_health_check_of_the_link_port_logs_no_traceback(create_cluster):
@@ -97,9 +96,3 @@ def test_writes_to_a_link_whose_peer_just_closed_log_nothing(tmp_path, caplog):
     with socket.create_server((LOOPBACK_HOST, 0)) as server:
         uvloop.run(write_until_closed(server), loop_factory=create_loop)
     assert caplog.messages == []
-
-
-def issue_router_credentials(directory):
-    identity = Identity(Role.ROUTER, "router", "denver")
-    Authority.create(directory).issue_credentials(directory / "router", identity)
-    return directory / "router"

@@ -15,6 +15,7 @@ from tests.support.operations import (
     list_home_states,
     read_metrics,
 )
+from tests.support.operator_commands import add_large_canaries
 from tests.support.scripted_engine import STREAM_HEAD, Script, build_stream, serve_scripted_engine
 from tests.support.sdk import expect_error
 from tests.support.waiting import wait_until
@@ -153,16 +154,6 @@ def test_first_entry_keeps_the_models_that_homes_served_without_a_catalogue(tmp_
         administer_cluster(cluster, "model", "add", "new")
         assert [model.id for model in client.models.list()] == [MODEL, "new"]
         assert complete_chat(client)
-
-
-def add_large_canaries(directory, prompt_length):
-    path = directory / "canaries.json"
-    canaries = [{"prompt": str(i).ljust(prompt_length, "a"), "pattern": "."} for i in range(200)]
-    path.write_text(json.dumps(canaries))
-    with start_cluster(directory, node_count=1) as cluster:
-        administer_cluster(cluster, "model", "add", "large", "--canaries", path)
-        lists = json.loads(administer_cluster(cluster, "model", "list", "--json").output)
-    assert len(lists["local"]["models"]["large"]["canaries"]) == 200
 
 
 def test_canaries_may_fill_a_registry_entry(tmp_path):

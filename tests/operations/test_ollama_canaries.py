@@ -4,8 +4,8 @@ import asyncio
 import json
 
 from hearthline.router.audit.evidence import CANARY_TOKENS
-from tests.operations.test_models import invoke_command
 from tests.support.engine_calls import adapt_request, encode_response, serve_script
+from tests.support.operations import invoke_command
 
 
 async def test_canary_is_recorded_with_the_agents_options(tmp_path):

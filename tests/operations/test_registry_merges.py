@@ -23,41 +23,18 @@ from hearthline.store import keys
 from hearthline.store.interface import Transaction
 from hearthline.store.values import encode_value
 from hearthline.testbed.simulator.database import MemoryDatabase
+from tests.support.registry_merges import (
+    FIRST_HASH,
+    OLD_HASH,
+    SECOND_HASH,
+    apply_change,
+    copy_entries,
+    create_caches,
+    list_valid_keys,
+    modify_cache,
+    replicate_caches,
+)
 from tests.support.simulator import MemoryStore
-
-OLD_HASH, FIRST_HASH, SECOND_HASH = map(hash_secret, ("old", "first", "second"))
-
-
-def modify_cache(cache, modify, now):
-    for entry in cache.plan_changes(modify, now, is_repeat=False):
-        cache.set_entry(entry)
-
-
-def apply_change(cache, change, now):
-    modify_cache(cache, lambda registry: change.apply(registry, now), now)
-
-
-def copy_entries(source, target):
-    for shard in source.shards:
-        for entry in shard.values():
-            target.merge_remote(entry)
-
-
-def replicate_caches(caches):
-    for source, target in [*itertools.permutations(caches, 2)] * 2:
-        copy_entries(source, target)
-    assert all(cache.digests == caches[0].digests for cache in caches)
-
-
-def create_caches(count=2):
-    caches = [RegistryCache() for _ in range(count)]
-    for cache in caches:
-        apply_change(cache, changes.CreateTenant("a"), 1.0)
-    return caches
-
-
-def list_valid_keys(cache):
-    return {key_hash for key_hash, key in cache.registry.api_keys.items() if not key.is_revoked}
 
 
 def test_rotation_revokes_an_earlier_key_that_its_metro_missed_and_keeps_a_later_one():

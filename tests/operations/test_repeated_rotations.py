@@ -3,8 +3,7 @@
 import pytest
 
 from hearthline.registry.changes import AddKey, CreateTenant, Registry
-
-OLD_HASH, ROTATED_HASH, LATER_HASH = (digit * 64 for digit in "abc")
+from tests.support.registry_merges import LATER_HASH, OLD_HASH, ROTATED_HASH
 
 
 @pytest.mark.parametrize("has_rotation", [False, True])

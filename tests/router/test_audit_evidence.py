@@ -8,12 +8,9 @@ from tokenizers import Tokenizer, models, pre_tokenizers
 
 from hearthline.protocol.events import TokenCounts
 from hearthline.registry.models import Canary, Model
-from hearthline.router.audit.evidence import Answer, find_anomaly, has_diverged, score_text
+from hearthline.router.audit.evidence import find_anomaly, has_diverged, score_text
 from hearthline.router.audit.token_counter import TokenCounter
-
-REQUEST = {"model": "m", "messages": [{"role": "user", "content": "word " * 1000}]}
-ANSWER = Answer(REQUEST, "word " * 100, TokenCounts(1030, 101), duration_s=1.0)
-RECOUNT = TokenCounts(1000, 100)
+from tests.support.router_parts import ANSWER, RECOUNT, REQUEST
 
 
 @pytest.mark.parametrize(

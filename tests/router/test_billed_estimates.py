@@ -13,7 +13,7 @@ from hearthline.router.requests import prompt_tokens
 from hearthline.router.requests.attempt import Attempt
 from hearthline.router.requests.outcomes import Progress, settle_request
 from hearthline.router.requests.prompt_tokens import estimate_billed_tokens
-from tests.router.test_node_input import connect_node, fleet  # noqa: F401
+from tests.support.router_parts import connect_node, estimate_request, fleet  # noqa: F401
 
 # With the count of Llama 3's tokenizer.
 TEXTS = {
@@ -64,11 +64,6 @@ def test_only_an_answers_reasoning_is_left_out(role, expected_count):
     request = {"model": "model", "messages": messages}
     prompt = build_prompt("tenant", request, msgspec.json.encode(request))
     assert estimate_billed_tokens(prompt) == expected_count
-
-
-def estimate_request(content="Hi", role="user", **fields):
-    request = {"model": "model", "messages": [{"role": role, "content": content}]} | fields
-    return estimate_billed_tokens(build_prompt("tenant", request, msgspec.json.encode(request)))
 
 
 def test_cancelled_prompt_of_1000_words_costs_over_100_tokens():

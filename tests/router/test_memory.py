@@ -6,11 +6,7 @@ import weakref
 import pytest
 
 from hearthline.router.memory import collect_excess_garbage
-
-
-class Cycle:
-    def __init__(self):
-        self.itself = self
+from tests.support.router_parts import Cycle
 
 
 @pytest.fixture

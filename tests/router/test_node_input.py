@@ -8,44 +8,21 @@ import pytest
 
 from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.events import MAX_OUTPUT_BYTES, Chunk
-from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.messages import (
-    PROTOCOL_VERSION,
     Cached,
     Events,
-    GpuInfo,
     Grant,
-    Hello,
     Prefix,
     StopReason,
 )
-from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.requests.attempt import Attempt
-from hearthline.runtime import Runtime
-from tests.support.mock_node import IDLE_STATES
+from tests.support.router_parts import (
+    MODEL,
+    connect_node,
+    fleet,  # noqa: F401
+)
 
-MODEL = "model"
 PREFIX = Prefix(fingerprint=7, token_count=500)
-
-
-class RecordingLink:
-    peer = Identity(Role.NODE, "home", "denver")
-
-    def send(self, message):
-        self.last_message = message
-
-
-@pytest.fixture
-def fleet():
-    return Fleet("denver", Runtime(), prefix_affinity=True)
-
-
-def connect_node(fleet, gpu_count=1, **fields):
-    node = fleet.accept_link(RecordingLink())
-    gpus = [GpuInfo(MODEL, 32_768, 8)] * gpu_count
-    states = IDLE_STATES * gpu_count
-    node.handle_message(Hello(PROTOCOL_VERSION, PROTOCOL_VERSION, gpus, states, **fields))
-    return node
 
 
 async def test_output_limit_applies_to_chunks_as_reencoded(fleet):

@@ -1,21 +1,10 @@
 """The router refuses only a prompt that certainly exceeds the context."""
 
-import json
-
 import pytest
 
-from hearthline.router.admission.control import check_context
-from hearthline.router.placement.prompts import build_prompt
+from tests.support.router_parts import check_messages
 
-CONTEXT_TOKENS = 16_384
 RUSSIAN = "Правительство рассматривает предложения по изменению законодательства. "
-
-
-def check_messages(*messages):
-    request = {"model": "model", "messages": list(messages)}
-    prompt = build_prompt("tenant", request, json.dumps(request).encode())
-    assert prompt.token_count > 2 * CONTEXT_TOKENS
-    return check_context(prompt, CONTEXT_TOKENS)
 
 
 @pytest.mark.parametrize(

@@ -6,13 +6,14 @@ import contextlib
 import pytest
 
 from hearthline.testbed.simulator.network import cut_routes
-from tests.simulator.test_overlap import (
+from tests.support.simulation.failover import (
     cut_journal_routes,
     list_busy_homes,
     measure_overlap_s,
+    run_on_slow_journal,
     start_long_request,
 )
-from tests.support.simulator import METRO, create_cluster, make_call
+from tests.support.simulator import METRO, create_cluster
 
 
 def test_fenced_router_does_not_count_as_the_missing_adopter(monkeypatch):
@@ -34,28 +35,6 @@ def test_fenced_router_does_not_count_as_the_missing_adopter(monkeypatch):
             assert busy_home is not home
 
     cluster.scheduler.run(partition_in_two_steps())
-
-
-def run_on_slow_journal(delays_s, fault, seed=1):
-    """Each of `delays_s` lasts for 20 s. Return the number of runs, and a fetch's error code."""
-    cluster = create_cluster(seed=seed)
-    owner_id, _, absent_id = cluster.routers
-    cut_hosts = [home.host for home in cluster.homes.values() if fault == "cut"]
-
-    async def delay_journal():
-        record, _ = await start_long_request(cluster, owner_id)
-        if not cut_hosts:
-            await getattr(cluster, fault)("router", absent_id)
-        with cut_routes(cluster.hosts[absent_id], cut_hosts):
-            await asyncio.sleep(10)
-            for delay_s in (*delays_s, 0):
-                delay_s_by_host = dict.fromkeys(cluster.routers, delay_s)
-                cluster.journals[METRO].reply_delay_s_by_host.update(delay_s_by_host)
-                await asyncio.sleep(20)
-        return await make_call(cluster, record, "fetch", owner_id, 1)
-
-    call = cluster.scheduler.run(delay_journal())
-    return len(cluster.collect_history(0, [], []).engine_runs), call.error_code
 
 
 @pytest.mark.parametrize("delays_s", [[0.9] * 4, [2.5] * 4, [7] * 4, [2, 6, 15, 15], [6, 0, 6, 0]])

@@ -12,8 +12,8 @@ from hearthline.router.requests.blame import Blame
 from hearthline.router.requests.outcomes import was_refused
 from hearthline.testbed.outcomes import get_status
 from hearthline.testbed.simulator.network import cut_routes
-from tests.simulator.test_blame import intercept_runs
-from tests.simulator.test_forwarding import (
+from tests.support.simulation.blame import intercept_runs
+from tests.support.simulation.forwarding import (
     ENTRY_ROUTER,
     create_fleet,
     create_requests,

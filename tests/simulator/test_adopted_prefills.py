@@ -5,29 +5,9 @@ import asyncio
 import pytest
 
 from hearthline.node import attempts
-from tests.simulator.test_bills import count_received_tokens, submit
+from tests.support.simulation.bills import count_received_tokens, submit
+from tests.support.simulation.failover import follow_moved_prefill
 from tests.support.simulator import create_cluster, make_call
-
-
-def follow_moved_prefill(*, is_home_lost):
-    cluster = create_cluster()
-    owner, other, _ = cluster.routers.values()
-
-    async def follow_request():
-        await cluster.wait_until_ready()
-        record = await submit(cluster, owner.host.name, is_background=True, prompt_tokens=30_000)
-        (request,) = owner.router.requests.by_id.values()
-        home = cluster.homes[request.state.record.node_id]
-        call = asyncio.ensure_future(make_call(cluster, record, "resume", other.host.name, None, 0))
-        owner.process.start_task(owner.router.stop())
-        await asyncio.sleep(2.5)
-        if is_home_lost:
-            home.host.is_partitioned = True
-        else:
-            home.panel.set_budget(0)
-        return await call
-
-    return cluster.scheduler.run(follow_request())
 
 
 def test_stream_carries_the_next_attempt_if_an_adopted_one_had_no_token():

@@ -1,37 +1,24 @@
 """Audits over minutes of simulated traffic."""
 
 import asyncio
-import json
 
 import pytest
 from msgspec.structs import replace
 
 from hearthline.registry.models import Model
 from hearthline.testbed.outcomes import get_status
-from hearthline.testbed.scenario import Event, GpuClass, Metro, Tenant
+from hearthline.testbed.scenario import Event, GpuClass, Metro
 from tests.support.background_requests import submit_background
+from tests.support.simulation.audits import (
+    TENANTS,
+    corrupt_home,
+    create_one_slot_cluster,
+    find_fastest_home,
+    inflate_customers_prompt,
+    run_overload,
+    truncate_answer,
+)
 from tests.support.simulator import METRO, create_cluster, create_request, run_requests
-
-TENANTS = (Tenant("tenant"), Tenant("other"))
-
-
-def truncate_answer(request):
-    request["fake_output_tokens"] = 1
-
-
-def inflate_customers_prompt(request):
-    if "fake_label" in request:
-        request["messages"][0]["content"] *= 9
-
-
-def corrupt_home(home, edit_request):
-    for engine in home.engines:
-
-        def start_run(body, connection, start_run=engine.start_run):
-            edit_request(request := json.loads(body))
-            start_run(json.dumps(request).encode(), connection)
-
-        engine.start_run = start_run
 
 
 def run_traffic(cluster, corrupted_ids=(), edit_request=None, tenant_count=2):
@@ -52,12 +39,6 @@ def run_traffic(cluster, corrupted_ids=(), edit_request=None, tenant_count=2):
         for index, request in enumerate(requests)
     ]
     return run_requests(cluster, requests, corrupt_homes), quarantined_ids
-
-
-def find_fastest_home(cluster):
-    return max(
-        cluster.homes, key=lambda key: cluster.homes[key].engines[0].config.prefill_tokens_per_s
-    )
 
 
 @pytest.mark.parametrize(
@@ -140,11 +121,6 @@ def test_log_does_not_quote_the_answer_to_a_canary(caplog):
     assert all(reason.endswith("the last began [...]") for reason in reasons)
 
 
-def create_one_slot_cluster(seed):
-    gpu_class = GpuClass("small", 1.0, 1, 3000, 50, 0.1, 50, 40)
-    return create_cluster(audits=True, gpu_classes=(gpu_class,), seed=seed, duration_s=200)
-
-
 def create_overload():
     """Each request holds a slot for 4 s, and they arrive at ten times the capacity."""
     return [create_request(index, 4000 + 100 * index, 200, 100) for index in range(1200)]
@@ -173,34 +149,6 @@ def test_overload_quarantines_a_failed_home_only_if_another_passes(corrupted_cou
     run_requests(cluster, create_overload(), corrupt_homes)
     assert quarantined_ids == [node_ids if corrupted_count == 1 else []] * 3
     assert any(suspensions) == (corrupted_count == 4)
-
-
-def run_overload(is_bad_home_busy, seed=0):
-    """Corrupt one of four homes whose only slots are held for 100 s.
-
-    Return it, and each router's quarantined homes and withheld homes.
-    """
-    cluster = create_one_slot_cluster(seed)
-    node_id, quarantined_ids, withheld_ids = next(iter(cluster.homes)), [], []
-
-    def truncate_selected_answer(request):
-        if "fake_label" not in request:
-            truncate_answer(request)
-        elif not is_bad_home_busy:
-            request["metadata"]["fake_output_tokens"] = "20"
-
-    async def corrupt_home_in_overload():
-        await asyncio.sleep(5)
-        corrupt_home(cluster.homes[node_id], truncate_selected_answer)
-        await asyncio.sleep(70)
-        for server in cluster.routers.values():
-            quarantined_ids.append(sorted(server.router.auditor.quarantines.by_home))
-            gpus = server.router.auditor.list_audited_gpus()
-            withheld_ids.append([gpu.node.node_id for gpu in gpus if gpu.is_withheld])
-
-    requests = [create_request(index, 12_000 + 730 * index, 5000, 100) for index in range(100)]
-    run_requests(cluster, requests, corrupt_home_in_overload)
-    return node_id, quarantined_ids, withheld_ids
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -11,7 +11,7 @@ from hearthline.router.requests import table
 from hearthline.router.rpc.peers import Peers
 from hearthline.store import keys
 from hearthline.testbed.history import RequestRecord
-from tests.simulator.test_bills import (
+from tests.support.simulation.bills import (
     ENTRY_ROUTER,
     OWNER_ROUTER,
     TOKEN_COUNT,
@@ -21,7 +21,7 @@ from tests.simulator.test_bills import (
     stop_router,
     submit,
 )
-from tests.simulator.test_late_receipts import OTHER_ROUTER, check_bill
+from tests.support.simulation.receipts import OTHER_ROUTER, check_bill
 from tests.support.simulator import METRO, make_call
 
 

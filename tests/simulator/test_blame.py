@@ -1,16 +1,19 @@
 """A request that crashes engines, and a home that refuses everything, harm nobody else."""
 
 import asyncio
-from collections import Counter
 
-import msgspec
 import pytest
 from msgspec.structs import replace
 
 from hearthline.protocol.messages import StopReason
 from hearthline.testbed.outcomes import get_last_call, get_status
 from hearthline.testbed.scenario import Metro
-from hearthline.testbed.simulator.engine import SimulatedEngine
+from tests.support.simulation.blame import (
+    create_bad_request,
+    intercept_runs,
+    report_crash,
+    split_records,
+)
 from tests.support.simulator import (
     METRO,
     create_cluster,
@@ -19,42 +22,6 @@ from tests.support.simulator import (
     run_requests,
     submit_request,
 )
-
-
-def create_bad_request(index, arrival_ms, tenant):
-    request = create_request(index, arrival_ms, 20, 50)
-    return replace(request, label=f"bad{index}", row=replace(request.row, tenant=tenant))
-
-
-def intercept_runs(monkeypatch, handle_run):
-    """`handle_run` returns whether it has dealt with the run. Returns the count of each label."""
-    start_run, run_counts = SimulatedEngine.start_run, Counter()
-
-    def start_intercepted_run(engine, body, connection):
-        label = msgspec.json.decode(body).get("fake_label", "")
-        run_counts[label] += 1
-        if not handle_run(engine, label, connection):
-            start_run(engine, body, connection)
-
-    monkeypatch.setattr(SimulatedEngine, "start_run", start_intercepted_run)
-    return run_counts
-
-
-def report_crash(engine):
-    """Classify the crash as an agent's HTTP client does, which the simulator replaces."""
-    outputs = list(engine.outputs.values())
-    has_prefill = not all(output.record.token_count for output in outputs)
-    for output in outputs:
-        has_other_cause = has_prefill and output.record.token_count
-        reason = StopReason.SHARED_CRASH if has_other_cause else StopReason.ENGINE_CRASHED
-        output.connection.refuse(reason, "killed by the test")
-    engine.kill()
-
-
-def split_records(run):
-    assert (run.violations, run.leaks) == ([], {})
-    bad = [record for record in run.history.requests if record.label.startswith("bad")]
-    return bad, [record for record in run.history.requests if record not in bad]
 
 
 @pytest.mark.parametrize("crash_delay_s", [0, 0.25], ids=["in prefill", "in decoding"])

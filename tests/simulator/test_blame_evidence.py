@@ -8,10 +8,8 @@ from msgspec.structs import replace
 
 from hearthline.protocol.messages import StopReason
 from hearthline.router.requests.state import SECOND_OPINION_TIMEOUT_S
-from hearthline.testbed.history import Call, RequestRecord
-from hearthline.testbed.load.transport import CallRecorder
 from hearthline.testbed.scenario import Metro
-from tests.simulator.test_blame import intercept_runs, report_crash
+from tests.support.simulation.blame import intercept_runs, report_crash, submit_labelled_request
 from tests.support.simulator import METRO, create_cluster, create_request, make_call, submit_request
 
 
@@ -142,19 +140,9 @@ async def occupy_home(cluster, router_id, free_id, busy_id, output_tokens, *, sl
     await cluster.wait_until_ready()
     fleet.set_withheld(free_id, "test", True)
     while len(engine.outputs) < (slot_count or engine.config.slots):
-        await submit_background(cluster, router_id, create_request(1, 0, output_tokens))
+        await submit_labelled_request(cluster, router_id, create_request(1, 0, output_tokens))
         await asyncio.sleep(0.3)
     fleet.set_withheld(free_id, "test", False)
-
-
-async def submit_background(cluster, router_id, request, **options):
-    call = Call("submit", router_id, cluster.runtime.get_wall_time())
-    record = RequestRecord(request.label, METRO, "tenant", 1, 1, False, 0, 0, calls=[call])
-    recorder = CallRecorder(record, call, cluster.runtime.get_wall_time)
-    await cluster.transport.submit(
-        router_id, request, request.label, recorder, is_background=True, **options
-    )
-    return record
 
 
 def test_flex_request_returns_to_its_restarted_home_while_the_other_has_a_stream(monkeypatch):
@@ -163,7 +151,7 @@ def test_flex_request_returns_to_its_restarted_home_while_the_other_has_a_stream
 
     async def run_script():
         await occupy_home(cluster, router_id, crashing_id, busy_id, 7000, slot_count=1)
-        record = await submit_background(
+        record = await submit_labelled_request(
             cluster, router_id, replace(create_request(), is_flex=True)
         )
         return await make_call(cluster, record, "fetch", router_id, 30)

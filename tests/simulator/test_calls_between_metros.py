@@ -10,8 +10,13 @@ from hearthline.protocol.request_ids import parse_metro
 from hearthline.store.interface import StoreUnavailableError
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.scenario import Metro
-from tests.simulator.test_forwarding import ENTRY_ROUTER, create_fleet, create_requests, submit_once
 from tests.support.journal_simulation import call_router
+from tests.support.simulation.forwarding import (
+    ENTRY_ROUTER,
+    create_fleet,
+    create_requests,
+    submit_once,
+)
 from tests.support.simulator import METRO, create_cluster, make_call, submit_request
 
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from hearthline.protocol.messages import StopReason
 from hearthline.testbed.simulator import cluster as cluster_module
 from hearthline.testbed.simulator.engine import SimulatedEngine
-from tests.known_issues.test_core_finds import (
+from tests.support.simulation.requests import (
     create_metro,
     get_error_code,
     record_call,

@@ -6,10 +6,16 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.testbed.outcomes import get_last_call, get_status
-from hearthline.testbed.scenario import Engines, GpuClass, Metro
-from tests.simulator.test_bills import submit
-from tests.simulator.test_blame import create_bad_request, report_crash, split_records
-from tests.simulator.test_blame_evidence import submit_background
+from hearthline.testbed.scenario import Engines, Metro
+from tests.support.simulation.bills import submit
+from tests.support.simulation.blame import (
+    GPU_CLASS,
+    create_bad_request,
+    create_metro,
+    report_crash,
+    split_records,
+    submit_labelled_request,
+)
 from tests.support.simulator import (
     METRO,
     create_cluster,
@@ -18,13 +24,6 @@ from tests.support.simulator import (
     run_requests,
     submit_request,
 )
-
-GPU_CLASS = GpuClass("test", 1.0, 12, 8000, 30, 0.0, 50, 25)
-
-
-def create_metro(node_count):
-    metro = Metro(METRO, nodes=node_count, routers=1)
-    return create_cluster(metros=(metro,), gpu_classes=(GPU_CLASS,))
 
 
 async def crash_at_tokens(cluster, token_counts):
@@ -127,7 +126,7 @@ def test_flex_request_that_two_crashes_hit_completes_beside_interactive_work():
     async def run_script():
         await cluster.wait_until_ready()
         request = replace(create_request(1, output_tokens=600), is_flex=True)
-        record = await submit_background(cluster, router_id, request)
+        record = await submit_labelled_request(cluster, router_id, request)
         for delay_s in (3, 10):
             await asyncio.sleep(delay_s)
             await restart_engine(cluster, home_id)

@@ -6,7 +6,7 @@ import pytest
 
 from hearthline.testbed.plan import LinkState
 from hearthline.testbed.scenario import GpuClass, Links, Metro
-from tests.simulator.test_bills import OWNER_ROUTER, submit
+from tests.support.simulation.bills import OWNER_ROUTER, submit
 from tests.support.simulator import METRO, create_cluster
 
 

@@ -1,7 +1,5 @@
 """A light tenant beside a heavy one, and the queues of moved and flex work, in virtual time."""
 
-from pathlib import Path
-
 import pytest
 from msgspec.structs import replace
 
@@ -16,27 +14,11 @@ from hearthline.testbed.scenario import (
     Journal,
     Metro,
     Tenant,
-    load_scenario,
 )
-from hearthline.testbed.simulator.configs import SimulationSettings
-from hearthline.testbed.simulator.runner import simulate_scenario
+from tests.support.simulation.limits import LIGHT, simulate_tenants
 from tests.support.simulator import METRO, create_cluster, create_request, run_requests
 
-REALISTIC = load_scenario(Path(__file__).parents[2] / "scenarios" / "heavy-tenants.toml")
-LIGHT = Tenant("light", requests_per_s=2, prompt_tokens=300, output_tokens=60)
 UNIFORM_GPUS = (GpuClass("uniform", 1, 4, 4000, 60, 0.05, 50, 40),)
-
-
-def simulate_tenants(*tenants, duration_s=16, **changes):
-    """Return the figures of each tenant on 12 homes with realistic engines."""
-    metros = (Metro(METRO, nodes=12, routers=2),)
-    scenario = replace(REALISTIC, metros=metros, tenants=tenants, duration_s=duration_s, warmup_s=1)
-    report = simulate_scenario(
-        replace(scenario, **changes), SimulationSettings(token_interval_s=0.5)
-    )
-    assert report["violations"] == []
-    assert all(each["accepted"] == each["completed"] for each in report["per_tenant"].values())
-    return report["per_tenant"]
 
 
 def create_flex_requests(tenant, count, arrival_ms=0, **fields):

@@ -12,13 +12,13 @@ from hearthline.registry.changes import AddKey, RevokeKey
 from hearthline.store import keys
 from hearthline.store.interface import Entry, StoreUnavailableError, Transaction
 from hearthline.testbed.simulator.database import MemoryDatabase
-from tests.simulator.test_registry_staleness import (
+from tests.support.journal_simulation import run_script
+from tests.support.simulation.restores import (
     KEY_HASH,
     check_key,
     commit_change,
     restore_database,
 )
-from tests.support.journal_simulation import run_script
 from tests.support.simulator import METRO, MemoryStore, create_cluster
 
 FOREIGN_KEY = "hl-staging"

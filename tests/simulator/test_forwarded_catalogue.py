@@ -7,7 +7,7 @@ import pytest
 from hearthline.registry.models import Model
 from hearthline.router import capabilities
 from hearthline.router.requests.idempotency import LookupBudget
-from tests.simulator.test_forwarding import (
+from tests.support.simulation.forwarding import (
     ENTRY_ROUTER,
     create_fleet,
     create_requests,

@@ -3,11 +3,10 @@
 import asyncio
 
 import pytest
-from msgspec.structs import replace
 
 from hearthline.router.lookup.resolver import Resolver
 from hearthline.testbed.simulator.network import cut_routes
-from tests.simulator.test_bills import (
+from tests.support.simulation.bills import (
     ENTRY_ROUTER,
     OWNER_ROUTER,
     TOKEN_COUNT,
@@ -15,40 +14,15 @@ from tests.simulator.test_bills import (
     run_and_read_bills,
     submit,
 )
-from tests.simulator.test_late_receipts import (
+from tests.support.simulation.receipts import (
     LONG_TOKEN_COUNT,
     OTHER_ROUTER,
     check_bill,
-    find_running_request,
+    cut_entry_from_owner,
+    emulate_older_callees,
+    start_unread_request,
 )
-from tests.support.simulator import METRO, make_call
-
-
-def emulate_older_callees(monkeypatch, *router_ids):
-    """Make `router_ids` drop the fields that 0.7.0 lacks. Return their forwarded receipts."""
-    answer_peer, dropped_receipts = Resolver.answer_peer, []
-
-    async def answer_as_older_router(self, query, sink, peer_metro):
-        if self._membership.session_id.partition(".")[0] not in router_ids:
-            return await answer_peer(self, query, sink, peer_metro)
-        if query.receipt and peer_metro != METRO:
-            dropped_receipts.append(query.receipt)
-        answer = await answer_peer(self, replace(query, receipt=None), sink, peer_metro)
-        outcome = answer.outcome and replace(answer.outcome, open_bill=None)
-        return replace(answer, outcome=outcome, retention_s=None)
-
-    monkeypatch.setattr(Resolver, "answer_peer", answer_as_older_router)
-    return dropped_receipts
-
-
-def cut_entry_from_owner(cluster):
-    return cut_routes(cluster.hosts[ENTRY_ROUTER], [cluster.hosts[OWNER_ROUTER]])
-
-
-async def start_unread_request(cluster, token_count=TOKEN_COUNT):
-    """Return a record of a running request of `OWNER_ROUTER`, whose first stream is closed."""
-    await submit(cluster, OWNER_ROUTER, timeout_s=0.5, token_count=token_count)
-    return find_running_request(cluster)
+from tests.support.simulator import make_call
 
 
 def test_background_requests_are_billed_without_a_fetch(monkeypatch):

@@ -11,63 +11,23 @@ from msgspec.structs import replace
 from hearthline.protocol.framing import encode_frame
 from hearthline.protocol.peer_messages import Invoke, Method
 from hearthline.protocol.request_ids import parse_metro
-from hearthline.registry.routing import ForwardingTable, Routing
 from hearthline.router.failures import ROUTER_BUSY
-from hearthline.testbed.history import Call, RequestRecord
-from hearthline.testbed.load.transport import CallRecorder
 from hearthline.testbed.scenario import Event, Links, Metro
 from hearthline.testbed.workload.bodies import Request
-from hearthline.testbed.workload.trace import TraceRow
+from tests.support.simulation.forwarding import (
+    ENTRY_ROUTER,
+    create_fleet,
+    create_requests,
+    set_weights,
+    submit_keyed,
+    submit_once,
+)
 from tests.support.simulator import create_cluster, run_requests
-
-ENTRY_ROUTER = "entry-router-0"
-
-
-def create_fleet(*events, **fields):
-    metros = (
-        Metro("entry", nodes=0, routers=1),
-        Metro("east", nodes=8, routers=2),
-        Metro("west", nodes=4, routers=1),
-    )
-    links = Links(rtt_ms=(10, 30), uplink_mbit=20, inter_metro_rtt_ms=60)
-    return create_cluster(metros=metros, forwarding=True, links=links, events=events, **fields)
-
-
-def create_requests(count, interval_ms=250, output_tokens=40):
-    rows = [
-        TraceRow(interval_ms * index, "entry", "tenant", "", 200, output_tokens, True)
-        for index in range(count)
-    ]
-    return [Request(f"r{index}", row, text_key=str(index)) for index, row in enumerate(rows)]
-
-
-async def submit_once(cluster, request, router_id=ENTRY_ROUTER, **options):
-    get_wall_time = cluster.runtime.get_wall_time
-    call = Call("submit", router_id, get_wall_time())
-    record = RequestRecord(request.label, "entry", "tenant", 200, 40, True, 0, 0, calls=[call])
-    with contextlib.suppress(ConnectionError):
-        recorder = CallRecorder(record, call, get_wall_time)
-        await cluster.transport.submit(router_id, request, request.label, recorder, **options)
-    call.ended_at = get_wall_time()
-    return record
-
-
-async def submit_keyed(cluster, requests, router_id=ENTRY_ROUTER):
-    calls = (submit_once(cluster, r, router_id, idempotency_key=r.label) for r in requests)
-    return await asyncio.gather(*calls)
 
 
 def is_on_time(record):
     call = record.calls[0]
     return call.result == "completed" and call.first_token_at - call.started_at <= 0.8
-
-
-def set_weights(cluster, router_id, version, **weights):
-    routing = Routing(
-        version, ({"entry": 0.0} if ENTRY_ROUTER in cluster.routers else {}) | weights
-    )
-    table = ForwardingTable({routing.compute_id(): routing})
-    cluster.routers[router_id].router.forwarding.merge_table(table)
 
 
 def test_entry_spreads_requests_over_the_metros():

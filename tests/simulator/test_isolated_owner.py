@@ -8,29 +8,25 @@ from msgspec.structs import replace
 from hearthline.node import agent
 from hearthline.node.unclaimed import assign_unclaimed
 from hearthline.protocol.messages import UNCLAIMED_TIMEOUT_S
-from hearthline.testbed.scenario import GpuClass, Metro
 from hearthline.testbed.simulator.network import cut_routes
-from tests.simulator.test_bills import submit
-from tests.simulator.test_forwarding import create_fleet, create_requests, submit_once
-from tests.simulator.test_overlap import (
+from tests.support.simulation.failover import (
     LONG_OUTPUT_TOKENS,
+    count_runs_after_partition,
+    create_slow_cluster,
     cut_journal_routes,
     list_busy_homes,
     measure_overlap_s,
+    poll_queued_request_in_partition,
     start_long_request,
 )
-from tests.simulator.test_submitter_handles import start_fleet
+from tests.support.simulation.forwarding import create_fleet, create_requests, submit_once
+from tests.support.simulation.submitter_handles import start_fleet
 from tests.support.simulator import METRO, create_cluster, create_request, make_call, submit_request
 
 
 def create_blocking_request():
     request = create_request(output_tokens=LONG_OUTPUT_TOKENS)
     return replace(request, row=replace(request.row, is_streaming=False))
-
-
-def create_slow_cluster():
-    gpu_class = GpuClass("small", 1.0, 1, 3000, 50, 0.1, 50, 40)
-    return create_cluster(metros=(Metro(METRO, nodes=1, routers=2),), gpu_classes=(gpu_class,))
 
 
 def test_blocking_call_ends_before_the_adopter_cancels_its_request(monkeypatch):
@@ -169,42 +165,9 @@ def test_blocking_call_ends_in_time_if_its_owner_is_cut_off_with_another_home(mo
     assert cluster.scheduler.run(fetch_after_error()).result == "completed"
 
 
-def poll_queued_request_in_partition(wait_s):
-    cluster = create_slow_cluster()
-    owner_id, other_id = cluster.routers
-
-    async def poll_request():
-        await start_long_request(cluster, owner_id)
-        record = await submit(cluster, owner_id, 1, timeout_s=1, is_flex=True)
-        with cut_routes(cluster.hosts[other_id], [cluster.hosts[owner_id]]):
-            for _ in range(20):
-                await asyncio.sleep(2)
-                await make_call(cluster, record, "fetch", other_id, wait_s)
-        return await make_call(cluster, record, "fetch", other_id, 300)
-
-    return cluster.scheduler.run(poll_request())
-
-
 @pytest.mark.parametrize("wait_s", [0, 1])
 def test_short_fetches_keep_a_queued_flex_request_whose_owner_they_cannot_reach(wait_s):
     assert poll_queued_request_in_partition(wait_s).result == "completed"
-
-
-def count_runs_after_partition(output_tokens):
-    cluster = create_cluster(metros=(Metro(METRO, nodes=2, routers=2),))
-    owner_id, adopter_id = cluster.routers
-
-    async def cut_owner():
-        await cluster.wait_until_ready()
-        record = await submit_request(cluster, owner_id, output_tokens, is_background=True)
-        await asyncio.sleep(0.5)
-        (home_id,) = (key for key, home in cluster.homes.items() if home.engines[0].outputs)
-        with cut_routes(cluster.hosts[owner_id], [cluster.hosts[k] for k in (home_id, adopter_id)]):
-            await asyncio.sleep(20)
-        return await make_call(cluster, record, "fetch", adopter_id, 30)
-
-    assert cluster.scheduler.run(cut_owner()).result == "completed"
-    return len(cluster.collect_history(0, [], []).engine_runs)
 
 
 def test_attempt_that_finishes_while_its_owner_is_cut_off_is_adopted():

@@ -3,7 +3,6 @@
 import asyncio
 import random
 
-import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -13,11 +12,10 @@ from hearthline.store.interface import Transaction
 from hearthline.testbed.history import Call, RequestRecord
 from hearthline.testbed.load.transport import CallRecorder
 from hearthline.testbed.scenario import GpuClass, Journal, Metro
-from tests.simulator.test_blame_evidence import submit_background
 from tests.support.journal_simulation import call_router, fetch_result, run_script
+from tests.support.simulation.blame import submit_labelled_request
+from tests.support.simulation.limits import QUOTA_BYTES, run_logprob_batch
 from tests.support.simulator import METRO, create_cluster, create_request, submit_request
-
-QUOTA_BYTES = 2_400_000
 
 
 def test_flex_batch_with_long_answers_waits_for_its_share(monkeypatch):
@@ -103,7 +101,9 @@ def test_running_flex_requests_of_one_tenant_do_not_fill_the_journal(monkeypatch
 
     async def submit_after_batch():
         await cluster.wait_until_ready()
-        await asyncio.gather(*(submit_background(cluster, router_id, request) for _ in range(24)))
+        await asyncio.gather(
+            *(submit_labelled_request(cluster, router_id, request) for _ in range(24))
+        )
         await asyncio.sleep(30)
         return await submit_request(cluster, router_id, 2)
 
@@ -133,38 +133,6 @@ def test_deletes_through_another_router_lower_the_writers_count(monkeypatch):
     run_script(cluster, submit_and_delete)
 
 
-def run_logprob_batch(monkeypatch, max_tokens, has_earlier_completion=False):
-    """Return the results of those of 48 flex requests of 2 s that an idle fleet accepts."""
-    submit = RouterService.submit
-
-    def submit_with_logprobs(self, submission):
-        fields = {"logprobs": True, "max_tokens": max_tokens}
-        body = msgspec.json.encode(msgspec.json.decode(submission.prompt.body) | fields)
-        prompt = replace(submission.prompt, body=body)
-        return submit(self, replace(submission, prompt=prompt, deadline_ms=30_000))
-
-    monkeypatch.setattr(RouterService, "submit", submit_with_logprobs)
-    cluster = create_cluster(
-        gpu_classes=(GpuClass("slow", 1, 32, 8000, 30, 0.0, 50, 4),),
-        metros=(Metro(METRO, nodes=2, routers=1),),
-        journal=Journal(quota_bytes=QUOTA_BYTES),
-    )
-    (router_id,), request = cluster.routers, create_request(output_tokens=60, prompt_tokens=10)
-    request = replace(request, is_flex=True)
-
-    async def submit_batch():
-        await cluster.wait_until_ready()
-        if has_earlier_completion:
-            await submit_background(cluster, router_id, request)
-            await asyncio.sleep(5)
-        calls = [submit_background(cluster, router_id, request) for _ in range(48)]
-        request_ids = [record.request_id for record in await asyncio.gather(*calls)]
-        await asyncio.sleep(40)
-        return [await fetch_result(cluster, router_id, each) for each in request_ids if each]
-
-    return cluster.scheduler.run(submit_batch())
-
-
 def test_flex_reservation_follows_the_token_limit(monkeypatch):
     assert run_logprob_batch(monkeypatch, max_tokens=60) == ["completed"] * 48
 
@@ -190,7 +158,7 @@ def test_queued_prompts_count_until_their_requests_end(is_adopted):
     async def submit_until_refused():
         while True:
             request = replace(create_request(len(request_ids), 0, 4000, 20_000), is_flex=True)
-            record = await submit_background(cluster, router_id, request)
+            record = await submit_labelled_request(cluster, router_id, request)
             if not record.request_id:
                 assert record.calls[0].error_code == "journal_unavailable"
                 return len(request_ids)
@@ -234,7 +202,7 @@ def test_queued_work_runs_above_90_percent_only_if_that_frees_space(
     async def run_batch():
         await set_budgets(0)
         for _ in range(15):
-            assert (await submit_background(cluster, router_id, request)).request_id
+            assert (await submit_labelled_request(cluster, router_id, request)).request_id
         other_bytes = round(0.92 * QUOTA_BYTES) - database.get_status().used_bytes
         database.apply_transaction(Transaction(puts=[(b"other", bytes(other_bytes))]))
         await asyncio.sleep(5)
@@ -252,7 +220,7 @@ def test_flex_submissions_are_refused_while_a_full_journal_blocks_every_commit_t
 
     async def submit_batch():
         database.apply_transaction(Transaction(puts=[(b"other", bytes(QUOTA_BYTES))]))
-        calls = [submit_background(cluster, f"{METRO}-router-0", request) for _ in range(12)]
+        calls = [submit_labelled_request(cluster, f"{METRO}-router-0", request) for _ in range(12)]
         async with asyncio.timeout(10):
             records = await asyncio.gather(*calls)
         assert {record.calls[0].error_code for record in records} == {"journal_unavailable"}
@@ -277,7 +245,7 @@ def create_backlog_cluster(monkeypatch):
 async def submit_backlog(cluster):
     request = replace(create_request(output_tokens=2, prompt_tokens=10), is_flex=True)
     for router_id in list(cluster.routers) * 23:
-        await submit_background(cluster, router_id, request)
+        await submit_labelled_request(cluster, router_id, request)
         await asyncio.sleep(0.2)
 
 
@@ -292,7 +260,7 @@ async def restart_routers(cluster):
 async def list_error_codes(cluster, tenant):
     request = create_request(output_tokens=2, prompt_tokens=10)
     request = replace(request, row=replace(request.row, tenant=tenant))
-    records = [await submit_background(cluster, each, request) for each in cluster.routers]
+    records = [await submit_labelled_request(cluster, each, request) for each in cluster.routers]
     return [record.calls[0].error_code for record in records]
 
 

@@ -6,39 +6,21 @@ import pytest
 
 from hearthline.journal.requests import VersionedRecord
 from hearthline.store import keys
-from hearthline.testbed.history import RequestRecord
 from hearthline.testbed.simulator.network import cut_routes
-from tests.simulator.test_bills import (
+from tests.support.simulation.bills import (
     ENTRY_ROUTER,
     OWNER_ROUTER,
-    count_received_tokens,
     create_fleet,
     run_and_read_bills,
     submit,
 )
+from tests.support.simulation.receipts import (
+    LONG_TOKEN_COUNT,
+    OTHER_ROUTER,
+    check_bill,
+    find_running_request,
+)
 from tests.support.simulator import METRO, create_cluster, make_call
-
-OTHER_ROUTER = f"{METRO}-router-1"
-LONG_TOKEN_COUNT = 6000
-
-
-def find_running_request(cluster):
-    """Return a record for further calls about the only unfinished request."""
-    entries = cluster.journals[METRO].database.entries
-    (key,) = (each for each in entries if each.startswith(keys.RECORD))
-    record = RequestRecord("other", METRO, "tenant", 0, 0, False, 0, 0)
-    record.request_id = key.removeprefix(keys.RECORD).decode()
-    return record
-
-
-def check_bill(cluster, run_script, records, max_in_flight_tokens=0):
-    """Return the trace of the only request, which must have paid for what `records` received."""
-    bills, traces = run_and_read_bills(cluster, run_script)
-    ((prompt_tokens, token_count),), (trace,) = bills.values(), traces.values()
-    received_count = max(map(count_received_tokens, records))
-    assert 0 < received_count <= token_count <= received_count + max_in_flight_tokens
-    assert prompt_tokens > 0
-    return trace
 
 
 def test_fetch_of_a_cancelled_request_leaves_the_bill_of_its_stream():

@@ -15,14 +15,16 @@ from hearthline.registry.changes import Registry
 from hearthline.registry.routing import ForwardingTable, Route, Routing
 from hearthline.router.metros.table import TableReplica
 from hearthline.testbed.scenario import Journal, Metro
-from tests.simulator.test_forwarding import (
+from tests.support.journal_simulation import restore_database
+from tests.support.simulation.forwarding import (
     ENTRY_ROUTER,
     create_fleet,
     create_requests,
+    repeat_keys_after_late_restore,
+    repeat_keys_of_west,
     set_weights,
     submit_keyed,
 )
-from tests.support.journal_simulation import restore_database
 from tests.support.simulator import create_cluster
 
 
@@ -79,24 +81,6 @@ def build_first_table(weights):
     with click.Context(forwarding.command) as context:
         context.params["names"] = ()
         return forwarding._build_table(metros, weights, {}, (), states)
-
-
-def repeat_keys_of_west(table, is_west_down=False):
-    """Return the IDs from west before any table, and those of the repeats through east."""
-    metros = (Metro("east", nodes=2, routers=1), Metro("west", nodes=2, routers=1))
-    cluster, requests = create_cluster(metros=metros), create_requests(2, output_tokens=2)
-
-    async def repeat_requests():
-        await cluster.wait_until_ready()
-        first = await submit_keyed(cluster, requests, "west-router-0")
-        cluster.routers["east-router-0"].router.forwarding.merge_table(table)
-        if is_west_down:
-            await cluster.kill("router", "west-router-0")
-        await asyncio.sleep(10)
-        return first, await submit_keyed(cluster, requests, "east-router-0")
-
-    records = cluster.scheduler.run(repeat_requests())
-    return [[record.request_id for record in each] for each in records]
 
 
 @pytest.mark.parametrize(
@@ -165,38 +149,6 @@ def test_routers_of_a_settled_metro_of_weight_0_are_learned(is_pruned):
         assert metros.list_addresses("east") == addresses
 
     cluster.scheduler.run(run_script())
-
-
-def repeat_keys_after_late_restore(*, is_empty, is_restarted, has_table=True, is_moved_late=False):
-    """Return the IDs from west, and those of the repeats after a wrong journal and the backup."""
-    metros = (Metro("east", nodes=2, routers=1), Metro("west", nodes=2, routers=1))
-    cluster, requests = create_cluster(metros=metros), create_requests(2, output_tokens=2)
-    database = cluster.journals["west"].database
-
-    async def repeat_requests():
-        await cluster.wait_until_ready()
-        if has_table:
-            set_weights(cluster, "east-router-0", 1, east=0.0, west=1.0)
-        await asyncio.sleep(10)
-        older_backup = dict(database.entries)
-        first = await submit_keyed(cluster, requests, "west-router-0")
-        if not is_moved_late:
-            set_weights(cluster, "west-router-0", 2, east=1.0, west=0.0)
-        await asyncio.sleep(5)
-        backup = dict(database.entries)
-        restore_database(database, {} if is_empty else older_backup)
-        if is_restarted:
-            await cluster.restart("router", "west-router-0", "intact")
-        await asyncio.sleep(30)
-        if is_moved_late:
-            set_weights(cluster, "west-router-0", 2, east=1.0, west=0.0)
-            await asyncio.sleep(15)
-        restore_database(database, backup)
-        await asyncio.sleep(15)
-        return first, await submit_keyed(cluster, requests, "east-router-0")
-
-    records = cluster.scheduler.run(repeat_requests())
-    return [[record.request_id for record in each] for each in records]
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])

@@ -5,42 +5,21 @@ import asyncio
 from hearthline.protocol.messages import UNCLAIMED_TIMEOUT_S
 from hearthline.store import keys
 from hearthline.testbed.scenario import Metro
-from hearthline.testbed.simulator.journal import SimulatedStore
 from hearthline.testbed.simulator.network import cut_routes
-from tests.simulator.test_forwarding import ENTRY_ROUTER, create_fleet, create_requests, submit_once
+from tests.support.simulation.failover import (
+    LONG_OUTPUT_TOKENS,
+    cut_journal_routes,
+    list_busy_homes,
+    measure_overlap_s,
+    start_long_request,
+)
+from tests.support.simulation.forwarding import (
+    ENTRY_ROUTER,
+    create_fleet,
+    create_requests,
+    submit_once,
+)
 from tests.support.simulator import METRO, create_cluster, make_call, submit_request
-
-LONG_OUTPUT_TOKENS = 6000
-
-
-def list_busy_homes(cluster):
-    return [home for home in cluster.homes.values() if home.engines[0].outputs]
-
-
-async def start_long_request(cluster, router_id):
-    await cluster.wait_until_ready()
-    record = await submit_request(cluster, router_id, LONG_OUTPUT_TOKENS, is_background=True)
-    await asyncio.sleep(2)
-    (home,) = list_busy_homes(cluster)
-    return record, home
-
-
-async def measure_overlap_s(cluster, duration_s):
-    overlap_s = 0.0
-    for _ in range(10 * duration_s):
-        await asyncio.sleep(0.1)
-        overlap_s += 0.1 * (len(list_busy_homes(cluster)) > 1)
-    return overlap_s
-
-
-def cut_journal_routes(monkeypatch, hosts):
-    send_attempt = SimulatedStore._send_attempt
-
-    def send_unless_cut(store, *arguments, **options):
-        if store._host not in hosts:
-            send_attempt(store, *arguments, **options)
-
-    monkeypatch.setattr(SimulatedStore, "_send_attempt", send_unless_cut)
 
 
 def test_attempt_stops_if_its_home_and_owner_are_cut_off_together(monkeypatch):
@@ -58,27 +37,6 @@ def test_attempt_stops_if_its_home_and_owner_are_cut_off_together(monkeypatch):
             assert busy_home is not home
 
     cluster.scheduler.run(partition_network())
-
-
-def measure_overlap_with_late_adopter(monkeypatch, stop_method):
-    """The only other router is down when the owner and the home are cut off, and then starts."""
-    cluster = create_cluster(metros=(Metro(METRO, nodes=4, routers=2),))
-    owner_id, adopter_id = cluster.routers
-
-    async def partition_network():
-        _, home = await start_long_request(cluster, owner_id)
-        await getattr(cluster, stop_method)("router", adopter_id)
-        await asyncio.sleep(10)
-        minority = [home.host, cluster.hosts[owner_id]]
-        majority = [host for host in cluster.hosts.values() if host not in minority]
-        cut_journal_routes(monkeypatch, minority)
-        with cut_routes(minority[0], majority), cut_routes(minority[1], majority):
-            await cluster.restart("router", adopter_id, "intact")
-            overlap_s = await measure_overlap_s(cluster, 30)
-            assert set(list_busy_homes(cluster)) - {home}
-            return overlap_s
-
-    return cluster.scheduler.run(partition_network())
 
 
 def test_slow_journal_stops_no_attempt_after_a_router_has_left():

@@ -4,40 +4,12 @@ import asyncio
 
 import pytest
 
-from tests.simulator.test_bills import (
+from tests.support.simulation.bills import (
     ENTRY_ROUTER,
     OWNER_ROUTER,
     TOKEN_COUNT,
-    create_fleet,
-    run_and_read_bills,
-    submit,
 )
-from tests.simulator.test_overlap import cut_journal_routes
-from tests.support.simulator import METRO
-
-
-def bill_delivery_during_outage(monkeypatch, router_id, run_during_outage):
-    """The journal fails between the reply and its receipt. Return the billed completion tokens."""
-    cluster, cut_hosts = create_fleet(), []
-    service = cluster.routers[router_id].router.service
-    report_delivery = service.report_delivery
-    cut_journal_routes(monkeypatch, cut_hosts)
-
-    def cut_journal_and_report(*arguments):
-        cut_hosts.extend(host for host in cluster.hosts.values() if host.metro == METRO)
-        report_delivery(*arguments)
-
-    async def run_script():
-        service.report_delivery = cut_journal_and_report
-        assert (await submit(cluster, router_id)).calls[0].result == "completed"
-        await run_during_outage(cluster)
-        cut_hosts.clear()
-        await asyncio.sleep(15)
-        if cluster.routers[router_id].process.has_exited:
-            cluster.routers[router_id].start()
-
-    ((_, token_count),) = run_and_read_bills(cluster, run_script)[0].values()
-    return token_count
+from tests.support.simulation.receipts import bill_delivery_during_outage
 
 
 def test_drain_waits_for_pending_receipts(monkeypatch):

@@ -7,7 +7,7 @@ import pytest
 from hearthline.journal.records import RequestInfo
 from hearthline.journal.requests import RequestJournal
 from hearthline.testbed.simulator.network import cut_routes
-from tests.simulator.test_bills import submit
+from tests.support.simulation.bills import submit
 from tests.support.simulator import METRO, create_cluster, make_call, submit_request
 
 OWNER_ID, OTHER_ID = f"{METRO}-router-0", f"{METRO}-router-1"

@@ -3,7 +3,7 @@
 import asyncio
 
 from hearthline.testbed.scenario import GpuClass, Metro
-from tests.simulator.test_bills import run_and_read_bills, submit
+from tests.support.simulation.bills import run_and_read_bills, submit
 from tests.support.simulator import METRO, create_cluster, make_call
 
 

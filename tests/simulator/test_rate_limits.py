@@ -12,20 +12,15 @@ from hearthline.router.admission.rate_limits import RateLimits
 from hearthline.router.admission.tenants import Tenants
 from hearthline.router.failures import ROUTER_BUSY
 from hearthline.router.forwarding.owner import Owner
-from hearthline.testbed.scenario import Metro
-from tests.simulator.test_blame_evidence import submit_background
-from tests.simulator.test_crash_isolation import GPU_CLASS
-from tests.simulator.test_forwarding import create_fleet, create_requests, set_weights, submit_once
-from tests.support.simulator import METRO, create_cluster, create_request, submit_request
-
-
-def create_metro(node_count, router_count):
-    metro = Metro(METRO, nodes=node_count, routers=router_count)
-    return create_cluster(metros=(metro,), gpu_classes=(GPU_CLASS,))
-
-
-def get_error_code(record):
-    return record.calls[0].error_code
+from tests.support.simulation.blame import submit_labelled_request
+from tests.support.simulation.forwarding import (
+    create_fleet,
+    create_requests,
+    set_weights,
+    submit_once,
+)
+from tests.support.simulation.limits import count_burst_after_pause, create_metro, get_error_code
+from tests.support.simulator import create_request, submit_request
 
 
 def test_uneven_traffic_below_the_rate_limit_is_not_refused(monkeypatch):
@@ -38,7 +33,7 @@ def test_uneven_traffic_below_the_rate_limit_is_not_refused(monkeypatch):
         tasks, request = [], create_request(0, 0, 1, 10)
         for index in range(180):
             router_id = main_id if index % 9 else other_ids[index // 9]
-            tasks.append(asyncio.create_task(submit_background(cluster, router_id, request)))
+            tasks.append(asyncio.create_task(submit_labelled_request(cluster, router_id, request)))
             await asyncio.sleep(1 / 9)
         return await asyncio.gather(*tasks)
 
@@ -53,7 +48,9 @@ def test_burst_of_a_rate_limit_applies_to_all_routers_together(monkeypatch):
     async def send_burst():
         await cluster.wait_until_ready()
         router_ids, request = [*cluster.routers] * 6, create_request(0, 0, 1, 10)
-        return await asyncio.gather(*(submit_background(cluster, r, request) for r in router_ids))
+        return await asyncio.gather(
+            *(submit_labelled_request(cluster, r, request) for r in router_ids)
+        )
 
     assert list(map(get_error_code, cluster.scheduler.run(send_burst()))).count(None) <= 7
 
@@ -66,7 +63,7 @@ def test_one_router_admits_the_whole_burst(monkeypatch, router_index):
 
     async def send_burst():
         await cluster.wait_until_ready()
-        calls = [submit_background(cluster, router_id, request) for _ in range(20)]
+        calls = [submit_labelled_request(cluster, router_id, request) for _ in range(20)]
         return await asyncio.gather(*calls)
 
     codes = Counter(map(get_error_code, cluster.scheduler.run(send_burst())))
@@ -92,7 +89,7 @@ def test_requests_below_the_limit_need_no_other_router(monkeypatch, fault, route
             await getattr(cluster, fault)("router", faulty_id)
         tasks = []
         for router_id in router_ids * 20:
-            tasks.append(asyncio.create_task(submit_background(cluster, router_id, request)))
+            tasks.append(asyncio.create_task(submit_labelled_request(cluster, router_id, request)))
             await asyncio.sleep(1 / 9)
         return await asyncio.gather(*tasks)
 
@@ -111,8 +108,10 @@ def test_request_that_admission_refuses_does_not_count(monkeypatch, router_index
         with monkeypatch.context() as patch:
             table = cluster.routers[router_id].router.requests
             patch.setattr(table, "submit_request", lambda *_: ROUTER_BUSY)
-            records = [await submit_background(cluster, router_id, request)]
-        return records + [await submit_background(cluster, router_id, request) for _ in range(2)]
+            records = [await submit_labelled_request(cluster, router_id, request)]
+        return records + [
+            await submit_labelled_request(cluster, router_id, request) for _ in range(2)
+        ]
 
     codes = list(map(get_error_code, cluster.scheduler.run(send_requests())))
     assert codes == ["fleet_busy", None, "rate_limit_exceeded"]
@@ -164,22 +163,6 @@ def test_request_that_overflows_to_another_metro_counts_once(monkeypatch, metro)
 
     codes = list(map(get_error_code, cluster.scheduler.run(send_request())))
     assert codes == [None, "rate_limit_exceeded"]
-
-
-def count_burst_after_pause(monkeypatch, paused_indexes):
-    """Return how many of 12 concurrent requests two running routers accept at 5 requests/s."""
-    monkeypatch.setattr(Tenants, "get_rate_limit", lambda self, name: 5.0)
-    cluster, request = create_metro(4, 2 + len(paused_indexes)), create_request(0, 0, 1, 10)
-
-    async def send_burst():
-        await cluster.wait_until_ready()
-        router_ids = list(cluster.routers)
-        for index in sorted(paused_indexes, reverse=True):
-            await cluster.pause("router", router_ids.pop(index))
-        calls = [submit_background(cluster, each, request) for each in router_ids * 6]
-        return await asyncio.gather(*calls)
-
-    return list(map(get_error_code, cluster.scheduler.run(send_burst()))).count(None)
 
 
 @pytest.mark.parametrize("router_index", range(3))

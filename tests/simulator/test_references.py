@@ -11,7 +11,8 @@ from hearthline.protocol.errors import RequestError
 from hearthline.router.api.responses.conversations import Conversation
 from hearthline.router.service import RouterService
 from hearthline.testbed.scenario import Links
-from tests.simulator.test_bills import count_received_tokens
+from tests.support.simulation.bills import count_received_tokens
+from tests.support.simulation.references import count_referenced_tokens
 from tests.support.simulator import METRO, create_cluster, make_call, submit_request
 
 WAITS_S = {"running": 3, "completed": 120}
@@ -25,17 +26,6 @@ def store_responses(monkeypatch):
         return submit(service, replace(submission, history=b'{"input":[]}'))
 
     monkeypatch.setattr(RouterService, "submit", submit_with_history)
-
-
-async def count_referenced_tokens(router, record):
-    """Return the length of the text that a reference to the first attempt's message gives."""
-    reference = {"type": "item_reference", "id": f"msg_{record.request_id}_1_0"}
-    service = router.router.service
-    conversation = Conversation(None, [reference], lambda id_: service.read_output("tenant", id_))
-    task = router.process.start_task(conversation.resolve_items())
-    while not task.done():
-        await asyncio.sleep(0.05)
-    return len(task.result()[0]["content"][0]["text"].split())
 
 
 async def stream_until_fault(cluster, owner, inject_fault, output_tokens=900):

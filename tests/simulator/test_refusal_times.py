@@ -6,8 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.testbed.plan import LinkState
-from tests.simulator.test_bills import ENTRY_ROUTER, OWNER_ROUTER, create_fleet, submit
-from tests.simulator.test_forwarded_refusals import submit_to_busy_metros
+from tests.support.simulation.bills import ENTRY_ROUTER, OWNER_ROUTER, create_fleet, submit
+from tests.support.simulation.forwarding import submit_to_busy_metros
 from tests.support.simulator import METRO, create_cluster
 
 

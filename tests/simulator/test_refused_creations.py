@@ -6,8 +6,8 @@ import pytest
 
 from hearthline.store import keys
 from hearthline.testbed.scenario import Metro
-from tests.simulator.test_forwarding import create_requests, set_weights, submit_once
-from tests.simulator.test_overlap import measure_overlap_s
+from tests.support.simulation.failover import measure_overlap_s
+from tests.support.simulation.forwarding import create_requests, set_weights, submit_once
 from tests.support.simulator import create_cluster
 
 

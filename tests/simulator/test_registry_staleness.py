@@ -8,47 +8,25 @@ from msgspec.structs import replace
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.peer_messages import Method
 from hearthline.protocol.pki.credentials import hash_secret
-from hearthline.registry.changes import AddKey, CreateTenant, RevokeHome, RevokeKey
+from hearthline.registry.changes import AddKey, RevokeHome, RevokeKey
 from hearthline.router.config import TenantConfig
 from hearthline.router.service import RouterService
-from hearthline.store.interface import Transaction
 from hearthline.testbed.scenario import Metro
-from tests.simulator.test_forwarding import ENTRY_ROUTER, create_fleet, create_requests, submit_once
 from tests.support.journal_simulation import call_router, replace_machine, run_script
+from tests.support.simulation.forwarding import (
+    ENTRY_ROUTER,
+    create_fleet,
+    create_requests,
+    submit_once,
+)
+from tests.support.simulation.restores import (
+    KEY_HASH,
+    check_key,
+    commit_change,
+    restore_database,
+    sample_values,
+)
 from tests.support.simulator import METRO, create_cluster
-
-API_KEY = "hl-key"
-KEY_HASH = hash_secret(API_KEY)
-
-
-async def commit_change(cluster, router_id, change, now=0.0):
-    def apply_changes(registry):
-        for each in (CreateTenant("tenant"), change):
-            each.apply(registry, now)
-
-    await call_router(cluster, router_id, lambda router: router.registry.update(apply_changes))
-
-
-def check_key(cluster, router_id, api_key=API_KEY):
-    try:
-        cluster.routers[router_id].router.service.authenticate(api_key)
-    except RequestError as error:
-        return error.failure.status
-    return 200
-
-
-async def sample_values(get_value, duration_s):
-    values = set()
-    for _ in range(round(duration_s / 0.005)):
-        values.add(get_value())
-        await asyncio.sleep(0.005)
-    return values
-
-
-def restore_database(database, entries):
-    database.apply_transaction(Transaction(deletes=list(database.entries)))
-    database.apply_transaction(Transaction(puts=[(e.key, e.value) for e in entries]))
-    database.cluster_id += 1
 
 
 def stop_replication(cluster):

@@ -10,18 +10,18 @@ from hearthline.registry.changes import AddKey, Registry
 from hearthline.store import keys
 from hearthline.store.interface import Transaction
 from hearthline.store.values import encode_value
-from tests.simulator.test_forwarding import create_fleet
-from tests.simulator.test_registry_staleness import (
-    KEY_HASH,
-    check_key,
-    commit_change,
-    sample_values,
-)
 from tests.support.journal_simulation import (
     call_router,
     replace_machine,
     restore_database,
     run_script,
+)
+from tests.support.simulation.forwarding import create_fleet
+from tests.support.simulation.restores import (
+    KEY_HASH,
+    check_key,
+    commit_change,
+    sample_values,
 )
 
 ROUTER_ID = "west-router-0"

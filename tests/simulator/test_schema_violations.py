@@ -6,7 +6,13 @@ import pytest
 
 from hearthline.protocol.messages import StopReason
 from hearthline.testbed.scenario import Metro
-from tests.simulator.test_bills import (
+from tests.support.failed_answers import (
+    add_response_format,
+    fail_answers,
+    get_max_penalty_s,
+    mark_answers_provisional,
+)
+from tests.support.simulation.bills import (
     ENTRY_ROUTER,
     OWNER_ROUTER,
     TOKEN_COUNT,
@@ -14,12 +20,6 @@ from tests.simulator.test_bills import (
     create_fleet,
     run_and_read_bills,
     submit,
-)
-from tests.support.failed_answers import (
-    add_response_format,
-    fail_answers,
-    get_max_penalty_s,
-    mark_answers_provisional,
 )
 from tests.support.simulator import METRO, create_cluster, run_requests
 

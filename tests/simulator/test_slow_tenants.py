@@ -4,8 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.testbed.simulator.engine import SimulatedEngine
-from tests.simulator.test_blame import create_bad_request
-from tests.simulator.test_crash_isolation import create_metro
+from tests.support.simulation.blame import create_bad_request, create_metro
 from tests.support.simulator import create_request, run_requests
 
 

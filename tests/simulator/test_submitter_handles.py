@@ -6,22 +6,14 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.journal.records import Outcome
-from tests.simulator.test_forwarding import (
+from tests.support.simulation.failover import LONG_OUTPUT_TOKENS, list_busy_homes
+from tests.support.simulation.forwarding import (
     ENTRY_ROUTER,
     create_fleet,
     create_requests,
-    set_weights,
     submit_once,
 )
-from tests.simulator.test_overlap import LONG_OUTPUT_TOKENS, list_busy_homes
-
-
-async def start_fleet(cluster):
-    await cluster.wait_until_ready()
-    for router_id in cluster.routers:
-        set_weights(cluster, router_id, 5, east=1.0, west=0.0)
-    await submit_once(cluster, create_requests(1, output_tokens=1)[0])
-    await asyncio.sleep(2)
+from tests.support.simulation.submitter_handles import start_fleet
 
 
 @pytest.mark.parametrize("router_id", [ENTRY_ROUTER, "east-router-0"])

@@ -3,7 +3,7 @@
 import asyncio
 
 from hearthline.testbed.fake_engine.config import MODEL
-from tests.simulator.test_forwarding import ENTRY_ROUTER, create_fleet, set_weights
+from tests.support.simulation.forwarding import ENTRY_ROUTER, create_fleet, set_weights
 
 
 def select_metros_after(change_fleet):

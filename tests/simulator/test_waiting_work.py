@@ -9,12 +9,16 @@ from msgspec.structs import replace
 from hearthline.node.scheduling.ledger import GrantRejectedError
 from hearthline.protocol.messages import StopReason
 from hearthline.testbed.simulator import cluster as cluster_module
-from tests.simulator.test_blame import report_crash
 from tests.support.background_requests import (
     create_uniform_metro,
     list_runs,
     read_records,
     submit_background,
+)
+from tests.support.simulation.blame import (
+    crash_only_usable_engine,
+    report_crash,
+    submit_crashing_requests,
 )
 from tests.support.simulator import METRO, make_call
 
@@ -104,27 +108,6 @@ def test_one_faulty_home_does_not_use_up_the_attempts(is_other_faulty, failure_c
     assert cluster.scheduler.run(cut_power()).error_code == expected_code
 
 
-def crash_only_usable_engine(delays_s):
-    """Return the call that fetches the valid request which each crash has hit."""
-    cluster = create_uniform_metro(2, 1)
-    (usable_id, other_id), (router_id,) = cluster.homes, cluster.routers
-    (engine,) = cluster.homes[usable_id].engines
-
-    async def crash_engine():
-        await cluster.set_budget(other_id, 0)
-        await cluster.wait_until_ready()
-        record = await submit_background(cluster, router_id, 900)
-        for delay_s in delays_s:
-            await asyncio.sleep(delay_s)
-            assert engine.outputs
-            report_crash(engine)
-            engine.start()
-        await asyncio.sleep(60)
-        return await make_call(cluster, record, "fetch", router_id, 1)
-
-    return cluster.scheduler.run(crash_engine())
-
-
 def test_request_that_two_late_crashes_hit_restarts_on_the_only_usable_home():
     assert crash_only_usable_engine([3, 15]).result == "completed"
 
@@ -162,39 +145,6 @@ def test_third_attempt_uses_a_home_that_becomes_usable_after_the_second_crash(is
         return crash_count, {call.result for call in calls}
 
     assert cluster.scheduler.run(crash_engine()) == (2, {"completed"})
-
-
-def submit_crashing_requests(cluster, *, has_valid_requests):
-    """Return the error code of the fourth. Another tenant's requests use the last router.
-
-    Only the first engine of the first home is usable.
-    """
-    (usable_id, other_id), router_ids = cluster.homes, list(cluster.routers)
-    router_id = router_ids[0]
-    engine, *other_engines = cluster.homes[usable_id].engines
-    start_run = engine.start_run
-
-    def crash_bad_run(body, connection):
-        if b"crashing" in body:
-            connection.refuse(StopReason.ENGINE_CRASHED, "")
-        else:
-            start_run(body, connection)
-
-    async def submit_requests():
-        await cluster.set_budget(other_id, 0)
-        await cluster.wait_until_ready()
-        for other_engine in other_engines:
-            other_engine.kill()
-        for _ in range(3):
-            assert (await submit_background(cluster, router_id, label="crashing")).request_id
-            await asyncio.sleep(5)
-            if has_valid_requests:
-                assert (await submit_background(cluster, router_ids[-1], tenant="other")).request_id
-        await asyncio.sleep(15)
-        return await submit_background(cluster, router_id, label="crashing")
-
-    engine.start_run = crash_bad_run
-    return cluster.scheduler.run(submit_requests()).calls[0].error_code
 
 
 @pytest.mark.parametrize("router_count", [1, 2])

@@ -1,9 +1,6 @@
 """A replica whose log or database is damaged neither decides an election nor answers a router."""
 
-import asyncio
 import contextlib
-import os
-import sys
 
 import pytest
 
@@ -12,54 +9,17 @@ from hearthline.store.interface import StoreUnavailableError, Transaction
 from hearthline.store.witness.messages import Phase
 from tests.support.journal import (
     BLOCK_BYTES,
-    WITNESS_DELAY_S,
     ReplicaGroup,
     assert_recovered,
     corrupt_value,
     start_router_load,
 )
+from tests.support.replica_damage import (
+    FREQUENT_CHECKS_COMMAND,
+    store_value,
+    wait_for_durable_index,
+)
 from tests.support.waiting import wait_for_result
-
-
-def create_supervisor_command(check_interval_s):
-    return (
-        sys.executable,
-        "-c",
-        "import runpy, hearthline.replica.member as member;"
-        f"member.DATA_CHECK_INTERVAL_S = {check_interval_s};"
-        "member._DATA_CHECK_INTERVAL_FACTOR = 1;"
-        "runpy.run_module('hearthline', run_name='__main__')",
-    )
-
-
-FREQUENT_CHECKS_COMMAND = create_supervisor_command(check_interval_s=1)
-NO_PERIODIC_CHECKS_COMMAND = create_supervisor_command(check_interval_s=3600)
-
-
-async def wait_for_durable_index(group, name):
-    """Return once the replica has recorded that its log holds every earlier commit."""
-    for _ in range(3):
-        position = (await group.fetch_status(name)).position
-
-        async def has_advanced(position=position):
-            return (await group.fetch_status(name)).position != position
-
-        await wait_for_result(has_advanced)
-    await asyncio.sleep(WITNESS_DELAY_S)
-
-
-async def store_value(group, load, name, has_checksum=False):
-    """Return a random value of `b"key"`, and the database of replica `name` that now holds it."""
-    # A store would split a value whose first byte is a format version.
-    value, path = b"v" + os.urandom(31), group.directory / name / "etcd/member/snap/db"
-    if has_checksum:
-        await wait_for_result(lambda: load.store.transact(Transaction(puts=[(b"key", value)])))
-    else:
-        await group.put_without_checksum(b"key", value)
-    await load.wait_for_writes(100)  # Later commits then leave its page alone.
-    await wait_for_result(lambda: value in path.read_bytes())
-    await asyncio.sleep(WITNESS_DELAY_S)
-    return value, path
 
 
 @pytest.mark.parametrize("damage", ["zeroed block", "older log"])

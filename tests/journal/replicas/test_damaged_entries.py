@@ -14,13 +14,14 @@ from hearthline.store.etcd.store import MAX_TRY_TIMEOUT_S, EtcdStore
 from hearthline.store.interface import StoreUnavailableError, Transaction
 from hearthline.store.values import CorruptValueError, decode_value
 from hearthline.store.witness.messages import Phase
-from tests.journal.replicas.test_damaged_disks import (
+from tests.support.journal import assert_recovered, corrupt_value
+from tests.support.replica_damage import (
     FREQUENT_CHECKS_COMMAND,
     NO_PERIODIC_CHECKS_COMMAND,
+    start_lagging_group,  # noqa: F401
     store_value,
     wait_for_durable_index,
 )
-from tests.support.journal import ReplicaGroup, assert_recovered, corrupt_value, start_router_load
 from tests.support.waiting import wait_for_result
 
 READ = Transaction(reads=[b"key"])
@@ -32,39 +33,6 @@ NO_SCAN_REQUESTS_COMMAND = (
     "runpy.run_module('hearthline', run_name='__main__')",
 )
 """As if the other replica's etcd was restarting, or was damaged just after the scan."""
-
-
-@pytest.fixture
-async def start_lagging_group(tmp_path):
-    """Return an async function that starts a group in which `c` needs a snapshot from `a`."""
-
-    def list_snapshots():
-        return set((tmp_path / "a/etcd/member/snap").glob("*.snap"))
-
-    async def start(has_checksum, does_c_have_value=True):
-        group = stack.enter_context(contextlib.closing(ReplicaGroup(tmp_path, 3)))
-        group.commands["a"] = NO_PERIODIC_CHECKS_COMMAND
-        group.wrap_etcd("a", 'set -- "$@" --snapshot-count=50')
-        await group.bootstrap()
-        load = await start_router_load(group, max_delay_s=0)
-        stack.push_async_callback(load.close)
-        if not does_c_have_value:
-            group.kill("c")
-        value, path = await store_value(group, load, "a", has_checksum)
-        if does_c_have_value:
-            await group.read_replica("c", b"key")
-            await wait_for_result(
-                lambda: value in (tmp_path / "c/etcd/member/snap/db").read_bytes()
-            )
-            group.kill("c")
-        await load.wait_for_writes(100)
-        for _ in range(3):  # The first can be for an old index, and the last not yet in the log.
-            previous_paths = list_snapshots()
-            await wait_for_result(lambda paths=previous_paths: list_snapshots() - paths)
-        return group, load, value, path
-
-    async with contextlib.AsyncExitStack() as stack:
-        yield start
 
 
 async def restart_a_as_leader(group):

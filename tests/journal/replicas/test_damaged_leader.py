@@ -5,13 +5,13 @@ import pytest
 from hearthline.config import ConfigError
 from hearthline.replica import operations
 from hearthline.store.witness.messages import Phase
-from tests.journal.replicas.test_damaged_disks import (
+from tests.support.journal import assert_recovered, corrupt_value
+from tests.support.replica_damage import (
     FREQUENT_CHECKS_COMMAND,
     NO_PERIODIC_CHECKS_COMMAND,
     store_value,
     wait_for_durable_index,
 )
-from tests.support.journal import assert_recovered, corrupt_value
 
 
 async def start_group_without_c(start_group, command):

@@ -12,18 +12,8 @@ from hearthline.replica import operations
 from hearthline.store.interface import Transaction
 from hearthline.store.witness.messages import Phase
 from tests.support.journal import WITNESS_DELAY_S, ReplicaGroup, assert_recovered
+from tests.support.replica_damage import roll_back_unwitnessed
 from tests.support.waiting import wait_for_result
-
-
-async def roll_back_unwitnessed(group, load):
-    """Start `c`, which lags, and `b`, whose rollback nothing shows. `a` has the last writes."""
-    group.kill("c")
-    group.back_up_disk("b")
-    await load.wait_for_writes(200)
-    group.kill("a", "b")
-    group.roll_back_etcd("b")
-    group.forget_durable_index("b")
-    group.start("b", "c")
 
 
 @pytest.mark.parametrize(("replica_count", "peer_host"), [(3, "0.0.0.0"), (5, "127.0.0.1")])

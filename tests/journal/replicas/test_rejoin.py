@@ -15,11 +15,11 @@ from hearthline.replica.credentials import (
 from hearthline.replica.group import Group
 from hearthline.store.witness.messages import Phase
 from hearthline.testbed.cluster.ports import LOOPBACK_HOST
-from tests.journal.replicas.test_replica_faults import (
+from tests.support.journal import WITNESS_DELAY_S, ReplicaGroup, assert_recovered, start_router_load
+from tests.support.replica_damage import (
     assert_unavailable,
     lose_majority_with_stale_disks,
 )
-from tests.support.journal import WITNESS_DELAY_S, ReplicaGroup, assert_recovered, start_router_load
 from tests.support.waiting import wait_for_result
 
 

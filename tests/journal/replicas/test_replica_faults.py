@@ -11,11 +11,12 @@ import time
 import psutil
 import pytest
 
-from hearthline.store.interface import StoreUnavailableError, Transaction
+from hearthline.store.interface import Transaction
 from hearthline.store.witness.messages import Phase
 from tests.support.commands import HEARTHLINE
 from tests.support.journal import WITNESS_DELAY_S, assert_recovered
 from tests.support.replica_campaign import CampaignSettings, run_campaign
+from tests.support.replica_damage import assert_unavailable, lose_majority_with_stale_disks
 from tests.support.waiting import wait_for_result
 
 MAJORITY_RECOVERY_TIMEOUT_S = 15
@@ -27,21 +28,6 @@ async def restart_until_learner(group, name):
     group.erase_disk(name)
     group.start(name)
     await wait_for_result((group.directory / name / "etcd").exists, 0.001)
-
-
-async def lose_majority_with_stale_disks(group, load, disk):
-    """Leave the last writes on `a` alone: `c` missed them, and `b` has an old or empty disk."""
-    group.kill("c")
-    group.back_up_disk("b")
-    await asyncio.sleep(WITNESS_DELAY_S)
-    await load.wait_for_writes()
-    group.kill("a", "b")
-    (group.restore_disk if disk == "old" else group.erase_disk)("b")
-
-
-async def assert_unavailable(store):
-    with pytest.raises(StoreUnavailableError):
-        await store.transact(Transaction())
 
 
 async def test_intact_disk_restarts_and_an_old_disk_rejoins_and_then_counts(start_group):

@@ -14,10 +14,10 @@ from hearthline.replica import operations
 from hearthline.store import keys
 from hearthline.store.interface import StoreUnavailableError, Transaction
 from hearthline.store.witness.messages import Phase
-from tests.journal.replicas.test_damaged_disks import NO_PERIODIC_CHECKS_COMMAND, store_value
-from tests.journal.test_unregistered_restores import SESSIONS, is_adopted
 from tests.support.journal import WITNESS_DELAY_S, assert_recovered, corrupt_value
 from tests.support.records import RECORD, build_id, build_work, create_journal, list_keys
+from tests.support.replica_damage import NO_PERIODIC_CHECKS_COMMAND, store_value
+from tests.support.replica_states import SESSIONS, is_adopted
 from tests.support.waiting import wait_for_result
 
 

@@ -16,8 +16,8 @@ from hearthline.store.etcd.maintenance import (
 )
 from hearthline.store.interface import StoreFullError, Transaction
 from hearthline.store.witness.messages import Phase
-from tests.journal.replicas.test_damaged_disks import store_value
 from tests.support.journal import assert_recovered, corrupt_value
+from tests.support.replica_damage import store_value
 from tests.support.waiting import WAIT_TIMEOUT_S, wait_for_result
 
 

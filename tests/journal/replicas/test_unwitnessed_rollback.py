@@ -8,22 +8,14 @@ import signal
 from hearthline.replica import operations
 from hearthline.store.interface import StoreUnavailableError, Transaction
 from hearthline.store.witness.messages import Phase
-from tests.journal.replicas.test_damaged_disks import wait_for_durable_index
-from tests.journal.replicas.test_forced_recovery import roll_back_unwitnessed
 from tests.support.journal import assert_recovered
+from tests.support.replica_damage import (
+    roll_back_b,
+    roll_back_unwitnessed,
+    wait_for_durable_index,
+    write_without_c,
+)
 from tests.support.waiting import wait_for_result
-
-
-async def write_without_c(group, load):
-    group.kill("c")
-    group.back_up_disk("b")
-    await load.wait_for_writes(200)
-    await wait_for_durable_index(group, "a")
-
-
-def roll_back_b(group):
-    group.roll_back_etcd("b")
-    group.forget_durable_index("b")
 
 
 async def test_disk_that_has_lost_its_last_moments_does_not_vote(start_group):

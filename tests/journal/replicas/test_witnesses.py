@@ -16,8 +16,8 @@ from hearthline.replica.credentials import (
 from hearthline.store.interface import StoreUnavailableError, Transaction
 from hearthline.store.witness.messages import Phase
 from hearthline.testbed.cluster.ports import LOOPBACK_HOST
-from tests.journal.replicas.test_replica_faults import lose_majority_with_stale_disks
 from tests.support.journal import ReplicaGroup, assert_recovered, start_router_load
+from tests.support.replica_damage import lose_majority_with_stale_disks
 from tests.support.waiting import wait_for_result
 
 

@@ -1,0 +1,112 @@
+"""Replica states and fake endpoints for the supervisor's rules."""
+
+import asyncio
+import dataclasses
+import itertools
+import random
+
+import msgspec
+
+from hearthline.config import load_config
+from hearthline.journal.requests import OwnershipLostError
+from hearthline.journal.sessions import Member
+from hearthline.replica import membership, rules
+from hearthline.replica.config import SupervisorConfig
+from hearthline.replica.election_timeout import ElectionMonitor
+from hearthline.replica.state import Entropy, ReplicaState, create_first_epoch
+from hearthline.store import keys
+from hearthline.store.interface import Transaction, select_prefix
+from hearthline.store.values import encode_value
+from tests.support.records import (
+    create_journal,
+)
+
+MAX_CALL_COUNT = 6
+REPLICAS = [
+    {"name": name}
+    | {
+        f"{kind}_address": f"127.0.0.1:{10 * ord(name) + offset}"
+        for offset, kind in enumerate(("client", "peer", "supervisor"))
+    }
+    for name in "abcde"
+]
+
+
+class FakeEndpoint:
+    """Applies one call for each release of `permits`."""
+
+    def __init__(self, members):
+        self.members, self.permits = members, asyncio.Semaphore(0)
+
+    async def call(self, method, body, timeout_s):
+        await self.permits.acquire()
+        parameters = msgspec.json.decode(body)
+        if method.endswith(b"update"):
+            self.members[parameters["ID"]].update(parameters)
+        elif method.endswith(b"remove"):
+            self.members.pop(parameters["ID"], None)
+        elif method.endswith(b"add"):  # As if the other learner were removed for its silence.
+            self.members[100] = {"ID": 100, **parameters}
+        return msgspec.json.encode({"header": {}, "members": list(self.members.values())})
+
+
+def create_members():
+    return {
+        index: {"ID": index, "name": each["name"], "peerURLs": [f"https://{each['peer_address']}"]}
+        for index, each in enumerate(REPLICAS)
+    }
+
+
+def add_learner(endpoint, name):
+    table = {"name": name, "data_directory": "data", "replicas": REPLICAS}
+    config = load_config(None, SupervisorConfig, table)
+    return membership.add_learner(endpoint, config, f"https://{config.own_replica.peer_address}")
+
+
+def list_timeouts_ms(samples, current_ms=200, replica_index=0, is_spare=True):
+    """The `samples` are 1 s apart."""
+    monitor = ElectionMonitor(200, current_ms, replica_index)
+    return [monitor.choose_timeout_ms(each, now, is_spare) for now, each in enumerate(samples)]
+
+
+_wall_times_ms = itertools.count(1)
+
+
+def draw_entropy():
+    wall_time_ms = next(_wall_times_ms)
+    return Entropy(random.Random(wall_time_ms).randbytes(35), wall_time_ms)
+
+
+def create_states():
+    epoch = create_first_epoch(0, draw_entropy())
+    return [ReplicaState(name).start_generation(epoch, draw_entropy()).add_tick() for name in "abc"]
+
+
+def decide_action(state, others, **changes):
+    view = rules.View(
+        replica_count=3,
+        has_data=True,
+        is_etcd_running=False,
+        check=rules.Check.COMPARING,
+        uptime_s=0,
+        failed_start_count=0,
+        reports={other.name: other.build_report(is_voter=True) for other in others},
+        legacy_names=set(),
+        router_machines=set(),
+        serving_names=set(),
+    )
+    return rules.decide_action(state, dataclasses.replace(view, **changes))
+
+
+SESSIONS = select_prefix(keys.SESSION, 10)
+
+
+async def is_adopted(store, orphan):
+    """End the session `a`, and claim its request for `b`."""
+    puts = [(keys.SESSION + b"b", encode_value(Member("router", "")))]
+    await store.transact(Transaction(puts=puts, deletes=[keys.SESSION + b"a"]))
+    try:
+        await create_journal(store).claim_request(orphan, "b", 300.0)
+    except OwnershipLostError:
+        return False
+    return True

@@ -1,0 +1,83 @@
+"""Restores of a simulated journal."""
+
+import asyncio
+import functools
+
+from msgspec.structs import replace
+
+from hearthline.protocol.errors import RequestError
+from hearthline.protocol.pki.credentials import hash_secret
+from hearthline.registry.changes import CreateTenant
+from hearthline.store import keys
+from hearthline.store.interface import Transaction
+from tests.support.journal_simulation import (
+    call_router,
+    fetch_result,
+    restore_database,
+    run_script,
+)
+from tests.support.simulator import METRO, create_cluster, make_call, submit_request
+
+API_KEY = "hl-key"
+KEY_HASH = hash_secret(API_KEY)
+
+
+async def commit_change(cluster, router_id, change, now=0.0):
+    def apply_changes(registry):
+        for each in (CreateTenant("tenant"), change):
+            each.apply(registry, now)
+
+    await call_router(cluster, router_id, lambda router: router.registry.update(apply_changes))
+
+
+def check_key(cluster, router_id, api_key=API_KEY):
+    try:
+        cluster.routers[router_id].router.service.authenticate(api_key)
+    except RequestError as error:
+        return error.failure.status
+    return 200
+
+
+async def sample_values(get_value, duration_s):
+    values = set()
+    for _ in range(round(duration_s / 0.005)):
+        values.add(get_value())
+        await asyncio.sleep(0.005)
+    return values
+
+
+def restore_database(database, entries):
+    database.apply_transaction(Transaction(deletes=list(database.entries)))
+    database.apply_transaction(Transaction(puts=[(e.key, e.value) for e in entries]))
+    database.cluster_id += 1
+
+
+async def submit_unstored(monkeypatch, cluster, router_id, *, is_delivered):
+    service = cluster.routers[router_id].router.service
+    submit = service.submit
+    with monkeypatch.context() as patch:
+        patch.setattr(service, "submit", lambda each: submit(replace(each, is_stored=False)))
+        record = await submit_request(cluster, router_id, 5, is_background=not is_delivered)
+    await asyncio.sleep(3)
+    return record
+
+
+def restore_erased_texts(monkeypatch, disturb_router=lambda simulated: None):
+    """Return the results for texts delivered before a backup, after it and never, and the keys."""
+    cluster, results = create_cluster(), []
+    database, (router_id, other_id, _) = cluster.journals[METRO].database, cluster.routers
+    submit = functools.partial(submit_unstored, monkeypatch, cluster, router_id)
+
+    async def run_steps():
+        records = [await submit(is_delivered=each) for each in (True, False, False)]
+        backup = dict(database.entries)
+        assert (await make_call(cluster, records[1], "fetch", router_id, 1)).http_status == 200
+        await asyncio.sleep(100)
+        assert not cluster.routers[router_id].erasure_logs.own.entries
+        disturb_router(cluster.routers[router_id])
+        restore_database(database, backup)
+        await asyncio.sleep(8)
+        results.extend([await fetch_result(cluster, other_id, r.request_id) for r in records])
+
+    run_script(cluster, run_steps)
+    return results, [key for key in database.entries if key.startswith(keys.TEXT)]

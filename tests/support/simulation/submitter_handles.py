@@ -1,0 +1,17 @@
+"""A simulated fleet for repeats of background requests."""
+
+import asyncio
+
+from tests.support.simulation.forwarding import (
+    create_requests,
+    set_weights,
+    submit_once,
+)
+
+
+async def start_fleet(cluster):
+    await cluster.wait_until_ready()
+    for router_id in cluster.routers:
+        set_weights(cluster, router_id, 5, east=1.0, west=0.0)
+    await submit_once(cluster, create_requests(1, output_tokens=1)[0])
+    await asyncio.sleep(2)
