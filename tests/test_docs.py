@@ -1,6 +1,8 @@
 """The manual's links and commands exist."""
 
 import re
+import subprocess
+import sys
 from pathlib import Path
 
 import click
@@ -31,23 +33,23 @@ def test_every_relative_link_has_a_target():
     assert broken_links == []
 
 
-def test_readme_lists_every_bug_that_has_an_expected_failure():
+def test_known_issues_page_is_current():
+    command = [sys.executable, REPOSITORY / "scripts/generate-known-issues", "--check"]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 0, result.stderr
+
+
+def test_known_issues_page_lists_every_bug_that_has_an_expected_failure():
     paths = REPOSITORY.glob("tests/known_issues/*.py")
     tested_ids = {each for path in paths for each in re.findall(r"\bK\d+", path.read_text())}
-    listed_ids = set(re.findall(r"\bK\d+", (REPOSITORY / "README.md").read_text()))
+    listed_ids = set(re.findall(r"\bK\d+", (REPOSITORY / "docs/known-issues.md").read_text()))
     assert tested_ids
     assert tested_ids - listed_ids == set()
 
 
-def test_readme_lists_exactly_the_bugs_whose_status_is_not_fixed():
-    paths = REPOSITORY.glob("journal/bugs/K*.md")
-    unfixed_ids = set()
-    for path in paths:
-        status = re.search(r"\*\*Status:\*\* (fixed|partly fixed|open|no bug)\b", path.read_text())
-        assert status, f"{path.name}: expected the status fixed, partly fixed, open or no bug"
-        if status[1] in ("partly fixed", "open"):
-            unfixed_ids.add(path.stem)
-    assert unfixed_ids == set(re.findall(r"\bK\d+", (REPOSITORY / "README.md").read_text()))
+def test_tests_import_shared_code_only_from_the_support_package():
+    pattern = re.compile(r"^ *(?:from|import) tests\.(?!support\b)", re.MULTILINE)
+    assert [p for p in REPOSITORY.glob("tests/**/*.py") if pattern.search(p.read_text())] == []
 
 
 @pytest.mark.parametrize("path", MANUAL_PATHS, ids=lambda path: path.name)

@@ -1,5 +1,11 @@
 # K100: A restore in format 1 deleted tenants and keys that routers knew
 
+**Severity:** wrong
+
+**Issue:** In journal format 1, a router that was paused through a restore can write a tenant's older weight or limit over one that was set after it
+
+**Workaround:** Set it again, or run `hearthline registry upgrade`
+
 **Status:** partly fixed. A paused router can write back an older setting. That is an expected failure in `tests/known_issues/test_registry_changes.py`.
 
 **Found by:** an independent model-run test

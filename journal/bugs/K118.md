@@ -1,5 +1,11 @@
 # K118: On slow disks a dead router was never fenced
 
+**Severity:** availability
+
+**Issue:** A dead router's generations restart if their adoption takes over 10 s: with journal calls of over 2 s, or with too many large prompts to read
+
+**Workaround:** Resume or fetch after `attempt_abandoned`
+
 **Status:** partly fixed. A request restarts if journal calls take over about 2 s. That is an expected failure in `tests/known_issues/test_interrupted_work.py`.
 
 **Found by:** an independent model-run test

@@ -1,5 +1,11 @@
 # K12: A key runs again after its bucket is corrupt, or its metro is lost
 
+**Severity:** wrong
+
+**Issue:** After `forwarding set --lost`, a repeat of a key that the lost metro had accepted runs and is billed again
+
+**Workaround:** Wait until clients have stopped retrying
+
 **Status:** partly fixed: fixed for a corrupt bucket, and open after `forwarding set --lost`.
 
 **Found by:** the project's records.

@@ -1,5 +1,11 @@
 # K121: Large prompts stalled an adoption
 
+**Severity:** availability
+
+**Issue:** A dead router's generations restart if their adoption takes over 10 s: with journal calls of over 2 s, or with too many large prompts to read
+
+**Workaround:** Resume or fetch after `attempt_abandoned`
+
 **Status:** partly fixed. Requests restart if their prompts cannot be read within 10 s.
 
 **Found by:** an independent model-run test

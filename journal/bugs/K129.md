@@ -1,5 +1,11 @@
 # K129: Stated time limits are overrun
 
+**Severity:** availability
+
+**Issue:** With a slow journal, a refusal takes up to 1.8 s. During faults, a turn's or a repeat's 503 has taken 11 s. A turn's 429 for its tenant's limits waits for the read of its history, and a fetch from another metro, or one of many polls in a failover, can exceed its `wait` by 5 s
+
+**Workaround:** Allow for that in client timeouts
+
 **Status:** partly fixed
 
 **Found by:** an independent model-run test

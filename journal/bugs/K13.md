@@ -1,5 +1,11 @@
 # K13: A key that is reused with another first message can run again
 
+**Severity:** wrong
+
+**Issue:** With forwarding, an `Idempotency-Key` that is reused with another first message may run instead of getting 422
+
+**Workaround:** Use a new key for each request
+
 **Status:** open
 
 **Found by:** the project's records

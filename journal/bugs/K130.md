@@ -1,5 +1,11 @@
 # K130: A call that delivered no text counted as the delivery
 
+**Severity:** minor
+
+**Issue:** A delivered answer is not billed if every router with its receipt dies before the commit, or cannot reach the request's journal for 5 minutes
+
+**Workaround:** Watch for `never_fetched` in the usage
+
 **Status:** partly fixed. A receipt can be lost with its router. That is an expected failure in `tests/known_issues/test_lost_receipt.py`.
 
 **Found by:** an independent model-run test

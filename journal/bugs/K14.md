@@ -1,5 +1,9 @@
 # K14: Audits miss some cheating
 
+**Severity:** limit
+
+**Issue:** Audits miss some cheating
+
 **Status:** open, as a [limit](../../README.md#limits) of the design
 
 **Found by:** the project's records

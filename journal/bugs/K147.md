@@ -1,5 +1,11 @@
 # K147: A prompt that fits got `context_length_exceeded`
 
+**Severity:** wrong
+
+**Issue:** A prompt that mostly repeats a token of over 12 letters can get `context_length_exceeded` although it fits
+
+**Workaround:** Shorten it
+
 **Status:** partly fixed. It remains for text that repeats a long token. That is an expected failure in `tests/known_issues/test_long_tokens.py`.
 
 **Found by:** an independent model-run test

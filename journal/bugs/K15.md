@@ -1,5 +1,11 @@
 # K15: A home can inflate its token counts
 
+**Severity:** security
+
+**Issue:** A home can inflate its token counts, and so the bills, [within the audits' tolerance](../../docs/models.md#what-audits-cannot-catch)
+
+**Workaround:** Give each model a tokenizer
+
 **Status:** open
 
 **Found by:** the project's records

@@ -1,5 +1,11 @@
 # K16: A reference to an unfinished answer was an empty message
 
+**Severity:** wrong
+
+**Issue:** With routers of 0.7.0 or in journal format 1, a reference to an unfinished answer is an empty message. Otherwise it can lack text beyond 32 KiB, if the home fails while it replays that to another router
+
+**Workaround:** Finish the upgrade, or send the text that was seen
+
 **Status:** partly fixed
 
 **Found by:** the project's records

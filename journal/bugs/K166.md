@@ -1,5 +1,11 @@
 # K166: A revoked key worked for a moment after a restore
 
+**Severity:** wrong
+
+**Issue:** After a restore, a key that was revoked since the backup is accepted while every router that saw the revocation is down or partitioned, or has lost its `witness_directory`
+
+**Workaround:** Start the old routers first, or repeat such revocations
+
 **Status:** partly fixed. The key is accepted after a restore while no router that is reachable has the revocation, in memory or on its disk.
 That is an expected failure in `tests/known_issues/test_partial_fixes.py`.
 

@@ -1,5 +1,11 @@
 # K167: `key rotate` left an earlier key valid everywhere
 
+**Severity:** wrong
+
+**Issue:** `key rotate` leaves a key from a router's file, or from journal format 1, valid if the command reaches no metro that has it, and those metros are not upgraded yet
+
+**Workaround:** Send the command to every metro
+
 **Status:** partly fixed. A key of unknown age stays valid if the rotation reaches no metro that has it, and precedes those metros' upgrade.
 That is an expected failure in `tests/known_issues/test_partial_fixes.py`.
 

@@ -1,5 +1,11 @@
 # K168: A restored backup of the authority undid a revocation
 
+**Severity:** security
+
+**Issue:** Without a fleet file, a trust list from an authority directory that was restored on another machine lacks the revocations since its backup. Operators' commands and new replicas then accept those machines
+
+**Workaround:** First copy a router's and a replica's `trust.json` into it
+
 **Status:** partly fixed
 
 **Found by:** an independent model-run test

@@ -1,5 +1,11 @@
 # K18: Format 1 ignored `store: false`
 
+**Severity:** minor
+
+**Issue:** In journal format 1, a closed stream is billed only at its expiry or fetch
+
+**Workaround:** Run `hearthline registry upgrade`
+
 **Status:** partly fixed. The text is erased. A closed stream is billed, but at its expiry instead of after 30 s.
 
 **Found by:** the project's records.

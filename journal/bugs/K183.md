@@ -1,5 +1,11 @@
 # K183: One flex batch filled the journal for every tenant
 
+**Severity:** availability
+
+**Issue:** The outputs of one tenant's running interactive requests, up to 4 MiB each, can fill a small journal, so that other tenants get 503. A restarted router also omits a tenant's earlier outcomes from its share
+
+**Workaround:** Size `quota_bytes` for them
+
 **Status:** partly fixed. The outputs of running interactive requests can still fill a small journal.
 That is an expected failure in `tests/known_issues/test_partial_fixes.py`.
 

@@ -1,5 +1,11 @@
 # K185: An ordinary schema crashed Ollama's runner
 
+**Severity:** availability
+
+**Issue:** A flood of connections or requests can delay or refuse other tenants. So can long prompts on about a dozen homes. An ambiguous recursive schema can slow an engine's sampling to seconds for each token
+
+**Workaround:** Set rate limits, and limit connections at the load balancer
+
 **Status:** partly fixed. An ambiguous recursive schema can slow the sampling.
 
 **Found by:** an independent model-run test

@@ -1,5 +1,11 @@
 # K202: Keys ran twice when a metro joined the fleet
 
+**Severity:** wrong
+
+**Issue:** A metro that has served on its own joins a fleet that has a forwarding table. Until a `forwarding set` adds it, a repeat of its earlier keys through another metro runs and is billed again while it is unready or unreachable
+
+**Workaround:** Run `forwarding set`, and check `forwarding show`, before its clients use other metros
+
 **Status:** partly fixed
 
 **Found by:** an independent model-run test

@@ -1,5 +1,11 @@
 # K206: One of two concurrent `forwarding set` commands had no effect
 
+**Severity:** wrong
+
+**Issue:** One of two concurrent `forwarding set` commands can have no effect if they reach different metros first
+
+**Workaround:** Run one at a time, and check `forwarding show`
+
 **Status:** partly fixed. Commands that different metros order can collide.
 
 **Found by:** an independent model-run test

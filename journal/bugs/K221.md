@@ -1,5 +1,11 @@
 # K221: Two tenants' samples quarantined every honest home
 
+**Severity:** availability
+
+**Issue:** Two tenants whose requests rarely fail an audit's recount can, by chance, get an honest home quarantined
+
+**Workaround:** Check the reason for each quarantine
+
 **Status:** partly fixed. Rare anomalies of two tenants can still quarantine a home.
 
 **Found by:** an independent model-run test

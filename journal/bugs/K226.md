@@ -1,5 +1,11 @@
 # K226: Tool calls without `index` and `id` merged
 
+**Severity:** wrong
+
+**Issue:** Two calls of one function merge if the engine sends neither `index` nor `id`, and the first has empty arguments
+
+**Workaround:** Use an engine that sends either
+
 **Status:** partly fixed. Two such calls of one function still merge. That is an expected failure in `tests/known_issues/test_engine_finds.py`.
 
 **Found by:** an independent model-run test

@@ -1,5 +1,11 @@
 # K24: Waiting prompts are outside a router's bound of 1 GiB
 
+**Severity:** availability
+
+**Issue:** Waiting flex and background prompts can add 2.8 GiB to a router's 1 GiB, and running requests 4 MiB each
+
+**Workaround:** Size its memory for them
+
 **Status:** open
 
 **Found by:** the project's records

@@ -1,5 +1,11 @@
 # K248: Each router admitted a whole burst of a rate limit
 
+**Severity:** minor
+
+**Issue:** A tenant can get two bursts of its rate limit while the granting router is slow, and one for each router if the standby is slow too, or during an upgrade
+
+**Workaround:** Leave a margin in the limit
+
 **Status:** partly fixed. While neither the granting router nor its standby answers, and for routers of 0.7.0, each router still has the whole burst.
 That is an expected failure in `tests/known_issues/test_core_finds.py`.
 

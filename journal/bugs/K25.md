@@ -1,5 +1,11 @@
 # K25: Routers answer a stalled journal with retries on new connections
 
+**Severity:** availability
+
+**Issue:** While etcd stalls, each router opens about five connections a second, which can prolong the 503s
+
+**Workaround:** Give replicas their own cores and fast disks
+
 **Status:** open
 
 **Found by:** the project's records

@@ -1,5 +1,11 @@
 # K267: a streamed answer that failed its schema check is free
 
+**Severity:** minor
+
+**Issue:** On llama-server and Ollama, a streamed answer is not billed if a faulty engine ignores the schema's grammar, or if it fails for K415, K416 or K529, which a tenant can ask for
+
+**Workaround:** Watch for `invalid_output` in the usage
+
 **Status:** partly fixed. Each known way in which an engine departs from a grammar is fixed. It is open for an engine that ignores it, and for the failures of [K415](K415.md) and [K416](K416.md).
 
 **Found by:** an independent model-run test

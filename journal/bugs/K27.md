@@ -1,5 +1,11 @@
 # K27: With SQLite, a paused router blocks the others
 
+**Severity:** availability
+
+**Issue:** With SQLite, a router that is paused inside a commit blocks the others
+
+**Workaround:** Resume or kill it
+
 **Status:** open.
 
 **Found by:** the project's records.

@@ -1,5 +1,11 @@
 # K272: A restore repeated the records of a file that 0.7.0 wrote
 
+**Severity:** wrong
+
+**Issue:** After a restore, the export can repeat records of a file that 0.7.0 wrote. It names that file
+
+**Workaround:** Remove the repeats before billing
+
 **Status:** partly fixed. Where the export cannot know, it repeats the records and names the file.
 
 **Found by:** an independent model-run test.

@@ -1,5 +1,11 @@
 # K273: An SQLite restore left routers of 0.7.0 at 503, and did not say so
 
+**Severity:** availability
+
+**Issue:** After `journal restore` on SQLite, a running router of 0.7.0 answers 503
+
+**Workaround:** Restart it
+
 **Status:** partly fixed. The manual and the command say so, but those routers still need a restart.
 That is an expected failure in `tests/known_issues/test_partial_fixes.py`.
 

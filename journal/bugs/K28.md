@@ -1,5 +1,11 @@
 # K28: Slow starts and rejoins beside a silent member
 
+**Severity:** availability
+
+**Issue:** A silent replica or router delays a replica's start by 5 s, or by 60 s if most routers' machines are down
+
+**Workaround:** Start every machine that you can
+
 **Status:** open.
 
 **Found by:** the project's records.

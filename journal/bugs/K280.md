@@ -1,5 +1,11 @@
 # K280: A cancelled long prompt was billed as one token
 
+**Severity:** minor
+
+**Issue:** A cancelled request pays a low estimate of its prompt, which omits text that a template may drop: reasoning, tools, their calls and results, and some system messages. Beyond 32,768 characters, it counts only words
+
+**Workaround:** Watch for `is_estimated` in the usage
+
 **Status:** partly fixed
 
 **Found by:** an independent model-run test

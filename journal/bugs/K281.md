@@ -1,5 +1,11 @@
 # K281: After two engine crashes, a small fleet refuses work beside idle slots
 
+**Severity:** availability
+
+**Issue:** Requests that two engine crashes have hit run one at a time on each of half of the homes, so they can wait for each other beside idle slots. With one usable home, other requests get 429 meanwhile
+
+**Workaround:** Cancel them and submit them again
+
 **Status:** partly fixed
 
 **Found by:** an independent model-run test

@@ -1,5 +1,11 @@
 # K282: One damaged database can spread to all three replicas
 
+**Severity:** wrong
+
+**Issue:** A damaged leader can copy its database to a replica that is far behind, if no checksum shows the damage, or if that replica returns from a pause or a partition before the next check. An operator must then choose the data. Damage without a checksum can be served meanwhile, and is lost data if every replica got the copy
+
+**Workaround:** Use a file system with checksums, and follow [the runbook](../../docs/journal.md#the-replicas-data-differ)
+
 **Status:** partly fixed. The reported sequence now heals without an operator, and a copy and its source no longer evict the third replica. These remain:
 
 - A leader that is damaged while it serves can send a snapshot before its next check, to a replica whose etcd kept running through a pause or a partition. So can one of 0.7.0, one whose supervisor does not answer, and one whose disk had no room for the copy that is verified before an election.

@@ -1,5 +1,11 @@
 # K283: A partial cut stops all streams of an engine without a gauge
 
+**Severity:** availability
+
+**Issue:** With `watts_per_slot`, a partial cut can restart all streams of a server without a gauge, other than Ollama, and suspend it for the whole cut
+
+**Workaround:** Restart the engine, or use one with a gauge
+
 **Status:** partly fixed: fixed for Ollama, and open for other servers without a gauge.
 
 **Found by:** an independent model-run test

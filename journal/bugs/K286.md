@@ -1,5 +1,11 @@
 # K286: A flex request that two crashes have hit is preempted by every interactive request
 
+**Severity:** availability
+
+**Issue:** A flex request that two engine crashes have hit restarts up to three times for other work beside free slots, and three more after each adoption
+
+**Workaround:** Allow for that in its deadline
+
 **Status:** partly fixed. The request completes, but its first three preemptions remain, and release 0.7.0 had none.
 That is an expected failure in `tests/known_issues/test_crashes.py`.
 

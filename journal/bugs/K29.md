@@ -1,5 +1,11 @@
 # K29: A garbage collection pauses a router without a bound
 
+**Severity:** availability
+
+**Issue:** A rare garbage collection pauses a router for about 0.2 s for each 1,000 streams
+
+**Workaround:** Watch `pause_ms` in its log, and add routers
+
 **Status:** open
 
 **Found by:** the project's records

@@ -1,5 +1,11 @@
 # K299: for multibyte text, `logprobs` lacks tokens on llama-server and has wrong `bytes` on Ollama
 
+**Severity:** minor
+
+**Issue:** On llama-server, `logprob` is -9999 for a character of several tokens and for text that resembles a call, and a call's syntax has no entries
+
+**Workaround:** Use another engine to score such text
+
 **Status:** partly fixed: wholly for Ollama, and partly for llama-server.
 
 **Found by:** an independent model-run test on real engines

@@ -1,5 +1,11 @@
 # K3: A rollback that no witness knows of
 
+**Severity:** wrong
+
+**Issue:** A disk that is rolled back can vote without acknowledged writes if its witnesses are all down, or if it loses only its last 0.5 s and no router remembers those commits. Otherwise the journal stops, but can have overwritten the only copy. A router's old witness file also passes for current if it could be neither written nor deleted
+
+**Workaround:** If `JournalRegressed` fires, run `force-recovery` on the replica that was absent
+
 **Status:** partly fixed. These remain:
 
 - No router that remembers the lost commits answers, and no history shows the rollback. No fix is possible: the disks and messages are then those of a run without the commits, in which the majority must serve.

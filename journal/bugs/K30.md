@@ -1,5 +1,11 @@
 # K30: Long silences
 
+**Severity:** availability
+
+**Issue:** A request with tools on a hung engine other than llama-server, vLLM or, after its first token, Ollama 0.24 or later is silent for 300 s before it moves, and a non-streaming call that waits for power for up to an hour
+
+**Workaround:** Set a client timeout, or use background mode
+
 **Status:** partly fixed
 
 **Found by:** the project's records

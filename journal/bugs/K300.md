@@ -1,5 +1,11 @@
 # K300: A clean exit during a power cut leaves the owner's llama-server stopped
 
+**Severity:** availability
+
+**Issue:** Your own engine stays suspended if it ignores a cancel after the agent's exit, and the watchdog exits during a cut
+
+**Workaround:** Send it SIGCONT, or restart it
+
 **Status:** partly fixed
 
 **Found by:** an independent model-run test

@@ -1,5 +1,11 @@
 # K302: A metro in the forwarding table stops all keyed requests until its bootstrap
 
+**Severity:** availability
+
+**Issue:** New keyed requests get 503 while the fleet's first forwarding table, or that of a new metro which started cut off, names a metro that has not been bootstrapped
+
+**Workaround:** Bootstrap a second metro before any router restart or `forwarding set`
+
 **Status:** partly fixed. Open for the first table of a fleet.
 
 **Found by:** an independent model-run test

@@ -1,5 +1,11 @@
 # K308: Fetching a cancelled request could erase the bill of its stream
 
+**Severity:** minor
+
+**Issue:** During an upgrade, a delete through a router of 0.7.0 right after the reply can make a completion free. Such routers can also leave a closed or cancelled stream's tokens unbilled
+
+**Workaround:** Finish the upgrade
+
 **Status:** partly fixed. A delete through a router of 0.7.0 drops what is unbilled.
 
 **Found by:** an independent model-run test

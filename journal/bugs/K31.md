@@ -1,5 +1,11 @@
 # K31: The watchdog withholds capacity that the lease allows
 
+**Severity:** availability
+
+**Issue:** Your own engine, if suspended in a partial cut, waits for a budget that covers its old work
+
+**Workaround:** Restart it, and configure a gauge
+
 **Status:** partly fixed
 
 **Found by:** the project's records

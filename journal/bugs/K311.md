@@ -1,5 +1,11 @@
 # K311: A closed stream was not billed if its receipt was over 30 s late
 
+**Severity:** minor
+
+**Issue:** A delivered answer is not billed if every router with its receipt dies before the commit, or cannot reach the request's journal for 5 minutes
+
+**Workaround:** Watch for `never_fetched` in the usage
+
 **Status:** partly fixed. A receipt is lost after 5 minutes. That is an expected failure in `tests/known_issues/test_lost_receipt.py`.
 
 **Found by:** an independent model-run test

@@ -1,5 +1,9 @@
 # K32: Two late replies that were never traced
 
+**Severity:** availability
+
+**Issue:** Two late replies and two late starts were each seen once. They were never reproduced, so no test shows them
+
 **Status:** open, and not reproduced
 
 **Found by:** the project's records

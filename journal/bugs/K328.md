@@ -1,5 +1,11 @@
 # K328: a message's `name` does not reach the model
 
+**Severity:** wrong
+
+**Issue:** The `name` of an assistant's message reaches the model only if the chat template renders it, and never on Ollama. Earlier tool calls do not reach it if Ollama's `TEMPLATE` lacks `.ToolCalls`
+
+**Workaround:** Put the name in the content, and use a template with tools
+
 **Status:** partly fixed
 
 **Found by:** a reading of the code by an independent model-run test, confirmed on the real llama-server

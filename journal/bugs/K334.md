@@ -1,5 +1,11 @@
 # K334: An upgrade after a restore failed running requests
 
+**Severity:** availability
+
+**Issue:** After an etcd restore by a supervisor of 0.7.0, the first upgraded router fails the running requests if the journal has no format 2 usage batch from after the restore, or if that router was cut off since before it
+
+**Workaround:** Upgrade the replicas before a restore, or submit those requests again
+
 **Status:** partly fixed. Open for an etcd restore that has stored no marker, as one by a supervisor of 0.7.0.
 
 **Found by:** an independent model-run test

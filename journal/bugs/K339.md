@@ -1,5 +1,11 @@
 # K339: a WebP or corrupt image crashed Ollama's runner
 
+**Severity:** availability
+
+**Issue:** With a vision model on Ollama, an image with corrupt data in an intact container can crash the engine, and the text `[img-0]` gets 400
+
+**Workaround:** Validate images, or use llama-server
+
 **Status:** partly fixed
 
 **Found by:** an independent model-run test on real engines

@@ -1,5 +1,11 @@
 # K34: A deleted turn stays in later snapshots
 
+**Severity:** wrong
+
+**Issue:** Deleting one turn leaves its text in later turns' copies
+
+**Workaround:** Delete every response of the conversation
+
 **Status:** open.
 
 **Found by:** the project's records.

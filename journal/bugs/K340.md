@@ -1,5 +1,11 @@
 # K340: Ollama takes `[img-0]` in a message's text for an image
 
+**Severity:** availability
+
+**Issue:** With a vision model on Ollama, an image with corrupt data in an intact container can crash the engine, and the text `[img-0]` gets 400
+
+**Workaround:** Validate images, or use llama-server
+
 **Status:** partly fixed
 
 **Found by:** an independent model-run test on real engines

@@ -1,5 +1,11 @@
 # K341: A delete that overtook the receipt made a delivered completion free
 
+**Severity:** minor
+
+**Issue:** During an upgrade, a delete through a router of 0.7.0 right after the reply can make a completion free. Such routers can also leave a closed or cancelled stream's tokens unbilled
+
+**Workaround:** Finish the upgrade
+
 **Status:** partly fixed. It remains in format 2 for a delete through a router of 0.7.0.
 
 **Found by:** an independent model-run test

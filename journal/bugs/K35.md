@@ -1,5 +1,11 @@
 # K35: Erased text stays in backups and on disk
 
+**Severity:** security
+
+**Issue:** Deleted or expired text stays in the journal's files until their space is reused, and in `archived/`. A corrupt expiry batch leaves up to 250 outcomes undeleted
+
+**Workaround:** Encrypt the disks, and delete `archived/` when it is not needed
+
 **Status:** open. Backups are a [limit](../../README.md#limits) of the design. That the text also stays in the journal's own files is not.
 
 **Found by:** the project's records

@@ -1,5 +1,11 @@
 # K350: In an overload, a home that had failed its examination kept serving
 
+**Severity:** availability
+
+**Issue:** In an overload, a GPU whose slots stay taken gets no canaries, so its wrong answers are found late. After one router has found them, the others use it until a second home has slots for canaries
+
+**Workaround:** Keep spare capacity
+
 **Status:** partly fixed
 
 **Found by:** an independent model-run test

@@ -1,5 +1,11 @@
 # K353: A throttled GPU accepted other tenants' requests at its former speed
 
+**Severity:** availability
+
+**Issue:** A throttled GPU that at most three tenants have shown to be slow accepts another tenant's request at its former speed, about once in 25 s, and starts it late
+
+**Workaround:** Keep a first-token timeout in the client
+
 **Status:** partly fixed. Each further tenant's first request, and one after each 25 s without a sample, is still accepted and late.
 That is an expected failure in `tests/known_issues/test_homes.py`.
 

@@ -1,5 +1,11 @@
 # K357: the patterns of formats were rendered into a tool's prompt
 
+**Severity:** wrong
+
+**Issue:** On a llama-server whose `chat_template_kwargs` cannot replace `tools`, a tool's `pattern` enters the prompt in a longer form, which is billed
+
+**Workaround:** Anchor patterns, and prefer classes such as `[a-z]` to `.`
+
 **Status:** partly fixed. It is open for an engine that fails the probe.
 
 **Found by:** an independent model-run test on real engines

@@ -1,5 +1,9 @@
 # K36: A home of 0.6.0 accepts a revoked router
 
+**Severity:** limit
+
+**Issue:** A home of 0.6.0 accepts a revoked router
+
 **Status:** open, as a [limit](../../README.md#limits) of the design
 
 **Found by:** the project's records

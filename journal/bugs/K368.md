@@ -1,5 +1,11 @@
 # K368: every valid answer to common unions of patterns was refused
 
+**Severity:** availability
+
+**Issue:** On llama-server and Ollama, a valid answer for a strict schema can get `invalid_output` if alternatives of `anyOf` or `oneOf` differ only in patterns that allow the same lengths, characters, start and end
+
+**Workaround:** Merge the patterns, or add a `const`
+
 **Status:** partly fixed
 
 **Found by:** an independent model-run test on real engines

@@ -1,5 +1,11 @@
 # K377: A router of 0.7.0 in the owning metro dropped forwarded receipts
 
+**Severity:** minor
+
+**Issue:** During an upgrade, a delete through a router of 0.7.0 right after the reply can make a completion free. Such routers can also leave a closed or cancelled stream's tokens unbilled
+
+**Workaround:** Finish the upgrade
+
 **Status:** partly fixed. A receipt is lost after 5 minutes without an upgraded router.
 
 **Found by:** an independent model-run test

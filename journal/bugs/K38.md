@@ -1,5 +1,11 @@
 # K38: A stolen router can change every metro's registry
 
+**Severity:** security
+
+**Issue:** Until its revocation, a stolen router can change the registry of every metro, such as its API keys. It also has the API's TLS key, and sees admin tokens
+
+**Workaround:** Follow [the steps after a theft](../../docs/credentials.md#revoke-a-machine)
+
 **Status:** open. That it shows the requests that it held is a [limit](../../README.md#limits) of the design. Its other powers are not.
 
 **Found by:** the project's records

@@ -1,5 +1,11 @@
 # K384: Ollama applied no grammar to a reasoning model's answer without reasoning
 
+**Severity:** availability
+
+**Issue:** On Ollama, a reasoning model that answers a conversation without reasoning has no grammar, so a `response_format` can get `invalid_output`
+
+**Workaround:** Send one turn, enable reasoning, or state the schema in the prompt and use no strict `pattern`
+
 **Status:** partly fixed
 
 **Found by:** an independent model-run test on real engines

@@ -1,5 +1,9 @@
 # K39: A home reads the prompts that it is granted
 
+**Severity:** limit
+
+**Issue:** A home reads the prompts that it is granted
+
 **Status:** open, as a [limit](../../README.md#limits) of the design
 
 **Found by:** the project's records

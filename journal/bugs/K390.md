@@ -1,5 +1,11 @@
 # K390: A partition duplicates a generation if its adopter had been down
 
+**Severity:** limit
+
+**Issue:** Two attempts compute at once if a home and all running routers are cut off from the journal, and a router then starts on the other side. One is billed
+
+**Workaround:** Stop the isolated routers first
+
 **Status:** open
 
 **Found by:** an independent model-run test

@@ -1,5 +1,11 @@
 # K391: The flex reservation ignored `max_tokens`
 
+**Severity:** availability
+
+**Issue:** On a small journal, flex requests with high or no token limits run a few at a time. A burst's last few can be accepted and fail with `no_capacity`, and more if the router has completed no similar prompt
+
+**Workaround:** Set `max_tokens`, or raise `quota_bytes`
+
 **Status:** partly fixed
 
 **Found by:** an independent model-run test

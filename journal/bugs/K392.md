@@ -1,5 +1,11 @@
 # K392: Queued prompts left their tenant's share of the journal
 
+**Severity:** availability
+
+**Issue:** The outputs of one tenant's running interactive requests, up to 4 MiB each, can fill a small journal, so that other tenants get 503. A restarted router also omits a tenant's earlier outcomes from its share
+
+**Workaround:** Size `quota_bytes` for them
+
 **Status:** partly fixed. A restarted router forgets the outcomes that it wrote.
 
 **Found by:** an independent model-run test

@@ -1,5 +1,11 @@
 # K396: Ollama's parser of tool calls changed or dropped output
 
+**Severity:** wrong
+
+**Issue:** On Ollama, with `tools` and a model that has a `TEMPLATE`, text after a call or its opening tag ends at its first character that spans several tokens, such as an emoji. Only an answer without a call then has `length`
+
+**Workaround:** Use llama-server
+
 **Status:** partly fixed
 
 **Found by:** an independent model-run test on real engines

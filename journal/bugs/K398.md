@@ -1,5 +1,11 @@
 # K398: on llama-server, a forced `tool_choice` gave endless text and no call
 
+**Severity:** availability
+
+**Issue:** On llama-server, a forced `tool_choice` can give text up to the token limit if the template's calls start in a message's header
+
+**Workaround:** Set `max_tokens`
+
 **Status:** partly fixed
 
 **Found by:** an independent model-run test on real engines

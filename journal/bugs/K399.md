@@ -1,5 +1,11 @@
 # K399: A new entry's seed blocked the keys of an established fleet
 
+**Severity:** availability
+
+**Issue:** New keyed requests get 503 while the fleet's first forwarding table, or that of a new metro which started cut off, names a metro that has not been bootstrapped
+
+**Workaround:** Bootstrap a second metro before any router restart or `forwarding set`
+
 **Status:** partly fixed
 
 **Found by:** an independent model-run test. The fix of [K349](K349.md) caused it.

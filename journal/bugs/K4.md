@@ -1,5 +1,11 @@
 # K4: A router with an unwritable `witness_directory` counted as a witness
 
+**Severity:** wrong
+
+**Issue:** A disk that is rolled back can vote without acknowledged writes if its witnesses are all down, or if it loses only its last 0.5 s and no router remembers those commits. Otherwise the journal stops, but can have overwritten the only copy. A router's old witness file also passes for current if it could be neither written nor deleted
+
+**Workaround:** If `JournalRegressed` fires, run `force-recovery` on the replica that was absent
+
 **Status:** partly fixed. A file that can be neither written nor deleted passes for current.
 
 **Found by:** the project's records.

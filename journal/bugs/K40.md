@@ -1,5 +1,9 @@
 # K40: One or two homes could fail a valid request by refusing it
 
+**Severity:** limit
+
+**Issue:** One or two homes could fail a valid request by refusing it
+
 **Status:** partly fixed. That two homes can agree is a [limit](../../README.md#limits) of the design.
 
 **Found by:** the project's records

@@ -1,5 +1,11 @@
 # K402: The repeat of `key rotate` revoked later keys
 
+**Severity:** wrong
+
+**Issue:** The repeat of a `key rotate` in a metro that missed it revokes keys that were created up to 2 minutes after the rotation
+
+**Workaround:** Finish a rotation before you create keys
+
 **Status:** partly fixed. A key of the next 2 minutes can still be revoked. That is an expected failure in `tests/known_issues/test_registry_changes.py`.
 
 **Found by:** an independent model-run test

@@ -1,5 +1,11 @@
 # K404: A continued engine computes calls whose requests have moved
 
+**Severity:** availability
+
+**Issue:** Your own engine, if suspended with calls, computes them beside their next attempts from when it is continued until it reads the cancels
+
+**Workaround:** Let the node manage the engine
+
 **Status:** partly fixed
 
 **Found by:** the scenario `managed-engines` of `scripts/check-promises`

@@ -1,5 +1,11 @@
 # K41: Fields that the operator allows reach the engine unchecked
 
+**Severity:** minor
+
+**Issue:** In journal format 1 without a catalogue, engine-specific fields reach the engine unchecked, although no operator has allowed them
+
+**Workaround:** Run `hearthline registry upgrade`, or list the models in each router's file
+
 **Status:** open. `--allow-field` is a [limit](../../README.md#limits) of the design. The default of journal format 1 is not.
 
 **Found by:** the project's records

@@ -1,5 +1,11 @@
 # K414: A start waited for an election that needed a paused etcd
 
+**Severity:** checks
+
+**Issue:** On busy cores, two rounds of `scripts/journal-faults` exceeded their 40 s for a recovery. No lost write was seen, and no test shows it
+
+**Workaround:** Give replicas their own cores
+
 **Status:** partly fixed. The later failure below is unexplained, and no test shows it.
 
 **Found by:** `scripts/journal-faults`, with seed 1 in round 5

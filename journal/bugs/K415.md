@@ -1,5 +1,11 @@
 # K415: the grammar truncated integers to 16 digits
 
+**Severity:** availability
+
+**Issue:** On llama-server and Ollama, an integer above 64 bits, or one of 19 digits unlike any of the request, gets `invalid_output`. [In a few cases](../../docs/engines.md#schemas) the limit is 16 digits
+
+**Workaround:** Use a string
+
 **Status:** partly fixed
 
 **Found by:** an independent model-run test on real engines

@@ -1,5 +1,11 @@
 # K418: with `tools`, llama-server's `logprobs` omits tokens
 
+**Severity:** minor
+
+**Issue:** On llama-server, `logprob` is -9999 for a character of several tokens and for text that resembles a call, and a call's syntax has no entries
+
+**Workaround:** Use another engine to score such text
+
 **Status:** partly fixed
 
 **Found by:** an independent model-run test on real engines

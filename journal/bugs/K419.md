@@ -1,5 +1,11 @@
 # K419: A metro settled on the empty journal that preceded its restore
 
+**Severity:** wrong
+
+**Issue:** A metro loses its journal, and its routers restart on an empty one before the restore. If they reach no other metro, or it had neither settled nor been named by a `forwarding set`, a key in the backup that has since moved to another metro runs and is billed again
+
+**Workaround:** Restore before you start the routers or run `bootstrap`
+
 **Status:** partly fixed
 
 **Found by:** an independent model-run test.

@@ -1,5 +1,11 @@
 # K42: Some ports need no credentials
 
+**Severity:** security
+
+**Issue:** The admin port serves `/metrics`, with tenants' names, and `/status` without a token. Without a fleet file, the API, the admin port and etcd default to plain HTTP
+
+**Workaround:** Deploy from a fleet file, and firewall the admin port
+
 **Status:** open. A connection without TLS is a [limit](../../README.md#limits) of the design. The defaults and the routes without a token are not.
 
 **Found by:** the project's records

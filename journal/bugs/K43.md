@@ -1,5 +1,11 @@
 # K43: An accepted request starts late behind a stalled engine
 
+**Severity:** availability
+
+**Issue:** An accepted request can start after its deadline: behind an engine or agent that stalls after its health check, on a lossy link, after a wrong prediction, and sometimes in an overload
+
+**Workaround:** Keep a first-token timeout in the client
+
 **Status:** partly fixed
 
 **Found by:** the project's records, and an independent model-run test

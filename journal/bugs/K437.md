@@ -1,5 +1,11 @@
 # K437: Over TLS, a stream was billed for up to 512 KiB that were still in memory
 
+**Severity:** wrong
+
+**Issue:** A client that stops reading and closes pays for the text in the router's buffers: 64 KiB beyond the kernel's, or about 150 KiB with `api_certificate_path`. Its test is in `tests/api`
+
+**Workaround:** Close a stream when you stop reading it
+
 **Status:** partly fixed
 
 **Found by:** an independent model-run test

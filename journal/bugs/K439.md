@@ -1,5 +1,11 @@
 # K439: On slow disks, etcd never elected a new leader
 
+**Severity:** availability
+
+**Issue:** If the fsyncs of a replica that the majority needs take over 0.3 s, the journal can stop for 20 s or more. If the replicas run 0.7.0, or an fsync takes seconds, it can stop until the disks recover
+
+**Workaround:** Raise `election_timeout_ms` above the time of an fsync
+
 **Status:** partly fixed
 
 **Found by:** an independent model-run test

@@ -1,5 +1,11 @@
 # K440: Delivered `store: false` text stays if its receipt dies with the router
 
+**Severity:** limit
+
+**Issue:** If a router dies just after a reply, its `store: false` text stays until the next fetch or the end of the retention
+
+**Workaround:** Delete the response
+
 **Status:** open
 
 **Found by:** the scenario `stalls` of `scripts/check-promises`, seed 1

@@ -1,5 +1,11 @@
 # K448: A forwarded completion was not billed
 
+**Severity:** minor
+
+**Issue:** A delivered answer is not billed if every router with its receipt dies before the commit, or cannot reach the request's journal for 5 minutes
+
+**Workaround:** Watch for `never_fetched` in the usage
+
 **Status:** partly fixed. A receipt is lost if every router that has it dies first. That is an expected failure in `tests/known_issues/test_lost_receipt.py`.
 
 **Found by:** the fault simulator at 88f712d, seeds 4009 and 9609

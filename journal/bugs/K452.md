@@ -1,5 +1,11 @@
 # K452: with `tools`, llama-server dropped an answer's last `<`
 
+**Severity:** wrong
+
+**Issue:** On llama-server, an argument of an XML-style call can [lose its first or last whitespace character](../../journal/bugs/K416.md), or get `invalid_output` for it. With `tools`, an answer can lose last tokens that begin a call's marker, such as `<tool`
+
+**Workaround:** Use a template with JSON calls
+
 **Status:** partly fixed
 
 **Found by:** an independent model-run test on real engines

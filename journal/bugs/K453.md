@@ -1,5 +1,11 @@
 # K453: a valid call for a union of a `format` and a `pattern` is refused
 
+**Severity:** availability
+
+**Issue:** On llama-server with XML-style calls, a strict tool's valid call can get `invalid_output` if one alternative has a `format` such as `date`, and another a `pattern`
+
+**Workaround:** Write the format as a `pattern`
+
 **Status:** partly fixed
 
 **Found by:** an independent model-run review of changed tests

@@ -1,5 +1,11 @@
 # K457: A slow journal failed every request while homes missed one router
 
+**Severity:** availability
+
+**Issue:** While homes cannot reach one router and the journal's commits take over 4.8 s, long generations restart until one of those faults ends
+
+**Workaround:** Repair either fault
+
 **Status:** partly fixed. Generations still restart if commits take over 4.8 s. That is an expected failure in `tests/known_issues/test_interrupted_work.py`.
 
 **Found by:** an independent model-run test. The lease of [K111](K111.md) caused it.

@@ -1,5 +1,11 @@
 # K460: an Ollama template without the role `tool` dropped tools' results
 
+**Severity:** wrong
+
+**Issue:** The `name` of an assistant's message reaches the model only if the chat template renders it, and never on Ollama. Earlier tool calls do not reach it if Ollama's `TEMPLATE` lacks `.ToolCalls`
+
+**Workaround:** Put the name in the content, and use a template with tools
+
 **Status:** partly fixed. A template without `.ToolCalls` drops the calls. That is an expected failure in `tests/known_issues/test_engine_finds.py`.
 
 **Found by:** an independent model-run test on real engines

@@ -1,5 +1,11 @@
 # K463: A metro did not apply its catalogue to forwarded requests
 
+**Severity:** security
+
+**Issue:** A forwarded request is checked against the entering router's `allowed_fields`, not its owner's
+
+**Workaround:** Give every router's file the same `allowed_fields`
+
 **Status:** partly fixed. `allowed_fields` is still the entering router's.
 
 **Found by:** an independent model-run test

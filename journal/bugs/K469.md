@@ -1,5 +1,11 @@
 # K469: A burst of turns got 429 on an idle fleet
 
+**Severity:** availability
+
+**Issue:** A tenant that continues more than about 30 stored conversations at once through one router can get 429 from an idle fleet
+
+**Workaround:** Retry, or use flex
+
 **Status:** partly fixed. A burst of interactive turns beyond about 500 reads a second from a metro 60 ms away still gets 429.
 
 **Found by:** an independent model-run test. The fixes of [K352](K352.md) and [K379](K379.md) caused it.

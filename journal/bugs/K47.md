@@ -1,5 +1,9 @@
 # K47: A router that does not run refuses late
 
+**Severity:** limit
+
+**Issue:** A router that does not run refuses late
+
 **Status:** open, as a [limit](../../README.md#limits) of the design
 
 **Found by:** the project's records

@@ -1,5 +1,11 @@
 # K472: A queued flex chat was cancelled while its client polled it
 
+**Severity:** availability
+
+**Issue:** A queued flex request is cancelled while its client polls it, if that router cannot reach the owner and has no memory left for flex work
+
+**Workaround:** Send an `Idempotency-Key`
+
 **Status:** partly fixed. A router without memory for flex work cannot keep the request. That is an expected failure in `tests/known_issues/test_interrupted_work.py`.
 
 **Found by:** an independent model-run test

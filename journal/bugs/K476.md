@@ -1,5 +1,11 @@
 # K476: `UsageNotExported` stayed silent, or fired without cause
 
+**Severity:** checks
+
+**Issue:** `UsageNotExported` stays silent if the first 16 unexported batches have no records and have expired
+
+**Workaround:** Watch `hearthline_usage_unexported_batches` too
+
 **Status:** partly fixed. The age is 0 behind 16 empty batches. That is an expected failure in `tests/known_issues/test_backlog_age.py`.
 
 **Found by:** an independent model-run test

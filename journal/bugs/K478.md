@@ -1,5 +1,11 @@
 # K478: A restore served erased `store: false` text again
 
+**Severity:** wrong
+
+**Issue:** After a restore, erased `store: false` text is served if the router that recorded its delivery is down, runs 0.7.0, has lost that record, or has 100,000 later ones. Expired outcomes return too. Text from a router's last minute before its exit is served until 60 s after its start
+
+**Workaround:** Start the old routers first, or delete such responses
+
 **Status:** partly fixed
 
 **Found by:** an independent model-run test

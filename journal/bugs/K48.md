@@ -1,5 +1,9 @@
 # K48: Late starts in benchmark runs that were never explained
 
+**Severity:** availability
+
+**Issue:** Two late replies and two late starts were each seen once. They were never reproduced, so no test shows them
+
 **Status:** open, and not reproduced
 
 **Found by:** the project's records

@@ -1,5 +1,11 @@
 # K481: One faulty engine's crashes were blamed on valid requests
 
+**Severity:** availability
+
+**Issue:** If the only usable home's engine works between crashes, three crashes during a valid request fail it with `engine_crashed`, which counts against its tenant
+
+**Workaround:** Drain that home, and submit the request again
+
 **Status:** partly fixed
 
 **Found by:** an independent model-run test

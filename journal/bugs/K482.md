@@ -1,5 +1,11 @@
 # K482: A cancel through a router of 0.7.0 dropped the bill of a `store: false` stream
 
+**Severity:** minor
+
+**Issue:** During an upgrade, a delete through a router of 0.7.0 right after the reply can make a completion free. Such routers can also leave a closed or cancelled stream's tokens unbilled
+
+**Workaround:** Finish the upgrade
+
 **Status:** partly fixed. A receipt that is over 30 s late is not billed. That is an expected failure in `tests/known_issues/test_late_bills.py`.
 
 **Found by:** an independent model-run test

@@ -1,5 +1,11 @@
 # K492: A finished answer was generated again although another router reached its home
 
+**Severity:** availability
+
+**Issue:** An answer is generated again if its router loses the home and all peers in its last second
+
+**Workaround:** Resume or retry after `attempt_abandoned`
+
 **Status:** partly fixed. Open if the attempt ends within 1.25 s of the owner's last message.
 
 **Found by:** an independent model-run test

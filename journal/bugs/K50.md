@@ -1,5 +1,11 @@
 # K50: A flood delays or refuses some requests of another tenant
 
+**Severity:** availability
+
+**Issue:** A flood of connections or requests can delay or refuse other tenants. So can long prompts on about a dozen homes. An ambiguous recursive schema can slow an engine's sampling to seconds for each token
+
+**Workaround:** Set rate limits, and limit connections at the load balancer
+
 **Status:** partly fixed
 
 **Found by:** the project's records

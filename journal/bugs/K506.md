@@ -1,5 +1,11 @@
 # K506: Node's stream helper announced one call twice
 
+**Severity:** wrong
+
+**Issue:** Node's stream helper emits a call's `arguments.done` twice if the chunk with the finish reason has reasoning, which no engine was seen to send
+
+**Workaround:** Run tools from `finalChatCompletion()`
+
 **Status:** partly fixed. It remains if the last chunk has reasoning. That is an expected failure in `tests/known_issues/test_node_events.py`.
 
 **Found by:** an independent model-run test on real engines. The fix of [K491](K491.md) caused it, and it was never released.

@@ -1,5 +1,11 @@
 # K508: Concurrent repeats of an idempotency key get a late 429
 
+**Severity:** availability
+
+**Issue:** Concurrent calls with one `Idempotency-Key` wait for each other, so on slow links their 429 can take over 800 ms
+
+**Workaround:** Send one call at a time for each key
+
 **Status:** open
 
 **Found by:** an independent model-run test

@@ -1,5 +1,11 @@
 # K509: A restart and a restore erased a `store: false` text early
 
+**Severity:** wrong
+
+**Issue:** After a restore, erased `store: false` text is served if the router that recorded its delivery is down, runs 0.7.0, has lost that record, or has 100,000 later ones. Expired outcomes return too. Text from a router's last minute before its exit is served until 60 s after its start
+
+**Workaround:** Start the old routers first, or delete such responses
+
 **Status:** partly fixed. The texts of a router's last minute are now erased late. That is an expected failure in `tests/known_issues/test_restored_text.py`.
 
 **Found by:** an independent model-run test. The fix of [K478](K478.md) caused it, and had recorded it as a cost. It was never released.

@@ -1,5 +1,11 @@
 # K51: A flood of long prompts takes the fast GPUs of a small fleet
 
+**Severity:** availability
+
+**Issue:** A flood of connections or requests can delay or refuse other tenants. So can long prompts on about a dozen homes. An ambiguous recursive schema can slow an engine's sampling to seconds for each token
+
+**Workaround:** Set rate limits, and limit connections at the load balancer
+
 **Status:** open
 
 **Found by:** the project's records

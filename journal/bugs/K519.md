@@ -1,5 +1,11 @@
 # K519: With two routers, a tenant still crashed the only usable engine without limit
 
+**Severity:** availability
+
+**Issue:** While the only usable engine completes nothing and another home lacks power, each request that crashes it does so twice and then waits, and its tenant is not refused
+
+**Workaround:** Cancel those requests, or restore a second home
+
 **Status:** partly fixed
 
 **Found by:** an independent model-run test

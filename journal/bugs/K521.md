@@ -1,5 +1,11 @@
 # K521: After an adoption, a stream got `attempt_abandoned` before any token
 
+**Severity:** availability
+
+**Issue:** A stream by ID can get `attempt_abandoned` before any token if its request has changed routers, and its home is then lost, runs 0.6.0, or stops within a second
+
+**Workaround:** Resume with `attempt` set to `next_attempt`
+
 **Status:** partly fixed
 
 **Found by:** an independent model-run test

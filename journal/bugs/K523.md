@@ -1,5 +1,11 @@
 # K523: the grammars of formats changed valid values
 
+**Severity:** wrong
+
+**Issue:** On llama-server and Ollama, the grammar changes a `time` or `date-time` whose fraction has more than 9 digits, or [in a few cases](../../journal/bugs/K523.md) other than 3, and a leap second outside UTC
+
+**Workaround:** Use a `pattern` instead of the `format`
+
 **Status:** partly fixed
 
 **Found by:** an independent model-run test on real engines. Except for times, it was never released.

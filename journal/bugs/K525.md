@@ -1,5 +1,11 @@
 # K525: A repeat of a request that 0.7.0 accepted gets 400 after the upgrade
 
+**Severity:** minor
+
+**Issue:** A repeat of a keyed request that 0.7.0 accepted gets 400 if [this release refuses its body](../../CHANGELOG.md#upgrade)
+
+**Workaround:** Fetch it by ID
+
 **Status:** open
 
 **Found by:** an independent model-run test. The fixes that refuse more requests caused it.

@@ -1,5 +1,11 @@
 # K528: A router's fast clock ended a conversation before its retention
 
+**Severity:** wrong
+
+**Issue:** A turn that arrives through another metro can stop being continuable before its retention ends, if the router of an earlier turn had a fast clock
+
+**Workaround:** Act on `ClockSkew`, and send the earlier turns in `input`
+
 **Status:** partly fixed
 
 **Found by:** an independent model-run test

@@ -1,5 +1,11 @@
 # K529: the grammar truncated exponents and fractions
 
+**Severity:** wrong
+
+**Issue:** On llama-server and Ollama, a schema's grammar fails an exponent that starts with 0, as in `1e-05`, with `invalid_output`, and ends a fraction silently after 16 digits. So does `json_object` on llama-server with `tools`, a prefill, or a template that has reasoning or a marker before the answer
+
+**Workaround:** Use a string
+
 **Status:** partly fixed
 
 **Found by:** an independent model-run test on real engines

@@ -1,5 +1,11 @@
 # K53: A home can exceed its budget without a watchdog, after a freeze, or with wrong watts
 
+**Severity:** limit
+
+**Issue:** A home can exceed its budget with `watchdog = "off"`, for 0.5 s after a freeze, or if its watts are configured too low
+
+**Workaround:** Run the watchdog, and configure the GPU's power limit
+
 **Status:** open
 
 **Found by:** the project's records

@@ -1,5 +1,11 @@
 # K530: the grammar closed open objects
 
+**Severity:** wrong
+
+**Issue:** On llama-server and Ollama, the grammar renames an additional key that is a prefix of a declared name, such as `user` beside `username`, and allows none beside [a name such as `größe`](../../docs/engines.md#schemas). An XML-style call has only declared arguments, which no test shows
+
+**Workaround:** Declare the key
+
 **Status:** partly fixed
 
 **Found by:** an independent model-run test on real engines

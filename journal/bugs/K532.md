@@ -1,5 +1,11 @@
 # K532: wrong tokens were reported for a reasoning model on Ollama
 
+**Severity:** wrong
+
+**Issue:** On Ollama, the usage of a reasoning model with a `TEMPLATE` omits the tokens of its reasoning tags if a stop sequence matches, or with a `response_format`
+
+**Workaround:** Use llama-server for exact counts
+
 **Status:** partly fixed
 
 **Found by:** an independent model-run test on real engines

@@ -1,5 +1,11 @@
 # K533: A start of all replicas on slow disks took minutes
 
+**Severity:** availability
+
+**Issue:** If the majority needs a disk whose fsyncs take 0.5 to 0.8 s, a start of all replicas takes 60 to 100 s, where 0.7.0 took about 30 s. `journal status` can then show that replica as waiting
+
+**Workaround:** Use faster disks
+
 **Status:** partly fixed
 
 **Found by:** an independent model-run test

@@ -1,5 +1,11 @@
 # K534: `model add` refused a valid canary file above 512 KiB
 
+**Severity:** availability
+
+**Issue:** `model add` refuses a model whose canaries and settings exceed 1 MiB
+
+**Workaround:** Use fewer or shorter canaries
+
 **Status:** partly fixed
 
 **Found by:** an independent model-run test

@@ -1,5 +1,11 @@
 # K535: A long prefill on a slow engine counts as a stall
 
+**Severity:** availability
+
+**Issue:** A long prompt can fail with `attempts_exhausted` on engines over four times slower than their `prefill_tokens_per_s`, such as on CPUs, because its prefill counts as a stall
+
+**Workaround:** Set `prefill_tokens_per_s` to the engine's rate
+
 **Status:** open
 
 **Found by:** an independent model-run test. Release 0.7.0 has it too.

@@ -1,5 +1,11 @@
 # K537: `\w` in a pattern excluded letters outside ASCII
 
+**Severity:** wrong
+
+**Issue:** On llama-server and Ollama, `\w` in an enforced `pattern` is ASCII, as in JavaScript but not in Pydantic, so the grammar changes `José`
+
+**Workaround:** List the characters, as in `[\wÀ-ž]`
+
 **Status:** partly fixed
 
 **Found by:** an independent model-run test on real engines

@@ -1,5 +1,11 @@
 # K545: Beside a router of 0.7.0, a forwarded repeat of a finished background response reports `in_progress`
 
+**Severity:** availability
+
+**Issue:** A forwarded repeat of a finished background response reports `in_progress` if either router runs 0.7.0
+
+**Workaround:** Fetch it by ID, and finish the upgrade
+
 **Status:** open
 
 **Found by:** an independent model-run test

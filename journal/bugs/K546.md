@@ -1,5 +1,11 @@
 # K546: A router of 0.7.0 does not bill an adopted background response that nobody fetches
 
+**Severity:** minor
+
+**Issue:** During an upgrade, a router of 0.7.0 that adopts a background response bills it only if it is fetched. No test shows it
+
+**Workaround:** Let such responses finish before a router's restart, and watch for `never_fetched` in the usage
+
 **Status:** open
 
 **Found by:** an independent model-run test

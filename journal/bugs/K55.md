@@ -1,5 +1,9 @@
 # K55: A moved generation restarts
 
+**Severity:** limit
+
+**Issue:** A moved generation restarts
+
 **Status:** open, as a [limit](../../README.md#limits) of the design
 
 **Found by:** the project's records

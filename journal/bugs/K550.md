@@ -1,5 +1,11 @@
 # K550: A closing TLS connection drops the end of a reply that counts as delivered
 
+**Severity:** wrong
+
+**Issue:** With the router's own TLS, `Connection: close` and a small send buffer, a client that stalls for 30 s can lose the end of a reply that counts as delivered, so that `store: false` erases it
+
+**Workaround:** Use keep-alive, or terminate TLS at the load balancer
+
 **Status:** partly fixed. The end can still stay in that buffer if the kernel's has room at the last write, but too little. That needs a small send buffer.
 
 **Found by:** an independent model-run test

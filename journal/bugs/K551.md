@@ -1,5 +1,11 @@
 # K551: an enforced `duration` cannot have a fraction
 
+**Severity:** wrong
+
+**Issue:** On llama-server and Ollama, an enforced `duration` has no fraction, as in RFC 3339 but not in Pydantic, so the grammar changes `PT1.5S`
+
+**Workaround:** Use a number of seconds
+
 **Status:** open
 
 **Found by:** an independent model-run test on real engines

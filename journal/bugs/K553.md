@@ -1,5 +1,11 @@
 # K553: A stopped second GPU hides that a home's first engine works
 
+**Severity:** availability
+
+**Issue:** K519 also applies while that engine works, if its home's other GPU of the model completes nothing. A valid request that two early crashes hit there waits too
+
+**Workaround:** Restore that GPU or a second home
+
 **Status:** open
 
 **Found by:** an independent model-run test. The fix of [K527](K527.md) caused it.

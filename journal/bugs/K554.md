@@ -1,5 +1,11 @@
 # K554: An empty replica does not rejoin voters with slow disks
 
+**Severity:** availability
+
+**Issue:** While the other replicas' fsyncs take 0.5 s or more, a replica with an empty disk can fail to rejoin, so that the journal tolerates one failure fewer. 0.7.0 still rejoined at 0.5 s
+
+**Workaround:** Use faster disks
+
 **Status:** open
 
 **Found by:** an independent model-run test. [K533](K533.md) had predicted it from the code.

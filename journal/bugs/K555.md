@@ -1,5 +1,11 @@
 # K555: A TLS reply that arrived whole can count as undelivered
 
+**Severity:** minor
+
+**Issue:** With the router's own TLS, a reply of about 40 KB or more can count as undelivered if its client reads it and closes at once, mostly on a busy router. Until it is fetched or expires, its `store: false` text is then kept, and such a call without a stream is not billed
+
+**Workaround:** Reuse connections, or terminate TLS at the load balancer
+
 **Status:** open
 
 **Found by:** an independent model-run test. The fix of [K550](K550.md) caused it.

@@ -1,5 +1,11 @@
 # K556: A buffered tool call without prior text never leaves its first 32 tokens
 
+**Severity:** availability
+
+**Issue:** A tool call that an engine buffers after at most 32 tokens of text fails with `engine_crashed` at two unrelated crashes, not three. After one crash, its GPU takes no new work until the call ends
+
+**Workaround:** Submit it again, and keep a second home
+
 **Status:** open
 
 **Found by:** an independent model-run test, with a mock engine that buffers calls

@@ -1,5 +1,11 @@
 # K557: A schema property named `tools` counts as tools
 
+**Severity:** availability
+
+**Issue:** A request whose schema has a property named `tools` can crash three engines, not two, as if it had tools
+
+**Workaround:** Rename the property
+
 **Status:** open
 
 **Found by:** an independent model-run test, with a mock engine. The fix of [K552](K552.md) caused it.

@@ -1,5 +1,11 @@
 # K558: A waiting repeat delays its tenant's fetches
 
+**Severity:** availability
+
+**Issue:** A non-streaming repeat of a key whose first call is still open can delay its tenant's fetches on that router by 1 s
+
+**Workaround:** Send one call at a time for each key
+
 **Status:** open
 
 **Found by:** an independent model-run test, from a delay in a load's record

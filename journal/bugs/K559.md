@@ -1,5 +1,11 @@
 # K559: A handover in a short journal outage restarts generations
 
+**Severity:** availability
+
+**Issue:** A router that hands its requests over, as at SIGINT, restarts their generations if the journal is down for the next 5 s. After a SIGKILL that takes 10 s
+
+**Workaround:** Stop no router during a journal outage
+
 **Status:** open
 
 **Found by:** an independent model-run test, from two moves in a load's record

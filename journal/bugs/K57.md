@@ -1,5 +1,9 @@
 # K57: Conversations, and engines like llama-server, miss 800 ms at p99
 
+**Severity:** availability
+
+**Issue:** First tokens miss 800 ms at p99 in [conversations, on engines like llama-server](../../docs/results.md) and during some faults, and busy replies miss 150 ms as an overload begins. Only the last has a test, in `tests/simulator/test_overload.py`
+
 **Status:** open
 
 **Found by:** the project's records

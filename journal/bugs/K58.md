@@ -1,5 +1,11 @@
 # K58: An accepted request starts late on a lossy link
 
+**Severity:** availability
+
+**Issue:** An accepted request can start after its deadline: behind an engine or agent that stalls after its health check, on a lossy link, after a wrong prediction, and sometimes in an overload
+
+**Workaround:** Keep a first-token timeout in the client
+
 **Status:** open
 
 **Found by:** the project's records

@@ -1,5 +1,11 @@
 # K6: A restore loses the writes after its backup
 
+**Severity:** limit
+
+**Issue:** A restore loses the requests accepted since its backup
+
+**Workaround:** Use `force-recovery` while one disk is left
+
 **Status:** open, as a [limit](../../README.md#limits) of the design
 
 **Found by:** the project's records

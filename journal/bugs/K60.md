@@ -1,5 +1,11 @@
 # K60: A repeat can be refused while its request exists
 
+**Severity:** limit
+
+**Issue:** A repeat of an accepted key can get 429 in an overload, or 503 while its metro is down, although the request runs. The 429's message says so
+
+**Workaround:** Keep retrying with the same key
+
 **Status:** open
 
 **Found by:** the project's records

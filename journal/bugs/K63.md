@@ -1,5 +1,11 @@
 # K63: Requests are refused beside free slots when every link turns gray
 
+**Severity:** availability
+
+**Issue:** When every home's link turns slow at once, some requests get 429 although slots are free
+
+**Workaround:** Retry
+
 **Status:** open
 
 **Found by:** the project's records

@@ -1,5 +1,11 @@
 # K65: Claims about vLLM and GPUs had no run
 
+**Severity:** checks
+
+**Issue:** Nothing has run on vLLM, a GPU or etcd 3.6, or through real SSH, systemd and `install-server`. This release has [not run on a current etcd 3.5](../../journal/bugs/K66.md), and the simulator and the Raft model [omit some faults](../../journal/bugs/K70.md). No test shows these gaps
+
+**Workaround:** Try your setup on spare machines first
+
 **Status:** partly fixed. The claim is qualified, but the run is still missing.
 
 **Found by:** the project's records

@@ -1,5 +1,11 @@
 # K74: A router that terminates TLS exceeds its memory bound
 
+**Severity:** availability
+
+**Issue:** With `api_certificate_path`, idle connections that are opened between large requests take about 270 KiB each, so a router can reach 2.6 GiB instead of 2 GiB
+
+**Workaround:** Terminate TLS at the load balancer, or lower `api_connection_limit` to 3,000
+
 **Status:** partly fixed. Idle connections that are opened between large bodies took about 270 KiB each (2,000 connections, three runs), or 2.6 GiB at the limit. Probably uvloop's buffer reuses a freed body's resident pages. Untried: a fixed `MALLOC_MMAP_THRESHOLD_`.
 
 **Found by:** the project's records, and an independent model-run test

@@ -1,5 +1,9 @@
 # K76: The black-box rules allowed more than the promises
 
+**Severity:** checks
+
+**Issue:** The black-box check excuses some late starts, silent calls and repeated prefills, and some fairness thresholds are observed values. Admission has 42 parameters instead of 40. Only the last has a test, in `tests/router`
+
 **Status:** partly fixed
 
 **Found by:** the project's records

@@ -1,5 +1,9 @@
 # K78: The testbed's checker allowed more than the promises
 
+**Severity:** checks
+
+**Issue:** The published runs precede these fixes, and used neither a stock SDK at full load nor netem. On real processes, the testbed's checker allows a refusal 0.25 s more than P4 does. No test shows these gaps
+
 **Status:** partly fixed. The simulator is strict, but real processes keep a tolerance.
 
 **Found by:** the project's records

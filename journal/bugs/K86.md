@@ -1,5 +1,11 @@
 # K86: The tests with every link gray were relaxed
 
+**Severity:** availability
+
+**Issue:** When every home's link turns slow at once, some requests get 429 although slots are free
+
+**Workaround:** Retry
+
 **Status:** partly fixed. The strict tests are back, and two are expected failures.
 
 **Found by:** the project's records

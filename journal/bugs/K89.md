@@ -1,5 +1,11 @@
 # K89: Intact replicas left the group, until two of five disks held every write
 
+**Severity:** wrong
+
+**Issue:** Two concurrent rejoins can leave three voters of five if one is a paused replacement with a new name
+
+**Workaround:** Replace one replica at a time
+
 **Status:** partly fixed. A paused replacement with a new name can still change the order of two rejoins.
 
 **Found by:** an independent model-run test.

@@ -1,5 +1,11 @@
 # K90: A replica with a damaged database answered clients
 
+**Severity:** wrong
+
+**Issue:** Damage that no checksum covers (a missing entry, a revision, a key written by 0.7.0, a key in SQLite's index, or a small value of 0.7.0 if the router reaches one copy) can give wrong answers; with etcd, until a majority outvotes its replica
+
+**Workaround:** Use a file system with checksums
+
 **Status:** partly fixed. No checksum covers a missing entry, etcd's revisions, or the keys and values under 512 bytes that 0.7.0 wrote. Damage that appears while etcd serves is read until a majority outvotes it:
 
 - in such a value, if no other member answers the router within its try timeout. A router that has only the damaged copy cannot tell it from an intact one, and must accept it from a sole voter.

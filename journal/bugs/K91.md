@@ -1,5 +1,11 @@
 # K91: A restore gave finished requests a second answer
 
+**Severity:** wrong
+
+**Issue:** After a restore, text that was deleted since the backup is served if every router that logged the delete is down, or has lost its `witness_directory`
+
+**Workaround:** Start the old routers first, or repeat such deletes
+
 **Status:** partly fixed. No request generates again. A delete is undone only if no router that logged it is running.
 
 **Found by:** an independent model-run test.

@@ -16,7 +16,7 @@ from tests.support.api_fixtures import api_server, http, port, service  # noqa: 
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K50: a new connection has no tenant")
-async def test_new_connection_outlasts_a_flood_of_silent_ones(port):  # noqa: F811
+async def test_new_connection_outlasts_a_flood_of_silent_ones(port):
     with contextlib.ExitStack() as stack:
 
         async def open_connection():
@@ -35,7 +35,7 @@ async def test_new_connection_outlasts_a_flood_of_silent_ones(port):  # noqa: F8
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K508: repeats wait for query slots")
-async def test_concurrent_repeats_get_their_busy_reply_within_800_ms(http, service):  # noqa: F811
+async def test_concurrent_repeats_get_their_busy_reply_within_800_ms(http, service):
     async def refuse_after_search(submission):
         await asyncio.sleep(0.5)
         raise RequestError(failures.FLEET_BUSY)
@@ -51,7 +51,7 @@ async def test_concurrent_repeats_get_their_busy_reply_within_800_ms(http, servi
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K525: parsing precedes the lookup")
-async def test_repeat_of_a_request_that_0_7_0_accepted_finds_its_key(http, service):  # noqa: F811
+async def test_repeat_of_a_request_that_0_7_0_accepted_finds_its_key(http, service):
     body, headers = {"model": MODEL, "input": "Hello"}, {"Idempotency-Key": "key"}
     (await http.post("/v1/responses", json=body, headers=headers)).raise_for_status()
     body["tools"] = [{"type": "web_search"}]
@@ -61,7 +61,7 @@ async def test_repeat_of_a_request_that_0_7_0_accepted_finds_its_key(http, servi
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K558: a repeat keeps its query slot")
-async def test_waiting_repeat_does_not_delay_a_fetch(http, service):  # noqa: F811
+async def test_waiting_repeat_does_not_delay_a_fetch(http, service):
     async def submit_request():
         body, headers = {"model": MODEL, "messages": MESSAGES}, {"Idempotency-Key": "key"}
         async with http.post("/v1/chat/completions", json=body, headers=headers) as response:

@@ -8,6 +8,6 @@ from tests.support.simulation.requests import expect_failure
 
 @requires_node_sdk
 @expect_failure("K506: a last chunk with reasoning has two entries in `choices`")
-async def test_call_is_announced_once_if_the_last_chunk_has_reasoning(port, service):  # noqa: F811
+async def test_call_is_announced_once_if_the_last_chunk_has_reasoning(port, service):
     *_, done_count = await run_stream_helper(port, service, [CALL_DELTA, {"reasoning": "3"}])
     assert done_count == 1

@@ -27,7 +27,7 @@ from tests.support.simulation.restores import (
     KEY_HASH,
     check_key,
     commit_change,
-    restore_database,
+    replace_entries,
     sample_values,
 )
 from tests.support.simulator import METRO, create_cluster, create_request, submit_request
@@ -60,7 +60,7 @@ def test_key_stays_revoked_on_a_new_machine_while_the_router_that_knows_is_parti
         await commit_change(cluster, restarted_id, changes.RevokeKey(KEY_HASH))
         await asyncio.sleep(1)
         cluster.hosts[running_id].is_partitioned = True
-        restore_database(database, backup)
+        replace_entries(database, backup)
         replace_machine(cluster.routers[restarted_id])
         return await sample_values(lambda: check_key(cluster, restarted_id), 10)
 

@@ -13,7 +13,7 @@ from tests.support.tls_deliveries import client, service  # noqa: F401
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K550: the abort drops a buffer")
-async def test_reply_that_counts_as_delivered_arrives(api_server, client, service, monkeypatch):  # noqa: F811
+async def test_reply_that_counts_as_delivered_arrives(api_server, client, service, monkeypatch):
     monkeypatch.setattr(connection, "INPUT_TIMEOUT_S", 0.0)
     service.is_draining = True  # The reply gets `Connection: close`.
     service.events = build_text_events("a" * 60_000 + "END")

@@ -14,7 +14,7 @@ from tests.support.tls_deliveries import client, service  # noqa: F401
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K555: the close ends the last wait")
 @pytest.mark.parametrize("client", ["?stream=true"], indirect=True)
-async def test_reply_that_arrived_whole_counts_as_delivered(api_server, client, service):  # noqa: F811
+async def test_reply_that_arrived_whole_counts_as_delivered(api_server, client, service):
     (stream,) = service.sinks
     while not is_send_buffer_full(stream._transport):
         stream.write_events(1, 2, ["a" * 2000])

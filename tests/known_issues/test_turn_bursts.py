@@ -9,7 +9,7 @@ from tests.support.simulation.requests import expect_failure
 
 
 @expect_failure("K469: 32 concurrent reads of 60 ms serve about 30 turns in 0.5 s")
-async def test_burst_of_interactive_turns_from_a_distant_metro_is_accepted(http, service):  # noqa: F811
+async def test_burst_of_interactive_turns_from_a_distant_metro_is_accepted(http, service):
     responses, latest_id = Responses(), None
     for _ in range(8):
         latest_id, *_ = await responses.add_turn(latest_id, [build_question("a")])

@@ -50,7 +50,7 @@ def test_cancelled_prompt_costs_no_more_than_a_completed_one(text, true_count):
     assert true_count / 4 <= settlement.usage.prompt_tokens <= true_count
 
 
-async def test_long_tokens_of_a_node_without_counts_are_not_overcounted(fleet):  # noqa: F811
+async def test_long_tokens_of_a_node_without_counts_are_not_overcounted(fleet):
     node = connect_node(fleet)
     attempt = Attempt(node, 1, Mock(), float, 0.0, 0.0)
     node.handle_message(Events(1, 0, ["incomprehensibility " * 30, "counterrevolutionary " * 10]))

@@ -17,7 +17,7 @@ from tests.support.simulation.restores import (
     KEY_HASH,
     check_key,
     commit_change,
-    restore_database,
+    replace_entries,
 )
 from tests.support.simulator import METRO, MemoryStore, create_cluster
 
@@ -52,14 +52,14 @@ def test_refused_backup_is_neither_merged_nor_changed(is_restarted):
     async def restore_backups():
         await commit_change(cluster, router_id, AddKey("tenant", KEY_HASH))
         own_backup = list(database.entries.values())
-        restore_database(database, foreign_backup)
+        replace_entries(database, foreign_backup)
         restored_entries = list_data_entries(database)
         if is_restarted:
             await cluster.restart("router", router_id, "intact")
         await asyncio.sleep(10)
         assert check_key(cluster, router_id, FOREIGN_KEY) != 200
         assert list_data_entries(database) == restored_entries
-        restore_database(database, own_backup)
+        replace_entries(database, own_backup)
         await asyncio.sleep(10)
         for each in cluster.routers:
             assert (check_key(cluster, each), check_key(cluster, each, FOREIGN_KEY)) == (200, 401)
@@ -69,14 +69,14 @@ def test_refused_backup_is_neither_merged_nor_changed(is_restarted):
 
 async def test_check_of_the_next_journal_does_not_pass_a_result_of_the_foreign_one():
     database = MemoryDatabase(1 << 20)
-    restore_database(database, [FOREIGN_GENERATION, Entry(keys.ROSTER, b"foreign", 1)])
+    replace_entries(database, [FOREIGN_GENERATION, Entry(keys.ROSTER, b"foreign", 1)])
     store = MemoryStore(database)
     transact = store.transact
 
     async def restore_after_read(transaction):
         result = await transact(transaction)
         store.transact = transact
-        restore_database(database, [])
+        replace_entries(database, [])
         return result
 
     store.transact = restore_after_read

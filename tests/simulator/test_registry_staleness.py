@@ -23,7 +23,7 @@ from tests.support.simulation.restores import (
     KEY_HASH,
     check_key,
     commit_change,
-    restore_database,
+    replace_entries,
     sample_values,
 )
 from tests.support.simulator import METRO, create_cluster
@@ -48,7 +48,7 @@ def test_restarted_router_never_accepts_a_key_that_was_revoked_after_the_backup(
         await asyncio.sleep(1)
         for router_id in () if can_write_back else running_ids:
             cluster.routers[router_id].router.registry._list_unwritten = list
-        restore_database(database, backup)
+        replace_entries(database, backup)
         replace_machine(cluster.routers[restarted_id])
         assert await sample_values(lambda: check_key(cluster, restarted_id), 6) == {503, 401}
         assert cluster.routers[restarted_id].router.service.is_ready
@@ -78,7 +78,7 @@ def test_entry_with_a_new_journal_never_refuses_a_valid_key_permanently(partitio
         await asyncio.sleep(6)
         others = [cluster.hosts[name] for name in cluster.routers if name != ENTRY_ROUTER]
         await cluster.kill("router", ENTRY_ROUTER)
-        restore_database(cluster.journals["entry"].database, [])
+        replace_entries(cluster.journals["entry"].database, [])
         for host in others:
             host.is_partitioned = bool(partition_s)
         await cluster.restart("router", ENTRY_ROUTER, "intact")
@@ -183,7 +183,7 @@ def test_key_stays_revoked_after_a_restore_while_the_router_that_knows_is_partit
         await commit_change(cluster, restarted_id, RevokeKey(KEY_HASH))
         await asyncio.sleep(1)
         cluster.hosts[running_id].is_partitioned = True
-        restore_database(database, backup)
+        replace_entries(database, backup)
         await cluster.restart("router", restarted_id, "intact")
         return await sample_values(lambda: check_key(cluster, restarted_id), 10)
 
@@ -204,7 +204,7 @@ def test_revocations_outlast_a_restore_and_a_restart_of_every_router(is_backup_e
         await asyncio.sleep(1)
         for router_id in cluster.routers:
             await cluster.kill("router", router_id)
-        restore_database(database, backup)
+        replace_entries(database, backup)
         await cluster.restart("router", second_id, "intact")
         replace_machine(cluster.routers[last_id])
         assert await sample_values(lambda: check_key(cluster, last_id), 6) == {503, 401}
@@ -224,7 +224,7 @@ def test_entry_that_has_only_revoked_keys_waits_for_another_metro():
             await commit_change(cluster, ENTRY_ROUTER, change)
         await asyncio.sleep(6)
         await cluster.kill("router", ENTRY_ROUTER)
-        restore_database(cluster.journals["entry"].database, [])
+        replace_entries(cluster.journals["entry"].database, [])
         for router_id in cluster.routers:
             cluster.hosts[router_id].is_partitioned = router_id != ENTRY_ROUTER
         await cluster.restart("router", ENTRY_ROUTER, "intact")

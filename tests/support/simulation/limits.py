@@ -26,7 +26,7 @@ from tests.support.simulator import (
     submit_request,
 )
 
-REALISTIC = load_scenario(Path(__file__).parents[2] / "scenarios" / "heavy-tenants.toml")
+REALISTIC = load_scenario(Path(__file__).parents[3] / "scenarios" / "heavy-tenants.toml")
 LIGHT = Tenant("light", requests_per_s=2, prompt_tokens=300, output_tokens=60)
 
 

@@ -46,7 +46,7 @@ async def sample_values(get_value, duration_s):
     return values
 
 
-def restore_database(database, entries):
+def replace_entries(database, entries):
     database.apply_transaction(Transaction(deletes=list(database.entries)))
     database.apply_transaction(Transaction(puts=[(e.key, e.value) for e in entries]))
     database.cluster_id += 1
