@@ -2,9 +2,9 @@
 
 **Severity:** wrong
 
-**Issue:** With routers of 0.7.0 or in journal format 1, a reference to an unfinished answer is an empty message. Otherwise it can lack text beyond 32 KiB, if the home fails while it replays that to another router
+**Issue:** A reference to an unfinished answer can lack text beyond 32 KiB, if the home fails while it replays that to another router
 
-**Workaround:** Finish the upgrade, or send the text that was seen
+**Workaround:** Send the text that was seen
 
 **Status:** partly fixed
 
@@ -22,11 +22,10 @@ predecessor relayed, so it gives all that the node replays ([K329](K329.md)). Th
 If the owner and the attempt are both lost before a move commits, only the client has the text. Keeping it would need a commit before each streamed token.
 A client gets an item's ID with its first text, so a missing item was never empty, and a reference to it gets 404 `item_not_found`.
 
-**Open:** The item is still empty if a router of 0.7.0 owns the request or last wrote its outcome, or if the request was cancelled or has completed in journal format 1.
-By reasoning: if the home is lost between two 32 KiB messages of its replay to an adopter, the reference gives only the replayed part.
+**Open:** By reasoning: if the home is lost between two 32 KiB messages of its replay to an adopter, the reference gives only the replayed part.
 
 **Test:** `tests/e2e/test_conversations.py::test_chat_goes_on_with_the_text_that_was_seen_of_a_stopped_answer`, which expected the empty message
-before. `tests/simulator/test_references.py` has the adoption, the move, one after the other and both at once. The expected failure is in `tests/known_issues/test_references.py`.
+before. `tests/simulator/test_references.py` has the adoption, the move, one after the other and both at once.
 
 **Cost:** A stored response's cancelled or abandoned text stays in the journal for the retention period, and the latter in its owner's memory until the outcome.
 A move writes up to 1 MiB. If a router of 0.7.0 commits the outcome, a delete leaves that copy in the journal, unreadable, for up to an hour.

@@ -10,7 +10,7 @@
 
 **Fix:** In format 1, a call that has a name is announced before the next event of any item.
 
-**Test:** `tests/api/test_format_1_streams.py`
+**Test:** None. The event order of release 0.6.0 was deleted with journal format 1.
 
 **Cost:** None.
 

@@ -1,12 +1,6 @@
 # K525: A repeat of a request that 0.7.0 accepted gets 400 after the upgrade
 
-**Severity:** minor
-
-**Issue:** A repeat of a keyed request that 0.7.0 accepted gets 400 if [this release refuses its body](../../CHANGELOG.md#upgrade)
-
-**Workaround:** Fetch it by ID
-
-**Status:** open
+**Status:** removed. It existed only for requests of release 0.7.0.
 
 **Found by:** an independent model-run test. The fixes that refuse more requests caused it.
 
@@ -15,8 +9,6 @@
 **Cause:** The fix of [K108](K108.md) looks up the key only after the body has been parsed, and the new refusals are part of the parser.
 
 **Fix:** None.
-
-**Test:** `tests/known_issues/test_api.py::test_repeat_of_a_request_that_0_7_0_accepted_finds_its_key`
 
 **Cost:** None.
 

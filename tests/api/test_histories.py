@@ -77,7 +77,7 @@ async def test_snapshot_does_not_replace_an_answer_that_was_still_running():
     responses.outcomes[running_id] = outcome.info
     responses.now += MARGIN_S + 1  # A source of this age makes the next turn a snapshot.
     snapshot_id, texts = await responses.add_turn(None, [build_reference(running_id)])
-    assert texts == [""]
+    assert texts == ["req_"]
     responses.outcomes[running_id] = replace(outcome, finished_at=responses.now)
     references = [build_reference(running_id), build_reference(snapshot_id)]
     assert (await responses.add_turn(None, references))[1] == [running_id, snapshot_id]
@@ -123,33 +123,22 @@ async def test_cancelled_turn_keeps_its_copies_of_expired_answers():
     responses.now += RETENTION_S
     cancelled_id, _ = await responses.add_turn(None, [build_reference(first_id)])
     outcome = responses.outcomes[cancelled_id]
-    responses.outcomes[cancelled_id] = replace(outcome, failure=failures.CANCELLED, events=[])
+    responses.outcomes[cancelled_id] = replace(outcome, failure=failures.CANCELLED, events=["seen"])
     responses.now += MARGIN_S + 1
     references = [build_reference(first_id), build_reference(cancelled_id)]
-    assert (await responses.add_turn(None, references))[1] == [first_id, ""]
+    assert (await responses.add_turn(None, references))[1] == [first_id, "seen"]
     with pytest.raises(RequestError, match="request_cancelled"):
         await responses.add_turn(cancelled_id, [])
 
 
-@pytest.mark.parametrize(
-    ("fields", "is_empty"),
-    [
-        pytest.param({}, False, id="no replay"),
-        pytest.param({"history": b"", "failure": failures.EXPIRED}, False, id="restore"),
-        pytest.param({"history": b""}, True, id="format 1"),
-        pytest.param({"writer_id": ""}, True, id="release 0.7.0"),
-    ],
-)
-async def test_missing_item_is_empty_only_if_its_writer_keeps_no_streamed_text(fields, is_empty):
+@pytest.mark.parametrize("fields", [{}, {"history": b"", "failure": failures.EXPIRED}])
+async def test_reference_to_an_item_whose_text_was_lost_is_refused(fields):
     responses = Responses()
     response_id, _ = await responses.add_turn(None, [build_question("a")])
-    fields = {"failure": failures.CANCELLED, "events": [], "writer_id": "router"} | fields
+    fields = {"failure": failures.CANCELLED, "events": []} | fields
     responses.outcomes[response_id] = replace(responses.outcomes[response_id], **fields)
-    if is_empty:
-        assert (await responses.add_turn(None, [build_reference(response_id)]))[1] == [""]
-    else:
-        with pytest.raises(RequestError, match="was lost"):
-            await responses.add_turn(None, [build_reference(response_id)])
+    with pytest.raises(RequestError, match="has lost it"):
+        await responses.add_turn(None, [build_reference(response_id)])
 
 
 @pytest.mark.parametrize("turn_count", [1, 3])

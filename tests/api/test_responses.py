@@ -284,13 +284,6 @@ async def test_each_item_is_done_before_the_next_is_added(http, service):
             assert "".join(event.get("delta", "") for event in inner) == text
 
 
-async def test_events_are_numbered_as_by_release_0_6_while_it_may_resume_them(http, service):
-    service.events, service.has_format_1 = MIXED_EVENTS, True
-    events = await read_stream(http)
-    changes = [event["type"].rpartition(".")[2] for event in events if "item" in event]
-    assert changes == ["added"] * 4 + ["done"] * 4
-
-
 async def test_custom_and_namespaced_tools_are_functions_for_the_engine(http, sdk, service):
     patch = {"type": "custom", "name": "patch"}
     tools = [patch]

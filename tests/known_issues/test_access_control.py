@@ -1,16 +1,10 @@
 """Access that needs no admin token or operator's setting."""
 
 import asyncio
-import contextlib
-from unittest.mock import Mock
 
-from hearthline.protocol.engine_request import rebuild_request
-from hearthline.protocol.errors import RequestError
 from hearthline.registry.changes import AddKey
-from hearthline.router.catalogue import Catalogue
 from hearthline.testbed.scenario import Metro
-from tests.support.engine_calls import build_request
-from tests.support.expected_failures import check_setup, expect_failure_if
+from tests.support.expected_failures import check_setup
 from tests.support.operations import call_url
 from tests.support.sdk import build_chat_request
 from tests.support.simulation.requests import expect_failure
@@ -31,13 +25,6 @@ def test_key_that_a_router_adds_without_an_operator_is_refused_in_another_metro(
         return check_key(cluster, other_id)
 
     assert cluster.scheduler.run(add_key()) == 401
-
-
-@expect_failure_if("has_format_1", "K41: in format 1, a claimed model allows every unknown field")
-def test_field_that_no_operator_has_allowed_does_not_reach_the_engine(has_format_1):
-    model = Catalogue(Mock(), Mock(format_version=1 if has_format_1 else 2)).get_model("claimed")
-    with contextlib.suppress(RequestError):
-        assert "dry_base" not in rebuild_request(build_request(dry_base=-1), model.allowed_fields)
 
 
 @expect_failure("K42: `/metrics` needs no token")

@@ -5,11 +5,9 @@ import contextlib
 import time
 
 import pytest
-from msgspec.structs import replace
 
 from hearthline.protocol.errors import RequestError
 from hearthline.router import failures
-from hearthline.router.api.body_hashes import hash_body
 from tests.support.api import MAX_CONNECTION_COUNT, MESSAGES, MODEL, REQUEST_ID
 from tests.support.api_calls import encode_post
 from tests.support.api_fixtures import api_server, http, port, service  # noqa: F401
@@ -48,16 +46,6 @@ async def test_concurrent_repeats_get_their_busy_reply_within_800_ms(http, servi
 
     service.submit = refuse_after_search
     assert max(await asyncio.gather(*(measure_busy_reply_s() for _ in range(5)))) <= 0.8
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K525: parsing precedes the lookup")
-async def test_repeat_of_a_request_that_0_7_0_accepted_finds_its_key(http, service):
-    body, headers = {"model": MODEL, "input": "Hello"}, {"Idempotency-Key": "key"}
-    (await http.post("/v1/responses", json=body, headers=headers)).raise_for_status()
-    body["tools"] = [{"type": "web_search"}]
-    body_hash = hash_body("/v1/responses", body).literal
-    service.submissions[0] = replace(service.submissions[0], body_hash=body_hash)
-    assert (await http.post("/v1/responses", json=body, headers=headers)).status == 200
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K558: a repeat keeps its query slot")

@@ -80,7 +80,6 @@ class ScriptedService:
     header_refusal: Failure | None = None
     is_ready: bool = True
     is_draining: bool = False
-    has_format_1: bool = False
     is_forwarding: bool = True
     retention_s: float = 3600.0
     is_finished: asyncio.Event = field(default_factory=asyncio.Event)

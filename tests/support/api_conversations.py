@@ -27,7 +27,7 @@ class Responses:
     async def read_state(self, response_id):
         self.read_count += 1
         if isinstance(self.outcomes[response_id], RequestInfo):
-            return PartialOutput(self.outcomes[response_id], 0, [])
+            return PartialOutput(self.outcomes[response_id], 1, ["req_"])
         if self.now > self.outcomes[response_id].finished_at + RETENTION_S + MARGIN_S:
             raise RequestError(failures.EXPIRED)
         return self.outcomes[response_id]

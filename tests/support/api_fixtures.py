@@ -6,7 +6,6 @@ import aiohttp
 import openai
 import pytest
 
-from hearthline.journal.state import JournalState
 from hearthline.router.api.server import ApiServer
 from hearthline.router.catalogue import Catalogue
 from hearthline.router.fleet.fleet import Fleet
@@ -22,7 +21,7 @@ def service():
 @pytest.fixture
 async def api_server(service):
     runtime = Runtime()
-    catalogue = Catalogue(Fleet("metro", runtime, prefix_affinity=True), JournalState())
+    catalogue = Catalogue(Fleet("metro", runtime, prefix_affinity=True))
     server = ApiServer(service, catalogue, runtime, MAX_CONNECTION_COUNT, MAX_HELD_BYTES)
     await server.start()
     yield server

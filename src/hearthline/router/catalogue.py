@@ -4,15 +4,12 @@ from collections.abc import Callable, Mapping
 
 import msgspec
 
-from hearthline.journal.state import JournalState
 from hearthline.protocol.errors import RequestError
 from hearthline.registry.models import Model
 from hearthline.router import failures
 from hearthline.router.fleet.fleet import Fleet
 
 _CLAIMED_MODEL = Model()
-_CLAIMED_MODEL_IN_FORMAT_1 = Model(allowed_fields=("*",))
-"""The operator cannot allow a field in the registry before the journal has format 2."""
 
 
 class ModelList(msgspec.Struct, frozen=True):
@@ -29,14 +26,13 @@ class Catalogue:
     Until there is any entry, the models are those that homes claim.
     """
 
-    def __init__(self, fleet: Fleet, journal_state: JournalState) -> None:
+    def __init__(self, fleet: Fleet) -> None:
         self.entries: dict[str, Model] = {}
         """Without the removed models."""
         self.has_entries = False
         self.list_remote_models: Callable[[], set[str]] = set
         """Returns the claims of homes in the metros to which this router forwards."""
         self._fleet = fleet
-        self._journal_state = journal_state
 
     def set_entries(self, entries: Mapping[str, Model]) -> None:
         self.has_entries = bool(entries)
@@ -55,8 +51,7 @@ class Catalogue:
     def get_model(self, name: str) -> Model:
         """Return the entry of `name`, or raise a 404."""
         if not self.has_entries:
-            has_format_1 = self._journal_state.format_version == 1
-            return _CLAIMED_MODEL_IN_FORMAT_1 if has_format_1 else _CLAIMED_MODEL
+            return _CLAIMED_MODEL
         if name not in self.entries:
             raise RequestError(failures.describe_unknown_model(name, self.list_names()))
         return self.entries[name]

@@ -123,7 +123,7 @@ class Router:
             runtime.rng,
             sheds_load=self.placer.sheds_load,
         )
-        self.catalogue = Catalogue(fleet, membership.journal_state)
+        self.catalogue = Catalogue(fleet)
         examiner = Examiner(config.metro, runtime, self.placer)
         self.auditor = Auditor(
             runtime, fleet, membership, self.catalogue, examiner, Quarantines(fleet, self.registry)

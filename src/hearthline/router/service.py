@@ -99,10 +99,6 @@ class RouterService:
         )
 
     @property
-    def has_format_1(self) -> bool:
-        return self._membership.journal_state.format_version == 1
-
-    @property
     def is_forwarding(self) -> bool:
         return self.forwarder.is_active
 

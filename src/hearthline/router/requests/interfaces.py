@@ -134,10 +134,6 @@ class RequestService(Protocol):
         """Return the metro of a request that refers to `parent_metro`, or None for any metro."""
 
     @property
-    def has_format_1(self) -> bool:
-        """Whether routers of release 0.6.0 may share the journal."""
-
-    @property
     def is_forwarding(self) -> bool:
         """Whether a submission needs its `Route.digest` even without an idempotency key."""
 

@@ -18,10 +18,9 @@ from hearthline.protocol.engine_request import MAX_MESSAGE_COUNT
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.request_ids import parse_metro
 from hearthline.protocol.validation import create_invalid_request_error, validate_fields
-from hearthline.router import failures
 from hearthline.router.api.inputs import MAX_BODY_BYTES
 from hearthline.router.api.parsing import Label
-from hearthline.router.api.responses.items import build_empty_item, parse_item_id
+from hearthline.router.api.responses.items import parse_item_id
 from hearthline.router.api.responses.rendering import render_outcome, render_partial_items
 from hearthline.router.api.responses.tools import JsonObject
 from hearthline.router.requests.interfaces import PartialOutput
@@ -68,8 +67,6 @@ class _Turn(NamedTuple):
     is_running: bool = False
     abandoned_items: Sequence[msgspec.Raw] = ()
     """Of attempts before a move. Only a reference gives them."""
-    has_empty_fallback: bool = False
-    """Whether a missing item counts as empty: release 0.7.0 and format 1 keep no streamed text."""
     created_journal_s: float | None = None
 
 
@@ -184,12 +181,8 @@ class Conversation:
                 raise _create_missing_item_error(item_id, "is not an output item of a response")
             turn = await self._load_turn(response_id)
             if item_id not in self._items_by_id:
-                if turn.output is None or not (empty_item := build_empty_item(item_id)):
-                    cause = turn.cause if turn.output is None else "has no such item"
-                    raise _create_missing_item_error(item_id, f"belongs to a response that {cause}")
-                if not turn.has_empty_fallback:  # A client gets an item's ID with its first text.
-                    raise _create_missing_item_error(item_id, "was lost, or has never existed")
-                self._items_by_id[item_id] = response_id, _encode_item(empty_item)
+                cause = turn.cause if turn.output is None else "has lost it, or never had it"
+                raise _create_missing_item_error(item_id, f"belongs to a response that {cause}")
         return self._items_by_id[item_id]
 
     async def _load_turn(self, response_id: str) -> _Turn:
@@ -275,7 +268,6 @@ class Conversation:
             abandoned_items += map(_encode_item, items)
         return (await self._build_turn(state))._replace(
             abandoned_items=abandoned_items,
-            has_empty_fallback=not _keeps_streamed_text(state),
             created_journal_s=info.created_journal_s,
         )
 
@@ -299,15 +291,6 @@ def _compute_age_s(turn: _Turn, wall_time: float, journal_time_s: float | None) 
     if journal_time_s is None or turn.created_journal_s is None:
         return age_s
     return max(age_s, journal_time_s - turn.created_journal_s)
-
-
-def _keeps_streamed_text(state: PartialOutput | Outcome) -> bool:
-    """Return whether only a fault or a size limit can have left streamed text out of `state`."""
-    if isinstance(state, PartialOutput):
-        return state.attempt > 0
-    # A request that fails for a restore or a corrupt value has no `history`, as in format 1.
-    has_fault = state.failure and state.failure.code != failures.CANCELLED.code
-    return bool(state.writer_id and (state.history or has_fault))
 
 
 def _encode_item(item: JsonObject) -> msgspec.Raw:

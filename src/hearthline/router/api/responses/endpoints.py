@@ -82,8 +82,7 @@ class ResponsesEndpoints(Endpoints):
             if isinstance(items, Failure):
                 route = Route(metro=conversation.metro)
                 return Refusal(items, hash_body(self.path, fields), route, bool(options.stream))
-            is_sequential = not self._service.has_format_1
-            parsed = translate_request(fields, options, items, has_sequential_items=is_sequential)
+            parsed = translate_request(fields, options, items)
             metro = None
             if conversation.metro:
                 headers = parse_create_headers(request.call.head.headers)

@@ -161,32 +161,24 @@ class _CallItem(_Item):
 
 
 class OutputBuilder:
-    """Items in order of first appearance. With `is_sequential`, each is done before the next.
+    """Items in order of first appearance. Each is done before the next.
 
     The fragments of calls may interleave, so the first call stays open to the end, and holds back
     all later items. Thus no client runs a tool before the outcome is committed.
     """
 
     def __init__(
-        self,
-        request_id: str,
-        attempt: int,
-        tool_aliases: Mapping[str, ToolAlias],
-        *,
-        is_sequential: bool,
+        self, request_id: str, attempt: int, tool_aliases: Mapping[str, ToolAlias]
     ) -> None:
         self.finish_reason: str | None = None
         self.held_item_count = 0
         """The items for which `add_events` has returned no event yet."""
         self._attempt_id = f"{request_id}_{attempt}"
         self._tool_aliases = tool_aliases
-        self._is_sequential = is_sequential
         self._items: list[_Item] = []
         self._text_items: dict[type[_TextItem], _TextItem] = {}
         """Those that are not closed."""
         self._calls: dict[int, _CallItem] = {}
-        self._named_call: _CallItem | None = None
-        """Without `is_sequential`: a call that has a name, but no arguments and no event yet."""
 
     def add_events(self, events: Iterable[Event]) -> list[StreamEvent]:
         output: list[StreamEvent] = []
@@ -203,8 +195,7 @@ class OutputBuilder:
 
     def close_items(self, status: str) -> list[StreamEvent]:
         unclosed = [item for item in self._items if item.status in (None, "in_progress")]
-        opening_events = self._open_named_call()
-        return opening_events + [event for item in unclosed for event in item.close(status)]
+        return [event for item in unclosed for event in item.close(status)]
 
     def render_items(self) -> list[dict[str, Any]]:
         """Call `close_items` first."""
@@ -227,47 +218,33 @@ class OutputBuilder:
         self, call: _CallItem, fragment: dict[str, Any], output: list[StreamEvent]
     ) -> None:
         """A call is opened with its first arguments, because until then its name may grow."""
-        if call is not self._named_call:
-            output += self._open_named_call()
-        function, self._named_call = fragment.get("function"), None
+        function = fragment.get("function")
         call.call_id = call.call_id or _get_string(fragment, "id")
         name = call.function_name = extend_name(call.function_name, _get_string(function, "name"))
         call.tool = self._tool_aliases.get(name) or ToolAlias(name, None, is_custom=False)
         arguments = _get_string(function, "arguments")
-        is_held = self._is_sequential and call is not next(iter(self._calls.values()))
-        may_open = name and not (call.status or call.tool.is_custom or is_held)
-        if may_open and (arguments or not self._is_sequential):
-            self._named_call = call
-        if arguments:
-            output += self._open_named_call()
+        is_first = call is next(iter(self._calls.values()))
+        if is_first and name and arguments and not (call.status or call.tool.is_custom):
+            self.held_item_count -= 1
+            output += call.open()
         output += call.append(arguments)
-
-    def _open_named_call(self) -> list[StreamEvent]:
-        """Call this before any other item's event. Stored streams are numbered in that order."""
-        call, self._named_call = self._named_call, None
-        if not call:
-            return []
-        self.held_item_count -= 1
-        return call.open()
 
     def _add_text(self, item_type: type[_TextItem], text: str, output: list[StreamEvent]) -> None:
         if not text:
             return
-        if self._named_call:
-            output += self._open_named_call()
         item = self._text_items.get(item_type)
         if item is None:
             self._close_text_items(output)
             item = self._text_items[item_type] = item_type(self._attempt_id, len(self._items))
             self._items.append(item)
-            if self._is_sequential and self._calls:
+            if self._calls:
                 self.held_item_count += 1
             else:
                 output += item.open()
         output += item.append(text)
 
     def _close_text_items(self, output: list[StreamEvent]) -> None:
-        if self._is_sequential and self._text_items and not self._calls:
+        if self._text_items and not self._calls:
             output += self._text_items.popitem()[1].close("completed")
 
 
@@ -275,14 +252,6 @@ def parse_item_id(item_id: str) -> str | None:
     """Return the ID of the response that an output item belongs to."""
     match = _ITEM_ID.fullmatch(item_id)
     return match[1] if match else None
-
-
-def build_empty_item(item_id: str) -> dict[str, Any] | None:
-    """Return a message or reasoning item without text, or None if `item_id` is that of a call."""
-    for item_type in (_MessageItem, _ReasoningItem):
-        if item_id.startswith(f"{item_type.id_prefix}_"):
-            return item_type("", 0).render("incomplete") | {"id": item_id}
-    return None
 
 
 def _extract_custom_input(arguments: str) -> str:

@@ -141,9 +141,7 @@ def _decode_context(info: RequestInfo) -> Context:
 
 
 def _create_builder(info: RequestInfo, attempt: int) -> OutputBuilder:
-    context = _decode_context(info)
-    aliases, is_sequential = context.tool_aliases or {}, context.has_sequential_items
-    return OutputBuilder(info.request_id, attempt, aliases, is_sequential=is_sequential)
+    return OutputBuilder(info.request_id, attempt, _decode_context(info).tool_aliases or {})
 
 
 def _render_failed(info: RequestInfo, failure: Failure) -> dict[str, Any]:

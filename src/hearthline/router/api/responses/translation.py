@@ -72,8 +72,6 @@ class Context(Settings, kw_only=True):
     prompt_cache_key: str | None = None
     previous_response_id: str | None = None
     tool_aliases: dict[str, ToolAlias] | None = None
-    has_sequential_items: bool = False
-    """False while a router of release 0.6.0 may number the stream's events."""
 
 
 class ResponsesOptions(RouterOptions, kw_only=True):
@@ -122,11 +120,7 @@ def parse_options(fields: JsonObject) -> ResponsesOptions:
 
 
 def translate_request(
-    fields: JsonObject,
-    options: ResponsesOptions,
-    items: list[JsonObject],
-    *,
-    has_sequential_items: bool,
+    fields: JsonObject, options: ResponsesOptions, items: list[JsonObject]
 ) -> ParsedRequest:
     """Translate `fields`, whose input is the end of `items`. Others are checked as in chat."""
     settings = validate_fields(fields, Settings)
@@ -142,11 +136,7 @@ def translate_request(
     if not chat_fields["messages"]:
         raise create_invalid_request_error("`input` contains no message.", "input")
     settings.tools = settings.tools or None
-    context = Context(
-        **msgspec.structs.asdict(settings),
-        tool_aliases=tools.aliases or None,
-        has_sequential_items=has_sequential_items,
-    )
+    context = Context(**msgspec.structs.asdict(settings), tool_aliases=tools.aliases or None)
     return ParsedRequest(
         options,
         chat_fields,
