@@ -201,6 +201,7 @@ class Deployment(ServiceManager):
                 "authority_directory": "authority",
             },
             "journal": (etcd if urls else {"sqlite_path": "journal.db"}) | metro.journal_settings,
+            "object_store": {"sqlite_path": "objects.sqlite"},
             "models": {MODEL: {"allowed_fields": ["fake_*"]}},
             "forwarding_weights": weights if self.record.is_forwarding else {},
             "tenants": [

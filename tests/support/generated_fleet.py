@@ -20,6 +20,7 @@ from hearthline.testbed.cluster.ports import PORT_RANGE, PortReservations
 from hearthline.testbed.fake_engine.config import MODEL
 from tests.support.commands import HEARTHLINE
 from tests.support.operations import invoke_command, run_program
+from tests.support.s3 import write_credentials
 from tests.support.waiting import wait_until
 
 HOST = "127.0.0.1"
@@ -35,6 +36,7 @@ def write_api_certificate(directory: Path) -> None:
     )
     (api_directory / "fullchain.pem").write_text(certificate)
     (api_directory / "key.pem").write_text(marker + key)
+    write_credentials(directory / "s3-credentials")
 
 
 class GeneratedFleet(contextlib.ExitStack):

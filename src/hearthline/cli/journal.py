@@ -1,6 +1,7 @@
 """`hearthline journal`: run a replica of the request journal, or operate on its group."""
 
 import asyncio
+import secrets
 from collections.abc import Callable
 from pathlib import Path
 
@@ -8,6 +9,10 @@ import click
 
 from hearthline.cli.credentials import Holder
 from hearthline.config import ConfigError, load_config
+from hearthline.objects.atomicity import check_atomicity
+from hearthline.objects.config import ObjectStoreConfig
+from hearthline.objects.interface import ObjectStoreUnavailableError
+from hearthline.objects.stores import open_object_store
 from hearthline.process import run_until_signal
 from hearthline.replica import backups, operations
 from hearthline.replica.config import SupervisorConfig
@@ -39,8 +44,21 @@ def command(context: click.Context, /, config_path: Path | None, **overrides: ob
 @click.pass_obj
 def bootstrap_group(load: _ConfigLoader) -> None:
     """Create the journal, once, after starting every replica on an empty disk."""
-    asyncio.run(operations.bootstrap_group(load()))
+    config = load()
+    if config.object_store:
+        asyncio.run(_check_object_store(config.object_store))
+    asyncio.run(operations.bootstrap_group(config))
     click.echo("Bootstrap accepted by every replica.")
+
+
+async def _check_object_store(config: ObjectStoreConfig) -> None:
+    objects = open_object_store(config)
+    try:
+        await check_atomicity(objects, secrets.token_hex(16))
+    except ObjectStoreUnavailableError as error:
+        raise ConfigError(f"[object_store]: {error}") from error
+    finally:
+        await objects.close()
 
 
 @command.command("status")

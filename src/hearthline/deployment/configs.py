@@ -21,6 +21,11 @@ from hearthline.replica.config import ReplicaConfig, SupervisorConfig
 from hearthline.router.config import AdminToken, RouterConfig, list_other_metros
 
 ADMIN_TOKEN_FILE = "admin-token"
+OBJECT_STORE_FILES = {
+    "credentials_path": "object-store/credentials",
+    "authority_path": "object-store/authority.pem",
+}
+"""By key of `[object_store]`: the path of its file in the bundle of a machine with routers."""
 
 _HAPROXY_SERVER = re.compile(rb"^(  server router-(\d+) )(\S+)$", re.MULTILINE)
 _HAPROXY_CONFIG = """\
@@ -82,6 +87,7 @@ def format_router_config(
             "credentials_directory": f"router-{index}/journal-credentials",
             "witness_directory": machine.state_directory,
         },
+        "object_store": _build_object_store_table(fleet),
         "metros": list_other_metros(site.name, addresses, fleet.list_neighbours(site.name)),
     }
     if machine.enrols_homes and index == 0:
@@ -91,12 +97,14 @@ def format_router_config(
 
 
 def format_replica_config(fleet: FleetFile, site: Entry, machine: Machine) -> bytes:
-    table = {
+    table: dict[str, object] = {
         "name": machine.name,
         "data_directory": f"{machine.state_directory}/journal",
         "credentials_directory": "journal-credentials",
         "replicas": _list_replicas(site),
     }
+    if machine.router_count and fleet.resolve_object_store().endpoint:
+        table["object_store"] = _build_object_store_table(fleet)  # Others lack the credentials.
     return _format_config(SupervisorConfig, table, fleet.replica, "replica")
 
 
@@ -166,6 +174,11 @@ def format_prometheus_config(fleet: FleetFile) -> bytes:
     }
     content = {"rule_files": ["alerts.yml"], "scrape_configs": [job]}
     return msgspec.json.format(msgspec.json.encode(content)) + b"\n"
+
+
+def _build_object_store_table(fleet: FleetFile) -> dict[str, str]:
+    table = msgspec.to_builtins(fleet.resolve_object_store(), enc_hook=str)
+    return {key: OBJECT_STORE_FILES.get(key, value) for key, value in table.items()}
 
 
 def _list_replicas(site: Entry) -> list[ReplicaConfig]:

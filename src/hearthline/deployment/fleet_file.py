@@ -9,6 +9,7 @@ import msgspec
 from msgspec.structs import force_setattr, replace
 
 from hearthline.config import Config, Name
+from hearthline.objects.config import DEFAULT_SQLITE_NAME, ObjectStoreConfig
 from hearthline.protocol.addresses import check_addresses
 from hearthline.replica.config import REPLICA_COUNTS
 from hearthline.router.config import Scope
@@ -126,6 +127,8 @@ class FleetFile(Config, frozen=True):
     metros: Annotated[tuple[Metro, ...], msgspec.Meta(min_length=1)]
     api_certificate_path: Path
     api_key_path: Path
+    object_store: ObjectStoreConfig | None = None
+    """Required unless all routers have one `private_host`."""
     entries: tuple[Entry, ...] = ()
     public_host: _Host = ""
     """With `private_host`, the default for each machine."""
@@ -162,6 +165,7 @@ class FleetFile(Config, frozen=True):
         )
         if (exporter_count := sum(machine.exports_usage for machine in machines)) > 1:
             raise ValueError(f"{exporter_count} machines have `exports_usage`, expected at most 1")
+        self.resolve_object_store()
 
     @property
     def sites(self) -> tuple[Entry, ...]:
@@ -176,6 +180,19 @@ class FleetFile(Config, frozen=True):
     def forwarding_weights(self) -> dict[str, float]:
         weights = {m.name: m.weight for m in self.metros} | {e.name: 0.0 for e in self.entries}
         return weights if len(weights) > 1 else {}
+
+    def resolve_object_store(self) -> ObjectStoreConfig:
+        """Return `object_store`, which defaults to a file in the first router's state directory."""
+        if self.object_store and self.object_store.endpoint:
+            return self.object_store
+        machines = [machine for _, machine in self.machines.values() if machine.router_count]
+        if len(hosts := {machine.private_host for machine in machines}) > 1:
+            raise ValueError(
+                f"routers on {len(hosts)} hosts need an S3 service: set `endpoint`, `bucket` and "
+                "`credentials_path` in `[object_store]`"
+            )
+        default = ObjectStoreConfig(Path(machines[0].state_directory, DEFAULT_SQLITE_NAME))
+        return self.object_store or default
 
     def list_neighbours(self, name: str) -> set[str]:
         pairs = ({metro.name, other} for metro in self.metros for other in metro.neighbours)

@@ -24,6 +24,7 @@ from hearthline.deployment.configs import ADMIN_TOKEN_FILE
 from hearthline.deployment.fleet_file import Entry, FleetFile, Machine
 from hearthline.deployment.home_addresses import HomeAddresses, update_home_addresses
 from hearthline.deployment.revocation import revoke_holder
+from hearthline.objects.s3 import S3ObjectStore
 from hearthline.protocol.addresses import split_address
 from hearthline.protocol.files import update_private_file
 from hearthline.protocol.link import Identity, Role
@@ -204,9 +205,11 @@ class Generator:
             self._files[f"{directory}/admin.toml"] = admin_config
         self._files["prometheus/prometheus.yml"] = configs.format_prometheus_config(fleet)
         self._files["prometheus/alerts.yml"] = bundle.read_packaged_file("alerts.yml").encode()
-        api_pem = _read_api_certificate(fleet)
+        api_pem, object_store_files = _read_api_certificate(fleet), _read_object_store_files(fleet)
         for machine_id, (site, machine) in fleet.machines.items():
             files = _build_bundle(fleet, site, machine, tokens, api_pem)
+            if machine.router_count:
+                files |= object_store_files
             self._files |= {f"machines/{machine_id}/{name}": files[name] for name in files}
 
     def _list_token_directories(self) -> dict[str, tuple[str, Scope]]:
@@ -317,6 +320,14 @@ def _build_bundle(
     if machine.exports_usage:
         units.append(bundle.USAGE_UNIT)
     return files | bundle.build_systemd_files(units, machine.state_directory)
+
+
+def _read_object_store_files(fleet: FleetFile) -> bundle.Bundle:
+    config = fleet.resolve_object_store()
+    if config.endpoint:
+        S3ObjectStore(config)  # It validates the files, and opens no connection.
+    paths = {name: getattr(config, key) for key, name in configs.OBJECT_STORE_FILES.items()}
+    return {name: path.read_bytes() for name, path in paths.items() if path}
 
 
 def _read_api_certificate(fleet: FleetFile) -> bytes:

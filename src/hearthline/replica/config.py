@@ -4,6 +4,7 @@ from pathlib import Path
 
 from hearthline.config import Address, Config, Name, PositiveInt
 from hearthline.journal.config import Url
+from hearthline.objects.config import ObjectStoreConfig
 from hearthline.store.etcd.security import check_url_security
 
 REPLICA_COUNTS = (1, 3, 5)
@@ -32,6 +33,8 @@ class SupervisorConfig(Config, frozen=True):
     election_timeout_ms: PositiveInt = 200
     backend_quota_bytes: PositiveInt = 16 << 30
     """etcd's limit on its file. Keep it well above the routers' `journal.quota_bytes`."""
+    object_store: ObjectStoreConfig | None = None
+    """Only for `bootstrap`, which checks it. A replica does not use it."""
 
     def __post_init__(self) -> None:
         names = [replica.name for replica in self.replicas]

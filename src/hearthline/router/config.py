@@ -9,6 +9,7 @@ import msgspec
 
 from hearthline.config import Address, Config, Name, PositiveFloat, PositiveInt, SecretHash
 from hearthline.journal.config import JournalConfig
+from hearthline.objects.config import DEFAULT_SQLITE_NAME, ObjectStoreConfig
 from hearthline.protocol.addresses import check_addresses, split_address
 from hearthline.protocol.engine_request import ModelName
 from hearthline.registry.models import Model
@@ -78,6 +79,8 @@ class RouterConfig(Config, frozen=True):
     metro: Name
     credentials_directory: Path
     journal: JournalConfig
+    object_store: ObjectStoreConfig | None = None
+    """One for the whole fleet. `resolve_object_store` has the default."""
     api_address: Address = "127.0.0.1:8400"
     admin_address: Address = "127.0.0.1:8500"
     link_address: Address = "127.0.0.1:8600"
@@ -126,3 +129,11 @@ class RouterConfig(Config, frozen=True):
         check_addresses(address)
         if split_address(address)[0] in ("0.0.0.0", "::"):
             raise ValueError(f"homes cannot dial {address}; set `advertised_link_address`")
+
+    def resolve_object_store(self) -> ObjectStoreConfig:
+        """Return `object_store`, which defaults to a file beside an embedded journal."""
+        if self.object_store:
+            return self.object_store
+        if not self.journal.sqlite_path:
+            raise ValueError("a journal on etcd needs an `[object_store]` table")
+        return ObjectStoreConfig(self.journal.sqlite_path.with_name(DEFAULT_SQLITE_NAME))

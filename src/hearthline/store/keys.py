@@ -12,6 +12,9 @@ CLOCK = b"clock"
 GENERATION = b"generation"
 """One key: the `Generation`, which is rewritten after each restore."""
 
+OBJECT_STORE = b"object-store"
+"""One key: the identity of the object store that this journal depends on."""
+
 TAKEOVER = b"takeover"
 """One key: rewritten when a router takes a request from a live owner that it cannot tell."""
 

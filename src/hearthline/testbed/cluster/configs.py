@@ -9,6 +9,7 @@ from msgspec.structs import asdict, replace
 
 from hearthline.journal.config import JournalConfig
 from hearthline.node.config import NodeConfig
+from hearthline.objects.config import DEFAULT_SQLITE_NAME, ObjectStoreConfig
 from hearthline.protocol.addresses import split_address
 from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.replica.config import ReplicaConfig, SupervisorConfig
@@ -60,6 +61,8 @@ class ConfigBuilder:
             metro=metro.plan.name,
             credentials_directory=directory / "credentials",
             journal=journal,
+            object_store=self.settings.object_store
+            or ObjectStoreConfig(self.state.path / DEFAULT_SQLITE_NAME),
             api_address=router.api_address,
             admin_address=router.admin_address,
             link_address=router.link_address,
@@ -89,6 +92,7 @@ class ConfigBuilder:
                 ReplicaConfig(r.replica_id, r.client_address, r.peer_address, r.supervisor_address)
                 for r in metro.replicas
             ),
+            object_store=self.settings.object_store,
         )
         return self._adjust_config(replica.replica_id, config)
 

@@ -4,6 +4,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from typing import Any, Literal, TypeAlias
 
+from hearthline.objects.config import ObjectStoreConfig
 from hearthline.testbed.peers.proxies import PROXY_POLICIES
 
 JournalKind: TypeAlias = Literal["sqlite", "etcd"]
@@ -12,6 +13,8 @@ JournalKind: TypeAlias = Literal["sqlite", "etcd"]
 @dataclass(frozen=True, slots=True)
 class ClusterSettings:
     journal: JournalKind = "sqlite"
+    object_store: ObjectStoreConfig | None = None
+    """The default is an SQLite file in the state directory."""
     policy: str = "hearthline"
     tenant_count: int = 2
     homes_per_process: int = 1

@@ -1,0 +1,135 @@
+"""Keeps a router from using another object store than the one that its journal depends on.
+
+An empty or foreign store answers that every erasure marker and archived outcome is absent. So a
+store has a random identity, which the journal records at its first use.
+"""
+
+import asyncio
+import logging
+import math
+
+from hearthline.objects.atomicity import check_atomicity
+from hearthline.objects.interface import (
+    MAX_LIST_COUNT,
+    ObjectInfo,
+    ObjectStore,
+    ObjectStoreUnavailableError,
+    StoredObject,
+)
+from hearthline.runtime import Runtime
+from hearthline.store import keys
+from hearthline.store.interface import ABSENT, Store, StoreUnavailableError, Transaction
+from hearthline.store.values import decode_value, encode_value
+
+IDENTITY_PATH = "identity"
+VERIFICATION_INTERVAL_S = 10.0
+
+_RETRY_INTERVAL_S = 0.5
+_IDENTITY_BYTES = 16
+
+_logger = logging.getLogger(__name__)
+
+
+class WrongStoreError(ObjectStoreUnavailableError):
+    """The store's identity differs from the journal's record of it."""
+
+
+class VerifiedObjectStore(ObjectStore):
+    """Fails each call until the identity has been compared, and while it differs.
+
+    A call repeats the comparison in the background after `VERIFICATION_INTERVAL_S`.
+    """
+
+    def __init__(self, objects: ObjectStore, journal: Store, runtime: Runtime) -> None:
+        self._objects = objects
+        self._journal = journal
+        self._runtime = runtime
+        self._identity: bytes | None = None
+        """What the journal has recorded, once that is known."""
+        self._refusal: str | None = "the object store has not been verified"
+        self._verification: asyncio.Task[None] | None = None
+        self._verification_due_at = -math.inf
+
+    async def write_object(self, path: str, data: bytes, version: str | None) -> bool:
+        await self._require_identity()
+        return await self._objects.write_object(path, data, version)
+
+    async def get_object(self, path: str) -> StoredObject | None:
+        await self._require_identity()
+        return await self._objects.get_object(path)
+
+    async def get_range(self, path: str, start: int, end: int) -> bytes | None:
+        await self._require_identity()
+        return await self._objects.get_range(path, start, end)
+
+    async def list_objects(
+        self, directory: str, after: str = "", limit: int = MAX_LIST_COUNT
+    ) -> list[ObjectInfo]:
+        await self._require_identity()
+        return await self._objects.list_objects(directory, after, limit)
+
+    async def delete_object(self, path: str) -> None:
+        await self._require_identity()
+        await self._objects.delete_object(path)
+
+    async def _require_identity(self) -> None:
+        if not self._verification and self._runtime.get_time() >= self._verification_due_at:
+            self._verification = self._runtime.spawn_task(self._run_verification())
+        if self._refusal and self._verification:
+            await asyncio.wait([self._verification])
+        if self._refusal:
+            raise ObjectStoreUnavailableError(self._refusal)
+
+    async def _run_verification(self) -> None:
+        try:
+            await self._verify_identity()
+            self._refusal = None
+        except (ObjectStoreUnavailableError, StoreUnavailableError) as error:
+            # An outage does not undo an earlier verification.
+            if self._refusal or isinstance(error, WrongStoreError):
+                refusal = f"the object store cannot be used: {error}"
+                if refusal != self._refusal and isinstance(error, ObjectStoreUnavailableError):
+                    _logger.warning("the object store cannot be used", extra={"error": str(error)})
+                self._refusal = refusal
+        finally:
+            interval_s = _RETRY_INTERVAL_S if self._refusal else VERIFICATION_INTERVAL_S
+            self._verification_due_at = self._runtime.get_time() + interval_s
+            self._verification = None
+
+    async def _verify_identity(self) -> None:
+        stored = await self._objects.get_object(IDENTITY_PATH)
+        if self._identity:
+            _compare_identity(stored, self._identity)
+        read = await self._journal.transact(Transaction(reads=[keys.OBJECT_STORE]))
+        if not (entry := read.find_entry(keys.OBJECT_STORE)):
+            stored = stored or await self._create_identity()
+            write = Transaction(
+                [(keys.OBJECT_STORE, ABSENT)],
+                [(keys.OBJECT_STORE, encode_value(stored.data))],
+                reads=[keys.OBJECT_STORE],
+                conflict_reads=[keys.OBJECT_STORE],
+                is_quota_exempt=True,
+            )
+            (entry,) = (await self._journal.transact(write)).entries
+        elif not stored:  # Another router may have created both between the two reads.
+            stored = await self._objects.get_object(IDENTITY_PATH)
+        identity = decode_value(entry.value, bytes)
+        _compare_identity(stored, identity)
+        self._identity = identity
+
+    async def _create_identity(self) -> StoredObject:
+        identity = self._runtime.generate_secret(_IDENTITY_BYTES).hex()
+        await check_atomicity(self._objects, identity)
+        await self._objects.create_object(IDENTITY_PATH, identity.encode())
+        if not (stored := await self._objects.get_object(IDENTITY_PATH)):
+            raise ObjectStoreUnavailableError(f"`{IDENTITY_PATH}` is absent after its creation")
+        return stored
+
+
+def _compare_identity(stored: StoredObject | None, identity: bytes) -> None:
+    if not stored or stored.data.strip() != identity.strip():
+        found = stored.data[: 2 * _IDENTITY_BYTES].decode(errors="replace") if stored else "absent"
+        raise WrongStoreError(
+            f"its object `{IDENTITY_PATH}` is {found}, and the journal expects "
+            f"{identity.decode(errors='replace').strip()}; check `[object_store]`"
+        )

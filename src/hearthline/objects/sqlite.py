@@ -1,0 +1,153 @@
+"""The embedded object store: one SQLite file, shared by the processes of one machine."""
+
+import asyncio
+import contextlib
+import secrets
+import sqlite3
+import tempfile
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TypeVar
+
+from hearthline.config import ConfigError
+from hearthline.objects.interface import (
+    MAX_LIST_COUNT,
+    ObjectInfo,
+    ObjectStore,
+    ObjectStoreUnavailableError,
+    StoredObject,
+)
+from hearthline.objects.limits import CALL_TIMEOUT_S, MAX_PENDING_CALLS, CallLimiter
+from hearthline.protocol.files import sync_directory
+
+_READER_COUNT = 2
+_CHECKPOINT_TIMEOUT_MS = 200
+_CREATION_SCRIPT = """
+PRAGMA journal_mode = WAL;
+CREATE TABLE objects (
+    path TEXT PRIMARY KEY, version TEXT NOT NULL, modified_at REAL NOT NULL, data BLOB NOT NULL
+);
+"""
+
+_T = TypeVar("_T")
+
+
+class SqliteObjectStore(ObjectStore):
+    """Reads have their own threads, so that they never wait for another process's write lock."""
+
+    def __init__(self, path: Path) -> None:
+        try:
+            path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+            if not path.exists():
+                _create_file(path)
+        except (OSError, sqlite3.Error) as error:
+            raise ConfigError(f"cannot create the object store {path}: {error}") from error
+        self._path = path
+        self._limiter = CallLimiter(MAX_PENDING_CALLS)
+        self._writer = ThreadPoolExecutor(1, "object-writer")
+        self._readers = ThreadPoolExecutor(_READER_COUNT, "object-reader")
+        self._connections: dict[int, sqlite3.Connection] = {}
+        """By thread ID."""
+
+    async def write_object(self, path: str, data: bytes, version: str | None) -> bool:
+        def write_row(connection: sqlite3.Connection) -> bool:
+            row = secrets.token_hex(16), time.time(), data, path
+            if version is not None:
+                statement = "UPDATE objects SET version = ?, modified_at = ?, data = ?"
+                condition = " WHERE path = ? AND version = ?"
+                return _erase_data(connection, statement + condition, (*row, version))
+            statement = "INSERT OR IGNORE INTO objects (version, modified_at, data, path)"
+            return bool(connection.execute(statement + " VALUES (?, ?, ?, ?)", row).rowcount)
+
+        return await self._run_call(self._writer, path, write_row, len(data))
+
+    async def get_object(self, path: str) -> StoredObject | None:
+        query = "SELECT data, version FROM objects WHERE path = ?"
+        rows = await self._run_call(
+            self._readers, path, lambda connection: connection.execute(query, (path,)).fetchall()
+        )
+        return StoredObject(*rows[0]) if rows else None
+
+    async def get_range(self, path: str, start: int, end: int) -> bytes | None:
+        def read_range(connection: sqlite3.Connection) -> bytes | None:
+            query = "SELECT rowid FROM objects WHERE path = ?"
+            connection.execute("BEGIN")
+            with connection:
+                if not (rows := connection.execute(query, (path,)).fetchall()):
+                    return None
+                with connection.blobopen("objects", "data", rows[0][0], readonly=True) as blob:
+                    blob.seek(start)
+                    return blob.read(end - start)
+
+        return await self._run_call(self._readers, path, read_range, end - start)
+
+    async def list_objects(
+        self, directory: str, after: str = "", limit: int = MAX_LIST_COUNT
+    ) -> list[ObjectInfo]:
+        query = (
+            "SELECT path, length(data), modified_at FROM objects"
+            " WHERE path > ? AND path < ? ORDER BY path LIMIT ?"
+        )
+        values = max(directory + "/", after), directory + chr(ord("/") + 1), limit
+        rows = await self._run_call(
+            self._readers, directory, lambda each: each.execute(query, values).fetchall()
+        )
+        return [ObjectInfo(*row) for row in rows]
+
+    async def delete_object(self, path: str) -> None:
+        statement = "DELETE FROM objects WHERE path = ?"
+        await self._run_call(self._writer, path, lambda each: _erase_data(each, statement, (path,)))
+
+    async def close(self) -> None:
+        for executor in (self._writer, self._readers):
+            await asyncio.to_thread(executor.shutdown, cancel_futures=True)
+        for connection in self._connections.values():
+            connection.close()
+
+    async def _run_call(
+        self,
+        executor: ThreadPoolExecutor,
+        path: str,
+        call: Callable[[sqlite3.Connection], _T],
+        size_bytes: int = 0,
+    ) -> _T:
+        try:
+            async with self._limiter.limit_call(path, size_bytes):
+                return await asyncio.wrap_future(executor.submit(lambda: call(self._connect())))
+        except (sqlite3.Error, OSError) as error:
+            raise ObjectStoreUnavailableError(f"{self._path}: {error}") from error
+
+    def _connect(self) -> sqlite3.Connection:
+        """Return the calling thread's connection."""
+        if connection := self._connections.get(threading.get_ident()):
+            return connection
+        connection = sqlite3.connect(
+            self._path, CALL_TIMEOUT_S, isolation_level=None, check_same_thread=False
+        )
+        connection.executescript("PRAGMA synchronous = FULL; PRAGMA secure_delete = ON")
+        self._connections[threading.get_ident()] = connection
+        return connection
+
+
+def _create_file(path: Path) -> None:
+    """Publish a complete file, because SQLite fails concurrent switches of one file to WAL."""
+    with tempfile.NamedTemporaryFile(dir=path.parent, prefix=f".{path.name}.") as file:
+        with contextlib.closing(sqlite3.connect(file.name)) as connection:
+            connection.executescript(_CREATION_SCRIPT)
+        with contextlib.suppress(FileExistsError):
+            path.hardlink_to(file.name)
+    sync_directory(path.parent)
+
+
+def _erase_data(connection: sqlite3.Connection, statement: str, values: tuple[object, ...]) -> bool:
+    """Run `statement`, and remove the replaced data from the log unless a reader still uses it."""
+    if not connection.execute(statement, values).rowcount:
+        return False
+    connection.executescript(
+        f"PRAGMA busy_timeout = {_CHECKPOINT_TIMEOUT_MS}; PRAGMA wal_checkpoint(TRUNCATE);"
+        f"PRAGMA busy_timeout = {round(1000 * CALL_TIMEOUT_S)}"
+    )
+    return True

@@ -1,0 +1,72 @@
+import asyncio
+
+import pytest
+
+from hearthline.objects.identity import (
+    IDENTITY_PATH,
+    VERIFICATION_INTERVAL_S,
+    VerifiedObjectStore,
+)
+from hearthline.objects.interface import ObjectStoreUnavailableError
+from hearthline.runtime import Runtime
+from hearthline.store.sqlite.store import SqliteStore
+from hearthline.testbed.simulator.objects import MemoryObjectStore
+
+
+class RacyStore(MemoryObjectStore):
+    """Checks a write's condition before a delay, and writes after it."""
+
+    async def write_object(self, path, data, version):
+        stored = self.database.objects.get(path)
+        if (stored and stored.version) != version:
+            return False
+        await asyncio.sleep(0)
+        self.database.delete_object(path)
+        return self.database.write_object(path, data, None)
+
+
+@pytest.fixture
+async def journal(tmp_path):
+    store = await SqliteStore.open(tmp_path / "journal.sqlite", 1 << 30)
+    yield store
+    await store.close()
+
+
+async def test_routers_that_start_together_agree_on_a_new_store(journal):
+    objects = MemoryObjectStore()
+    stores = [VerifiedObjectStore(objects, journal, Runtime()) for _ in range(4)]
+    assert await asyncio.gather(*(each.get_object("a") for each in stores)) == [None] * 4
+    assert list(objects.database.objects) == [IDENTITY_PATH]
+
+
+@pytest.mark.parametrize("identity", [None, b"another fleet"])
+async def test_empty_or_foreign_store_is_refused_and_not_written(journal, identity):
+    await VerifiedObjectStore(MemoryObjectStore(), journal, Runtime()).get_object("a")
+    other = MemoryObjectStore()
+    if identity:
+        await other.create_object(IDENTITY_PATH, identity)
+    with pytest.raises(ObjectStoreUnavailableError, match="the journal expects"):
+        await VerifiedObjectStore(other, journal, Runtime()).create_object("a", b"")
+    assert len(other.database.objects) == bool(identity)
+
+
+async def test_store_that_is_emptied_is_refused_until_it_returns(journal):
+    objects, runtime = MemoryObjectStore(), Runtime(lambda: 0.0)
+    store = VerifiedObjectStore(objects, journal, runtime)
+    identity = (await store.get_object(IDENTITY_PATH)).data
+    await objects.delete_object(IDENTITY_PATH)
+    runtime.get_time = lambda: VERIFICATION_INTERVAL_S
+    await store.get_object("a")
+    await asyncio.sleep(0)
+    with pytest.raises(ObjectStoreUnavailableError, match="is absent"):
+        await store.get_object("a")
+    await objects.create_object(IDENTITY_PATH, identity)
+    runtime.get_time = lambda: 2 * VERIFICATION_INTERVAL_S
+    assert await store.get_object("a") is None
+
+
+async def test_store_without_atomic_writes_is_never_used(journal):
+    objects = RacyStore()
+    with pytest.raises(ObjectStoreUnavailableError, match="not atomic: 4 of 4"):
+        await VerifiedObjectStore(objects, journal, Runtime()).create_object("a", b"")
+    assert objects.database.objects == {}
