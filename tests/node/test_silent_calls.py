@@ -80,8 +80,8 @@ async def test_hung_call_reports_no_progress(
 
 async def start_tool_call(home, monkeypatch, kind, fetch_body):
     """Return the call and its listener, after an inspection that `fetch_body` answers."""
-    for module in ("gauge", "health", "kinds.generic"):
-        monkeypatch.setattr(f"hearthline.node.{module}.fetch_body", fetch_body)
+    for module in ("gauge", "health", "generic"):
+        monkeypatch.setattr(f"hearthline.node.engines.{module}.fetch_body", fetch_body)
     monkeypatch.setattr(EngineConnection, "send_request", AsyncMock())
     config = build_engine_config(kind=kind, model="m")
     engine, listener = HttpEngine(config, EngineRecord(), home.runtime), Mock()
