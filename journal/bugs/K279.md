@@ -1,6 +1,6 @@
 # K279: Behind an entering router of 0.7.0, some requests were billed no tokens
 
-**Status:** fixed
+**Status:** removed
 
 **Found by:** an independent model-run test
 
@@ -10,7 +10,7 @@
 
 **Fix:** For a caller without receipts, the owner takes a query of a background request as its acknowledgement, and the relayed events as received.
 
-**Test:** `tests/simulator/test_bills_of_older_routers.py`
+**Test:** None. Routers of different releases no longer call each other.
 
 **Cost:** Behind such a router, a stream that its link's failure breaks is billed as far as it was relayed. [K285](K285.md) has the same cause.
 

@@ -1,6 +1,6 @@
 # K285: A background request that was adopted from a router of 0.7.0 was not billed
 
-**Status:** fixed
+**Status:** removed
 
 **Found by:** an independent model-run test, by reading; shown in the simulator only
 
@@ -10,7 +10,7 @@
 
 **Fix:** A new router marks its records with `has_receipts`. An adopter takes an unmarked background request as acknowledged. An adopter of 0.7.0 does not, and bills it only if it is fetched ([K546](K546.md)).
 
-**Test:** `tests/simulator/test_bills_of_older_routers.py::test_adopted_background_response_is_billed_without_a_fetch`
+**Test:** None. Routers of different releases no longer call each other.
 
 **Cost:** One more field in each record, which 0.7.0 ignores. A stream that was closed on such an owner has no count to pass on.
 

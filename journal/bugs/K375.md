@@ -1,6 +1,6 @@
 # K375: In format 1, a cancel through a router of 0.7.0 billed no tokens
 
-**Status:** fixed
+**Status:** removed
 
 **Found by:** an independent model-run test
 
@@ -13,9 +13,7 @@ stream's receipt. Its tombstone also drops `open_bill`, and its own streams send
 **Fix:** The flag of a failure is `OpenBill.is_deferred`, which 0.7.0 ignores. `DeferredUsage` has a copy of the bill, for a tombstone without one.
 The owner bills what it has relayed to a stream of 0.7.0 in its own metro, as it did for other metros.
 
-**Test:** In `tests/journal/test_receipt_orders.py`, `test_cancel_by_release_0_7_0_leaves_the_bill_open_in_format_1` and
-`test_receipt_that_a_delete_overtakes_is_billed_in_format_1`; and
-`tests/simulator/test_bills_of_older_routers.py::test_cancelled_stream_on_an_older_router_of_the_same_metro_is_billed`
+**Test:** None. Routers of different releases no longer call each other.
 
 **Cost:** A cancel through 0.7.0 now acts like any other in format 1: an open bill that gets no stream's complete receipt is written at the expiry,
 and is free if a router of 0.7.0 runs that expiry ([K18](K18.md)).

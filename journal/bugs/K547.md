@@ -1,6 +1,6 @@
 # K547: A stream that a move broke was billed beside a router of 0.7.0
 
-**Status:** fixed
+**Status:** removed
 
 **Found by:** an independent model-run test
 
@@ -11,7 +11,7 @@ No client closed or fetched, yet each paid for the prompt and 161 to 191 tokens.
 
 **Fix:** `Receipt.is_presumed` marks these receipts, which count only for their own attempt, as before K520.
 
-**Test:** `tests/simulator/test_bills_of_older_routers.py::test_stream_that_a_move_broke_is_free_after_a_timeout_of_the_peer_link`
+**Test:** None. Routers of different releases no longer call each other.
 
 **Cost:** A stream that its client closes on a router of 0.7.0 is free if its request then moves, as it is in that release. The README's row of [K341](K341.md) covers such unbilled streams.
 

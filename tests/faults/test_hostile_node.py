@@ -179,7 +179,7 @@ async def test_node_cannot_touch_another_nodes_attempt(cluster, start_node):
     router_messages = [Cancel(1, request_id, 1, 1 << 60), Adopt(1, request_id, 1, 1 << 60)]
     async with start_node(is_pulling=False) as node:
         node.send(*forged_replies)
-        for message in [*router_messages, Call(1, request_id.encode())]:
+        for message in [*router_messages, Call(1, "query", request_id.encode())]:
             while not any(type(message).__name__ in text for text in node.list_close_reasons()):
                 node.send(message)
                 await asyncio.sleep(0.05)

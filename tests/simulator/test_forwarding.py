@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.protocol.framing import encode_frame
-from hearthline.protocol.peer_messages import Invoke, Method
+from hearthline.protocol.peer_messages import Call
 from hearthline.protocol.request_ids import parse_metro
 from hearthline.router.failures import ROUTER_BUSY
 from hearthline.testbed.scenario import Event, Links, Metro
@@ -245,7 +245,7 @@ def test_overloaded_fleet_of_many_metros_refuses_after_one_hop():
     hop_counts = Counter()
 
     def count_hop(link, message):
-        if isinstance(message, Invoke):
+        if isinstance(message, Call):
             hop_counts.update(re.findall(rb'"fake_label":"(\w+)"', message.payload))
 
     cluster.fabric.observers.append(count_hop)
@@ -285,7 +285,7 @@ def test_idle_entries_keep_their_links_and_do_not_poll_each_other():
     cluster, counts = create_cluster(metros=metros, forwarding=True), Counter()
 
     def count_message(link, message):
-        if isinstance(message, Invoke) and message.method is Method.FORWARDING:
+        if isinstance(message, Call) and message.method == "forward":
             counts[link] += 1
 
     async def observe_links():

@@ -7,7 +7,6 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from hearthline.protocol.peer_messages import Method
 from hearthline.router.admission.rate_limits import RateLimits
 from hearthline.router.admission.tenants import Tenants
 from hearthline.router.failures import ROUTER_BUSY
@@ -71,22 +70,16 @@ def test_one_router_admits_the_whole_burst(monkeypatch, router_index):
 
 
 @pytest.mark.parametrize("router_index", range(3))
-@pytest.mark.parametrize("fault", ["pause", "kill", "old_release"])
+@pytest.mark.parametrize("fault", ["pause", "kill"])
 def test_requests_below_the_limit_need_no_other_router(monkeypatch, fault, router_index):
     monkeypatch.setattr(Tenants, "get_rate_limit", lambda self, name: 10.0)
     cluster, request = create_metro(4, 3), create_request(0, 0, 1, 10)
     router_ids = list(cluster.routers)
     faulty_id = router_ids.pop(router_index)
-    invocations = []
-    if fault == "old_release":
-        router = cluster.routers[faulty_id].router
-        router.membership.list_erasure_cluster_ids = lambda: None
-        router.peers.handlers[Method.RATE_GRANT] = invocations.append
 
     async def send_requests():
         await cluster.wait_until_ready()
-        if fault != "old_release":
-            await getattr(cluster, fault)("router", faulty_id)
+        await getattr(cluster, fault)("router", faulty_id)
         tasks = []
         for router_id in router_ids * 20:
             tasks.append(asyncio.create_task(submit_labelled_request(cluster, router_id, request)))
@@ -94,7 +87,6 @@ def test_requests_below_the_limit_need_no_other_router(monkeypatch, fault, route
         return await asyncio.gather(*tasks)
 
     assert set(map(get_error_code, cluster.scheduler.run(send_requests()))) == {None}
-    assert not invocations
 
 
 @pytest.mark.parametrize("router_index", range(2))

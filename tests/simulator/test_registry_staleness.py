@@ -6,7 +6,6 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.protocol.errors import RequestError
-from hearthline.protocol.peer_messages import Method
 from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.registry.changes import AddKey, RevokeHome, RevokeKey
 from hearthline.router.config import TenantConfig
@@ -31,7 +30,7 @@ from tests.support.simulator import METRO, create_cluster
 
 def stop_replication(cluster):
     for simulated in cluster.routers.values():
-        del simulated.router.peers.handlers[Method.REGISTRY]
+        del simulated.router.peers.handlers["pull_registry"]
 
 
 @pytest.mark.parametrize("can_write_back", [True, False])

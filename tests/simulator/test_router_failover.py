@@ -6,6 +6,7 @@ import pytest
 
 from hearthline.journal.requests import RequestJournal
 from hearthline.protocol.messages import Cancel, Directory, Hello, Ping, Report, Welcome
+from hearthline.protocol.peer_messages import PeerPing, PeerPong
 from hearthline.router.requests.events import ClientLeft
 from hearthline.store import keys
 from hearthline.store.interface import StoreUnavailableError
@@ -48,7 +49,9 @@ class StepFault:
         return self.records
 
     def _observe_message(self, link, message):
-        if not isinstance(message, Hello | Welcome | Directory | Ping | Report):
+        if not isinstance(
+            message, Hello | Welcome | Directory | Ping | Report | PeerPing | PeerPong
+        ):
             self._count_step(type(message).__name__, link.peer.name)
 
     def _observe_transaction(self, sender, transaction, result):

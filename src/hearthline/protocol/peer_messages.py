@@ -1,75 +1,57 @@
-"""Messages on a link between two routers. `messages` has the encoding and the version rules.
+"""Messages on a link between two routers. `messages` has the encoding.
 
-The router that dials is the caller. It sends `Ping` first, with `max_version`, and a callee that
-supports protocol 2 answers that with `Welcome`. Every `Ping` also gets a `Report`.
+The router that dials is the caller. It sends `PeerPing` first, and makes no call before the
+`PeerPong`. A router of another release closes the link at that unknown tag, and so counts as down.
+
+A call is one `Call`, any number of `StreamItem` messages, and one `Reply`, all with the `handle`
+that the caller has picked. `router/rpc/methods.py` gives their payloads types.
 """
 
-import enum
 from typing import TypeAlias
 
 from hearthline.protocol.errors import Failure
-from hearthline.protocol.events import Event
-from hearthline.protocol.messages import Fields
+from hearthline.protocol.messages import Counters, Fields
 
 
-class Call(Fields, frozen=True, tag=32):
-    """Router to router: answer a client's query about a request."""
+class PeerPing(Fields, frozen=True, tag=40):
+    """Caller to callee: a probe, which `PeerPong` answers."""
 
-    handle: int
-    query: bytes
-
-
-class Relay(Fields, frozen=True, tag=33):
-    """Router to router: events for a call that follows a stream."""
-
-    handle: int
-    attempt: int
-    sequence: int
-    events: list[Event]
-    token_count: int = 0
-    """The attempt's tokens up to the last of `events`, or 0 from release 0.7.0 and earlier."""
+    counters: Counters | None = None
+    """Only to a router of the same metro."""
 
 
-class Reply(Fields, frozen=True, tag=34):
-    """Router to router: the end of a call. With neither field, the caller should ask again."""
+class PeerPong(Fields, frozen=True, tag=41):
+    """Callee to caller: the answer to a `PeerPing`."""
+
+
+class Call(Fields, frozen=True, tag=42):
+    """Caller to callee: the start of a call."""
 
     handle: int
-    answer: bytes | None
-    failure: Failure | None
-
-
-class Abort(Fields, frozen=True, tag=35):
-    """Router to router: the client of this call has left."""
-
-    handle: int
-
-
-class Method(enum.IntEnum):
-    """Selects the handler of an `Invoke`, which defines its payload and its result."""
-
-    FORWARDING = 0
-    """Between metros: a submission, the lookup of an idempotency key, or a poll."""
-    TRANSFER = 1
-    """Within a metro: take over a record, if the callee can reach its home."""
-    REGISTRY = 2
-    """Between metros: return the registry entries that differ from some digests."""
-    ADMIN = 3
-    """A query of the admin port."""
-    ERASURE = 4
-    """Within a metro: store or look up a delete. Sent only if the callee's session offers it."""
-    RATE_GRANT = 5
-    """Within a metro: count a request against a rate limit. Sent on the same condition."""
-    RATE_REFUND = 6
-    """Undo the `RATE_GRANT` of a request that was then refused."""
-
-
-class Invoke(Fields, frozen=True, tag=61):
-    """Protocol 2, router to router: any call but a client's query. The `Reply` has its result."""
-
-    handle: int
-    method: Method
+    method: str
     payload: bytes
     is_compressed: bool = False
 
 
-PeerMessage: TypeAlias = Call | Invoke | Relay | Reply | Abort
+class StreamItem(Fields, frozen=True, tag=43):
+    """Callee to caller: a part of a streamed reply."""
+
+    handle: int
+    payload: bytes
+
+
+class Reply(Fields, frozen=True, tag=44):
+    """Callee to caller: the end of a call. With neither field, the callee has declined it."""
+
+    handle: int
+    payload: bytes | None = None
+    failure: Failure | None = None
+
+
+class Abort(Fields, frozen=True, tag=45):
+    """Caller to callee: cancel the call's handler."""
+
+    handle: int
+
+
+PeerMessage: TypeAlias = PeerPing | PeerPong | Call | StreamItem | Reply | Abort

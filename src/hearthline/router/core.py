@@ -11,7 +11,6 @@ from hearthline.journal.requests import RequestJournal
 from hearthline.journal.sessions import SESSION_TIMEOUT_S, Member, Membership
 from hearthline.protocol.link import Link, LinkHandler, Network, Role
 from hearthline.protocol.messages import LINK_TIMEOUT_S, Ping
-from hearthline.protocol.peer_messages import Method
 from hearthline.registry.changes import GRANT_KINDS
 from hearthline.registry.revocation_log import RevocationLog
 from hearthline.router.admission.control import AdmissionControl
@@ -36,6 +35,7 @@ from hearthline.router.lookup.erasures import ErasureReplication
 from hearthline.router.lookup.resolver import Resolver
 from hearthline.router.maintenance import JournalMaintenance
 from hearthline.router.metrics import Metrics
+from hearthline.router.metros.calls import FORWARD
 from hearthline.router.metros.metros import RemoteMetros
 from hearthline.router.metros.table import TableReplica
 from hearthline.router.placement.placer import Placer
@@ -51,6 +51,7 @@ from hearthline.router.requests.state import REQUEST_TIMEOUT_S
 from hearthline.router.requests.table import RequestTable
 from hearthline.router.rpc.load_exchange import send_counters
 from hearthline.router.rpc.peers import Peers
+from hearthline.router.rpc.queries import serve_queries
 from hearthline.router.rpc.rate_grants import RateGrants
 from hearthline.router.service import RouterService
 from hearthline.runtime import Runtime
@@ -207,12 +208,8 @@ class Router:
             config, store, self.registry, self._replication, membership, fleet, runtime.get_time
         )
         self.verification.listeners += [self.homes.check_early_links, self.forwarding.enable_seed]
-        self.peers.handlers[Method.FORWARDING] = self.service.forwarder.owner.answer_invocation
-        self.peers.handlers[Method.TRANSFER] = self._transfers.answer_transfer
-        self.peers.handlers[Method.REGISTRY] = self._replication.answer_pull
-        self.peers.handlers[Method.ERASURE] = erasures.answer_invocation
-        self.peers.handlers[Method.RATE_GRANT] = rate_grants.answer_invocation
-        self.peers.handlers[Method.RATE_REFUND] = rate_grants.answer_refund
+        self.peers.register_handler(FORWARD, self.service.forwarder.owner.answer_invocation)
+        serve_queries(self.peers, self.service.answer_peer)
         self._loops: list[asyncio.Task[None]] = []
         self.apply_config(config)
 
@@ -274,9 +271,7 @@ class Router:
 
     def accept_link(self, link: Link) -> LinkHandler:
         if link.peer.role is Role.ROUTER:
-            return self.peers.accept_link(
-                link, self.service.answer_peer, self._counters.record_remote_counters
-            )
+            return self.peers.accept_link(link, self._counters.record_remote_counters)
         node = self.fleet.accept_link(link)
         if link.peer.role is Role.NODE:
             self.homes.admit_link(link)

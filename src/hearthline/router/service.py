@@ -316,9 +316,8 @@ class RouterService:
         *,
         is_poll: bool = False,
     ) -> RequestInfo | Outcome:
-        query = Query(
-            Operation.DESCRIBE, tenant, request_id, cursor, key_hash=key_hash, is_poll=is_poll
-        )
+        operation = Operation.POLL if is_poll else Operation.DESCRIBE
+        query = Query(operation, tenant, request_id, cursor, key_hash=key_hash)
         answer = await self._resolver.resolve_query(query)
         if cursor and answer.outcome:
             if answer.outcome.failure:
@@ -329,7 +328,7 @@ class RouterService:
     async def read_output(
         self, tenant: str, request_id: str, key_hash: str = ""
     ) -> PartialOutput | Outcome:
-        query = Query(Operation.DESCRIBE, tenant, request_id, key_hash=key_hash, needs_output=True)
+        query = Query(Operation.READ_OUTPUT, tenant, request_id, key_hash=key_hash)
         answer = await self._resolver.resolve_query(query)
         return answer.outcome or answer.output or PartialOutput(answer.info, 0, [])
 

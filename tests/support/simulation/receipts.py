@@ -2,9 +2,6 @@
 
 import asyncio
 
-from msgspec.structs import replace
-
-from hearthline.router.lookup.resolver import Resolver
 from hearthline.store import keys
 from hearthline.testbed.history import RequestRecord
 from hearthline.testbed.simulator.network import cut_routes
@@ -65,23 +62,6 @@ def bill_delivery_during_outage(monkeypatch, router_id, run_during_outage):
 
     ((_, token_count),) = run_and_read_bills(cluster, run_script)[0].values()
     return token_count
-
-
-def emulate_older_callees(monkeypatch, *router_ids):
-    """Make `router_ids` drop the fields that 0.7.0 lacks. Return their forwarded receipts."""
-    answer_peer, dropped_receipts = Resolver.answer_peer, []
-
-    async def answer_as_older_router(self, query, sink, peer_metro):
-        if self._membership.session_id.partition(".")[0] not in router_ids:
-            return await answer_peer(self, query, sink, peer_metro)
-        if query.receipt and peer_metro != METRO:
-            dropped_receipts.append(query.receipt)
-        answer = await answer_peer(self, replace(query, receipt=None), sink, peer_metro)
-        outcome = answer.outcome and replace(answer.outcome, open_bill=None)
-        return replace(answer, outcome=outcome, retention_s=None)
-
-    monkeypatch.setattr(Resolver, "answer_peer", answer_as_older_router)
-    return dropped_receipts
 
 
 def cut_entry_from_owner(cluster):

@@ -19,7 +19,7 @@ from hearthline.router.admin.usage_routes import list_usage_routes
 from hearthline.router.admin.views import Views
 from hearthline.router.audit.collector import AuditCollector
 from hearthline.router.core import Router
-from hearthline.router.rpc.peers import PeerUnavailableError
+from hearthline.router.rpc.methods import PeerUnavailableError
 from hearthline.store.interface import StoreUnavailableError
 from hearthline.store.scans import has_any_request
 

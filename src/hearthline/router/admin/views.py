@@ -7,15 +7,14 @@ rates comes from earlier polls, so no other figure is older than the call.
 import asyncio
 import contextlib
 import math
-from collections.abc import Awaitable
-from typing import TypeAlias, TypeVar
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
 from hearthline.journal.checked_store import CheckedStore
 from hearthline.journal.stores import get_witness
-from hearthline.protocol.peer_messages import Method
 from hearthline.router.admin import summaries
 from hearthline.router.admin.history import read_history
 from hearthline.router.admin.monitor import Monitor
@@ -33,7 +32,7 @@ from hearthline.router.admin.stored_roster import StoredRoster
 from hearthline.router.admin.summaries import RouterReport
 from hearthline.router.admin.traffic import INTERVAL_S, TrafficHistory
 from hearthline.router.core import Router
-from hearthline.router.rpc.peers import PeerUnavailableError
+from hearthline.router.rpc.methods import Method, PeerUnavailableError
 from hearthline.runtime import get_release
 from hearthline.store.interface import StoreUnavailableError
 from hearthline.store.witness.messages import Phase
@@ -51,7 +50,7 @@ _VIEWER_TIMEOUT_S = 60.0
 _T = TypeVar("_T")
 
 
-class _GetRouter(msgspec.Struct, tag=True):
+class _GetRouter(msgspec.Struct):
     metro: str
     router_id: str
     roster: dict[str, RosterEntry]
@@ -60,23 +59,29 @@ class _GetRouter(msgspec.Struct, tag=True):
     has_history: bool
 
 
-class _GetMetro(msgspec.Struct, tag=True):
+class _GetMetro(msgspec.Struct):
     metro: str
     has_history: bool
 
 
-class _FindHomes(msgspec.Struct, tag=True):
+class _FindHomes(msgspec.Struct):
     metro: str
     text: str
     may_delegate: bool = True
 
 
-class _FindRequest(msgspec.Struct, tag=True):
+class _FindRequest(msgspec.Struct):
     metro: str
     request_id: str
 
 
-_Query: TypeAlias = _GetRouter | _GetMetro | _FindHomes | _FindRequest
+_Query = TypeVar("_Query", _GetRouter, _GetMetro, _FindHomes, _FindRequest)
+_GET_ROUTER = Method[_GetRouter, RouterReport]("get_router", _GetRouter, RouterReport)
+_GET_METRO = Method[_GetMetro, MetroView]("get_metro", _GetMetro, MetroView)
+_FIND_HOMES = Method[_FindHomes, HomePage]("find_homes", _FindHomes, HomePage)
+_FIND_REQUEST = Method[_FindRequest, list[RequestHistory]](
+    "find_request", _FindRequest, list[RequestHistory]
+)
 
 
 class Views:
@@ -95,7 +100,10 @@ class Views:
         checked_store = CheckedStore(router.store, router.membership.journal_state)
         self._stored_roster = StoredRoster(checked_store, self._roster)
         self._history = TrafficHistory(self._started_at)
-        router.peers.handlers[Method.ADMIN] = self._answer_peer
+        self._register_handler(_GET_ROUTER, self._report_router)
+        self._register_handler(_GET_METRO, self._report_metro)
+        self._register_handler(_FIND_HOMES, self._find_homes)
+        self._register_handler(_FIND_REQUEST, self._list_histories)
 
     async def run(self) -> None:
         """Poll this metro's routers once in each interval, and when its sessions change."""
@@ -134,7 +142,7 @@ class Views:
     async def describe_fleet(self, selected_name: str) -> FleetView:
         async def fetch_metro(name: str) -> MetroView:
             query = _GetMetro(name, has_history=selected_name in ("", name))
-            view = await _try_call(self._ask_metro(query, MetroView))
+            view = await _try_call(self._ask_metro(_GET_METRO, query, self._report_metro))
             return view or MetroView(name, ["no router answers"])
 
         metros = await asyncio.gather(*map(fetch_metro, self.list_metros()))
@@ -155,7 +163,10 @@ class Views:
 
     async def search_homes(self, text: str, metro: str) -> HomePage:
         names = [metro] if metro else self.list_metros()
-        calls = (_try_call(self._ask_metro(_FindHomes(name, text), HomePage)) for name in names)
+        calls = (
+            _try_call(self._ask_metro(_FIND_HOMES, _FindHomes(name, text), self._find_homes))
+            for name in names
+        )
         pages = await asyncio.gather(*calls)
         return HomePage(
             summaries.select_listed_homes(home for page in pages if page for home in page.homes),
@@ -165,7 +176,9 @@ class Views:
 
     async def find_request(self, metro: str, request_id: str) -> RequestHistory | None:
         """Raises `PeerUnavailableError`, or for this router's metro `StoreUnavailableError`."""
-        histories = await self._ask_metro(_FindRequest(metro, request_id), list[RequestHistory])
+        histories = await self._ask_metro(
+            _FIND_REQUEST, _FindRequest(metro, request_id), self._list_histories
+        )
         return histories[0] if histories else None
 
     async def _publish_roster(self) -> None:
@@ -193,7 +206,7 @@ class Views:
             else:
                 is_new = self._get_time() - self._started_at < 2 * INTERVAL_S
                 query = _GetRouter(self._metro, router_id, self._roster.entries, has_homes, is_new)
-                call = self._ask_router(addresses[router_id], query, RouterReport)
+                call = self._router.peers.call(addresses[router_id], _GET_ROUTER, query)
                 report = await _try_call(call, _ROUTER_TIMEOUT_S)
             if report:
                 self._roster.merge_entries(report.roster)
@@ -238,7 +251,9 @@ class Views:
             reporter = summaries.select_home_reporter(reports)
             if (router_id := reporter.view.router_id) != self._router_id:
                 address = reporter.roster[router_id].link_address
-                call = self._ask_router(address, replace(query, may_delegate=False), HomePage)
+                call = self._router.peers.call(
+                    address, _FIND_HOMES, replace(query, may_delegate=False)
+                )
                 if page := await _try_call(call, _ROUTER_TIMEOUT_S):
                     return page
         homes, registry = self.monitor.list_homes(), self._router.registry.current
@@ -253,46 +268,39 @@ class Views:
         matches = list(filter(is_match, homes))
         return HomePage(summaries.select_listed_homes(matches), len(matches))
 
-    async def _answer_query(self, query: _Query) -> bytes:
-        """An empty answer is none: the address now belongs to another router than was meant."""
-        if query.metro != self._metro:
-            return b""
-        answer: object
-        match query:
-            case _GetRouter():
-                if query.router_id != self._router_id:
-                    return b""
-                self._roster.merge_entries(query.roster)
-                answer = report = self._build_report(has_homes=query.has_homes)
-                if query.has_history:
-                    report.history = self._history.list_rates(self._get_time())
-            case _GetMetro():
-                answer = await self.describe_metro(has_history=query.has_history)
-            case _FindHomes():
-                answer = await self._find_homes(query)
-            case _FindRequest():
-                history = await read_history(self._router.store, query.request_id)
-                answer = [history] if history else []
-        return msgspec.msgpack.encode(answer)
+    async def _report_router(self, query: _GetRouter) -> RouterReport:
+        if query.router_id != self._router_id:
+            raise PeerUnavailableError  # The address now belongs to another router.
+        self._roster.merge_entries(query.roster)
+        report = self._build_report(has_homes=query.has_homes)
+        if query.has_history:
+            report.history = self._history.list_rates(self._get_time())
+        return report
 
-    async def _answer_peer(self, payload: bytes) -> bytes:
-        try:
-            return await self._answer_query(msgspec.msgpack.decode(payload, type=_Query))
-        except (StoreUnavailableError, msgspec.DecodeError):
-            return b""
+    async def _report_metro(self, query: _GetMetro) -> MetroView:
+        return await self.describe_metro(has_history=query.has_history)
 
-    async def _ask_router(self, address: str, query: _Query, answer_type: type[_T]) -> _T:
-        payload = msgspec.msgpack.encode(query)
-        answer = await self._router.peers.invoke(address, Method.ADMIN, payload)
-        try:
-            return msgspec.msgpack.decode(answer, type=answer_type)
-        except msgspec.DecodeError as error:
-            raise PeerUnavailableError from error
+    async def _list_histories(self, query: _FindRequest) -> list[RequestHistory]:
+        history = await read_history(self._router.store, query.request_id)
+        return [history] if history else []
 
-    async def _ask_metro(self, query: _Query, answer_type: type[_T]) -> _T:
+    def _register_handler(
+        self, method: Method[_Query, _T], handler: Callable[[_Query], Awaitable[_T]]
+    ) -> None:
+        async def answer_peer(query: _Query) -> _T:
+            with contextlib.suppress(StoreUnavailableError):
+                if query.metro == self._metro:
+                    return await handler(query)
+            raise PeerUnavailableError
+
+        self._router.peers.register_handler(method, answer_peer)
+
+    async def _ask_metro(
+        self, method: Method[_Query, _T], query: _Query, handler: Callable[[_Query], Awaitable[_T]]
+    ) -> _T:
         """Return the first answer of a router of `query.metro`, or raise `PeerUnavailableError`."""
         if query.metro == self._metro:
-            return msgspec.msgpack.decode(await self._answer_query(query), type=answer_type)
+            return await handler(query)
         metros = self._router.config.metros
         addresses = [
             a for metro in metros if metro.name == query.metro for a in metro.link_addresses
@@ -300,7 +308,7 @@ class Views:
 
         async def ask_after_delay(index: int) -> _T | None:
             await asyncio.sleep(index * min(_HEDGE_DELAY_S, _ROUTER_TIMEOUT_S / len(addresses)))
-            return await _try_call(self._ask_router(addresses[index], query, answer_type))
+            return await _try_call(self._router.peers.call(addresses[index], method, query))
 
         tasks = [self._router.runtime.spawn_task(ask_after_delay(i)) for i in range(len(addresses))]
         try:

@@ -32,7 +32,7 @@ class ReceiptSender:
         metro: str,
         dependencies: Dependencies,
         requests: RequestTable,
-        resolve_query: Callable[[Query, set[str]], Awaitable[None]],
+        resolve_query: Callable[[Query], Awaitable[None]],
     ) -> None:
         self.pending: dict[asyncio.Future[Any], str] = {}
         """The request ID of each receipt that is being sent."""
@@ -51,7 +51,7 @@ class ReceiptSender:
         request = self._requests.by_id.get(info.request_id)
         if request and request.record_receipt(receipt):
             return
-        query = Query(Operation.DESCRIBE, info.tenant, info.request_id, receipt=receipt)
+        query = Query(Operation.RECORD_RECEIPT, info.tenant, info.request_id, receipt=receipt)
         if receipt.is_complete and parse_metro(info.request_id) == self._metro:
             wall_time = self._runtime.get_wall_time()
             write = self._journal.try_delivery(info.request_id, info.tenant, receipt, wall_time)
@@ -87,10 +87,9 @@ class ReceiptSender:
     async def _repeat_query(self, query: Query) -> None:
         runtime, delay_s = self._runtime, _MIN_RETRY_DELAY_S
         timeout_at = runtime.get_time() + RECEIPT_TIMEOUT_S
-        excluded_addresses: set[str] = set()
         while runtime.get_time() < timeout_at:
             try:
-                await self._resolve_query(query, excluded_addresses)
+                await self._resolve_query(query)
                 return
             except RequestError as error:
                 if error.failure.status != HTTPStatus.SERVICE_UNAVAILABLE:

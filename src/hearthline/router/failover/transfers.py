@@ -1,35 +1,21 @@
-"""A live owner hands a request to a router that has a link which the owner lacks.
-
-The payload of `Method.TRANSFER` is a subject and a revision. A router of release 0.7.0 takes every
-subject for a request ID, finds no record of a prefixed one, and answers False.
-
-| Subject              | Answer                                                         |
-|----------------------|----------------------------------------------------------------|
-| empty                | Whether any home is linked                                     |
-| a request ID         | Whether the callee reaches the record's home, and has taken it |
-| `waiting:` and an ID | Whether the callee has taken this request, which has no home   |
-| `probe:` and a node  | Whether the callee reaches this home                           |
-| `gpus:`              | The callee's GPUs that have free slots                         |
-"""
+"""A live owner hands a request to a router that has a link which the owner lacks."""
 
 import asyncio
 import contextlib
 import logging
 import math
-from typing import Any
 
-import msgspec
 from msgspec.structs import replace
 
 from hearthline.protocol.messages import UNCLAIMED_TIMEOUT_S, Fields
-from hearthline.protocol.peer_messages import Method
 from hearthline.router.failover.recovery import Recovery
 from hearthline.router.requests import events
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.driver import OwnedRequest
 from hearthline.router.requests.state import Phase
 from hearthline.router.requests.table import RequestTable
-from hearthline.router.rpc.peers import Peers, PeerUnavailableError, PeerVersionError
+from hearthline.router.rpc.methods import Method, PeerUnavailableError, Request, Response
+from hearthline.router.rpc.peers import Peers
 from hearthline.store.interface import StoreUnavailableError
 
 _TRANSFER_PEER_COUNT = 4
@@ -54,6 +40,21 @@ class _FreeGpu(Fields, frozen=True):
     """Whether it would pull flex work."""
 
 
+class _Offer(Fields, frozen=True):
+    request_id: str
+    revision: int
+    is_waiting: bool = False
+    """The request has no home, and its owner has stopped the previous attempt."""
+
+
+_HAS_HOMES = Method[None, bool]("has_homes", None, bool)
+_PROBE_HOME = Method[str, bool]("probe_home", str, bool)
+"""Returns whether the callee reaches the home with this ID."""
+_LIST_FREE_GPUS = Method[None, list[_FreeGpu]]("list_free_gpus", None, list[_FreeGpu])
+_OFFER_REQUEST = Method[_Offer, bool]("offer_request", _Offer, bool)
+"""Returns whether the callee has taken the request. It must reach the record's home, if any."""
+
+
 class Transfers:
     def __init__(
         self, dependencies: Dependencies, requests: RequestTable, peers: Peers, recovery: Recovery
@@ -67,6 +68,10 @@ class Transfers:
         self._peers = peers
         self._recovery = recovery
         self._isolation_check_at = math.inf
+        peers.register_handler(_HAS_HOMES, self._report_homes)
+        peers.register_handler(_PROBE_HOME, self._probe_home)
+        peers.register_handler(_LIST_FREE_GPUS, self._list_free_gpus)
+        peers.register_handler(_OFFER_REQUEST, self._take_request)
 
     def handle_tick(self, now: float) -> None:
         is_due = now >= self._isolation_check_at
@@ -98,9 +103,10 @@ class Transfers:
         timeout_at = self._runtime.get_time() + UNCLAIMED_TIMEOUT_S
         while request := self._get_request(request_id, revision, Phase.TRANSFERRING):
             addresses, record = self._sample_addresses(), request.state.record
-            probe = f"probe:{record.node_id or record.previous_node_id}"
+            node_id = record.node_id or record.previous_node_id or ""
             offers, probes = await asyncio.gather(
-                self._ask_peers(addresses, request_id, revision), self._ask_peers(addresses, probe)
+                self._ask_peers(addresses, _OFFER_REQUEST, _Offer(request_id, revision)),
+                self._ask_peers(addresses, _PROBE_HOME, node_id),
             )
             if any(offers) or not any(probes) or self._runtime.get_time() > timeout_at:
                 return any(offers)
@@ -111,31 +117,32 @@ class Transfers:
             await asyncio.sleep(self._runtime.add_jitter(_OFFER_RETRY_DELAY_S))
         return False
 
-    async def answer_transfer(self, payload: bytes) -> bytes:
-        subject, revision = msgspec.msgpack.decode(payload, type=tuple[str, int])
-        return msgspec.msgpack.encode(await self._answer_subject(subject, revision))
+    @property
+    def _can_take_requests(self) -> bool:
+        return bool(self._fleet.nodes) and not self._readiness.is_withdrawn
 
-    async def _answer_subject(self, subject: str, revision: int) -> bool | list[_FreeGpu]:
-        if not self._fleet.nodes or self._readiness.is_withdrawn:
+    async def _report_homes(self, _: None) -> bool:
+        return self._can_take_requests
+
+    async def _probe_home(self, node_id: str) -> bool:
+        return self._can_take_requests and await self._recovery.probe_node(node_id)
+
+    async def _take_request(self, offer: _Offer) -> bool:
+        if not self._can_take_requests:
             return False
-        if not subject:
-            return True
-        kind, _, name = subject.rpartition(":")
-        if kind == "probe":
-            return await self._recovery.probe_node(name)
-        if kind == "gpus":
-            return self._list_free_gpus()
         try:
-            found = await self._journal.read_record(name)
+            found = await self._journal.read_record(offer.request_id)
         except StoreUnavailableError:
             return False
-        if not found or found.revision != revision:
+        if not found or found.revision != offer.revision:
             return False
-        if kind == "waiting":  # The owner has already stopped the previous attempt.
+        if offer.is_waiting:
             found = replace(found, record=replace(found.record, previous_node_id=None))
         return await self._recovery.take_over_request(found, needs_node=True)
 
-    def _list_free_gpus(self) -> list[_FreeGpu]:
+    async def _list_free_gpus(self, _: None) -> list[_FreeGpu]:
+        if not self._can_take_requests:
+            return []
         return [
             _FreeGpu(
                 node.node_id,
@@ -154,9 +161,7 @@ class Transfers:
 
     async def _offer_waiting_requests(self, address: str, revisions: dict[str, int]) -> None:
         """Offer one request for each free slot that only the router at `address` reaches."""
-        gpus = await self._ask_peer(address, "gpus:", 0, list[_FreeGpu] | bool)
-        if not isinstance(gpus, list):
-            return
+        gpus = await self._ask_peer(address, _LIST_FREE_GPUS, None) or []
         slot_counts = {
             index: gpu.free_slots
             for index, gpu in enumerate(gpus)
@@ -174,13 +179,13 @@ class Transfers:
         await asyncio.gather(*(self._offer_waiting_request(address, each) for each in offered))
 
     async def _offer_waiting_request(self, address: str, request: OwnedRequest) -> None:
-        subject = f"waiting:{request.info.request_id}"
-        if await self._ask_peer(address, subject, request.state.revision, bool):
+        offer = _Offer(request.info.request_id, request.state.revision, is_waiting=True)
+        if await self._ask_peer(address, _OFFER_REQUEST, offer):
             request.handle_event(events.OwnershipLost())
 
     async def _check_isolation(self) -> None:
         """Without homes, keep the requests only if another router answers and has none either."""
-        answers = await self._ask_peers(self._sample_addresses(), "")
+        answers = await self._ask_peers(self._sample_addresses(), _HAS_HOMES, None)
         is_unanswered = answers and answers.count(None) == len(answers)
         if (any(answers) or is_unanswered) and not self._fleet.nodes:
             _logger.warning("no home is linked, so other routers take over the requests")
@@ -202,20 +207,19 @@ class Transfers:
         ]
         return self._runtime.rng.sample(addresses, min(_TRANSFER_PEER_COUNT, len(addresses)))
 
-    async def _ask_peers(self, addresses: list[str], subject: str, revision: int = 0) -> list[Any]:
-        calls = (self._ask_peer(address, subject, revision, bool) for address in addresses)
-        return await asyncio.gather(*calls)
+    async def _ask_peers(
+        self, addresses: list[str], method: Method[Request, Response], request: Request
+    ) -> list[Response | None]:
+        return await asyncio.gather(*(self._ask_peer(each, method, request) for each in addresses))
 
-    async def _ask_peer(self, address: str, subject: str, revision: int, answer_type: Any) -> Any:
+    async def _ask_peer(
+        self, address: str, method: Method[Request, Response], request: Request
+    ) -> Response | None:
         """Return None if the peer did not answer."""
-        payload = msgspec.msgpack.encode((subject, revision))
         try:
-            answer = await self._peers.invoke(address, Method.TRANSFER, payload)
-        except PeerVersionError:
-            return False
+            return await self._peers.call(address, method, request)
         except PeerUnavailableError:
             return None
-        return msgspec.msgpack.decode(answer, type=answer_type)
 
 
 def _rank_request(request: OwnedRequest) -> tuple[bool, float]:

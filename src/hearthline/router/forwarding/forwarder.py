@@ -27,7 +27,7 @@ from hearthline.router.placement.demand import MAX_SEARCH_S
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.interfaces import Cursor, RequestHandle, Sink, Submission
 from hearthline.router.requests.outcomes import was_refused
-from hearthline.router.rpc.peers import PeerReplyLostError, PeerUnavailableError
+from hearthline.router.rpc.methods import PeerReplyLostError, PeerUnavailableError
 from hearthline.router.rpc.queries import Answer, Operation, Query
 from hearthline.runtime import Runtime
 

@@ -9,7 +9,6 @@ import asyncio
 from collections.abc import Sequence
 from typing import Protocol
 
-import msgspec
 from msgspec.structs import replace
 
 from hearthline.journal.records import IdempotencyClaim, Outcome, RequestInfo
@@ -33,16 +32,13 @@ from hearthline.router.metros.table import TableReplica
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.idempotency import hash_idempotency_key
 from hearthline.router.requests.interfaces import RequestHandle, RequestService, Submission
-from hearthline.router.rpc.peers import PeerUnavailableError
+from hearthline.router.rpc.methods import PeerUnavailableError
 from hearthline.store.interface import StoreUnavailableError
 
 ANSWER_TIMEOUT_S = TARGET_FIRST_TOKEN_S - 0.01
 """From the arrival of an interactive request until another metro must have answered it."""
 MAX_CALL_COUNT = 3
 """Limit on the routers that one submission, or one lookup in one metro, is sent to."""
-
-_decode_invocation = msgspec.msgpack.Decoder(Invocation).decode
-_encode_response = msgspec.msgpack.Encoder().encode
 
 
 class CountedRefusalError(RequestError):
@@ -88,8 +84,8 @@ class Owner:
         self._clock_id = int.from_bytes(dependencies.runtime.generate_secret(7))
         self.load_meter = LoadMeter()
 
-    async def answer_invocation(self, payload: bytes) -> bytes:
-        invocation, replica = _decode_invocation(payload), self._replica
+    async def answer_invocation(self, invocation: Invocation) -> Response:
+        replica = self._replica
         replica.merge_table(invocation.table)
         try:
             match invocation.operation:
@@ -107,15 +103,13 @@ class Owner:
             response = Response(failure=error.failure)
         table = None if replica.digest == invocation.table_digest else replica.table
         now = self._dependencies.runtime.get_time()
-        return _encode_response(
-            replace(
-                response,
-                clock_id=self._clock_id,
-                sent_at=now,
-                table_digest=replica.digest,
-                table=table,
-                load=self.load_meter.compute_load(now),
-            )
+        return replace(
+            response,
+            clock_id=self._clock_id,
+            sent_at=now,
+            table_digest=replica.digest,
+            table=table,
+            load=self.load_meter.compute_load(now),
         )
 
     async def submit_request(self, submission: Submission) -> RequestHandle:

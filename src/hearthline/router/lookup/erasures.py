@@ -7,14 +7,12 @@ restore, each router repeats the deletes in its logs, and until then the others 
 import asyncio
 import logging
 
-import msgspec
-
 from hearthline.journal.erasure_log import Erasure
 from hearthline.journal.outcomes import OutcomeStore
 from hearthline.journal.records import Outcome
 from hearthline.journal.sessions import Membership
-from hearthline.protocol.peer_messages import Method
-from hearthline.router.rpc.peers import Peers, PeerUnavailableError
+from hearthline.router.rpc.methods import Method, PeerUnavailableError
+from hearthline.router.rpc.peers import Peers
 from hearthline.runtime import Runtime
 from hearthline.store.interface import QueueTimeoutError, StoreFullError, StoreUnavailableError
 
@@ -22,7 +20,7 @@ _TIMEOUT_S = 10.0
 """Long enough for the session of a dead router to end, which lowers the majority."""
 _RETRY_DELAY_S = 0.25
 
-_decode_argument = msgspec.msgpack.Decoder(Erasure | str).decode
+_ERASE = Method[Erasure | str, bool]("erase", Erasure | str, bool)
 _logger = logging.getLogger(__name__)
 
 
@@ -41,6 +39,7 @@ class ErasureReplication:
         self._membership = membership
         self._peers = peers
         self._runtime = runtime
+        peers.register_handler(_ERASE, self._answer_peer)
 
     async def erase_outcome(self, outcome: Outcome) -> None:
         """After `StoreUnavailableError`, the journal may already hold the tombstone."""
@@ -88,13 +87,12 @@ class ErasureReplication:
             raise StoreUnavailableError("a router with deletes to repeat does not answer")
         return True in answers
 
-    async def answer_invocation(self, payload: bytes) -> bytes:
+    async def _answer_peer(self, argument: Erasure | str) -> bool:
         """Store an `Erasure`, or look up a request ID."""
-        argument: Erasure | str = _decode_argument(payload)
         if isinstance(argument, str):
             is_due = self._journal.delivery_log.is_due(argument)
-            return msgspec.msgpack.encode(is_due or self._logs.has_erasure(argument))
-        return msgspec.msgpack.encode(await self._logs.copies.record_erasures([argument]))
+            return is_due or self._logs.has_erasure(argument)
+        return await self._logs.copies.record_erasures([argument])
 
     def _list_peers(self) -> dict[str, tuple[int, ...]]:
         """Return `Member.erasure_cluster_ids` by link address."""
@@ -126,10 +124,8 @@ class ErasureReplication:
 
     async def _invoke_peer(self, address: str, argument: Erasure | str) -> bool | None:
         """Return None if the peer does not answer."""
-        payload = msgspec.msgpack.encode(argument)
         try:
             async with asyncio.timeout(_TIMEOUT_S):
-                answer = await self._peers.invoke(address, Method.ERASURE, payload)
+                return await self._peers.call(address, _ERASE, argument)
         except (PeerUnavailableError, TimeoutError):
             return None
-        return msgspec.msgpack.decode(answer, type=bool)

@@ -20,7 +20,6 @@ from hearthline.journal.sessions import SESSION_TIMEOUT_S
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.request_ids import parse_request_id
 from hearthline.router import failures
-from hearthline.router.billing.receipt_forwarding import ReceiptForwarder
 from hearthline.router.billing.receipts import ReceiptSender
 from hearthline.router.failover.recovery import Recovery
 from hearthline.router.lookup.erasures import ErasureReplication
@@ -32,8 +31,9 @@ from hearthline.router.requests.interfaces import Sink
 from hearthline.router.requests.readers import Stream, find_cursor_conflict
 from hearthline.router.requests.state import REQUEST_TIMEOUT_S
 from hearthline.router.requests.table import RequestTable
-from hearthline.router.rpc.peers import Peers, PeerUnavailableError
-from hearthline.router.rpc.queries import Answer, Operation, Query
+from hearthline.router.rpc.methods import PeerUnavailableError
+from hearthline.router.rpc.peers import Peers
+from hearthline.router.rpc.queries import Answer, Operation, Query, send_query
 from hearthline.store.interface import StoreUnavailableError
 
 _MIN_RETRY_DELAY_S = 0.15
@@ -88,7 +88,6 @@ class Resolver:
         self._erasures = erasures
         self.retention_s = retention_s
         self._retention_s_by_metro: dict[str, float] = {}
-        self._receipt_forwarder = ReceiptForwarder(dependencies, peers, metros)
         self.receipts = ReceiptSender(metro, dependencies, requests, self._resolve_receipt)
 
     async def resolve_query(
@@ -131,7 +130,9 @@ class Resolver:
         """Ask the router that accepted a forwarded request. None means that it is not the owner."""
         self.active_count += 1
         try:
-            return await self._peers.call(address, replace(query, is_from_submitter=True), sink)
+            return await send_query(
+                self._peers, address, replace(query, is_from_submitter=True), sink
+            )
         except PeerUnavailableError:
             return None
         except RequestError as error:
@@ -160,23 +161,13 @@ class Resolver:
             answer = await _query_owned_request(request, query, sink)
             # If this fails, the caller asks again by ID.
             with contextlib.suppress(StoreUnavailableError):
-                outcome = answer.outcome
-                is_older_stream = query.is_delivery and query.cursor  # It ignores `open_bill`.
-                if outcome and (query.is_from_submitter or (is_older_stream and outcome.open_bill)):
-                    await self._settle_outcome(query, outcome)
+                if answer.outcome and query.is_from_submitter:
+                    await self._settle_outcome(query, answer.outcome)
                 return answer
         raise OwnershipLostError
 
-    async def _resolve_receipt(self, query: Query, excluded_addresses: set[str]) -> None:
-        origin = parse_request_id(query.request_id, query.tenant)
-        if not origin or origin.metro == self._metro:
-            await self.resolve_query(query, is_new_call=False)
-            return
-        self.active_count += 1
-        try:
-            await self._receipt_forwarder.forward_receipt(origin.metro, query, excluded_addresses)
-        finally:
-            self.active_count -= 1
+    async def _resolve_receipt(self, query: Query) -> None:
+        await self.resolve_query(query, is_new_call=False)
 
     async def _try_delivery(self, query: Query) -> bool:
         """A complete receipt implies an outcome, so the request need not be located."""
@@ -204,12 +195,6 @@ class Resolver:
             )
             if failure:
                 raise RequestError(failure)
-        if not (query.is_delivery and (query.operation in _READ_OPERATIONS or query.cursor)):
-            return
-        receipt = replace(_presume_receipt(query), is_complete=True)
-        if not await self._journal.record_delivery(outcome, now, receipt):
-            tombstone = await self._journal.read_outcome(query.request_id, query.tenant)
-            raise RequestError(failures.DELETED if tombstone else failures.EXPIRED)
 
     async def _query_own_metro(self, query: Query, sink: Sink | None) -> Answer:
         get_time, timeout_at = self._runtime.get_time, self._get_timeout_at(query)
@@ -241,11 +226,12 @@ class Resolver:
                     found, self._shorten_wait(query, timeout_at), sink
                 ):
                     return answer
-                if query.is_poll and (info := await self._read_polled_info(query, found)):
-                    if found.record.node_id or info.mode is not Mode.BACKGROUND:
-                        self._start_owner_query(query, found)
-                    return Answer(info, None)
-                query = replace(query, is_poll=False)  # It now has to wait for an owner.
+                if query.operation is Operation.POLL:
+                    if info := await self._read_polled_info(query, found):
+                        if found.record.node_id or info.mode is not Mode.BACKGROUND:
+                            self._start_owner_query(query, found)
+                        return Answer(info, None)
+                    query = replace(query, operation=Operation.DESCRIBE)  # It waits for an owner.
                 # A takeover ignores the memory limit, which polls of a large batch would exceed.
                 if get_time() >= timeout_at and (found.record.node_id or self._has_flex_memory()):
                     self._start_owner_query(query, found)
@@ -310,14 +296,14 @@ class Resolver:
     ) -> Answer | None:
         """Return None if the journal has to be read again."""
         owner_id = current.record.owner
-        wait_s = 0.0 if query.is_poll else query.wait_s
+        wait_s = 0.0 if query.operation is Operation.POLL else query.wait_s
         timeout_s = None if wait_s is None else wait_s + _OWNER_REPLY_TIMEOUT_S
         with contextlib.suppress(OwnershipLostError, PeerUnavailableError, TimeoutError):
             if owner_id != self._membership.session_id:
                 if owner := self._membership.members.get(owner_id):
                     try:
                         async with asyncio.timeout(timeout_s):
-                            return await self._peers.call(owner.link_address, query, sink)
+                            return await send_query(self._peers, owner.link_address, query, sink)
                     except RequestError as error:
                         # If only the owner lacks the journal, another router adopts the request.
                         is_outage = error.failure.code == failures.JOURNAL_UNAVAILABLE.code
@@ -359,7 +345,7 @@ class Resolver:
                 lost_addresses = tuple(filter(peers.is_unreachable, addresses))
                 forwarded = replace(forwarded, unreachable_addresses=lost_addresses)
             try:
-                answer = await peers.call(candidates[0], forwarded, sink)
+                answer = await send_query(peers, candidates[0], forwarded, sink)
             except PeerUnavailableError:
                 candidates.rotate(-1)
                 tries_left -= runtime.get_time() - started_at < _ESTABLISHED_CALL_S
@@ -395,15 +381,13 @@ async def _query_owned_request(request: OwnedRequest, query: Query, sink: Sink |
         return Answer(request.info, None)
     if not is_recorded:
         raise OwnershipLostError  # The next try finds the outcome.
-    if query.is_delivery and request.info.mode is Mode.BACKGROUND:
-        request.record_receipt(Receipt())
     request.register_client()
-    if query.operation is Operation.DESCRIBE:
+    if query.operation is Operation.READ_OUTPUT:
+        return Answer(request.info, None, await request.read_output())
+    if query.operation not in _READ_OPERATIONS + _CANCEL_OPERATIONS:
         if query.cursor:
             request.check_cursor(query.cursor)
-        return Answer(
-            request.info, None, await request.read_output() if query.needs_output else None
-        )
+        return Answer(request.info, None)
     if request.info.mode is Mode.BACKGROUND:
         request.record_receipt(Receipt())  # Only a client that has the ID makes such a call.
     if query.operation is Operation.CANCEL:
@@ -416,13 +400,3 @@ async def _query_owned_request(request: OwnedRequest, query: Query, sink: Sink |
             return Answer(request.info, await request.wait_for_outcome(stream))
     except TimeoutError:
         raise RequestError(failures.PENDING) from None
-    except asyncio.CancelledError:
-        if query.is_delivery and stream:
-            request.record_receipt(_presume_receipt(query))
-        raise
-
-
-def _presume_receipt(query: Query) -> Receipt:
-    """For a caller that sends no receipts, the relayed events count as received."""
-    cursor = query.cursor
-    return Receipt(cursor.attempt, cursor.token_count, is_presumed=True) if cursor else Receipt()

@@ -1,4 +1,4 @@
-"""What routers of different metros exchange in an `Invoke`."""
+"""What routers of different metros exchange."""
 
 from typing import TypeAlias
 
@@ -9,6 +9,7 @@ from hearthline.protocol.errors import Failure
 from hearthline.registry.routing import ForwardingTable
 from hearthline.router.metros.load import RouterLoad
 from hearthline.router.requests.interfaces import Submission
+from hearthline.router.rpc.methods import Method
 
 
 class _Fields(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -68,4 +69,6 @@ class Response(_Fields, frozen=True):
     has_outcome: bool = False
     """The submission repeats a request that has ended."""
     is_repeat: bool = False
-    """Release 0.7.0 never sets it."""
+
+
+FORWARD = Method[Invocation, Response]("forward", Invocation, Response, is_urgent=True)

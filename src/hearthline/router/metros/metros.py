@@ -7,11 +7,10 @@ from collections import Counter
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 
-import msgspec
 from msgspec.structs import replace
 
-from hearthline.protocol.peer_messages import Method
 from hearthline.router.metros.calls import (
+    FORWARD,
     GetStatus,
     Invocation,
     Operation,
@@ -22,7 +21,8 @@ from hearthline.router.metros.calls import (
 from hearthline.router.metros.load import RouterLoad
 from hearthline.router.metros.table import TableReplica
 from hearthline.router.requests.interfaces import Submission
-from hearthline.router.rpc.peers import Peers, PeerUnavailableError
+from hearthline.router.rpc.methods import PeerUnavailableError
+from hearthline.router.rpc.peers import Peers
 from hearthline.runtime import Runtime
 
 _POLL_INTERVAL_S = 1.0
@@ -35,9 +35,6 @@ _MAX_CLOCK_DRIFT = 0.001
 """Limit on the relative rate of two monotonic clocks."""
 _MAX_REPLY_DELAY_S = 0.3
 """One reply that was lost, or read after a stall, must leave the next requests time to search."""
-
-_encode_invocation = msgspec.msgpack.Encoder().encode
-_decode_response = msgspec.msgpack.Decoder(Response).decode
 
 
 @dataclass(slots=True, eq=False)
@@ -175,11 +172,9 @@ class RemoteMetros:
         """Call `router`, and merge the two tables. Raises `PeerUnavailableError` on silence."""
         replica = self._replica
         table = None if router.table_digest == replica.digest else replica.table
-        payload = _encode_invocation(Invocation(operation, replica.digest, table))
+        invocation = Invocation(operation, replica.digest, table)
         try:
-            response = _decode_response(
-                await self._peers.invoke(router.address, Method.FORWARDING, payload)
-            )
+            response = await self._peers.call(router.address, FORWARD, invocation)
         except PeerUnavailableError:
             router.is_ready, router.status, router.load = False, None, RouterLoad()
             raise
@@ -237,10 +232,10 @@ class RemoteMetros:
 
     async def _fetch_addresses(self, metro: str, address: str) -> bool:
         """Return whether a ready router answered. Its status is not kept, as it would go stale."""
-        payload = _encode_invocation(Invocation(GetStatus(), self._replica.digest))
+        invocation = Invocation(GetStatus(), self._replica.digest)
         with contextlib.suppress(PeerUnavailableError):
-            answer = await self._peers.invoke(address, Method.FORWARDING, payload)
-            if (status := _decode_response(answer).status) and status.is_ready:
+            response = await self._peers.call(address, FORWARD, invocation)
+            if (status := response.status) and status.is_ready:
                 self._update_routers(metro, status.link_addresses)
                 return True
         return False

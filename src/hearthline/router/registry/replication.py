@@ -15,13 +15,13 @@ from typing import Annotated
 import msgspec
 
 from hearthline.journal.sessions import Membership
-from hearthline.protocol.peer_messages import Method
 from hearthline.registry.client import RegistryClient
 from hearthline.registry.entries import SHARD_COUNT, RegistryEntry
 from hearthline.registry.routing import ForwardingTable
 from hearthline.router.metros.metros import RemoteMetros
 from hearthline.router.metros.table import TableReplica
-from hearthline.router.rpc.peers import Peers, PeerUnavailableError
+from hearthline.router.rpc.methods import Method, PeerUnavailableError
+from hearthline.router.rpc.peers import Peers
 from hearthline.runtime import Runtime
 from hearthline.store.interface import StoreUnavailableError
 
@@ -53,6 +53,9 @@ class _Differences(msgspec.Struct):
     settled_ids: dict[str, str] = {}
 
 
+_PULL = Method[bytes, bytes]("pull_registry", bytes, bytes)
+
+
 class RegistryReplication:
     def __init__(
         self,
@@ -70,6 +73,7 @@ class RegistryReplication:
         self._peers = peers
         self._metros = metros
         self._runtime = runtime
+        peers.register_handler(_PULL, self.answer_pull)
 
     async def run(self) -> None:
         rng, membership = self._runtime.rng, self._membership
@@ -87,7 +91,7 @@ class RegistryReplication:
         if state.format_version == 1 and request.start_index == SHARD_COUNT:
             return _FORMAT_1_ANSWER
         if not state.has_format_2:  # The format is also unknown until the registry has been read.
-            return b""
+            raise PeerUnavailableError
         reply, replica = self._list_differences(request), self._replica
         reply.table = None if request.table_digest == replica.digest else replica.table
         reply.settled_ids = replica.settled_ids
@@ -115,7 +119,7 @@ class RegistryReplication:
         body = msgspec.msgpack.encode(_Digests(SHARD_COUNT, self._registry.cache.digests))
         for address in self._runtime.rng.sample(addresses, min(max_tries, len(addresses))):
             with contextlib.suppress(PeerUnavailableError):
-                answer = await self._peers.invoke(address, Method.REGISTRY, body)
+                answer = await self._peers.call(address, _PULL, body)
                 return 1 if answer == _FORMAT_1_ANSWER else 2
         return None
 
@@ -125,7 +129,7 @@ class RegistryReplication:
             body = msgspec.msgpack.encode(
                 _Digests(index, cache.digests, offset, self._replica.digest)
             )
-            answer = await self._peers.invoke(address, Method.REGISTRY, body)
+            answer = await self._peers.call(address, _PULL, body)
             try:
                 reply = msgspec.msgpack.decode(answer, type=_Differences)
             except msgspec.DecodeError as error:

@@ -18,7 +18,7 @@ from hearthline.registry.log import encode_verification
 from hearthline.router.config import RouterConfig
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.registry.replication import RegistryReplication
-from hearthline.router.rpc.peers import PeerUnavailableError
+from hearthline.router.rpc.methods import PeerUnavailableError
 from hearthline.store import keys
 from hearthline.store.interface import Store, StoreUnavailableError, Transaction
 

@@ -1,25 +1,32 @@
-"""Calls between routers, which let any router answer for any request."""
+"""Links between routers, and the calls on them. `methods.py` has the types of a call."""
 
 import asyncio
+import logging
 import math
 from collections import Counter
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass
-from typing import TypeAlias
+from typing import Any, TypeAlias, TypeVar
 
 import msgspec
 
-from hearthline.journal.requests import OwnershipLostError
-from hearthline.protocol.errors import Failure, ProtocolError, RequestError
-from hearthline.protocol.events import Event
+from hearthline.protocol.errors import ProtocolError, RequestError
 from hearthline.protocol.grants import compress_payload, decompress_payload
 from hearthline.protocol.link import Link, Message, Network
-from hearthline.protocol.messages import PROTOCOL_VERSION, Counters, Ping, Report, Welcome
-from hearthline.protocol.peer_messages import Abort, Call, Invoke, Method, Relay, Reply
+from hearthline.protocol.messages import PROTOCOL_VERSION, Counters
+from hearthline.protocol.peer_messages import Abort, Call, PeerPing, PeerPong, Reply, StreamItem
 from hearthline.router.fleet.node_link import TICK_INTERVAL_S
-from hearthline.router.requests.interfaces import Cursor, Sink
+from hearthline.router.rpc.methods import (
+    IncomingCall,
+    Item,
+    Method,
+    PeerReplyLostError,
+    PeerUnavailableError,
+    Request,
+    Response,
+    StreamMethod,
+)
 from hearthline.router.rpc.pacing import Pacer
-from hearthline.router.rpc.queries import Answer, Query
 from hearthline.runtime import Runtime
 
 _DIAL_TIMEOUT_S = 1.0
@@ -28,7 +35,7 @@ _CALLER_TIMEOUT_TICK_COUNT = round(1.4 / TICK_INTERVAL_S)
 _PING_TICK_COUNT = 2
 """A caller pings once a whole tick has passed without a message."""
 _SUSPECT_TICK_COUNT = _PING_TICK_COUNT + 2
-"""A forwarding call then fails, because a new request cannot wait for the link's timeout."""
+"""An urgent call then fails, because a new request cannot wait for the link's timeout."""
 _KEEP_ALIVE_TICK_COUNT = round(2.0 / TICK_INTERVAL_S)
 _CALLEE_TIMEOUT_TICK_COUNT = round(5.0 / TICK_INTERVAL_S)
 _IDLE_TICK_COUNT = round(10.0 / TICK_INTERVAL_S)
@@ -36,40 +43,25 @@ _FAILURE_MEMORY_S = 5.0
 _TIMEOUT_MEMORY_S = 2 * _DIAL_TIMEOUT_S
 """Long enough for the next dial to end."""
 
-QueryHandler: TypeAlias = Callable[[Query, Sink, str], Awaitable[Answer]]
-"""Answers a query from a router of the given metro."""
-InvokeHandler: TypeAlias = Callable[[bytes], Awaitable[bytes]]
-"""An empty result raises `PeerUnavailableError` at the caller."""
 CountsHandler: TypeAlias = Callable[[str, Counters, float], None]
 """Takes a router's ID, its counters and the time."""
+_Handler: TypeAlias = Callable[[bytes, IncomingCall[Any]], Awaitable[object]]
+_T = TypeVar("_T")
 
-
-class PeerUnavailableError(Exception):
-    """The peer did not answer, or does not own the request. The query may be asked again."""
-
-
-class PeerReplyLostError(PeerUnavailableError):
-    """An invocation was sent, so the peer may have executed it."""
-
-
-class PeerVersionError(PeerUnavailableError):
-    """The peer runs release 0.6.0, whose protocol has no `Invoke`."""
-
-
-class _ReceivedQuery(Query):
-    is_delivery: bool = True
-    """Release 0.6.0 omits it."""
+_logger = logging.getLogger(__name__)
+_encode_payload = msgspec.msgpack.Encoder().encode
 
 
 @dataclass(frozen=True, slots=True)
 class _PendingCall:
-    cursor: Cursor | None
-    sink: Sink | None
+    handle_item: Callable[[bytes], None] | None
     reply: asyncio.Future[Reply]
     is_urgent: bool
 
 
 class _CallerLink:
+    """The dialling end of a link: it matches replies to calls, and detects a silent callee."""
+
     def __init__(self, link: Link, record_failure: Callable[[], None]) -> None:
         self.link = link
         self.is_open = True
@@ -82,22 +74,23 @@ class _CallerLink:
         self._idle_tick_count = 0
         self._unsent_tick_count = 0
         """Since the last call or ping."""
-        self.has_negotiated = asyncio.Event()
-        """Set once `link.version` is final, or the link is closed."""
-        link.send(Ping(0, max_version=PROTOCOL_VERSION))
+        self.has_answered = asyncio.Event()
+        """Set by the first `PeerPong`, or when the link is closed."""
+        link.send(PeerPing())
 
     async def call(
-        self,
-        message: Call | Invoke,
-        cursor: Cursor | None = None,
-        sink: Sink | None = None,
+        self, method: Method[Any, Any], payload: bytes, handle_item: Callable[[bytes], None] | None
     ) -> Reply:
+        await self.has_answered.wait()
+        compressed = compress_payload(payload)
+        await self.pacer.wait_for_buffer(len(compressed or payload))
+        if not self.is_open:
+            raise PeerUnavailableError
         self._last_handle = handle = self._last_handle + 1
         reply = asyncio.get_running_loop().create_future()
-        is_urgent = type(message) is Invoke and message.method is Method.FORWARDING
-        call = self._calls[handle] = _PendingCall(cursor, sink, reply, is_urgent)
+        call = self._calls[handle] = _PendingCall(handle_item, reply, method.is_urgent)
         self._unsent_tick_count = self._idle_tick_count = 0
-        self.link.send(msgspec.structs.replace(message, handle=handle))
+        self.link.send(Call(handle, method.name, compressed or payload, bool(compressed)))
         try:
             return await call.reply
         finally:
@@ -112,11 +105,12 @@ class _CallerLink:
         self._unsent_tick_count += 1
         counters, self.unsent_counters = self.unsent_counters, None
         self._idle_tick_count = 0 if self._calls or counters else self._idle_tick_count + 1
-        if not self._idle_tick_count or self._silent_tick_count >= _PING_TICK_COUNT:
+        is_waiting = not (self._idle_tick_count and self.has_answered.is_set())
+        if is_waiting or self._silent_tick_count >= _PING_TICK_COUNT:
             self._silent_tick_count += 1
         for call in self._calls.values() if self.is_silent else ():
             if call.is_urgent and not call.reply.done():
-                call.reply.set_result(Reply(0, None, None))
+                call.reply.set_result(Reply(0))
         if self._silent_tick_count > _CALLER_TIMEOUT_TICK_COUNT:
             self.link.close("the peer is silent")
         elif self._idle_tick_count > _IDLE_TICK_COUNT:
@@ -127,62 +121,46 @@ class _CallerLink:
             or self._unsent_tick_count >= _KEEP_ALIVE_TICK_COUNT
         ):
             self._unsent_tick_count = 0
-            self.link.send(Ping(0, counters=counters))
+            self.link.send(PeerPing(counters))
 
     def handle_message(self, message: Message) -> None:
         self._silent_tick_count = 0
-        if isinstance(message, Relay):
-            call = self._calls.get(message.handle)
-            if call and call.sink and (cursor := call.cursor):
-                cursor.attempt = message.attempt
-                cursor.next_sequence = message.sequence + len(message.events)
-                cursor.token_count = message.token_count
-                call.sink.write_events(message.attempt, message.sequence, message.events)
+        if isinstance(message, StreamItem):
+            if (call := self._calls.get(message.handle)) and call.handle_item:
+                call.handle_item(message.payload)
         elif isinstance(message, Reply):
             call = self._calls.pop(message.handle, None)
             if call and not call.reply.done():
                 call.reply.set_result(message)
-        elif isinstance(message, Welcome):
-            self.link.version = message.version
-        elif isinstance(message, Report):
-            self.has_negotiated.set()
+        elif isinstance(message, PeerPong):
+            self.link.version = PROTOCOL_VERSION
+            self.has_answered.set()
         else:
             raise ProtocolError(f"unexpected {type(message).__name__} from a called router")
 
     def handle_close(self, reason: str) -> None:
         self.is_open = False
-        self.has_negotiated.set()
+        self.has_answered.set()
         if self._idle_tick_count <= _IDLE_TICK_COUNT:
             self._record_failure()
         for handle in list(self._calls):
-            self.handle_message(Reply(handle, None, None))
-
-
-@dataclass(frozen=True, slots=True)
-class _RelaySink:
-    link: Link
-    handle: int
-    cursor: Cursor | None
-
-    def write_events(self, attempt: int, sequence: int, events: Sequence[Event]) -> None:
-        token_count = self.cursor.token_count if self.cursor else 0
-        self.link.send(Relay(self.handle, attempt, sequence, list(events), token_count))
+            self.handle_message(Reply(handle))
 
 
 class _CalleeLink:
+    """The accepting end of a link: it runs one task for each call."""
+
     def __init__(
         self,
         link: Link,
         runtime: Runtime,
-        answer_query: QueryHandler,
         record_counts: CountsHandler,
-        handlers: Mapping[Method, InvokeHandler],
+        handlers: Mapping[str, _Handler],
     ) -> None:
         self.link = link
         self.is_open = True
         self._runtime = runtime
         self._pacer = Pacer(link)
-        self._answer_query = answer_query
         self._record_counts = record_counts
         self._handlers = handlers
         self._tasks: dict[int, asyncio.Task[None]] = {}
@@ -197,20 +175,17 @@ class _CalleeLink:
         self._silent_tick_count = 0
         if isinstance(message, Call):
             self._tasks[message.handle] = self._runtime.spawn_task(self._serve_call(message))
-        elif isinstance(message, Invoke):
-            self._tasks[message.handle] = self._runtime.spawn_task(self._serve_invoke(message))
         elif isinstance(message, Abort):
             if task := self._tasks.pop(message.handle, None):
                 task.cancel()
-        elif isinstance(message, Ping):
-            if message.max_version > 1:
-                self.link.version = min(message.max_version, PROTOCOL_VERSION)
-                self.link.send(Welcome(self.link.version))
+        elif isinstance(message, PeerPing):
+            self.link.version = PROTOCOL_VERSION
             if message.counters:
                 self._record_counts(self.link.peer.name, message.counters, self._runtime.get_time())
-            self.link.send(Report(message.ping_id, []))
+            self.link.send(PeerPong())
         else:
-            raise ProtocolError(f"unexpected {type(message).__name__} from a calling router")
+            name = type(message).__name__
+            raise ProtocolError(f"unexpected {name} from a router, which may run another release")
 
     def handle_close(self, reason: str) -> None:
         """The caller's clients stop counting as readers, and have the usual time to resume."""
@@ -218,43 +193,35 @@ class _CalleeLink:
         while self._tasks:
             self._tasks.popitem()[1].cancel()
 
-    async def _serve_invoke(self, invoke: Invoke) -> None:
-        answer: bytes | None = None
-        try:
-            if handler := self._handlers.get(invoke.method):
-                payload = invoke.payload
-                answer = await handler(
-                    decompress_payload(payload) if invoke.is_compressed else payload
-                )
-                await self._pacer.wait_for_buffer(len(answer))
-        finally:
-            if self._tasks.pop(invoke.handle, None):
-                self.link.send(Reply(invoke.handle, answer, None))
-
     async def _serve_call(self, call: Call) -> None:
-        answer: bytes | None = None
-        failure: Failure | None = None
+        link, handle = self.link, call.handle
+        reply = Reply(handle)
+
+        def send_item(item: object) -> None:
+            link.send(StreamItem(handle, _encode_payload(item)))
+
         try:
-            query = msgspec.msgpack.decode(call.query, type=_ReceivedQuery)
-            sink = _RelaySink(self.link, call.handle, query.cursor)
-            answer = msgspec.msgpack.encode(
-                await self._answer_query(query, sink, self.link.peer.metro)
-            )
-            await self._pacer.wait_for_buffer(len(answer))
+            if handler := self._handlers.get(call.method):
+                request = decompress_payload(call.payload) if call.is_compressed else call.payload
+                response = await handler(request, IncomingCall(link.peer.metro, send_item))
+                payload = _encode_payload(response)
+                await self._pacer.wait_for_buffer(len(payload))
+                reply = Reply(handle, payload)
         except RequestError as error:
-            failure = error.failure
-        except OwnershipLostError:
+            reply = Reply(handle, failure=error.failure)
+        except PeerUnavailableError:
             pass
         finally:
-            if self._tasks.pop(call.handle, None):
-                self.link.send(Reply(call.handle, answer, failure))
+            if self._tasks.pop(handle, None):
+                link.send(reply)
 
 
 class Peers:
     """Links to other routers, opened on demand and closed when idle."""
 
     def __init__(self, network: Network, runtime: Runtime) -> None:
-        self.handlers: dict[Method, InvokeHandler] = {}
+        self.handlers: dict[str, _Handler] = {}
+        """By `Method.name`."""
         self._network = network
         self._runtime = runtime
         self._callers: dict[str, _CallerLink] = {}
@@ -265,39 +232,48 @@ class Peers:
         """By address, until its dial ends."""
         self._links: list[_CallerLink | _CalleeLink] = []
 
-    def accept_link(
-        self, link: Link, answer_query: QueryHandler, record_counts: CountsHandler
-    ) -> _CalleeLink:
-        callee = _CalleeLink(link, self._runtime, answer_query, record_counts, self.handlers)
+    def register_handler(
+        self, method: Method[Request, Response], handler: Callable[[Request], Awaitable[Response]]
+    ) -> None:
+        self.handlers[method.name] = lambda payload, _: handler(
+            _decode_payload(method.request_decoder, payload)
+        )
+
+    def register_stream_handler(
+        self,
+        method: StreamMethod[Request, Item, Response],
+        handler: Callable[[Request, IncomingCall[Item]], Awaitable[Response]],
+    ) -> None:
+        self.handlers[method.name] = lambda payload, call: handler(
+            _decode_payload(method.request_decoder, payload), call
+        )
+
+    def accept_link(self, link: Link, record_counts: CountsHandler) -> _CalleeLink:
+        callee = _CalleeLink(link, self._runtime, record_counts, self.handlers)
         self._links.append(callee)
         return callee
 
-    async def call(self, address: str, query: Query, sink: Sink | None) -> Answer:
-        """Ask the router at `address`. The query's cursor advances with each relayed event."""
-        if caller := await self._open_caller(address):
-            reply = await caller.call(Call(0, msgspec.msgpack.encode(query)), query.cursor, sink)
-            if reply.failure:
-                raise RequestError(reply.failure)
-            if reply.answer:
-                return msgspec.msgpack.decode(reply.answer, type=Answer)
-        raise PeerUnavailableError
+    def call(
+        self, address: str, method: Method[Request, Response], request: Request
+    ) -> Awaitable[Response]:
+        """Return the handler's result, or raise its `RequestError`, or `PeerUnavailableError`.
 
-    async def invoke(self, address: str, method: Method, payload: bytes) -> bytes:
-        """Return the result of the callee's handler, or raise `PeerUnavailableError`."""
-        if caller := await self._open_caller(address):
-            await caller.has_negotiated.wait()
-        if not caller or not caller.is_open:
-            raise PeerUnavailableError
-        if caller.link.version < 2:
-            raise PeerVersionError
-        compressed = compress_payload(payload)
-        await caller.pacer.wait_for_buffer(len(compressed or payload))
-        if not caller.is_open:
-            raise PeerUnavailableError
-        reply = await caller.call(Invoke(0, method, compressed or payload, bool(compressed)))
-        if not reply.answer:
-            raise PeerReplyLostError
-        return reply.answer
+        A cancellation also cancels the handler.
+        """
+        return self._call_method(address, method, request, None)
+
+    def call_stream(
+        self,
+        address: str,
+        method: StreamMethod[Request, Item, Response],
+        request: Request,
+        handle_item: Callable[[Item], None],
+    ) -> Awaitable[Response]:
+        """Act as `call`. `handle_item` runs in the link's callback, so it must be quick."""
+        decode_item = method.item_decoder.decode
+        return self._call_method(
+            address, method, request, lambda payload: handle_item(decode_item(payload))
+        )
 
     def is_silent(self, address: str) -> bool:
         caller = self._callers.get(address)
@@ -336,10 +312,23 @@ class Peers:
         for peer in self._links:
             peer.link.close(reason)
 
-    async def _open_caller(self, address: str) -> _CallerLink | None:
+    async def _call_method(
+        self,
+        address: str,
+        method: Method[Request, Response],
+        request: Request,
+        handle_item: Callable[[bytes], None] | None,
+    ) -> Response:
         if not self._get_open_caller(address):
             await asyncio.shield(self._start_dial(address))
-        return self._get_open_caller(address)
+        if not (caller := self._get_open_caller(address)):
+            raise PeerUnavailableError
+        reply = await caller.call(method, _encode_payload(request), handle_item)
+        if reply.failure:
+            raise RequestError(reply.failure)
+        if reply.payload is None:
+            raise PeerReplyLostError
+        return _decode_payload(method.response_decoder, reply.payload)
 
     def _get_open_caller(self, address: str) -> _CallerLink | None:
         caller = self._callers.get(address)
@@ -374,6 +363,14 @@ class Peers:
         finally:
             del self._dials[address]
             self._waiting_counters.pop(address, None)
+
+
+def _decode_payload(decoder: msgspec.msgpack.Decoder[_T], payload: bytes) -> _T:
+    try:
+        return decoder.decode(payload)
+    except msgspec.DecodeError as error:
+        _logger.warning("invalid payload from another router", extra={"error": str(error)})
+        raise PeerReplyLostError from error
 
 
 def _merge_counters(earlier: Counters | None, later: Counters) -> Counters:

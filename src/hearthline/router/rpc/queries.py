@@ -1,21 +1,33 @@
 """A client's query about an accepted request, in the form in which routers forward it."""
 
 import enum
+from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass
 
 import msgspec
 
 from hearthline.journal.records import Outcome, Receipt, RequestInfo
-from hearthline.router.requests.interfaces import Cursor, PartialOutput
+from hearthline.journal.requests import OwnershipLostError
+from hearthline.protocol.events import Event
+from hearthline.router.requests.interfaces import Cursor, PartialOutput, Sink
+from hearthline.router.rpc.methods import IncomingCall, PeerUnavailableError, StreamMethod
+from hearthline.router.rpc.peers import Peers
 
 
 class Operation(enum.IntEnum):
-    DESCRIBE = 0
-    FOLLOW = 1
-    FETCH = 2
-    CANCEL = 3
-    DELETE = 4
-    ABANDON = 5
-    """Only with `is_from_submitter`: the client left without learning the ID."""
+    DESCRIBE = enum.auto()
+    """Answered at once, with the outcome if there is one."""
+    POLL = enum.auto()
+    """As `DESCRIBE`, but from the journal unless the owner replies at once."""
+    READ_OUTPUT = enum.auto()
+    """As `DESCRIBE`, with `Answer.output` if the request is unfinished."""
+    RECORD_RECEIPT = enum.auto()
+    FOLLOW = enum.auto()
+    FETCH = enum.auto()
+    CANCEL = enum.auto()
+    DELETE = enum.auto()
+    ABANDON = enum.auto()
+    """The client left without learning the ID."""
 
 
 class Query(msgspec.Struct):
@@ -25,8 +37,6 @@ class Query(msgspec.Struct):
     cursor: Cursor | None = None
     wait_s: float | None = None
     """For `FETCH`: the time left before the answer is `request_pending`."""
-    is_delivery: bool = False
-    """For release 0.7.0 and earlier, which have no `receipt`: the answer is billed in full."""
     is_from_submitter: bool = False
     """From the router that forwarded the request. The callee answers from memory or not at all."""
     unreachable_addresses: tuple[str, ...] = ()
@@ -34,17 +44,66 @@ class Query(msgspec.Struct):
     key_hash: str = ""
     """Of a client's new call. The metro that holds the request checks the API key again."""
     receipt: Receipt | None = None
-    """For `DESCRIBE` and `ABANDON`. The answer then has no outcome."""
-    needs_output: bool = False
-    """For `DESCRIBE`: an unfinished request's answer has `output`."""
-    is_poll: bool = False
-    """For `DESCRIBE`: the answer comes from the journal unless the owner replies at once."""
+    """For `RECORD_RECEIPT` and `ABANDON`. The answer then has no outcome."""
 
 
 class Answer(msgspec.Struct, frozen=True):
     info: RequestInfo
     outcome: Outcome | None
-    """None only for `DESCRIBE` of an unfinished request."""
+    """None if the request is unfinished, and the operation does not wait for its end."""
     output: PartialOutput | None = None
     retention_s: float | None = None
-    """Of the request's metro, for a caller in another one. Release 0.7.0 omits it."""
+    """Of the request's metro, for a caller in another one."""
+
+
+class RelayedEvents(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    attempt: int
+    sequence: int
+    events: list[Event]
+    token_count: int
+    """The attempt's tokens up to the last of `events`."""
+
+    def write_to(self, cursor: Cursor, sink: Sink) -> None:
+        cursor.attempt, cursor.token_count = self.attempt, self.token_count
+        cursor.next_sequence = self.sequence + len(self.events)
+        sink.write_events(self.attempt, self.sequence, self.events)
+
+
+@dataclass(frozen=True, slots=True)
+class RelaySink:
+    """A `Sink` that passes the events at `cursor` to the calling router."""
+
+    send_item: Callable[[RelayedEvents], None]
+    cursor: Cursor | None
+
+    def write_events(self, attempt: int, sequence: int, events: Sequence[Event]) -> None:
+        token_count = self.cursor.token_count if self.cursor else 0
+        self.send_item(RelayedEvents(attempt, sequence, list(events), token_count))
+
+
+QUERY = StreamMethod[Query, RelayedEvents, Answer]("query", Query, RelayedEvents, Answer)
+
+
+def send_query(peers: Peers, address: str, query: Query, sink: Sink | None) -> Awaitable[Answer]:
+    """Ask the router at `address`. The query's cursor advances with each relayed event."""
+
+    def write_events(relayed: RelayedEvents) -> None:
+        if sink and query.cursor:
+            relayed.write_to(query.cursor, sink)
+
+    return peers.call_stream(address, QUERY, query, write_events)
+
+
+def serve_queries(
+    peers: Peers, answer_query: Callable[[Query, Sink, str], Awaitable[Answer]]
+) -> None:
+    """Register `answer_query`, whose last argument is the caller's metro."""
+
+    async def handle_query(query: Query, call: IncomingCall[RelayedEvents]) -> Answer:
+        sink = RelaySink(call.send_item, query.cursor)
+        try:
+            return await answer_query(query, sink, call.caller_metro)
+        except OwnershipLostError:
+            raise PeerUnavailableError from None
+
+    peers.register_stream_handler(QUERY, handle_query)

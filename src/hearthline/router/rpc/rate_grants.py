@@ -9,18 +9,19 @@ import contextlib
 import hashlib
 from collections.abc import Callable
 
-import msgspec
-
 from hearthline.journal.sessions import Membership
-from hearthline.protocol.peer_messages import Method
 from hearthline.router.admission.rate_limits import RateLimits
 from hearthline.router.fleet.node_link import TICK_INTERVAL_S
-from hearthline.router.rpc.peers import Peers, PeerUnavailableError
+from hearthline.router.rpc.methods import Method, PeerUnavailableError
+from hearthline.router.rpc.peers import Peers
 
 _TIMEOUT_S = 0.1
 """The wait counts against the request's deadline."""
 _STANDBY_TIMEOUT_S = 0.04
 """Both timeouts together are below `TARGET_BUSY_REPLY_S`."""
+_GRANT = Method[str, float]("rate_grant", str, float)
+"""Counts a request of a tenant. Returns 0 for a grant, or the time until the next one."""
+_REFUND = Method[str, None]("rate_refund", str, None)
 
 
 class RateGrants:
@@ -40,6 +41,8 @@ class RateGrants:
         self._granted = RateLimits(get_limit)
         """Counts only the grants of this router."""
         self._get_time = get_time
+        peers.register_handler(_GRANT, self._grant_request)
+        peers.register_handler(_REFUND, self._refund_request)
 
     async def acquire_grant(self, tenant: str) -> tuple[str | None, float]:
         """Return the granting router's address, if any, and after a denial the time to wait."""
@@ -60,28 +63,22 @@ class RateGrants:
 
     async def refund_grant(self, address: str, tenant: str) -> None:
         if address == self._link_address:
-            await self.answer_refund(tenant.encode())
+            await self._refund_request(tenant)
             return
         with contextlib.suppress(PeerUnavailableError, TimeoutError):
             async with asyncio.timeout(_TIMEOUT_S):
-                await self._peers.invoke(address, Method.RATE_REFUND, tenant.encode())
+                await self._peers.call(address, _REFUND, tenant)
 
-    async def answer_refund(self, payload: bytes) -> bytes:
-        self._granted.record_remote_requests({payload.decode(): -1}, self._get_time())
-        return b""
-
-    async def answer_invocation(self, payload: bytes) -> bytes:
-        return msgspec.msgpack.encode(self._grant_request(payload.decode()))
+    async def _refund_request(self, tenant: str) -> None:
+        self._granted.record_remote_requests({tenant: -1}, self._get_time())
 
     async def _request_grant(self, address: str, tenant: str, timeout_s: float) -> float:
         if address == self._link_address:
-            return self._grant_request(tenant)
+            return await self._grant_request(tenant)
         async with asyncio.timeout(timeout_s):
-            answer = await self._peers.invoke(address, Method.RATE_GRANT, tenant.encode())
-        return msgspec.msgpack.decode(answer, type=float)
+            return await self._peers.call(address, _GRANT, tenant)
 
-    def _grant_request(self, tenant: str) -> float:
-        """Return 0 for a grant, or the time until the next one."""
+    async def _grant_request(self, tenant: str) -> float:
         now = self._get_time()
         if not (wait_s := self._granted.get_wait_s(tenant, now)):
             self._granted.record_remote_requests({tenant: 1}, now)
@@ -92,9 +89,7 @@ class RateGrants:
         addresses = {
             member.link_address
             for member in self._membership.members.values()
-            # Release 0.7.0, which stores no `erasure_cluster_ids`, does not know the method.
-            if member.erasure_cluster_ids is not None
-            and not self._peers.is_unreachable(member.link_address)
+            if not self._peers.is_unreachable(member.link_address)
         }
         if addresses <= {self._link_address}:
             return []

@@ -1,0 +1,127 @@
+"""Calls between two routers, on real TLS sockets."""
+
+import asyncio
+import contextlib
+import random
+
+import msgspec
+import pytest
+
+from hearthline.protocol import framing
+from hearthline.protocol.errors import RequestError
+from hearthline.protocol.link import Identity, Role
+from hearthline.protocol.messages import NodeMessage, Ping
+from hearthline.protocol.pki.authority import Authority
+from hearthline.protocol.tls_network import TlsNetwork
+from hearthline.router import failures
+from hearthline.router.rpc import peers
+from hearthline.router.rpc.methods import (
+    Method,
+    PeerReplyLostError,
+    PeerUnavailableError,
+    StreamMethod,
+)
+from hearthline.runtime import Runtime
+from hearthline.testbed.cluster.ports import LOOPBACK_HOST, PortReservations
+
+PAYLOAD = random.Random(0).randbytes(900_000)
+REVERSE = Method("reverse", bytes, bytes)
+COUNT = StreamMethod("count", int, int, str)
+
+
+@pytest.fixture
+async def routers(tmp_path, monkeypatch):
+    """Yield a caller, a callee and the callee's address."""
+    monkeypatch.setattr(peers, "_DIAL_TIMEOUT_S", 60)
+    identity = Identity(Role.ROUTER, "router", "denver")
+    Authority.create(tmp_path).issue_credentials(tmp_path / "router", identity)
+    networks = [TlsNetwork(tmp_path / "router") for _ in range(2)]
+    caller, callee = (peers.Peers(network, Runtime()) for network in networks)
+    with contextlib.closing(PortReservations()) as ports:
+        address = f"{LOOPBACK_HOST}:{ports.reserve_free_port()}"
+        listener = networks[1].listen(address, lambda link: callee.accept_link(link, print))
+        with contextlib.closing(listener):
+            yield caller, callee, address
+            for network in networks:
+                await network.abort_connections()
+
+
+async def reverse_payload(payload):
+    return payload[::-1]
+
+
+async def test_burst_of_large_messages_keeps_the_link_open(routers):
+    caller, callee, address = routers
+    callee.register_handler(REVERSE, reverse_payload)
+    results = await asyncio.gather(*(caller.call(address, REVERSE, PAYLOAD) for _ in range(60)))
+    assert set(results) == {PAYLOAD[::-1]}
+
+
+async def test_items_precede_the_response(routers):
+    (caller, callee, address), items = routers, []
+
+    async def count_items(item_count, call):
+        for index in range(item_count):
+            call.send_item(index)
+        return call.caller_metro
+
+    callee.register_stream_handler(COUNT, count_items)
+    assert await caller.call_stream(address, COUNT, 3, items.append) == "denver"
+    assert items == [0, 1, 2]
+
+
+async def test_request_error_reaches_the_caller(routers):
+    caller, callee, address = routers
+
+    async def refuse_call(payload):
+        raise RequestError(failures.DRAINING)
+
+    callee.register_handler(REVERSE, refuse_call)
+    with pytest.raises(RequestError) as caught:
+        await caller.call(address, REVERSE, b"")
+    assert caught.value.failure == failures.DRAINING
+
+
+async def test_cancellation_reaches_the_handler(routers):
+    (caller, callee, address), has_started, has_ended = routers, asyncio.Event(), asyncio.Event()
+
+    async def wait_forever(payload):
+        has_started.set()
+        try:
+            await asyncio.Future()
+        finally:
+            has_ended.set()
+
+    callee.register_handler(REVERSE, wait_forever)
+    call = asyncio.ensure_future(caller.call(address, REVERSE, b""))
+    await has_started.wait()
+    call.cancel()
+    await asyncio.wait_for(has_ended.wait(), 10)
+
+
+@pytest.mark.parametrize("method", [COUNT, Method("reverse", int, bytes)])
+async def test_unknown_method_or_invalid_payload_fails_only_its_call(routers, method):
+    caller, callee, address = routers
+    callee.register_handler(REVERSE, reverse_payload)
+    with pytest.raises(PeerUnavailableError):
+        await caller.call(address, method, 1)
+    assert not caller.is_unreachable(address)
+    assert await caller.call(address, REVERSE, b"ab") == b"ba"
+
+
+async def test_callee_of_another_release_is_down_and_has_executed_nothing(routers, monkeypatch):
+    caller, _, address = routers
+    monkeypatch.setattr(framing, "_decode_message", msgspec.msgpack.Decoder(NodeMessage).decode)
+    with pytest.raises(PeerUnavailableError) as caught:
+        await caller.call(address, REVERSE, b"")
+    assert not isinstance(caught.value, PeerReplyLostError)
+    assert caller.is_unreachable(address)
+
+
+async def test_link_of_a_caller_of_another_release_is_closed(routers):
+    caller, callee, address = routers
+    callee.register_handler(REVERSE, reverse_payload)
+    assert await caller.call(address, REVERSE, b"ab") == b"ba"
+    caller._callers[address].link.send(Ping(0))
+    with pytest.raises(PeerUnavailableError):
+        await caller.call(address, REVERSE, b"")
