@@ -9,6 +9,8 @@ from msgspec.structs import replace
 from hearthline.journal.erasure_log import ErasureLogs
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.sessions import SESSION_TIMEOUT_S, Member, Membership
+from hearthline.objects.identity import VerifiedObjectStore
+from hearthline.objects.interface import ObjectStore
 from hearthline.protocol.link import Link, LinkHandler, Network, Role
 from hearthline.protocol.messages import LINK_TIMEOUT_S, Ping
 from hearthline.registry.changes import GRANT_KINDS
@@ -71,6 +73,7 @@ class Router:
         config: RouterConfig,
         runtime: Runtime,
         store: Store,
+        objects: ObjectStore,
         network: Network,
         create_placer: type[Placer] = Placer,
         erasure_logs: ErasureLogs | None = None,
@@ -79,6 +82,7 @@ class Router:
         self.config = config
         self.runtime = runtime
         self.store = store
+        self.objects = VerifiedObjectStore(objects, store, runtime)
         self.tenants = Tenants(
             lambda: self.verification.is_verified, lambda: membership.is_registry_current
         )

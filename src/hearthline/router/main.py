@@ -16,6 +16,7 @@ from hearthline.config import ConfigError
 from hearthline.journal.erasure_file import FileErasureLog
 from hearthline.journal.erasure_log import ErasureLogs
 from hearthline.journal.stores import create_replica_collector, open_store
+from hearthline.objects.stores import open_object_store
 from hearthline.process import watch_stop_signals
 from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.listener import Listener
@@ -55,6 +56,8 @@ async def serve_router(
             stack.push_async_callback(network.abort_connections)
             state_directory = config.journal.state_directory or config.credentials_directory
             attach_trust_cache(network.trust, state_directory / f"trust-{config.router_id}.json")
+            objects = open_object_store(config.resolve_object_store())
+            stack.push_async_callback(objects.close)
             store = await open_store(config.journal, config.router_id)
             stack.push_async_callback(store.close)
             erasure_logs = ErasureLogs(
@@ -66,7 +69,14 @@ async def serve_router(
                 state_directory / f"revocations-{config.router_id}.db"
             )
             router = Router(
-                config, runtime, store, network, create_placer, erasure_logs, revocation_log
+                config,
+                runtime,
+                store,
+                objects,
+                network,
+                create_placer,
+                erasure_logs,
+                revocation_log,
             )
             router.metrics.registry.register(create_replica_collector(store))
             api_server, api_listener = await _serve_api(stack, router, _create_api_context(config))

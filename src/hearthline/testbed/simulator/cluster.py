@@ -24,6 +24,7 @@ from hearthline.testbed.simulator.configs import (
 from hearthline.testbed.simulator.home import SimulatedAgent, SimulatedHome
 from hearthline.testbed.simulator.journal import Replica, SimulatedJournal
 from hearthline.testbed.simulator.network import Fabric, Host
+from hearthline.testbed.simulator.objects import SimulatedObjectService
 from hearthline.testbed.simulator.router import SimulatedRouter
 from hearthline.testbed.simulator.scheduler import ProcessState, Program, Scheduler
 from hearthline.testbed.simulator.watchdog import EngineProbe, SimulatedWatchdog
@@ -55,6 +56,7 @@ class SimulatedCluster:
         self._settings = settings
         self._replicas: dict[str, Replica] = {}
         self._programs: dict[tuple[TargetRole, str], list[Program]] = {}
+        self.object_service = SimulatedObjectService(self.scheduler)
         for metro in plan.metros.values():
             self._add_homes(metro)
             self._add_journal(metro)
@@ -183,6 +185,7 @@ class SimulatedCluster:
                 self.fabric,
                 host,
                 self.journals[metro.name],
+                self.object_service,
                 PLACERS[settings.policy],
                 settings.max_clock_skew_s * self.runtime.rng.uniform(-1, 1),
             )

@@ -10,6 +10,7 @@ from hearthline.router.core import Router
 from hearthline.router.placement.placer import Placer
 from hearthline.testbed.simulator.journal import SimulatedJournal, SimulatedStore
 from hearthline.testbed.simulator.network import Fabric, Host, SimulatedNetwork
+from hearthline.testbed.simulator.objects import SimulatedObjectService, SimulatedObjectStore
 from hearthline.testbed.simulator.scheduler import Process, Program
 
 _HTTP_SHUTDOWN_S = 0.1
@@ -27,6 +28,7 @@ class SimulatedRouter(Program):
         fabric: Fabric,
         host: Host,
         journal: SimulatedJournal,
+        object_service: SimulatedObjectService,
         create_placer: type[Placer],
         clock_skew_s: float,
     ) -> None:
@@ -34,6 +36,7 @@ class SimulatedRouter(Program):
         self._config = config
         self._fabric = fabric
         self._journal = journal
+        self._object_service = object_service
         self._create_placer = create_placer
         self.erasure_logs = ErasureLogs()
         """Stands for the files, which outlast a process."""
@@ -54,6 +57,7 @@ class SimulatedRouter(Program):
             config,
             process.runtime,
             store,
+            SimulatedObjectStore(self._object_service, self.host, process),
             self.network,
             self._create_placer,
             self.erasure_logs,
