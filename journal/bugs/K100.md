@@ -1,12 +1,6 @@
 # K100: A restore in format 1 deleted tenants and keys that routers knew
 
-**Severity:** wrong
-
-**Issue:** In journal format 1, a router that was paused through a restore can write a tenant's older weight or limit over one that was set after it
-
-**Workaround:** Set it again, or run `hearthline registry upgrade`
-
-**Status:** partly fixed. A paused router can write back an older setting. That is an expected failure in `tests/known_issues/test_registry_changes.py`.
+**Status:** removed. It needed a router that serves from journal format 1.
 
 **Found by:** an independent model-run test
 
@@ -17,8 +11,6 @@ had no valid key. A used enrolment token could be redeemed again.
 
 **Fix:** No release deletes a tenant or a key, or makes a token unused, so a router writes those back whenever the store lacks them. If the cluster ID
 has changed and the stored revision is lower than its own, it also writes back limits, drains and unused tokens.
-
-**Test:** `tests/operations/test_registry_merges.py::test_router_writes_back_its_copy_after_a_restore_in_format_1`.
 
 **Cost:** Without versions, a router that was paused through the restore can still write an older limit over one that was set just afterwards.
 

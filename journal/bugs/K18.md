@@ -4,7 +4,7 @@
 
 **Issue:** In journal format 1, a closed stream is billed only at its expiry or fetch
 
-**Workaround:** Run `hearthline registry upgrade`
+**Workaround:** Upgrade the routers
 
 **Status:** partly fixed. The text is erased. A closed stream is billed, but at its expiry instead of after 30 s.
 

@@ -1,6 +1,6 @@
 # K479: A restored backup of format 1 left a ready metro outside the fleet
 
-**Status:** fixed
+**Status:** removed. It needed a router that serves from journal format 1.
 
 **Found by:** an independent model-run test
 
@@ -10,8 +10,6 @@
 
 **Fix:** A router that starts on a restored, unverified journal of format 1 asks the other metros for their format. If one has format 2, and no router of 0.6.0
 has a session 2 s after the start, it switches and collects their entries before it is ready. It keeps asking metros that do not answer.
-
-**Test:** `tests/simulator/test_restored_format.py`
 
 **Cost:** A metro that is restored in the middle of its upgrade can switch early, if an upgraded router starts before those of 0.6.0, which then exit.
 A fleet in which no metro has format 2 still switches after 15 minutes, or with `registry upgrade`.

@@ -1,6 +1,6 @@
 # K526: A restored metro of format 1 followed another metro's later switch
 
-**Status:** fixed
+**Status:** removed. It needed a router that serves from journal format 1.
 
 **Found by:** an independent model-run test. The fix of [K479](K479.md) caused it.
 
@@ -9,8 +9,6 @@
 **Cause:** A metro of format 1 gave an empty answer to the query for its format. That counts as a lost reply, so the restored metro kept asking.
 
 **Fix:** The answer has one byte. A metro whose routers are all of an earlier release is asked until one is upgraded.
-
-**Test:** `tests/simulator/test_restored_format.py::test_restored_metro_in_a_fleet_of_format_1_follows_no_later_switch`
 
 **Cost:** None.
 

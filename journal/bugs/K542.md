@@ -1,6 +1,6 @@
 # K542: A router that had not read its journal reported format 1
 
-**Status:** fixed
+**Status:** removed. It needed a router that serves from journal format 1.
 
 **Found by:** an independent model-run test. The fix of [K526](K526.md) caused it.
 
@@ -9,8 +9,6 @@
 **Cause:** `answer_pull` answered with format 1 unless it knew of format 2, so the restored metro stopped asking.
 
 **Fix:** Only a router that has read format 1 gives that answer.
-
-**Test:** `tests/simulator/test_restored_format.py::test_router_that_has_not_read_its_journal_reports_no_format`
 
 **Cost:** None.
 

@@ -6,7 +6,7 @@ import pytest
 from hearthline.journal import packs
 from hearthline.journal.config import JournalConfig
 from hearthline.journal.stores import open_store
-from hearthline.registry.log import FORMAT_2_MARKER, VERIFIED_CLUSTER_KEY
+from hearthline.registry.log import VERIFIED_CLUSTER_KEY
 from hearthline.store import keys
 from hearthline.store.checksums import add_checksum, remove_checksum
 from hearthline.store.interface import Entry, Transaction
@@ -42,7 +42,6 @@ def test_values_are_readable_with_and_without_checksums(text, version):
 
 
 def test_values_that_earlier_releases_do_not_decode_are_stored_unchanged():
-    assert add_checksum(keys.FORMAT_1_REGISTRY, FORMAT_2_MARKER) == FORMAT_2_MARKER
     assert add_checksum(keys.COMPACTION_DUE_TIME, b"1.5") == b"1.5"
 
 

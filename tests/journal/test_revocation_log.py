@@ -4,14 +4,11 @@ import pytest
 
 from hearthline.journal.state import JournalState
 from hearthline.protocol.pki.credentials import hash_secret
-from hearthline.registry.changes import AddKey, CreateTenant, Registry, RevokeKey
+from hearthline.registry.changes import AddKey, CreateTenant, RevokeKey
 from hearthline.registry.client import RegistryClient
 from hearthline.registry.revocation_file import FileRevocationLog
 from hearthline.router.registry.revocation_writer import RevocationWriter
 from hearthline.runtime import Runtime
-from hearthline.store import keys
-from hearthline.store.interface import Transaction
-from hearthline.store.values import encode_value
 from hearthline.testbed.simulator.database import MemoryDatabase
 from tests.support.simulator import MemoryStore
 
@@ -28,23 +25,17 @@ async def commit_changes(client, *changes):
         await client.update(lambda registry, change=change: change.apply(registry, 1.0))
 
 
-async def create_store(format_version):
+async def create_store():
     store = MemoryStore(MemoryDatabase(1 << 30))
-    if format_version == 1:
-        await store.transact(Transaction(puts=[(keys.FORMAT_1_REGISTRY, encode_value(Registry()))]))
     client = RegistryClient(store, JournalState(), Runtime())
     await commit_changes(client, CreateTenant("a"), *(AddKey("a", each) for each in KEY_HASHES))
     return store
 
 
 @pytest.mark.parametrize("is_damaged", [False, True])
-@pytest.mark.parametrize("restored_format", [1, 2])
-@pytest.mark.parametrize("format_version", [1, 2])
-async def test_new_process_writes_back_revocations(
-    tmp_path, format_version, restored_format, is_damaged
-):
+async def test_new_process_writes_back_revocations(tmp_path, is_damaged):
     path = tmp_path / "revocations.db"
-    client, writer = create_client(await create_store(format_version), path)
+    client, writer = create_client(await create_store(), path)
     await commit_changes(client, RevokeKey(KEY_HASHES[0]))
     assert await writer.write_revocations()
     await commit_changes(client, RevokeKey(KEY_HASHES[1]))
@@ -53,7 +44,7 @@ async def test_new_process_writes_back_revocations(
         assert not await writer.write_revocations()
     assert await writer.write_revocations()
 
-    restored_store = await create_store(restored_format)
+    restored_store = await create_store()
     client, _ = create_client(restored_store, path)
     await client.write_missing_entries()
     await (reader := RegistryClient(restored_store, JournalState(), Runtime())).refresh()
@@ -62,7 +53,7 @@ async def test_new_process_writes_back_revocations(
 
 async def test_unwritable_log_does_not_block_a_revocation(tmp_path):
     (tmp_path / "file").touch()
-    client, writer = create_client(await create_store(2), tmp_path / "file" / "revocations.db")
+    client, writer = create_client(await create_store(), tmp_path / "file" / "revocations.db")
     await commit_changes(client, RevokeKey(KEY_HASHES[0]))
     assert not await writer.write_revocations()
     assert client.current.api_keys[KEY_HASHES[0]].is_revoked

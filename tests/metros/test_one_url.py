@@ -6,15 +6,11 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import msgspec
 import openai
 import pytest
 from msgspec.structs import replace
 
-from hearthline.cli.forwarding import _describe_state
 from hearthline.protocol.request_ids import parse_metro
-from hearthline.registry.routing import ForwardingTable, Routing
-from hearthline.router.admin.schema import ForwardingState
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.scenario import Metro
 from tests.support.cluster import start_cluster
@@ -172,14 +168,6 @@ def test_metro_is_not_settled_while_it_stores_requests_or_has_fixed_tenants(tmp_
         time.sleep(4)  # The registry's next pull tells west that east has settled.
         administer_cluster(cluster, "forwarding", "set", "west=2", "--metro", "west")
         assert "settled" not in get_state()
-
-
-def test_metro_of_release_0_7_0_is_not_known_to_be_settled():
-    routing = Routing(1, {"east": 0.0, "west": 1.0})
-    table = ForwardingTable({routing.compute_id(): routing})
-    fields = {"has_format_2": True, "table": None, "settled_ids": {"east": table.current_id}}
-    state = msgspec.convert(fields, ForwardingState)
-    assert _describe_state("east", table, state.settled_ids, state) == "needs an upgrade"
 
 
 @pytest.mark.parametrize(

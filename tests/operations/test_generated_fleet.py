@@ -239,7 +239,6 @@ def test_token_is_limited_to_its_scope_and_named_in_the_log(fleet, tmp_path):
         ("support", export),
         ("installers", ("key", "create", "acme")),
         ("installers", ("forwarding", "set", "denver=3")),
-        ("installers", ("registry", "upgrade")),
     ]:
         result = fleet.run_admin_command(*arguments, token_name=token_name, exit_code=1)
         assert f"the admin token {token_name} has the scope" in result.stderr

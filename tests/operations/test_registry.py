@@ -1,28 +1,21 @@
 """The registry's changes, on a real store."""
 
 import asyncio
-import contextlib
 import copy
 import random
 
 import pytest
 
-from hearthline.journal.sessions import Member
 from hearthline.journal.state import JournalState
 from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.registry import changes
-from hearthline.registry import client as registry_client
-from hearthline.registry import log as registry_log
 from hearthline.registry.changes import ApiKey, Registry, RegistryError
 from hearthline.registry.client import RegistryClient
 from hearthline.registry.entries import RegistryCache, RegistryEntry
 from hearthline.registry.models import Canary, Model
 from hearthline.runtime import Runtime
-from hearthline.store import keys
 from hearthline.store.interface import Transaction
 from hearthline.store.sqlite.store import SqliteStore
-from hearthline.store.values import decode_value, encode_value
-from tests.support.records import DelayingStore, read_all_entries, restore_entries
 
 
 @pytest.fixture
@@ -43,10 +36,6 @@ async def commit_change(client, change):
 async def read_registry(store):
     await (client := create_client(store)).refresh()
     return client.current
-
-
-async def write_format_1(store, registry):
-    await store.transact(Transaction(puts=[(keys.FORMAT_1_REGISTRY, encode_value(registry))]))
 
 
 def draw_change(rng):
@@ -103,19 +92,6 @@ async def test_one_of_several_concurrent_redemptions_wins(store):
         await redeem_token(winner, now=10.0)
 
 
-@pytest.mark.parametrize("format_version", [1, 2])
-async def test_full_registry_still_accepts_revocations(store, monkeypatch, format_version):
-    if format_version == 1:
-        await write_format_1(store, Registry())
-    await commit_change(client := create_client(store), changes.CreateTenant("first"))
-    monkeypatch.setattr(registry_log, "MAX_FORMAT_1_BYTES", 10)
-    monkeypatch.setattr(registry_client, "MAX_GRANT_COUNT", 1 if format_version == 2 else 9)
-    with pytest.raises(RegistryError, match="exceed"):
-        await commit_change(client, changes.CreateTenant("second"))
-    await commit_change(client, changes.RevokeHome("home"))
-    assert (await read_registry(store)).revoked_homes == {"home"}
-
-
 async def test_oversized_entry_is_refused(store):
     model = Model(canaries=(Canary("a" * 20_000, ("a",)),) * 200)
     with pytest.raises(RegistryError, match="models/large would have"):
@@ -133,71 +109,6 @@ def test_key_index_does_not_grow_with_changes_of_one_key():
     for version, key in enumerate([ApiKey("a"), None, ApiKey("a"), ApiKey("b"), ApiKey("b", True)]):
         cache.set_entry(RegistryEntry.create("api_keys", key_hash, version, key))
         assert sum(map(len, cache._key_index)) == (2 if key else 0)
-
-
-@pytest.mark.parametrize("seed", range(4))
-async def test_every_copy_equals_a_model_through_the_switch_and_log_truncation(
-    store, monkeypatch, seed
-):
-    monkeypatch.setattr(registry_log, "LOG_LENGTH", 3)
-    rng, model, upgrades = random.Random(seed), Registry(), []
-    await write_format_1(store, model)
-    clients = [create_client(DelayingStore(store, rng)) for _ in range(4)]
-    for index in range(80):
-        change, client = draw_change(rng), rng.choice(clients)
-        if index in (20, 21):
-            upgrades.append(asyncio.create_task(rng.choice(clients).upgrade_format()))
-        with contextlib.suppress(RegistryError):
-            change.apply(model, 0.0)
-        with contextlib.suppress(RegistryError):
-            await commit_change(client, change)
-        assert client.current == model
-    await asyncio.gather(*upgrades)
-    assert await read_registry(store) == model
-    assert registry_log.FORMAT_2_MARKER in [entry.value for entry in await read_all_entries(store)]
-
-
-async def test_format_stays_1_while_an_older_router_has_a_session(store):
-    session_key, client = keys.SESSION + b"old.1", create_client(store)
-    await store.transact(Transaction(puts=[(session_key, encode_value(Member("old", "", True)))]))
-    await commit_change(client, changes.RevokeHome("home"))
-    with pytest.raises(RegistryError, match="routers old still run"):
-        await client.upgrade_format()
-    value, _ = (entry.value for entry in await read_all_entries(store))
-    assert (value[0], decode_value(value, dict)) == (1, {"revoked_homes": ["home"]})
-
-
-@pytest.mark.parametrize("backup_format", [None, 1, 2])
-@pytest.mark.parametrize("should_upgrade", [False, True])
-async def test_restore_undoes_no_revocation_that_a_router_knows(
-    store, backup_format, should_upgrade
-):
-    if backup_format != 2:
-        await write_format_1(store, Registry())
-    client, digest = create_client(store), hash_secret("key")
-    await commit_change(client, changes.CreateTenant("a"))
-    await commit_change(client, changes.AddKey("a", digest))
-    backup = await read_all_entries(store) if backup_format else []
-    await commit_change(client, changes.RevokeKey(digest))
-    if should_upgrade:
-        await client.upgrade_format()
-    await commit_change(client, changes.RevokeHome("home"))
-
-    await restore_entries(store, backup)
-    for change in (
-        changes.CreateTenant("a"),
-        changes.AddKey("a", digest),
-        changes.CreateTenant("b"),
-        changes.CreateTenant("c"),
-    ):
-        await commit_change(create_client(store), change)
-    await client.refresh()
-    assert client.current.api_keys[digest].is_revoked
-    await client.write_missing_entries()
-    registry = await read_registry(store)
-    assert registry == client.current
-    assert (set(registry.tenants), registry.revoked_homes) == ({"a", "b", "c"}, {"home"})
-    assert registry.api_keys[digest].is_revoked
 
 
 async def test_condition_fails_once_its_entry_changes(store):

@@ -10,19 +10,12 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.config import ConfigError, load_config
-from hearthline.journal.state import JournalState
 from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.registry import changes
 from hearthline.registry.changes import Registry, RegistryError, Tenant
-from hearthline.registry.client import RegistryClient
 from hearthline.registry.entries import RegistryCache, RegistryEntry
 from hearthline.registry.models import Canary, Model
-from hearthline.runtime import Runtime
-from hearthline.store import keys
-from hearthline.store.interface import Transaction
-from hearthline.store.values import encode_value
-from hearthline.testbed.simulator.database import MemoryDatabase
 from tests.support.registry_merges import (
     FIRST_HASH,
     OLD_HASH,
@@ -34,7 +27,6 @@ from tests.support.registry_merges import (
     modify_cache,
     replicate_caches,
 )
-from tests.support.simulator import MemoryStore
 
 
 def test_rotation_revokes_an_earlier_key_that_its_metro_missed_and_keeps_a_later_one():
@@ -142,46 +134,6 @@ def test_latest_used_certificate_applies_in_every_metro_whatever_their_clocks_sa
 def test_hash_of_the_empty_secret_is_refused():
     with pytest.raises(ConfigError, match="empty secret"):
         load_config(None, changes.AddKey, {"tenant": "a", "key_hash": hash_secret("")})
-
-
-@pytest.mark.parametrize("is_backup_empty", [False, True])
-async def test_router_writes_back_its_copy_after_a_restore_in_format_1(is_backup_empty):
-    store = MemoryStore(database := MemoryDatabase(1 << 30))
-    await store.transact(Transaction(puts=[(keys.FORMAT_1_REGISTRY, encode_value(Registry()))]))
-    client = RegistryClient(store, JournalState(), Runtime())
-
-    async def commit_changes(*each):
-        for change in each:
-            await client.update(lambda registry, change=change: change.apply(registry, 1.0))
-
-    await commit_changes(
-        changes.CreateTenant("early"),
-        changes.AddKey("early", OLD_HASH),
-        changes.AddToken("garage", OLD_HASH, 100.0),
-        changes.DrainHome("attic", True),
-    )
-    backup = {} if is_backup_empty else dict(database.entries)
-    await client.update(lambda registry: registry.redeem_token(OLD_HASH, b"key", 1.0))
-    await commit_changes(
-        changes.CreateTenant("late"),
-        changes.AddKey("late", FIRST_HASH),
-        changes.AddKey("early", SECOND_HASH, revokes_others=True),
-        changes.UpdateTenant("early", 3.0),
-        changes.DrainHome("attic", False),
-    )
-    await store.transact(Transaction(deletes=list(database.entries)))
-    await store.transact(Transaction(puts=[(key, entry.value) for key, entry in backup.items()]))
-    database.entries.update(backup)
-    database.cluster_id += 1
-
-    await client.refresh()
-    await client.write_missing_entries()
-    await (reader := RegistryClient(store, JournalState(), Runtime())).refresh()
-    assert list_valid_keys(reader.cache) == {FIRST_HASH, SECOND_HASH}
-    assert reader.current.tenants == {"early": Tenant(3.0), "late": Tenant()}
-    assert reader.current.drained_homes == set()
-    with pytest.raises(RegistryError, match=r"already used|unknown"):
-        reader.current.check_token(OLD_HASH, b"another key", 1.0)
 
 
 def test_log_of_a_change_holds_no_canary():

@@ -4,13 +4,6 @@ import asyncio
 
 import pytest
 
-from hearthline.journal.batches import ExpiryBatch, get_batch_key
-from hearthline.journal.sessions import Member
-from hearthline.registry.changes import Registry
-from hearthline.router.registry import follower as registry_follower
-from hearthline.store import keys
-from hearthline.store.interface import Transaction
-from hearthline.store.values import encode_value
 from hearthline.testbed.scenario import Journal
 from tests.support.journal_simulation import fetch_result, run_script
 from tests.support.simulator import METRO, create_cluster, submit_request
@@ -82,28 +75,6 @@ def test_outcomes_expire_while_a_full_disk_refuses_every_put():
         assert await fetch_result(cluster, router_id, request_id) == "request_expired"
 
     run_script(cluster, check_retention)
-
-
-def test_format_1_ends_and_its_data_ages_only_after_the_last_older_router(monkeypatch):
-    monkeypatch.setattr(registry_follower, "FORMAT_SWITCH_DELAY_S", 10.0)
-    cluster = create_cluster(journal=Journal(retention_s=RETENTION_S))
-    database, outcome_key = cluster.journals[METRO].database, keys.OUTCOME + b"old"
-    batch = ExpiryBatch(cluster.runtime.get_wall_time(), [outcome_key])
-    values = {keys.FORMAT_1_REGISTRY: Registry(), keys.NEXT_BATCH: 1, outcome_key: 0}
-    values[get_batch_key(keys.EXPIRY_BATCH, 0)] = batch
-    database.apply_transaction(Transaction(puts=[(k, encode_value(v)) for k, v in values.items()]))
-    heartbeat = Transaction(puts=[(keys.SESSION + b"a.1", encode_value(Member("a", "", True)))])
-
-    async def check_formats():
-        for _ in range(24):
-            database.apply_transaction(heartbeat)
-            await asyncio.sleep(0.5)
-        for delay_s, expected in ((9, ({1}, True)), (7, ({2}, True)), (12, ({2}, False))):
-            await asyncio.sleep(delay_s)
-            states = [each.router.membership.journal_state for each in cluster.routers.values()]
-            assert ({s.format_version for s in states}, outcome_key in database.entries) == expected
-
-    run_script(cluster, check_formats)
 
 
 def test_request_of_a_router_with_a_slow_clock_does_not_time_out_at_its_adopter():

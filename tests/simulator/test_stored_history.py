@@ -5,13 +5,8 @@ import functools
 
 import pytest
 
-from hearthline.journal.sessions import Member
-from hearthline.registry.changes import Registry
 from hearthline.registry.routing import Route
 from hearthline.router.requests.interfaces import Submission
-from hearthline.store import keys
-from hearthline.store.interface import Transaction
-from hearthline.store.values import encode_value
 from hearthline.testbed.scenario import Journal
 from hearthline.testbed.simulator import api
 from tests.support.journal_simulation import call_router, fetch_result, run_script
@@ -63,24 +58,3 @@ def test_cancelled_turn_has_the_margin_of_a_stored_response(monkeypatch):
         assert await fetch_result(cluster, router_id, request_id) == "request_cancelled"
 
     run_script(cluster, check_retention)
-
-
-@pytest.mark.parametrize("has_older_router", [False, True])
-def test_unstored_text_is_deleted_in_format_1(monkeypatch, has_older_router):
-    monkeypatch.setattr(api, "Submission", functools.partial(Submission, is_stored=False))
-    cluster = create_cluster()
-    router_id, database = next(iter(cluster.routers)), cluster.journals[METRO].database
-    database.apply_transaction(
-        Transaction(puts=[(keys.FORMAT_1_REGISTRY, encode_value(Registry()))])
-    )
-    heartbeat = [(keys.SESSION + b"a.1", encode_value(Member("a", "", True)))] * has_older_router
-
-    async def check_deletion():
-        request_id = (await submit_request(cluster, router_id)).request_id
-        for duration_s, expected in ((58, "completed"), (15, "request_expired")):
-            for _ in range(duration_s):
-                database.apply_transaction(Transaction(puts=heartbeat))
-                await asyncio.sleep(1)
-            assert await fetch_result(cluster, router_id, request_id) == expected
-
-    run_script(cluster, check_deletion)

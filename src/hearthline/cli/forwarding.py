@@ -163,8 +163,6 @@ def _describe_state(
         return "has fixed tenants"
     if not state:
         return "no answer"
-    if state.has_requests is None:
-        return "needs an upgrade"
     return "has requests" if state.has_requests else "settled"
 
 
@@ -182,8 +180,6 @@ def _read_states(metros: Sequence[MetroClient]) -> dict[str, ForwardingState]:
     states = {m.name: result for m, result in results if isinstance(result, ForwardingState)}
     if not states:
         raise AdminError("\n".join(f"{metro.name}: {error}" for metro, error in results))
-    if not all(state.has_format_2 for state in states.values()):
-        raise AdminError("forwarding needs journal format 2 in every metro; run `registry upgrade`")
     return states
 
 

@@ -7,7 +7,6 @@ import click
 from hearthline.cli import _admin
 from hearthline.cli._admin import AdminError, MetroClient
 from hearthline.router.admin.schema import (
-    PREVIOUS_RELEASE,
     HomeTotals,
     MetroView,
     Overview,
@@ -179,5 +178,5 @@ def _build_row(url: str, overview: Overview) -> tuple[object, ...]:
         sum(overview.refusals.values()),
         sum(overview.moves.values()),
         url,
-        overview.release or PREVIOUS_RELEASE,
+        overview.release,
     )

@@ -86,7 +86,6 @@ class _Endpoints:
             web.get("/forwarding", self._get_forwarding),
             web.get("/registry", self._get_registry),
             web.post("/registry", self._change_registry),
-            web.post("/registry/upgrade", self._upgrade_format),
             web.get("/requests/{request_id}", self._get_history),
             *list_usage_routes(self._store, self._router.config.metro, self._router.runtime),
         ]
@@ -143,23 +142,17 @@ class _Endpoints:
     async def _get_forwarding(self, request: web.Request) -> web.Response:
         await self._router.registry.refresh()
         forwarding = self._router.forwarding
-        has_format_2 = self._router.membership.journal_state.has_format_2
         has_weight = forwarding.routing and forwarding.routing.weights.get(
             self._router.config.metro
         )
         has_requests = not has_weight and await has_any_request(self._router.store)
         return _create_response(
-            ForwardingState(has_format_2, forwarding.table, forwarding.settled_ids, has_requests)
+            ForwardingState(forwarding.table, forwarding.settled_ids, has_requests)
         )
 
     async def _get_registry(self, request: web.Request) -> web.Response:
         await self._router.registry.refresh()
         return _create_response(self._router.registry.current)
-
-    async def _upgrade_format(self, request: web.Request) -> web.Response:
-        await self._router.registry.upgrade_format()
-        _logger.info("journal switched to format 2", extra=_describe_caller(request))
-        return _create_response(None)
 
     async def _change_registry(self, request: web.Request) -> web.Response:
         change = decode_change(await request.read(), request.query)

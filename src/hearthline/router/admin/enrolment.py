@@ -99,7 +99,6 @@ class _Issuer:
         return await self._issue_certificate(peer.name, public_key, peer)
 
     def _authenticate_home(self, request: web.Request, body: CertificateRequest) -> Identity:
-        """A protocol 1 home presents its certificate in the TLS handshake, not in `body`."""
         metro = self._router.config.metro
         refusal = f"renewal needs the certificate of a home in {metro}"
         try:
@@ -127,10 +126,6 @@ class _Issuer:
         """With status 503, the home tries its next address."""
         if self._authority.certificate.serial_number in self._trust.revoked_serial_numbers:
             raise web.HTTPServiceUnavailable(text="this router's issuer is revoked")
-        if not (self._authority.is_root or self._router.membership.journal_state.has_format_2):
-            raise web.HTTPServiceUnavailable(
-                text="an issuer needs journal format 2; run `hearthline registry upgrade`"
-            )
 
     async def _issue_certificate(
         self,
@@ -174,10 +169,7 @@ class _Issuer:
                 previous or home, random_bits, is_renewal=previous is not None
             )
 
-        if self._router.membership.journal_state.has_format_2:
-            await self._router.registry.update(record_issue)
-        else:  # Format 1 stores nothing about certificates.
-            record_issue(Registry())
+        await self._router.registry.update(record_issue)
         return serial_number
 
 

@@ -12,7 +12,6 @@ from hearthline.journal.usage_export import read_backlog_age_s, read_usage_backl
 from hearthline.protocol.messages import SlotLimit
 from hearthline.protocol.pki.authority import read_certificate
 from hearthline.router.admin.schema import (
-    PREVIOUS_RELEASE,
     Home,
     JournalUsage,
     Overview,
@@ -188,8 +187,6 @@ class Monitor(Collector):
             yield GaugeMetricFamily(f"hearthline_{name}", description, value)
 
     def _list_journal_scalars(self) -> Iterator[tuple[str, str, float]]:
-        state = self._router.membership.journal_state
-        yield "journal_format", "The journal's format version, or 0.", state.format_version or 0
         expiry_times = [
             home.expires_at
             for node_id, home in self._router.registry.current.homes.items()
@@ -209,7 +206,7 @@ class Monitor(Collector):
         )
 
     def _record_release(self, node: NodeLink) -> None:
-        release = (node.hello and node.hello.release) or PREVIOUS_RELEASE
+        release = node.hello.release if node.hello else ""
         # Commands print it, and a home must not send control characters to a terminal.
         self._releases[node.node_id] = release if release.isprintable() else "invalid"
 

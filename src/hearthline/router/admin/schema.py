@@ -9,8 +9,6 @@ from hearthline.registry.routing import ForwardingTable
 
 MAX_USAGE_PAGE_RECORDS = 30_000
 MAX_LISTED_HOMES = 50
-PREVIOUS_RELEASE = "0.6.0"
-"""Its routers and agents do not report their release."""
 
 UsageCursor = Annotated[int, msgspec.Meta(ge=0, lt=10**16)]
 
@@ -26,8 +24,8 @@ class Readiness(msgspec.Struct):
     """Those of this metro that also have power."""
     gray_node_count: int
     request_count: int
-    wall_time: float | None = None
-    """The router's clock. Release 0.7.0 does not report it."""
+    wall_time: float
+    """The router's clock."""
 
 
 class Home(msgspec.Struct):
@@ -82,8 +80,7 @@ class Overview(msgspec.Struct):
     moves: dict[str, int]
     first_token_buckets: dict[str, int]
     """Cumulative counts, by upper bound in seconds."""
-    release: str = ""
-    """Empty from `PREVIOUS_RELEASE`."""
+    release: str
 
     @property
     def local_homes(self) -> list[Home]:
@@ -108,7 +105,7 @@ class Traffic(msgspec.Struct):
 class RouterView(msgspec.Struct):
     router_id: str
     state: str
-    """`ready`, `draining`, `not ready`, `no answer`, or `unknown` for `PREVIOUS_RELEASE`."""
+    """`ready`, `draining`, `not ready` or `no answer`."""
     release: str = ""
     stream_count: int | None = None
 
@@ -188,9 +185,8 @@ class RequestHistory(msgspec.Struct):
 
 
 class ForwardingState(msgspec.Struct, frozen=True):
-    has_format_2: bool
     table: ForwardingTable | None
     settled_ids: dict[str, str]
     """By metro: the lowest routing of which it may hold an idempotency key."""
-    has_requests: bool | None = None
-    """Whether a metro without weight still holds a request or an outcome. None from 0.7.0."""
+    has_requests: bool
+    """Whether a metro without weight still holds a request or an outcome."""

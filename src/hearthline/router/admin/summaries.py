@@ -102,7 +102,7 @@ def _list_problems(view: MetroView, reports: Sequence[RouterReport]) -> Iterator
     if view.voter_count < view.replica_count:
         yield f"only {view.voter_count} of {view.replica_count} journal replicas vote"
     for router in view.routers:
-        if router.state not in ("ready", "unknown"):
+        if router.state != "ready":
             yield f"router {router.router_id}: {router.state}"
 
 

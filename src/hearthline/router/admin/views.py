@@ -20,7 +20,6 @@ from hearthline.router.admin.history import read_history
 from hearthline.router.admin.monitor import Monitor
 from hearthline.router.admin.roster import Roster, RosterEntry
 from hearthline.router.admin.schema import (
-    PREVIOUS_RELEASE,
     FleetView,
     Home,
     HomePage,
@@ -186,18 +185,14 @@ class Views:
 
     async def _store_roster(self) -> None:
         """After a failure, the next poll tries again."""
-        if self._router.membership.journal_state.has_format_2:
-            with contextlib.suppress(StoreUnavailableError):
-                await _try_call(self._stored_roster.merge_copies(), _ROUTER_TIMEOUT_S)
+        with contextlib.suppress(StoreUnavailableError):
+            await _try_call(self._stored_roster.merge_copies(), _ROUTER_TIMEOUT_S)
 
     async def _poll_routers(
         self, *, has_homes: bool
     ) -> tuple[list[RouterReport], list[RouterView]]:
         """Return the reports of this metro's routers, and the routers that gave none."""
-        members = list(self._router.membership.members.values())
-        old_ids = {member.router_id for member in members if member.format_version < 2}
-        old_ids.discard(self._router_id)
-        addresses = self._roster.resolve_addresses(m for m in members if m.format_version >= 2)
+        addresses = self._roster.resolve_addresses(self._router.membership.members.values())
 
         async def poll_router(router_id: str) -> RouterReport | None:
             report: RouterReport | None
@@ -221,10 +216,8 @@ class Views:
         removed_ids = {k for k, entry in self._roster.entries.items() if entry.is_removed}
         answering_ids = {report.view.router_id for report in reports}
         return reports, [
-            RouterView(router_id, "unknown", PREVIOUS_RELEASE)
-            if router_id in old_ids
-            else RouterView(router_id, "no answer")
-            for router_id in ((addresses.keys() - removed_ids) | old_ids) - answering_ids
+            RouterView(router_id, "no answer")
+            for router_id in addresses.keys() - removed_ids - answering_ids
         ]
 
     def _build_report(self, *, has_homes: bool) -> RouterReport:

@@ -163,5 +163,5 @@ class TableReplica:
             self.merge_table(self._registry.current.forwarding.get(TABLE_ENTRY))
             self.record_settlements(self._registry.current.settled_metros)
         needs_seed = self._may_seed and self._seed_weights and not self.table
-        if needs_seed and self._membership.journal_state.has_format_2:
+        if needs_seed:
             self.merge_table(ForwardingTable.from_seed(self._seed_weights))

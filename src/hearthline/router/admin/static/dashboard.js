@@ -105,7 +105,7 @@ function createMetroPanel(metro) {
   const { traffic, journal, homes } = metro;
   const rows = metro.routers.map(({ router_id, state, release, stream_count }) => {
     const parts = [state, stream_count === null ? "" : `${stream_count} streams`, release];
-    const className = ["ready", "unknown"].includes(state) ? "" : "failed";
+    const className = state === "ready" ? "" : "failed";
     return createRow([router_id, parts.filter(Boolean).join(", ")], className);
   });
   if (traffic) {
