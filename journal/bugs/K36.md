@@ -1,15 +1,11 @@
 # K36: A home of 0.6.0 accepts a revoked router
 
-**Severity:** limit
-
-**Issue:** A home of 0.6.0 accepts a revoked router
-
-**Status:** open, as a [limit](../../README.md#limits) of the design
+**Status:** removed
 
 **Found by:** the project's records
 
-**Why it remains:** An agent of 0.6.0 has no code for a trust list, and no design of a later release changes the code that it runs. Its upgrade is the fix.
+**Fix:** Routers refuse a home of 0.6.0, so it serves nobody until its upgrade.
 
-**Expected failure:** `tests/known_issues/test_design_limits.py::test_home_refuses_a_revoked_router`, with the real code of 0.6.0.
+**Test:** `tests/router/test_node_input.py::test_unsupported_agent_is_told_which_release_it_needs`
 
 **Failed attempts:** None was built; this is an argument, not a measurement.

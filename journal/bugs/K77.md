@@ -2,7 +2,7 @@
 
 **Severity:** checks
 
-**Issue:** The black-box check excuses some late starts, silent calls and repeated prefills, and some fairness thresholds are observed values. Admission has 42 parameters instead of 40. Only the last has a test, in `tests/router`
+**Issue:** The black-box check excuses some late starts, silent calls and repeated prefills, and some fairness thresholds are observed values
 
 **Status:** partly fixed
 

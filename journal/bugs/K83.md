@@ -2,7 +2,7 @@
 
 **Severity:** availability
 
-**Issue:** Speed goals are missed: goodput in an overload is 91% of the peak, a gray home pulls for up to 7 s, load passes beyond neighbours only with forwarding, and a stream runs 400 to 440 functions instead of 340. Their tests are in `tests/simulator`, `tests/metros` and `tests/router`
+**Issue:** Speed goals are missed: goodput in an overload is 91% of the peak, a gray home pulls for up to 7 s, and load passes beyond neighbours only with forwarding. Their tests are in `tests/simulator` and `tests/metros`
 
 **Status:** open. The strict test is back as an expected failure, but the speed goal is still missed.
 

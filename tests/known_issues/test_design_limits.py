@@ -1,24 +1,16 @@
 """The README's limits. Each ID's file in `journal/bugs/` says why no design avoids it."""
 
 import asyncio
-import contextlib
 import json
 import shutil
-import sys
-from unittest.mock import Mock
 
-from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.messages import StopReason
-from hearthline.protocol.pki.authority import Authority, read_certificate
-from hearthline.protocol.tls_network import TlsNetwork
-from hearthline.testbed.cluster.ports import LOOPBACK_HOST, PortReservations
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.workload.bodies import build_body
 from tests.support.expected_failures import check_setup, expect_failure_if
 from tests.support.journal_simulation import fetch_result, restore_database
 from tests.support.receipts import COMPLETION, finish_request
 from tests.support.records import create_journal, open_store_with_sessions
-from tests.support.releases import extract_previous_release
 from tests.support.simulation.audits import corrupt_home, find_fastest_home, truncate_answer
 from tests.support.simulation.bills import count_received_tokens
 from tests.support.simulation.blame import intercept_runs
@@ -26,19 +18,6 @@ from tests.support.simulation.requests import expect_failure
 from tests.support.simulator import METRO, create_cluster, create_request, make_call, submit_request
 
 ROUTER_ID = f"{METRO}-router-0"
-DIAL_SCRIPT = """
-import asyncio, pathlib, sys, unittest.mock
-from hearthline.protocol.tls_network import TlsNetwork
-
-async def dial_router():
-    create_handler = unittest.mock.Mock()
-    await TlsNetwork(pathlib.Path(sys.argv[1])).dial(sys.argv[2], create_handler)
-    create_handler.assert_called_once()
-    await asyncio.sleep(0.1)  # A refusal reaches the handler in the loop's next iteration.
-    print(create_handler.return_value.handle_close.call_args or "the link is open")
-
-asyncio.run(dial_router())
-"""
 
 
 async def complete_request(cluster):
@@ -118,27 +97,6 @@ def test_deleted_completion_cannot_be_read_from_a_backup(is_deleted_after_backup
         return await fetch_result(other_cluster, ROUTER_ID, request_id)
 
     assert other_cluster.scheduler.run(fetch_from_backup()) == "request_deleted"
-
-
-@expect_failure_if("is_release_0_6_0", "K36: release 0.6.0 reads no trust list")
-async def test_home_refuses_a_revoked_router(tmp_path, is_release_0_6_0):
-    interpreter = extract_previous_release()[:-2] if is_release_0_6_0 else (sys.executable,)
-    authority = Authority.create(tmp_path / "authority")
-    for role in (Role.NODE, Role.ROUTER):
-        authority.issue_credentials(tmp_path / role, Identity(role, role, METRO))
-    authority.revoke_certificates([read_certificate(tmp_path / Role.ROUTER)])
-    authority.write_trust_files(tmp_path / Role.NODE)
-    async with contextlib.AsyncExitStack() as stack:
-        ports = stack.enter_context(contextlib.closing(PortReservations()))
-        address = f"{LOOPBACK_HOST}:{ports.reserve_free_port()}"
-        router = TlsNetwork(tmp_path / Role.ROUTER)
-        stack.push_async_callback(router.abort_connections)
-        stack.callback(router.listen(address, Mock()).close)
-        command = *interpreter, "-c", DIAL_SCRIPT, tmp_path / Role.NODE, address
-        process = await asyncio.create_subprocess_exec(*command, stdout=asyncio.subprocess.PIPE)
-        output = (await process.communicate())[0].decode().strip()
-    check_setup(process.returncode == 0, "the TLS handshake to complete")
-    assert "is revoked" in output
 
 
 @expect_failure("K39: an engine needs the prompt as plaintext")

@@ -153,15 +153,14 @@ def test_prefix_count_is_bounded():
     assert [cache.find_match(1000, [Prefix(f, 1000)]).cached_tokens for f in (0, 1)] == [0, 1000]
 
 
-@pytest.mark.parametrize(("version", "expected_messages"), [(1, []), (2, [Cached(0, [8, 7])])])
 @with_home()
-async def test_new_link_receives_the_cached_prefixes(home, version, expected_messages):
+async def test_new_link_receives_the_cached_prefixes(home):
     await serve_request(home, 1.0, prefixes=[Prefix(7, 500), Prefix(8, 1000)])
     router = home.other_router
     router.close()
-    router.version, router.received = version, []
+    router.received = []
     await sleep(3)
-    assert [message for message in router.received if type(message) is Cached] == expected_messages
+    assert [each for each in router.received if type(each) is Cached] == [Cached(0, [8, 7])]
 
 
 @with_home()

@@ -41,12 +41,9 @@ async def test_router_that_accepts_and_closes_is_not_flooded(home):
     assert count_hellos(home.router) <= 16
 
 
-@pytest.mark.parametrize(
-    ("version", "has_attempt", "timeout_s"), [(1, False, 5), (2, True, 5), (2, False, 9)]
-)
+@pytest.mark.parametrize(("has_attempt", "timeout_s"), [(True, 5), (False, 9)])
 @with_home()
-async def test_silent_link_is_closed_and_redialled(home, version, has_attempt, timeout_s):
-    home.router.deliver(Welcome(version))
+async def test_silent_link_is_closed_and_redialled(home, has_attempt, timeout_s):
     if has_attempt:
         home.router.start_attempt()
     home.router.is_silent = True
@@ -57,7 +54,7 @@ async def test_silent_link_is_closed_and_redialled(home, version, has_attempt, t
 
 
 @with_home()
-async def test_protocol_1_directory_adds_one_link_for_each_address(home):
+async def test_directory_adds_one_link_for_each_address(home):
     added = {
         "c:1": ScriptedRouter("c"),
         "n2:1": ScriptedRouter("n2", "boulder"),

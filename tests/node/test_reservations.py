@@ -125,8 +125,7 @@ async def test_reservation_behind_a_hold_is_answered_when_the_hold_ends(home, is
     for _ in range(3):
         home.router.start_attempt()
     hold = home.router.reserve(time_left_ms=10**6, hold_ms=2000)
-    home.other_router.version = 1
-    queued = home.other_router.reserve(time_left_ms=10**6)
+    queued = home.other_router.reserve(time_left_ms=10**6, target_ms=10**6)
     await sleep(0.5)
     if is_granted:
         home.router.grant(hold.handle)

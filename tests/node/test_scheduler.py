@@ -217,15 +217,6 @@ async def test_buffered_tool_call_neither_blocks_prefills_nor_changes_the_rates(
 
 
 @with_home()
-async def test_crash_is_an_engine_failure_in_protocol_1(home):
-    home.router.version = 1
-    handle = home.router.start_attempt()
-    home.engine.calls[0].listener.handle_failure(StopReason.ENGINE_CRASHED, "")
-    await sleep(0.02)
-    assert home.router.get_stop_reasons(handle) == [StopReason.ENGINE_FAILED]
-
-
-@with_home()
 async def test_flex_pulls_in_arrival_order_while_no_interactive_work_or_prefill_runs(home):
     home.router.start_attempt()
     home.engine.calls[0].emit_text()

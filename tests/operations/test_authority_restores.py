@@ -65,7 +65,6 @@ async def test_restarted_router_gives_a_new_home_the_revocations_of_both_lists(t
         return network
 
     def accept_link(link):
-        link.version = 2
         return Mock()
 
     for content in publish_diverged_lists(tmp_path):

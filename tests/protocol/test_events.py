@@ -86,14 +86,9 @@ def test_usage_is_rebuilt_from_its_counts():
     }
 
 
-@pytest.mark.parametrize(
-    ("cached_tokens", "link_version", "expected_tokens"),
-    [(33, 2, 0), (900, 1, 0), (256, 2, 256), (383, 2, 256)],
-)
-def test_cached_tokens_are_whole_blocks_and_absent_for_protocol_1(
-    cached_tokens, link_version, expected_tokens
-):
-    counts = sanitize_usage(encode_usage(TokenCounts(1000, 1, cached_tokens)), link_version)
+@pytest.mark.parametrize(("cached_tokens", "expected_tokens"), [(33, 0), (256, 256), (383, 256)])
+def test_cached_tokens_are_whole_blocks(cached_tokens, expected_tokens):
+    counts = sanitize_usage(encode_usage(TokenCounts(1000, 1, cached_tokens)))
     usage = encode_usage(counts)
     assert decode_usage(usage) == counts == TokenCounts(1000, 1, expected_tokens)
 

@@ -73,4 +73,4 @@ def test_trailing_fields_of_a_newer_peer_are_ignored():
 
 
 def test_ping_of_an_older_router_has_no_tenant_counts():
-    assert decode_all(frame_payload([5, 7])) == [Ping(7, ())]
+    assert decode_all(frame_payload([5, 7])) == [Ping(7)]

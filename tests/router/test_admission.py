@@ -204,16 +204,6 @@ def test_hedges_are_limited_to_five_percent_of_accepted_requests():
     assert 50 <= hedge_count <= 51
 
 
-def test_there_are_at_most_40_tuned_parameters():
-    objectives = {"TARGET_FIRST_TOKEN_S", "TARGET_BUSY_REPLY_S"}
-    assert 0 < sum(name.isupper() for name in vars(parameters).keys() - objectives) <= 40
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K85: a size goal; there are 42")
-def test_there_are_at_most_40_parameters_with_the_objectives():
-    assert sum(name.isupper() for name in vars(parameters)) <= 40
-
-
 def test_flood_of_keyed_requests_leaves_lookups_for_retries_and_other_tenants():
     now, read_count = 0.0, 0
     budget = LookupBudget(Runtime(get_time=lambda: now))

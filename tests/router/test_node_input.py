@@ -12,6 +12,7 @@ from hearthline.protocol.messages import (
     Cached,
     Events,
     Grant,
+    Hello,
     Prefix,
     StopReason,
 )
@@ -45,11 +46,19 @@ async def test_node_that_sends_more_than_the_output_limit_breaks_the_protocol(fl
         node.handle_message(Events(1, 0, ["x" * MAX_OUTPUT_BYTES]))
 
 
-@pytest.mark.parametrize("fields", [{}, {"accepts_compression": True}])
-def test_only_a_node_that_accepts_compression_gets_it(fleet, fields):
-    node = connect_node(fleet, **fields)
+def test_large_grant_is_compressed(fleet):
+    node = connect_node(fleet)
     node.send_grant(Grant(1, "request", 1, bytes(100_000), is_streaming=True))
-    assert node.link.last_message.is_compressed == bool(fields)
+    assert node.link.last_message.is_compressed
+
+
+@pytest.mark.parametrize(
+    "hello", [Hello(1, 1, [], []), Hello(1, 2, [], [], release="0.7.0"), Hello(3, 3, [], [])]
+)
+def test_unsupported_agent_is_told_which_release_it_needs(fleet, hello):
+    with pytest.raises(ProtocolError, match=r"needs release 0\.8\.0 or later"):
+        fleet.accept_link(Mock()).handle_message(hello)
+    assert not fleet.nodes
 
 
 def test_prefix_index_does_not_retain_a_closed_link(fleet):

@@ -2,9 +2,6 @@
 
 import asyncio
 
-import pytest
-
-from hearthline.node import attempts
 from tests.support.simulation.bills import count_received_tokens, submit
 from tests.support.simulation.failover import follow_moved_prefill
 from tests.support.simulator import create_cluster, make_call
@@ -14,14 +11,7 @@ def test_stream_carries_the_next_attempt_if_an_adopted_one_had_no_token():
     assert follow_moved_prefill(is_home_lost=False).result == "completed"
 
 
-@pytest.mark.parametrize("has_count", [True, False])
-def test_stream_does_not_carry_the_next_attempt_if_an_earlier_owner_relayed_tokens(
-    monkeypatch, has_count
-):
-    """Without `has_count`, the node answers for an ended attempt as release 0.7.0 does."""
-    if not has_count:
-        send_stop = attempts.send_stop
-        monkeypatch.setattr(attempts, "send_stop", lambda *arguments: send_stop(*arguments[:3]))
+def test_stream_does_not_carry_the_next_attempt_if_an_earlier_owner_relayed_tokens():
     cluster = create_cluster()
     owner, other, _ = cluster.routers.values()
 

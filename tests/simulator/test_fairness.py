@@ -3,8 +3,6 @@
 import pytest
 from msgspec.structs import replace
 
-from hearthline.protocol.messages import Hello, Reserve
-from hearthline.router.fleet.node_link import NodeLink
 from hearthline.testbed.outcomes import get_status
 from hearthline.testbed.scenario import (
     Clients,
@@ -50,18 +48,6 @@ def test_onset_of_long_prompts_leaves_a_gpu_of_a_small_fleet(seed):
     changes = {"gpu_classes": (replace(UNIFORM_GPUS[0], slots=8),), "engines": Engines()}
     figures = simulate_tenants(LIGHT, heavy, duration_s=5, seed=seed, **changes)
     assert figures["light"]["clean_800_share"] == 1
-
-
-def test_router_keeps_the_reserve_on_homes_of_protocol_1(monkeypatch):
-    handle_message = NodeLink.handle_message
-
-    def downgrade_hello(node, message):
-        handle_message(node, replace(message, max_version=1) if type(message) is Hello else message)
-
-    monkeypatch.setattr(NodeLink, "handle_message", downgrade_hello)
-    monkeypatch.setattr("hearthline.router.placement.search.Reserve", lambda *a: Reserve(*a[:8]))
-    heavy = Tenant("heavy", requests_per_s=25, prompt_tokens=4000, output_tokens=20)
-    assert simulate_tenants(LIGHT, heavy)["light"]["clean_800_share"] == 1
 
 
 def test_weights_divide_the_slots_of_an_overloaded_fleet():

@@ -1,13 +1,13 @@
 """Runs `hearthline` as the next release would look on a link.
 
-It offers the next protocol version as well as this one, and every message has one more field.
+Every message has one more field.
 """
 
 import struct
 
 import msgspec
 
-from hearthline.protocol import framing, messages
+from hearthline.protocol import framing
 
 _encode_frame = framing.encode_frame
 
@@ -19,7 +19,6 @@ def encode_extended_frame(message) -> bytes:
 
 
 if __name__ == "__main__":
-    messages.PROTOCOL_VERSION += 1
     framing.encode_frame = encode_extended_frame
 
     from hearthline.cli import main

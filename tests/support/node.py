@@ -122,7 +122,6 @@ class ScriptedRouter:
 
     def __init__(self, name: str, metro: str = "denver") -> None:
         self.peer = Identity(Role.ROUTER, name, metro)
-        self.version = 2
         self.received: list[Any] = []
         self.handler: Any = None
         self.is_listening = True

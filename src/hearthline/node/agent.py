@@ -33,7 +33,6 @@ from hearthline.protocol.link import Link, Message, Network
 from hearthline.protocol.messages import (
     LEASE_EXPIRED_MESSAGE,
     MAX_UNCLAIMED_COUNT,
-    MIN_PROTOCOL_VERSION,
     PROTOCOL_VERSION,
     Adopt,
     Cancel,
@@ -158,11 +157,10 @@ class Agent:
         states = self.ledger.get_states(self._runtime.get_time())
         link.send(
             Hello(
-                MIN_PROTOCOL_VERSION,
+                PROTOCOL_VERSION,
                 PROTOCOL_VERSION,
                 gpus,
                 states,
-                accepts_compression=True,
                 release=get_release(),
                 instance_id=self._instance_id,
             )

@@ -27,10 +27,6 @@ _MAX_MESSAGE_LENGTH = 500
 _MAX_TOKENS_PER_EVENT = 4
 _REPLAY_MESSAGE_BYTES = 32 << 10
 """A router counts its link as silent until a whole message has arrived."""
-_PROTOCOL_1_REASONS = {
-    StopReason.PREEMPTED: StopReason.RECLAIMED,
-    StopReason.ENGINE_CRASHED: StopReason.ENGINE_FAILED,
-}
 
 
 class State(enum.Enum):
@@ -44,8 +40,6 @@ class State(enum.Enum):
 
 def send_stop(route: Route, reason: StopReason, message: str = "", token_count: int = 0) -> None:
     link, handle = route
-    if link.version < 2:
-        reason = _PROTOCOL_1_REASONS.get(reason, reason)
     if is_shared_crash := reason is StopReason.SHARED_CRASH:
         reason = StopReason.ENGINE_FAILED
     if is_invalid_output := reason is StopReason.INVALID_OUTPUT:

@@ -15,7 +15,6 @@ from hearthline.protocol.link import Link, Message, Network, Role
 from hearthline.protocol.messages import (
     IDLE_LINK_TIMEOUT_S,
     LINK_TIMEOUT_S,
-    MIN_PROTOCOL_VERSION,
     PROTOCOL_VERSION,
     Directory,
     Welcome,
@@ -147,7 +146,7 @@ class LinkManager:
         for connection in self.connections.values():
             link, silence_s = connection.link, now - connection.last_heard_at
             if silence_s > IDLE_LINK_TIMEOUT_S or (
-                silence_s > LINK_TIMEOUT_S and (link.version < 2 or has_running_attempt(link))
+                silence_s > LINK_TIMEOUT_S and has_running_attempt(link)
             ):
                 link.close(f"nothing received for {silence_s:.0f} s")
             elif not self._is_served(link.peer.metro) and not has_running_attempt(link):
@@ -158,9 +157,8 @@ class LinkManager:
             if self._addresses:
                 self._apply_directory(link.peer.metro, message)
         elif type(message) is Welcome:
-            if not MIN_PROTOCOL_VERSION <= message.version <= PROTOCOL_VERSION:
+            if message.version != PROTOCOL_VERSION:
                 raise ProtocolError(f"protocol version {message.version} is not supported")
-            link.version = message.version
         else:
             self._listener.handle_link_message(link, message)
 

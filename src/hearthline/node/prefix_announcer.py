@@ -8,7 +8,6 @@ from hearthline.protocol.link import Link
 from hearthline.protocol.messages import (
     MAX_CACHED_FINGERPRINTS,
     MIN_PREFIX_TOKENS,
-    PROTOCOL_1_CACHED_FINGERPRINTS,
     Cached,
 )
 
@@ -24,7 +23,7 @@ class PrefixAnnouncer:
 
     def prepare_reply(self, link: Link) -> None:
         """Call before a reply on `link`. The first to a router of the metro lists the caches."""
-        if link not in self._links and link.version >= 2 and link.peer.metro == self._metro:
+        if link not in self._links and link.peer.metro == self._metro:
             for gpu in self._gpus:
                 if fingerprints := gpu.cache.list_fingerprints(MAX_CACHED_FINGERPRINTS):
                     link.defer(Cached(gpu.index, fingerprints))
@@ -38,7 +37,7 @@ class PrefixAnnouncer:
         fingerprints = [p.fingerprint for p in job.prefixes if p.token_count >= MIN_PREFIX_TOKENS]
         if not fingerprints or job.is_flex:
             return
-        message = Cached(gpu.index, fingerprints[-PROTOCOL_1_CACHED_FINGERPRINTS:])
+        message = Cached(gpu.index, fingerprints)
         for link, deferred_at in self._links.items():
             if link.peer.metro == metro:
                 link.defer(message)

@@ -259,13 +259,13 @@ def encode_usage(counts: TokenCounts) -> bytes:
     return _encode_json(usage)
 
 
-def sanitize_usage(usage: bytes, link_version: int) -> TokenCounts:
+def sanitize_usage(usage: bytes) -> TokenCounts:
     """Return the counts of a node's `usage` JSON object that a tenant may see.
 
     An engine that ignores `cache_salt` reports the exact length of the prefix shared with any
-    tenant's prompt. An agent with `link_version` 1 passes that on, so its `cached_tokens` becomes
-    0. A later agent limits it to what the same tenant sent, and the rounding hides single tokens.
+    tenant's prompt. The agent limits that to what the same tenant sent, and the rounding here hides
+    single tokens.
     """
     counts = decode_usage(usage)
-    block_count = counts.cached_tokens // CACHE_BLOCK_TOKENS if link_version > 1 else 0
+    block_count = counts.cached_tokens // CACHE_BLOCK_TOKENS
     return msgspec.structs.replace(counts, cached_tokens=block_count * CACHE_BLOCK_TOKENS)

@@ -11,7 +11,7 @@ from hearthline.protocol.peer_messages import PeerMessage
 
 
 class TrustUpdate(Fields, frozen=True, tag=62):
-    """Protocol 2, from a router on any link: its trust list. The network layer consumes it."""
+    """From a router on any link: its trust list. The network layer consumes it."""
 
     content: bytes
 

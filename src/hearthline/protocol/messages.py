@@ -2,7 +2,7 @@
 
 A message is a msgpack array: its tag, then its fields in order. A receiver ignores trailing fields
 that it does not know, so a message may gain fields with defaults. An unknown tag or enum value
-closes the link, so one marked "Protocol 2" is sent only if `Link.version` is at least 2.
+closes the link, so a new one may go only to a home whose `Hello` names it as a capability.
 
 A `handle` is a number that the router picks, unique on its link. It names a reservation and then
 the attempt granted on it, so a node can speak only about its own work. Times are durations,
@@ -17,7 +17,6 @@ import msgspec
 from hearthline.protocol.events import Event
 
 PROTOCOL_VERSION = 2
-MIN_PROTOCOL_VERSION = 1
 MAX_GPU_COUNT = 8
 
 MAX_COUNT = 100_000_000
@@ -27,7 +26,6 @@ BYTES_PER_TOKEN = 4
 MIN_PREFIX_TOKENS = 128
 """A shorter prefix saves too little prefill time to influence placement."""
 MAX_CACHED_FINGERPRINTS = 1024
-PROTOCOL_1_CACHED_FINGERPRINTS = 8
 FLUSH_STEP_COUNT = 5
 """Output that cannot wait for `Grant.flush_interval_ms` is sent at one of this many equal steps."""
 
@@ -35,7 +33,7 @@ LINK_TIMEOUT_S = 5.0
 """Either end closes a link on which it has received nothing for this long."""
 IDLE_PING_INTERVAL_S = 5.0
 IDLE_LINK_TIMEOUT_S = 9.0
-"""Replaces `LINK_TIMEOUT_S` on a protocol 2 link that has no reservation or running attempt."""
+"""Replaces `LINK_TIMEOUT_S` on a link that has no reservation or running attempt."""
 MAX_TOOL_SILENCE_S = 300.0
 """How long a request with tools may be silent, because its engine may buffer a call."""
 UNCLAIMED_TIMEOUT_S = 10.0
@@ -112,7 +110,7 @@ class GpuState(Fields, frozen=True):
     decode_tokens_per_s: _Rate
     """Learned, for a single stream."""
     mean_used_slots: _Ratio = 0.0
-    """The moving average of `used_slots`. A protocol 1 node sends no field from here on."""
+    """The moving average of `used_slots`."""
     inflow_tokens_per_s: _Count = 0
     """The moving average of the prompt and output tokens added to the engine's cache."""
     prefill_slowdown: _Ratio = 0.0
@@ -153,7 +151,7 @@ class Priority(enum.IntEnum):
     SURPLUS = 2
     """New work that must leave headroom: another metro's, or that of a tenant above its share."""
     FLEX = 3
-    """Protocol 2. Work that runs only on an otherwise idle GPU, and may be preempted."""
+    """Work that runs only on an otherwise idle GPU, and may be preempted."""
 
 
 class StopReason(enum.IntEnum):
@@ -178,9 +176,9 @@ class StopReason(enum.IntEnum):
     SUPERSEDED = 8
     """Another router holds the attempt with a higher revision. The attempt goes on."""
     PREEMPTED = 9
-    """Protocol 2. Interactive work needed the GPU of this flex attempt."""
+    """Interactive work needed the GPU of this flex attempt."""
     ENGINE_CRASHED = 10
-    """Protocol 2. The engine's process ended while it ran the attempt."""
+    """The engine's process ended while it ran the attempt."""
     SHARED_CRASH = 11
     """`ENGINE_CRASHED` during another request's prefill. Sent as `Stopped.is_shared_crash`."""
     INVALID_OUTPUT = 12
@@ -194,16 +192,16 @@ class Hello(Fields, frozen=True, tag=1):
     max_version: int
     gpus: Annotated[list[GpuInfo], msgspec.Meta(max_length=MAX_GPU_COUNT)]
     states: _GpuStates
-    accepts_compression: bool = False
-    """Whether a `Grant` may have `is_compressed`."""
+    accepts_compression: bool = True
+    """Unused. Every supported agent accepts a compressed `Grant`."""
     release: Annotated[str, msgspec.Meta(max_length=40)] = ""
-    """The agent's version, for operators."""
+    """The agent's version."""
     instance_id: Annotated[bytes, msgspec.Meta(max_length=16)] = b""
     """Random for each start of the agent. It tells a redial from a second machine with this ID."""
 
 
 class Welcome(Fields, frozen=True, tag=2):
-    """Router to node: the highest version that both support."""
+    """Router to node: the answer to `Hello`, with `PROTOCOL_VERSION`."""
 
     version: int
 
@@ -215,15 +213,11 @@ class Goodbye(Fields, frozen=True, tag=3):
 
 
 class Directory(Fields, frozen=True, tag=4):
-    """Router to node: the link addresses of the sender's metro, each in a group of its own.
-
-    A protocol 1 node gets it only from its own metro, with one more group for each neighbouring
-    metro, and keeps one link to each group.
-    """
+    """Router to node: the link addresses of the sender's metro, each in a group of its own."""
 
     groups: list[list[str]]
     neighbours: dict[str, list[str]] | None = None
-    """Protocol 2, to a node of the sender's metro: addresses of each metro that it also serves."""
+    """To a node of the sender's metro: addresses of each metro that it also serves."""
 
 
 class SlotCounts(Fields, frozen=True):
@@ -256,12 +250,10 @@ class Ping(Fields, frozen=True, tag=5):
     """From a router, on any link that it has not measured for a second. Answered by `Report`."""
 
     ping_id: int
-    unused: tuple[object, ...] = ()
-    """A router of release 0.6.0 sends its request counts here."""
-    max_version: int = 1
-    """In the first `Ping` on a link to another router: the caller's `PROTOCOL_VERSION`."""
-    counters: Counters | None = None
-    """Only to another router of the same metro."""
+    unused_1: tuple[()] = ()
+    unused_2: int = 1
+    unused_3: None = None
+    """These three keep the positions of the later fields."""
     is_session_certain: bool | None = None
     """To a node, when it changes. While it is False, the attempts may have another owner."""
     heartbeat_age_ms: int | None = None
@@ -311,7 +303,7 @@ class Reserve(Fields, frozen=True, tag=7):
     crashes: CrashHistory | None = None
     """With `is_suspect`. It decides which work the request may run beside."""
     tenant_key: int = 0
-    """A hash that tells tenants apart, or 0 from an older router and for `Priority.FLEX`."""
+    """A hash that tells tenants apart, or 0 for `Priority.FLEX`."""
 
 
 class Pull(Fields, frozen=True, tag=8):
@@ -377,7 +369,7 @@ class Events(Fields, frozen=True, tag=12):
     sequence: int
     events: list[Event]
     token_count: _Count = 0
-    """The attempt's tokens so far, or 0 from a protocol 1 node."""
+    """The attempt's tokens so far, or 0 if more messages of a replay follow."""
     is_provisional: bool = False
     """The attempt may end with `INVALID_OUTPUT`, so no client gets its events before `Finish`."""
 
@@ -444,7 +436,7 @@ class Cached(Fields, frozen=True, tag=18):
 
     gpu_index: Annotated[int, msgspec.Meta(ge=0)]
     fingerprints: Annotated[list[int], msgspec.Meta(max_length=MAX_CACHED_FINGERPRINTS)]
-    """Least recently used first. In protocol 1, at most `PROTOCOL_1_CACHED_FINGERPRINTS`."""
+    """Least recently used first."""
 
 
 NodeMessage: TypeAlias = (

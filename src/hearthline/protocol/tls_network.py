@@ -187,7 +187,7 @@ class TlsNetwork:
             await asyncio.sleep(_TRUST_INTERVAL_S)
             trust.reload_file()
             for link in list(self.links) if trust.version else ():
-                if link.trust_change_count != trust.change_count and link.version >= 2:
+                if link.trust_change_count != trust.change_count:
                     link.trust_change_count = trust.change_count
                     for content in (trust.content, *trust.earlier_lists):
                         link.send(TrustUpdate(content))

@@ -67,9 +67,6 @@ RETRY_REFUSED = Failure(429, "fleet_busy", "The tenant's first attempts are stil
 FLEX_QUEUE_FULL = Failure(
     429, "fleet_busy", "The tenant has its limit of unfinished flex work at this router."
 )
-FLEX_UNSUPPORTED = Failure(
-    429, "fleet_busy", "No home of this model supports flex work, which needs release 0.7.0."
-)
 RATE_LIMITED = Failure(429, "rate_limit_exceeded", "The tenant is above its request rate limit.")
 CRASH_LIMIT_EXCEEDED = Failure(
     429,

@@ -365,8 +365,6 @@ class SlotLedger:
             return -math.inf
         if gpu.count_slots()[0] + message.kept_slots >= self.get_allowed_slots(now)[gpu.index]:
             return -math.inf
-        if reservation.route[0].version < 2:
-            return math.inf  # Such a router sends no target.
         backlog_s = gpu.scheduler.predict_backlog_s(now, includes_holds=False) + job.prefill_s
         if message.max_backlog_ms is not None and backlog_s > message.max_backlog_ms / 1000:
             return -math.inf

@@ -278,8 +278,6 @@ class AdmissionControl:
         memory_bytes = max(byte_count, MIN_REQUEST_MEMORY_BYTES)
         if not holdings.flex_memory.has_room(demand.tenant, memory_bytes):
             return failures.FLEX_QUEUE_FULL
-        if pool.reference.slot_count and not pool.reference.flex_gpu_count:
-            return failures.FLEX_UNSUPPORTED
         if not (backlog := holdings.flex_backlogs.get((demand.tenant, demand.model))):
             return None
         metro_count = self._counters.flex_shares_by_model[demand.model].get_count(demand.tenant)

@@ -41,7 +41,7 @@ class FlexBacklog:
             prior_s * max(0.0, 1 - gpus.slot_count / metro_count)
             + elapsed_s * self.waiting_count / self.request_count
         ) / (prior_s + elapsed_s)
-        spare_gpu_count = max(1.0, gpus.flex_gpu_count * (1 - gpus.occupancy))
+        spare_gpu_count = max(1.0, len(gpus.slots_by_gpu) * (1 - gpus.occupancy))
         prior_gpu_s = prior_s * spare_gpu_count * self.request_count / metro_count
         served_gpu_s = self.finished_gpu_s + prior_gpu_s
         gpu_count = served_gpu_s / (prior_s + elapsed_s)

@@ -315,7 +315,7 @@ class Auditor:
 
 
 def _is_same_agent(previous: Gpu, gpu: Gpu) -> bool:
-    """A protocol 1 agent has no `instance_id`, so each of its links counts as a new agent."""
+    """Return whether both links come from one start of an agent, as far as it has said."""
     instance_ids = {
         item.node.hello.instance_id if item.node.hello else b"" for item in (previous, gpu)
     }

@@ -150,7 +150,7 @@ class Transfers:
                 gpu.info.context_tokens,
                 node.is_local,
                 gpu.state.allowed_slots - gpu.state.used_slots,
-                is_idle=node.link.version > 1 and not gpu.state.used_slots + gpu.state.flex_slots,
+                is_idle=not gpu.state.used_slots + gpu.state.flex_slots,
             )
             for node in self._fleet.nodes.values()
             for gpu in node.gpus

@@ -1,7 +1,6 @@
 """The homes that are linked to this router."""
 
 import logging
-import zlib
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
@@ -203,12 +202,5 @@ class Fleet:
         if not self._router_addresses:
             return
         groups = [[address] for address in self._router_addresses]
-        if node.link.version >= 2:
-            neighbours = {name: list(each) for name, each in self._neighbour_addresses.items()}
-            node.link.send(Directory(groups, neighbours if node.is_local else None))
-        elif node.is_local:
-            for addresses in self._neighbour_addresses.values():
-                # Each home starts at its own offset, which spreads homes over those routers.
-                offset = zlib.crc32(node.node_id.encode()) % len(addresses)
-                groups.append([*addresses[offset:], *addresses[:offset]])
-            node.link.send(Directory(groups))
+        neighbours = {name: list(each) for name, each in self._neighbour_addresses.items()}
+        node.link.send(Directory(groups, neighbours if node.is_local else None))

@@ -11,7 +11,6 @@ from hearthline.protocol.link import Link, Message
 from hearthline.protocol.messages import (
     IDLE_PING_INTERVAL_S,
     LINK_TIMEOUT_S,
-    MIN_PROTOCOL_VERSION,
     PROTOCOL_VERSION,
     Cached,
     Decline,
@@ -36,6 +35,8 @@ TICK_INTERVAL_S = 0.2
 MAX_MESSAGES_PER_S = 10_000
 """Twice what two of the fastest GPUs send without coalescing. A dropped event counts too."""
 
+_UNSUPPORTED_RELEASE_PREFIX = "0.7."
+"""Its agents speak protocol 2, but omit token counts on which the routers rely."""
 _MAX_MESSAGE_BURST = MAX_MESSAGES_PER_S * LINK_TIMEOUT_S
 _PING_INTERVAL_S = 1.0
 _PING_TICK_COUNT = round(_PING_INTERVAL_S / TICK_INTERVAL_S)
@@ -113,7 +114,6 @@ class NodeLink:
         "_kept_alive_at",
         "_last_handle",
         "_message_count",
-        "answered_probe_handle",
         "gpus",
         "health",
         "hello",
@@ -155,8 +155,6 @@ class NodeLink:
         self._get_input_wait_s = get_input_wait_s
         self._kept_alive_at = 0.0
         self._last_handle = 0
-        self.answered_probe_handle = 0
-        """The node has processed the first message of every lower handle."""
         self._message_count = 0
         self._counted_since = get_time()
 
@@ -165,8 +163,7 @@ class NodeLink:
         return self._last_handle
 
     def send_grant(self, grant: Grant) -> None:
-        should_compress = self.hello and self.hello.accepts_compression
-        self.link.send(compress_grant(grant) if should_compress else grant)
+        self.link.send(compress_grant(grant))
 
     def handle_tick(self, now: float) -> None:
         health = self.health
@@ -262,18 +259,12 @@ class NodeLink:
         if self.reputation.is_banned(self._get_time()):
             self.link.close("this home is temporarily banned for a flood of messages")
             return
-        version = min(hello.max_version, PROTOCOL_VERSION)
-        if version < max(hello.min_version, MIN_PROTOCOL_VERSION):
-            raise ProtocolError(
-                f"the node supports protocol versions {hello.min_version} to {hello.max_version}, "
-                f"the router {MIN_PROTOCOL_VERSION} to {PROTOCOL_VERSION}"
-            )
+        _check_version(hello)
         if not hello.gpus or len(hello.gpus) != len(hello.states):
             raise ProtocolError("Hello needs at least one GPU, and one state for each")
         self.gpus = [Gpu(self, i, info, hello.states[i]) for i, info in enumerate(hello.gpus)]
         self.hello = hello
-        self.link.version = version
-        self.link.send(Welcome(version))
+        self.link.send(Welcome(PROTOCOL_VERSION))
         self._fleet.add_node(self)
         self.send_ping(self._get_time())
 
@@ -290,7 +281,6 @@ class NodeLink:
             is_overdrawn |= state.used_slots > state.allowed_slots
             gpu.state, gpu.state_at = state, now
         if handle == self.health.probe_handle:
-            self.answered_probe_handle = handle
             self._finish_probe(now)
         if is_overdrawn:
             # A home does not report that the work beyond its allowed slots has stopped.
@@ -304,10 +294,20 @@ class NodeLink:
         health = self.health
         was_gray, was_unresponsive = health.is_gray, health.is_unresponsive
         needs_confirmation = health.finish_probe(now, self._get_input_wait_s(now))
-        self.tick_at = now + (IDLE_PING_INTERVAL_S if self.link.version > 1 else _PING_INTERVAL_S)
+        self.tick_at = now + IDLE_PING_INTERVAL_S
         if was_unresponsive or was_gray != health.is_gray:
             self._fleet.update_node(self)
         if was_gray != health.is_gray:
             self._fleet.handle_link_change(self, now)
         if needs_confirmation:
             self.send_ping(now)
+
+
+def _check_version(hello: Hello) -> None:
+    is_supported = hello.min_version <= PROTOCOL_VERSION <= hello.max_version
+    if not is_supported or hello.release.startswith(_UNSUPPORTED_RELEASE_PREFIX):
+        raise ProtocolError(
+            f"the node has release {hello.release or 'unknown'} and protocol versions "
+            f"{hello.min_version} to {hello.max_version}, but the router needs release 0.8.0 or "
+            f"later and protocol version {PROTOCOL_VERSION}"
+        )

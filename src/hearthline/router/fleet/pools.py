@@ -32,8 +32,6 @@ class GpuSet:
         """Output tokens per second of a GPU whose slots are all in use."""
         self.typical_decode_rate = 1.0
         """The same for a GPU with one request."""
-        self.flex_gpu_count = 0
-        """GPUs whose agents support flex work."""
         self.fastest_state: GpuState | None = None
         self.typical_rtt_s = 0.0
         self.refresh_at = -math.inf
@@ -67,7 +65,6 @@ class GpuSet:
         _assign_reserve_ranks(gpus, self.mean_prefill_rate)
         self.typical_output_rate = statistics.median(map(_compute_output_rate, states))
         self.typical_decode_rate = statistics.median([each.decode_tokens_per_s for each in states])
-        self.flex_gpu_count = sum([gpu.node.link.version > 1 for gpu in gpus])
         self.typical_rtt_s = statistics.median([gpu.node.health.rtt_s for gpu in gpus])
         self.occupancy = sum([state.used_slots for state in states]) / self.slot_count
 

@@ -231,11 +231,10 @@ class CostModel:
         rtt_s = max(health.last_sample_s, now - health.probe_sent_at)
         granted_at = now + 2 * rtt_s - health.rtt_s
         kept_slots, is_reserved = self.compute_reserve(gpu)
-        safety_factor = parameters.SAFETY_FACTOR if gpu.node.link.version > 1 else 1.0
         open_slots = state.allowed_slots - kept_slots
         if (
             open_slots < 1
-            or now + 2 * health.rtt_s + safety_factor * prefill_s > demand.deadline_at
+            or now + 2 * health.rtt_s + parameters.SAFETY_FACTOR * prefill_s > demand.deadline_at
             or (is_reserved and prefill_s > parameters.RESERVED_BACKLOG_S)
         ):
             return None
@@ -247,8 +246,7 @@ class CostModel:
         if used_slots >= open_slots:
             # In a busy metro, a slot that has become free is soon taken again.
             full_probability = max(weight, self.pool.reference.occupancy**2)
-        if gpu.node.link.version > 1:
-            used_slots = weight * used_slots + (1 - weight) * state.mean_used_slots
+        used_slots = weight * used_slots + (1 - weight) * state.mean_used_slots
         engine_s = prefill_s + weight * max(
             0.0, gpu.state_at + state.backlog_ms / 1000 - granted_at
         )

@@ -147,8 +147,7 @@ def _accepts_flex(gpus: GpuSet, gpu: Gpu, now: float) -> bool:
     """A home that fails its attempts, or pulls beyond its slots, must not drain the queue."""
     node = gpu.node
     return (
-        node.link.version > 1
-        and gpu in gpus.slots_by_gpu
+        gpu in gpus.slots_by_gpu
         and not node.reputation.has_repeated_faults(now)
         and len(node.receivers) <= sum([each.info.slots + 1 for each in node.gpus])
     )

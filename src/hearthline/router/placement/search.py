@@ -269,13 +269,6 @@ class Search:
         if not pull or offer.predict_first_token(granted_at) > demand.deadline_at:
             return math.inf
         state = pull.states[gpu.index]
-        if gpu.node.link.version < 2:  # Such a node keeps no reserve.
-            kept_slots, is_reserved = self._costs.compute_reserve(gpu)
-            is_backlogged = is_reserved and offer.first_token_s > parameters.RESERVED_BACKLOG_S
-            if is_backlogged or (
-                kept_slots and state.used_slots + kept_slots >= state.allowed_slots
-            ):
-                return math.inf
         new_tokens = max(0, demand.prompt.token_count - pull.cached_tokens)
         return pull.preempts_flex * parameters.PREEMPTION_WEIGHT + self._costs.compute_cost(
             gpu, granted_at, offer.first_token_s, new_tokens, state.used_slots

@@ -107,7 +107,7 @@ class Attempt:
         self._get_time = get_time
         self._sanitizer = ChunkSanitizer()
         self.token_count = 0
-        """In `events`. It errs low if the node reports no counts."""
+        """In `events`. It errs low during a replay."""
         self._output_bytes = 0
         self._received_bytes = 0
         """As the node counts the output. The re-encoding can lengthen a chunk."""
@@ -181,15 +181,8 @@ class Attempt:
         self.end(AttemptLost(LINK_CLOSED, reason))
 
     def _is_known_empty(self, stop: Stopped) -> bool:
-        """A `token_count` of 0 is also the default: in protocol 1, with `SUPERSEDED`, and in the
-        answer of release 0.7.0 to an `Adopt` of an ended attempt, which precedes a later probe's.
-        """
-        has_count = (
-            self.node.link.version > 1
-            and stop.reason is not StopReason.SUPERSEDED
-            and self.node.answered_probe_handle > self._handle
-        )
-        return has_count and not (stop.token_count or self.events)
+        """Return whether the attempt had no output. `SUPERSEDED` comes without a token count."""
+        return stop.reason is not StopReason.SUPERSEDED and not (stop.token_count or self.events)
 
     def _append_events(self, sequence: int, events: list[Event], token_count: int) -> None:
         if sequence != len(self.events):
@@ -199,13 +192,9 @@ class Attempt:
                 return
             self.events.append(accepted)
         if self.may_have_been_streamed:
-            # Only a replay's last message has a count. A protocol 1 node reports none.
-            is_overdue = (
-                self.node.link.version < 2 and self._get_time() > self.started_at + _MAX_REPLAY_S
-            )
-            self.may_have_been_streamed = not (token_count or is_overdue)
+            self.may_have_been_streamed = not token_count  # Only a replay's last message has one.
             self._inherited_event_count = len(self.events)
-        if not token_count:  # A protocol 1 node reports no counts before the end.
+        if not token_count:
             self.token_count += estimate_output_tokens(events)
         elif self.token_count < token_count <= self._output_bytes:
             self.token_count = token_count
@@ -219,7 +208,7 @@ class Attempt:
         last_event = finish.events[-1]
         if not isinstance(last_event, Chunk):
             raise ProtocolError("the last event has no finish_reason")
-        counts = sanitize_usage(finish.usage, self.node.link.version)
+        counts = sanitize_usage(finish.usage)
         self._append_events(finish.sequence, finish.events[:-1], counts.completion_tokens)
         if accepted := self._accept_event(last_event, is_last=True):
             self.end(Completed([*self.events, accepted], counts))
