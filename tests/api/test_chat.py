@@ -10,7 +10,15 @@ from hearthline.journal.records import Mode
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.events import ChunkSanitizer
 from hearthline.router import failures
-from tests.support.api import MESSAGES, MODEL, REQUEST_ID, USAGE, build_chunk, parse_sse
+from tests.support.api import (
+    MESSAGES,
+    MODEL,
+    OPENAI_SAMPLING,
+    REQUEST_ID,
+    USAGE,
+    build_chunk,
+    parse_sse,
+)
 
 CHAT = "/v1/chat/completions"
 REQUEST = {"model": MODEL, "messages": MESSAGES}
@@ -38,7 +46,9 @@ async def test_engine_gets_the_last_value_of_a_repeated_key_only(http, service):
     body = b'{"n":4,"top_k":1,%b' % json.dumps(REQUEST | {"n": 1, "top_k": 20}).encode()[1:]
     await http.post(CHAT, data=body)
     pairs = json.loads(service.submissions[0].prompt.body, object_pairs_hook=list)
-    assert [key for key, _ in pairs] == ["model", "messages", "top_k", "cache_salt"]
+    assert sorted(key for key, _ in pairs) == sorted(
+        ["model", "messages", "cache_salt", *OPENAI_SAMPLING]
+    )
     assert dict(pairs)["top_k"] == 20
 
 

@@ -17,6 +17,7 @@ from hearthline.router import failures
 from hearthline.router.catalogue import Catalogue
 from tests.support.api import (
     MODEL,
+    OPENAI_SAMPLING,
     REQUEST_ID,
     build_chunk,
     build_text_events,
@@ -74,6 +75,7 @@ async def test_request_is_translated_to_chat_completions(sdk, service):
     )
     function = {"name": "get_weather", "arguments": "{}"}
     assert get_engine_request(service) == {
+        **OPENAI_SAMPLING,
         "model": MODEL,
         "messages": [
             {"role": "system", "content": "Be brief.\n\nUse Celsius."},
@@ -302,7 +304,7 @@ async def test_custom_and_namespaced_tools_are_functions_for_the_engine(http, sd
     assert [tool.type for tool in response.tools] == ["custom", "namespace"]
     await sdk.responses.create(model=MODEL, input=response.output, tools=tools, tool_choice=patch)
     request = get_engine_request(service)
-    assert request["messages"] == [{"role": "assistant", "content": None, "tool_calls": calls}]
+    assert request["messages"][0] == {"role": "assistant", "content": None, "tool_calls": calls}
     assert [tool["function"]["name"] for tool in request["tools"]] == [call["id"] for call in calls]
 
 
@@ -404,7 +406,7 @@ async def test_mutated_request_is_accepted_or_refused_with_400(http):
             {"type": "custom_tool_call_output", "call_id": "c", "output": parts},
         ],
         "tools": [TOOL, {"type": "namespace", "name": "n", "tools": [custom]}],
-        "tool_choice": custom,
+        "tool_choice": custom | {"namespace": "n"},
     }
     rng, statuses = random.Random(1), set()
     for _ in range(400):

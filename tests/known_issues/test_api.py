@@ -10,7 +10,7 @@ from hearthline.protocol.errors import RequestError
 from hearthline.router import failures
 from tests.support.api import MAX_CONNECTION_COUNT, MESSAGES, MODEL, REQUEST_ID
 from tests.support.api_calls import encode_post
-from tests.support.api_fixtures import api_server, http, port, service  # noqa: F401
+from tests.support.api_fixtures import api_server, catalogue, http, port, service  # noqa: F401
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K50: a new connection has no tenant")

@@ -1,7 +1,7 @@
 """Events of the Node SDK's stream helper."""
 
 from tests.support.api_calls import CALL_DELTA, run_stream_helper
-from tests.support.api_fixtures import api_server, port, service  # noqa: F401
+from tests.support.api_fixtures import api_server, catalogue, port, service  # noqa: F401
 from tests.support.node_sdk import requires_node_sdk
 from tests.support.simulation.requests import expect_failure
 

@@ -8,7 +8,7 @@ import pytest
 from hearthline.router.api import connection, server
 from tests.support.api import build_text_events
 from tests.support.api_calls import wait_for_handlers
-from tests.support.api_fixtures import api_server, http, port  # noqa: F401
+from tests.support.api_fixtures import api_server, catalogue, http, port  # noqa: F401
 from tests.support.tls_deliveries import client, service  # noqa: F401
 
 

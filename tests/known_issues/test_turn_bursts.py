@@ -4,7 +4,7 @@ import asyncio
 
 from tests.support.api import MODEL
 from tests.support.api_conversations import Responses, build_question
-from tests.support.api_fixtures import api_server, http, port, service  # noqa: F401
+from tests.support.api_fixtures import api_server, catalogue, http, port, service  # noqa: F401
 from tests.support.simulation.requests import expect_failure
 
 

@@ -17,7 +17,7 @@ from hearthline.protocol.messages import StopReason
 from hearthline.runtime import Runtime
 from hearthline.testbed.fake_engine.config import FakeEngineConfig
 from hearthline.testbed.fake_engine.server import serve_engine
-from tests.support.api import USAGE, build_chunk_fields, build_tool_call_deltas
+from tests.support.api import OPENAI_SAMPLING, USAGE, build_chunk_fields, build_tool_call_deltas
 from tests.support.engine_calls import (
     BODY,
     STREAM_HEAD,
@@ -112,7 +112,7 @@ async def test_engine_gets_sampling_fields_but_not_the_end_users_identity():
         encode_stream(FINISH), json.dumps(fields | private_fields).encode(), bodies=bodies
     )
     stream_fields = {"stream": True, "stream_options": {"include_usage": True}}
-    assert [json.loads(body) for body in bodies] == [fields | stream_fields]
+    assert [json.loads(body) for body in bodies] == [OPENAI_SAMPLING | fields | stream_fields]
 
 
 @pytest.mark.parametrize(

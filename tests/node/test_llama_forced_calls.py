@@ -79,7 +79,9 @@ async def test_named_choice_allows_one_call():
 
 async def test_forced_call_follows_a_prefill():
     messages = [{"role": "user", "content": "Go"}, {"role": "assistant", "content": "Sure."}]
-    recorder, requests = await run_forced_request([TEXT] * 500, [CALL], messages=messages)
+    recorder, requests = await run_forced_request(
+        [TEXT] * 500, [CALL], messages=messages, continue_final_message=True
+    )
     assert requests[-1]["messages"][1:] == [{"role": "assistant", "content": "Sure.<tool_call>"}]
     assert list_deltas(recorder) == [CALL, {}]
 

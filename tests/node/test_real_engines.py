@@ -304,8 +304,7 @@ def test_empty_prefill_changes_no_answer_and_is_no_prompt(home):
         for messages in ([question], [question, prefill])
     )
     assert completion.choices[0].message == expected.choices[0].message
-    with pytest.raises(openai.BadRequestError, match="empty message"):
-        home.create_chat("", messages=[prefill])
+    assert home.create_chat("", messages=[prefill], max_tokens=3).usage.prompt_tokens
 
 
 def test_formats_and_merged_patterns_are_enforced(home):

@@ -222,6 +222,7 @@ async def test_answer_is_checked_together_with_its_prefill(prefill, continuation
             "llama-server",
             lambda _: response,
             messages=[{"role": "user", "content": "Go"}, {"role": "assistant", "content": prefill}],
+            continue_final_message=True,
             response_format=build_format({"properties": {"a": {"multipleOf": 2}}}),
         )
 
@@ -233,6 +234,7 @@ async def test_continuation_that_a_stop_sequence_ended_is_not_checked_alone():
     response = encode_stream(build_chunk_fields({"content": "1"}), build_chunk_fields({}, "stop"))
     messages = [{"role": "user", "content": "Go"}, {"role": "assistant", "content": '{"a": '}]
     fields = {"messages": messages, "stop": "}", "response_format": {"type": "json_object"}}
+    fields["continue_final_message"] = True
     assert (await run_request("llama-server", lambda _: response, **fields)).finish
 
 

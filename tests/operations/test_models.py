@@ -66,11 +66,12 @@ def complete_chat(client, model=MODEL, messages=MESSAGES, **fields):
 def test_catalogue_decides_what_is_listed_and_what_a_request_may_need(cluster):
     client = cluster.create_client(1)
     flags = "--context-tokens", 1000, "--capabilities", "tools", "--allow-field", "dry_*"
-    administer_cluster(cluster, "model", "add", "org/small", *flags)
+    administer_cluster(cluster, "model", "add", "org/small", *flags, "--sampling", "top_k=20")
     administer_cluster(cluster, "model", "add", "org/small", "--context-tokens", 2000)
     wait_until(lambda: [model.context_length for model in client.models.list()] == [32_768, 2000])
     assert client.models.retrieve("org/small").capabilities == ["tools"]
     assert "dry_*" in administer_cluster(cluster, "model", "list").output
+    assert '"top_k": 20' in administer_cluster(cluster, "model", "list", "--json").output
     for fields, status, code in [
         ({"dry_base": 2}, 429, "fleet_busy"),
         ({"fake_label": "a"}, 400, "unknown_parameter"),
@@ -93,6 +94,8 @@ def test_catalogue_decides_what_is_listed_and_what_a_request_may_need(cluster):
     ("arguments", "exit_code", "expected_text"),
     [
         (("model", "add", "m", "--capabilities", "sight"), 2, "sight"),
+        (("model", "add", "m", "--sampling", "temperature=3"), 2, "temperature"),
+        (("model", "add", "m", "--sampling", "top_p=0.9,heat=1"), 2, "heat"),
         (("model", "add", "m", "--canaries", "absent.json"), 2, "absent.json"),
         (("model", "remove", "absent"), 1, "absent"),
         (("home", "release", HOME), 1, "not quarantined"),

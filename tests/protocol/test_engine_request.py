@@ -14,6 +14,7 @@ from hearthline.protocol.engine_request import (
 )
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.validation import decode_object
+from tests.support.api import OPENAI_SAMPLING
 
 FUZZ = settings(max_examples=150, derandomize=True, database=None, deadline=None)
 URL = "http://camera.invalid/snapshot.png"
@@ -26,11 +27,13 @@ PARTS = [
     {"type": "video_url", "video_url": {"url": "data:video/mp4;base64,AAAA"}},
     {"type": "input_audio", "input_audio": {"data": "AAAA", "format": "wav"}},
 ]
+REASONING = {"reasoning": "r", "reasoning_content": "r"}
 REQUEST = {
+    **OPENAI_SAMPLING,
     "model": "m",
     "messages": [
         {"role": "user", "content": PARTS},
-        {"role": "assistant", "content": None, "tool_calls": [CALL], "reasoning_content": "r"},
+        {"role": "assistant", "content": None, "tool_calls": [CALL]} | REASONING,
         {"role": "tool", "content": "b", "tool_call_id": "c"},
     ],
     "tools": [{"type": "function", "function": {"name": "f", "parameters": SCHEMA}}],
@@ -40,7 +43,7 @@ REQUEST = {
     "top_k": 20,
     "stop": ["x"],
     "logit_bias": {"7": -100},
-    "chat_template_kwargs": {"enable_thinking": False},
+    "chat_template_kwargs": {"enable_thinking": False, "thinking": False},
 }
 
 
@@ -57,9 +60,11 @@ def test_valid_request_keeps_its_values_and_the_order_of_schema_properties():
 def test_annotations_of_a_replayed_reply_are_dropped():
     call = CALL | {"index": 0, "function": CALL["function"] | {"parsed_arguments": {}}}
     message = {"role": "assistant", "tool_calls": [call], "annotations": [], "audio": None}
-    assert rebuild_request(REQUEST | {"messages": [message]}, ())["messages"] == [
-        {"role": "assistant", "tool_calls": [CALL]}
-    ]
+    assert rebuild_request(REQUEST | {"messages": [message]}, ())["messages"][0] == {
+        "role": "assistant",
+        "content": None,
+        "tool_calls": [CALL],
+    }
 
 
 def test_unknown_field_passes_only_if_a_pattern_matches():

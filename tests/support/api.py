@@ -21,6 +21,15 @@ MAX_HELD_BYTES = 128 << 20
 MODEL = "test-model"
 REQUEST_ID = "req_1"
 MESSAGES = [{"role": "user", "content": "Hello"}]
+OPENAI_SAMPLING = {
+    "temperature": 1,
+    "top_p": 1,
+    "top_k": -1,
+    "min_p": 0,
+    "repetition_penalty": 1,
+    "frequency_penalty": 0,
+    "presence_penalty": 0,
+}
 USAGE = {
     "prompt_tokens": 10,
     "completion_tokens": 2,

@@ -19,9 +19,13 @@ def service():
 
 
 @pytest.fixture
-async def api_server(service):
+def catalogue():
+    return Catalogue(Fleet("metro", Runtime(), prefix_affinity=True))
+
+
+@pytest.fixture
+async def api_server(service, catalogue):
     runtime = Runtime()
-    catalogue = Catalogue(Fleet("metro", runtime, prefix_affinity=True))
     server = ApiServer(service, catalogue, runtime, MAX_CONNECTION_COUNT, MAX_HELD_BYTES)
     await server.start()
     yield server

@@ -17,6 +17,8 @@ from hearthline.config import ConfigError, load_config
 from hearthline.node.engines.chunks import EngineError
 from hearthline.node.engines.ollama.adapter import OllamaAdapter
 from hearthline.node.engines.ollama.chat import OllamaStreamDecoder, translate_request
+from hearthline.protocol.engine_request import rebuild_request
+from hearthline.protocol.normalization import Sampling
 from hearthline.registry.changes import Registry, SetModel
 from hearthline.registry.models import MAX_CANARY_COUNT, Canary, Capability, Model
 from hearthline.router.admin.schema import ForwardingState
@@ -50,6 +52,12 @@ def command() -> None:
     metavar="LIST",
     help=f"'none', or some of {','.join(get_args(Capability))}.  [default: the engine decides]",
 )
+@click.option(
+    "--sampling",
+    metavar="LIST",
+    help="Values for the sampling fields that a request omits, such as temperature=0.6,top_k=20."
+    "  [default: OpenAI's]",
+)
 @click.option("--canaries", type=Path, help="The file from `model record`. It turns audits on.")
 @click.option(
     "--tokenizer", "tokenizer_path", metavar="PATH", help="tokenizer.json, on the routers."
@@ -63,6 +71,8 @@ def add_model(metros: list[MetroClient], name: str, replace: bool, **flags: Any)
         flags["canaries"] = _read_canaries(flags["canaries"])
     if (names := flags["capabilities"]) is not None:
         flags["capabilities"] = [] if names == "none" else names.replace(",", " ").split()
+    if flags["sampling"] is not None:
+        flags["sampling"] = _parse_sampling(flags["sampling"])
     flags["allowed_fields"] = flags["allowed_fields"] or None
     flags = {key: value for key, value in flags.items() if value is not None}
     load_config(None, Model, flags)
@@ -116,13 +126,21 @@ def record_canaries(name: str, prompts_path: Path, engine_url: str) -> None:
         _admin.print_json(list(executor.map(functools.partial(_record_canary, url, name), prompts)))
 
 
+def _parse_sampling(text: str) -> Sampling:
+    pairs = (each.partition("=") for each in text.replace(",", " ").split())
+    try:
+        return msgspec.convert({name: value for name, _, value in pairs}, Sampling, strict=False)
+    except msgspec.ValidationError as error:
+        raise ConfigError(f"--sampling {text!r} is no list of NAME=NUMBER: {error}") from error
+
+
 def _record_canary(root_url: str, name: str, prompt: str) -> Canary:
     fields = {"model": name, "messages": [{"role": "user", "content": prompt}]}
     url, answers, is_ollama = f"{root_url}/v1/chat/completions", [], False
     try:
         for seed, temperature in enumerate([0.0, *[_VARIANT_TEMPERATURE] * _VARIANT_COUNT]):
             options = {"max_tokens": CANARY_TOKENS, "temperature": temperature, "seed": seed}
-            request: dict[str, Any] = {**fields, **options}
+            request = rebuild_request({**fields, **options}, ())
             if not is_ollama:
                 completion = msgspec.json.decode(_post_json(url, request), type=dict[str, Any])
                 message = completion["choices"][0]["message"]

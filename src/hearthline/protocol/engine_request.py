@@ -1,8 +1,8 @@
 """The Chat Completions request that an engine may receive.
 
-A router rebuilds each request from these fields, and the agent rebuilds it again. An unknown field
-at the top level is refused unless a pattern allows it. Inside a message or a tool it is dropped,
-because SDKs replay earlier replies together with their own annotations.
+A router rebuilds and normalizes each request from these fields, and the agent does so again. An
+unknown field at the top level is refused unless a pattern allows it. Inside a message or a tool it
+is dropped, because SDKs replay earlier replies together with their own annotations.
 """
 
 import fnmatch
@@ -14,6 +14,16 @@ import msgspec
 from msgspec import UNSET, Meta, UnsetType
 
 from hearthline.protocol.events import MAX_OUTPUT_BYTES
+from hearthline.protocol.normalization import (
+    DEFAULT_SAMPLING,
+    Penalty,
+    Probability,
+    RepetitionPenalty,
+    Sampling,
+    Temperature,
+    TopK,
+    normalize_request,
+)
 from hearthline.protocol.validation import (
     create_invalid_request_error,
     create_unsupported_error,
@@ -73,9 +83,6 @@ _MEDIA_URL = re.compile(r"data:[\w.+-]+/[\w.+-]+[;,]")
 ModelName: TypeAlias = Annotated[str, Meta(min_length=1, max_length=200)]
 TokenLimit: TypeAlias = Annotated[int, Meta(ge=1, lt=1 << 31)]
 _Name: TypeAlias = Annotated[str, Meta(max_length=256)]
-_Probability: TypeAlias = Annotated[float, Meta(ge=0, le=1)]
-_Penalty: TypeAlias = Annotated[float, Meta(ge=-2, le=2)]
-_RepetitionPenalty: TypeAlias = Annotated[float, Meta(ge=0.01, le=10)]
 _StopSequence: TypeAlias = Annotated[str, Meta(max_length=1000)]
 _ReasoningEffort: TypeAlias = Literal["none", "minimal", "low", "medium", "high", "xhigh", "max"]
 _TokenId: TypeAlias = Annotated[str, Meta(pattern=r"\A[0-9]{1,7}\Z")]
@@ -219,14 +226,14 @@ class _TemplateArguments(_Fields, forbid_unknown_fields=True):
 
 class _EngineRequest(_Fields):
     model: ModelName
-    messages: Annotated[list[_Message], Meta(min_length=1, max_length=MAX_MESSAGE_COUNT + 1)]
-    """One more than a client may send, for the `instructions` of a Responses request."""
+    messages: Annotated[list[_Message], Meta(min_length=1, max_length=MAX_MESSAGE_COUNT + 2)]
+    """Two more than a client may send: `instructions`, and the message that normalization adds."""
     max_tokens: TokenLimit | None = None
     max_completion_tokens: TokenLimit | None = None
-    temperature: Annotated[float, Meta(ge=0, le=2)] | None = None
-    top_p: _Probability | None = None
-    frequency_penalty: _Penalty | None = None
-    presence_penalty: _Penalty | None = None
+    temperature: Temperature | None = None
+    top_p: Probability | None = None
+    frequency_penalty: Penalty | None = None
+    presence_penalty: Penalty | None = None
     seed: Annotated[int, Meta(ge=-(1 << 63), le=(1 << 63) - 1)] | None = None
     stop: _StopSequence | Annotated[list[_StopSequence], Meta(max_length=16)] | None = None
     logit_bias: Annotated[_LogitBias, Meta(max_length=1024)] | None = None
@@ -238,22 +245,26 @@ class _EngineRequest(_Fields):
     response_format: _ResponseFormat | None = None
     reasoning_effort: _ReasoningEffort | None = None
     # The rest are extensions that several engines share.
-    top_k: Annotated[int, Meta(ge=-1, le=1_000_000)] | None = None
-    min_p: _Probability | None = None
-    typical_p: _Probability | None = None
-    repetition_penalty: _RepetitionPenalty | None = None
-    repeat_penalty: _RepetitionPenalty | None = None
+    top_k: TopK | None = None
+    min_p: Probability | None = None
+    typical_p: Probability | None = None
+    repetition_penalty: RepetitionPenalty | None = None
+    repeat_penalty: RepetitionPenalty | None = None
     min_tokens: Annotated[int, Meta(ge=0, lt=1 << 31)] | None = None
     ignore_eos: bool | None = None
     chat_template_kwargs: _TemplateArguments | None = None
+    continue_final_message: bool | None = None
+    add_generation_prompt: bool | None = None
     cache_salt: Annotated[str, Meta(max_length=1024)] | None = None
 
 
 _KNOWN_FIELDS = ROUTER_FIELDS.union(_EngineRequest.__struct_fields__)
 
 
-def rebuild_request(fields: dict[str, Any], allowed_patterns: Sequence[str]) -> dict[str, Any]:
-    """Return the engine's part of the request `fields`, or raise a `RequestError` with status 400.
+def rebuild_request(
+    fields: dict[str, Any], allowed_patterns: Sequence[str], sampling: Sampling = DEFAULT_SAMPLING
+) -> dict[str, Any]:
+    """Return the engine's part of `fields`, normalized, or raise a `RequestError` with status 400.
 
     An unknown field passes unchanged if one of the shell-style `allowed_patterns` matches its name.
     """
@@ -269,6 +280,7 @@ def rebuild_request(fields: dict[str, Any], allowed_patterns: Sequence[str]) -> 
         # llama-server aborts when it has to sample past the end of a grammar.
         raise create_unsupported_error("ignore_eos", "It excludes `response_format` and `tools`.")
     rebuilt: dict[str, Any] = msgspec.to_builtins(request)
+    normalize_request(rebuilt, sampling)
     extra_count = 0
     for name, value in fields.items():
         if name in _KNOWN_FIELDS:

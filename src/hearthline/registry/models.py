@@ -5,6 +5,7 @@ from typing import Annotated, Literal, TypeAlias
 
 from msgspec import Meta
 
+from hearthline.protocol.normalization import DEFAULT_SAMPLING, Sampling
 from hearthline.store.values import Stored
 
 MAX_CANARY_COUNT = 200
@@ -43,6 +44,7 @@ class Model(Stored, frozen=True, kw_only=True):
     """With None they are unknown, and the engine decides about each request."""
     allowed_fields: Annotated[tuple[_FieldPattern, ...], Meta(max_length=32)] = ()
     """Shell-style patterns for the names of further request fields, which pass unchecked."""
+    sampling: Sampling = DEFAULT_SAMPLING
     tokenizer_path: Annotated[str, Meta(pattern=r"\A/", max_length=1000)] | None = None
     """The model's `tokenizer.json`, at this absolute path on every router."""
     canaries: Annotated[tuple[Canary, ...], Meta(max_length=MAX_CANARY_COUNT)] = ()

@@ -24,19 +24,16 @@ def check_capabilities(request: dict[str, Any], model: Model) -> None:
 
 
 def _list_required_capabilities(request: dict[str, Any]) -> Iterator[tuple[Capability, str]]:
-    """Yield each capability that `request` needs, with the field that needs it."""
-    if request.get("tools") and request.get("tool_choice") != "none":
+    """Yield each capability that the normalized `request` needs, with the field that needs it."""
+    if request.get("tool_choice", "none") != "none":
         yield "tools", "tools"
-    if "response_format" in request and request["response_format"]["type"] != "text":
+    if "response_format" in request:
         yield "structured_output", "response_format"
-    if request.get("logprobs"):
+    if "logprobs" in request:
         yield "logprobs", "logprobs"
-    if request.get("reasoning_effort", "none") != "none":
-        yield "reasoning", "reasoning_effort"
-    if any(
-        each not in (False, "none") for each in request.get("chat_template_kwargs", {}).values()
-    ):
-        yield "reasoning", "chat_template_kwargs"
+    if request.get("chat_template_kwargs", {}).get("enable_thinking"):
+        param = "reasoning_effort" if "reasoning_effort" in request else "chat_template_kwargs"
+        yield "reasoning", param
     for index, message in enumerate(request["messages"]):
         if isinstance(parts := message.get("content"), list):
             for part in parts:

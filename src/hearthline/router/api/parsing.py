@@ -56,21 +56,19 @@ class ParsedRequest(msgspec.Struct, gc=False):
 
 def build_engine_request(chat_fields: dict[str, Any], model: Model) -> dict[str, Any]:
     """Return the request for the engine, or raise a 400 that names what no home could serve."""
-    request = rebuild_request(chat_fields, model.allowed_fields)
-    if not request.get("tools") and chat_fields.get("tool_choice") not in (None, "auto", "none"):
-        raise create_invalid_request_error("`tool_choice` demands a call without `tools`.", "tools")
+    request = rebuild_request(chat_fields, model.allowed_fields, model.sampling)
     check_capabilities(request, model)
     if request.get("logprobs"):
-        _limit_logprob_output(request)
+        is_renamed = chat_fields.get("max_completion_tokens") is not None
+        _limit_logprob_output(request, "max_completion_tokens" if is_renamed else "max_tokens")
     return request
 
 
-def _limit_logprob_output(request: dict[str, Any]) -> None:
+def _limit_logprob_output(request: dict[str, Any], param: str) -> None:
     """Make sure that the token limit ends the generation before `MAX_OUTPUT_BYTES` fails it."""
     top_count = request.get("top_logprobs", 0)
     limit = compute_logprob_token_limit(top_count)
-    param = "max_completion_tokens" if "max_completion_tokens" in request else "max_tokens"
-    if request.setdefault(param, limit) > limit:
+    if request.setdefault("max_tokens", limit) > limit:
         message = (
             f"With `logprobs` and {top_count} `top_logprobs`, `{param}` must be at most {limit}, "
             f"because the output of one request is limited to {MAX_OUTPUT_BYTES} bytes."

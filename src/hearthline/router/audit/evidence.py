@@ -9,6 +9,7 @@ from typing import Any
 import msgspec
 
 from hearthline.protocol.events import Event, TokenCounts
+from hearthline.protocol.normalization import DEFAULT_SAMPLING, Sampling
 from hearthline.registry.models import Canary, Model
 
 ENTRY_SCORE = 3
@@ -30,10 +31,10 @@ _TEMPLATE_TOKENS = 300
 """Allowance for the system message that a chat template may add."""
 _MIN_TIMED_TOKENS = 16
 _PLAIN_FIELDS = frozenset(
-    {"model", "messages", "cache_salt", "max_tokens", "max_completion_tokens", "seed"}
-    | {"temperature", "top_p", "top_k", "min_p"}
+    {"model", "messages", "cache_salt", "max_tokens", "seed", *Sampling.__struct_fields__}
 )
-"""Other fields, such as `frequency_penalty` and `tools`, add tokens that a recount cannot see."""
+_PENALTY_FIELDS = ("repetition_penalty", "frequency_penalty", "presence_penalty")
+"""A penalty, or a field outside `_PLAIN_FIELDS`, adds tokens that a recount cannot see."""
 
 
 class Answer(msgspec.Struct, frozen=True):
@@ -63,9 +64,16 @@ def get_message_text(message: dict[str, Any]) -> str:
 
 def is_plain_request(request: dict[str, Any]) -> bool:
     """Return whether the token counts of `request` and its answer follow from their texts."""
-    return request.keys() <= _PLAIN_FIELDS and all(
-        len(message) == 2 and isinstance(message.get("content"), str)
-        for message in request["messages"]
+    has_penalty = any(
+        request.get(name) not in (None, getattr(DEFAULT_SAMPLING, name)) for name in _PENALTY_FIELDS
+    )
+    return (
+        not has_penalty
+        and request.keys() <= _PLAIN_FIELDS
+        and all(
+            len(message) == 2 and isinstance(message.get("content"), str)
+            for message in request["messages"]
+        )
     )
 
 
@@ -112,7 +120,7 @@ def find_anomaly(
     if claimed.prompt_tokens > prompt_limit:
         return f"claimed {claimed.prompt_tokens} prompt tokens, expected at most {prompt_limit}"
     limits = []
-    if max_tokens := max(request.get("max_tokens", 0), request.get("max_completion_tokens", 0)):
+    if max_tokens := request.get("max_tokens"):
         limits.append(max_tokens + _SPECIAL_TOKENS)
     if "reasoning" not in (model.capabilities or ()):  # An engine may count unsent reasoning.
         limits.append(_add_tolerance(recount.completion_tokens))
