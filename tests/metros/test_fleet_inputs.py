@@ -31,7 +31,9 @@ def test_each_member_and_request_has_exactly_one_machine(bundle_path):
     bundle = Bundle(bundle_path)
     assignments, metro = bundle.assignments.values(), bundle.plan.metros["denver"]
     member_ids = [member_id for each in assignments for member_id in each.member_ids]
-    assert sorted(member_ids) == sorted([*metro.router_ids, *metro.replica_ids, *bundle.plan.homes])
+    assert sorted(member_ids) == sorted(
+        ["object-store", *metro.router_ids, *metro.replica_ids, *bundle.plan.homes]
+    )
     assert [len(each.replica_ids) for each in assignments] == [1, 1, 1]
     labels = [request.label for each in assignments for request in bundle.read_requests(each)]
     assert len(labels) == len(set(labels)) == bundle.manifest.request_count

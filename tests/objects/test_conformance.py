@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import random
 import time
 import uuid
@@ -11,8 +12,19 @@ from msgspec.structs import replace
 
 from hearthline.objects.atomicity import check_atomicity
 from hearthline.objects.config import ObjectStoreConfig
-from hearthline.objects.interface import MAX_OBJECT_BYTES, ObjectStoreUnavailableError
+from hearthline.objects.interface import (
+    MAX_LIST_COUNT,
+    MAX_OBJECT_BYTES,
+    ObjectStoreUnavailableError,
+)
 from hearthline.objects.stores import open_object_store
+from hearthline.testbed.cluster.layout import ObjectStoreLayout
+from hearthline.testbed.cluster.object_store import prepare_client_config, prepare_server
+from hearthline.testbed.cluster.ports import LOOPBACK_HOST, PortReservations
+from hearthline.testbed.cluster.readiness import wait_for_listeners
+from hearthline.testbed.cluster.state import open_state_directory
+from hearthline.testbed.fake_s3 import serve_fake_s3
+from hearthline.testbed.links import Endpoint
 from hearthline.testbed.simulator.objects import MemoryObjectStore
 from tests.support.s3 import SECRET, run_s3_proxy, run_s3_server, write_credentials
 
@@ -28,10 +40,26 @@ def s3_config(s3_server):
     return replace(s3_server, prefix=f"fleets/{uuid.uuid4().hex}")
 
 
-@pytest.fixture(params=["memory", "sqlite", "s3"])
+@pytest.fixture
+async def fake_s3_config(tmp_path):
+    with open_state_directory(tmp_path) as state, contextlib.closing(PortReservations()) as ports:
+        layout = ObjectStoreLayout(
+            Endpoint(LOOPBACK_HOST), f"{LOOPBACK_HOST}:{ports.reserve_free_port()}"
+        )
+        _, config = prepare_server(state, layout).main.args
+        server = asyncio.create_task(
+            serve_fake_s3(dataclasses.replace(config, delay_range_s=(0, 0)))
+        )
+        await wait_for_listeners([layout.address])
+        yield prepare_client_config(state, layout)
+        server.cancel()
+        await asyncio.wait([server])
+
+
+@pytest.fixture(params=["memory", "sqlite", "s3", "fake_s3"])
 def unopened_store(request, tmp_path):
-    if request.param == "s3":
-        return open_object_store(request.getfixturevalue("s3_config"))
+    if request.param.endswith("s3"):
+        return open_object_store(request.getfixturevalue(f"{request.param}_config"))
     if request.param == "sqlite":
         return open_object_store(ObjectStoreConfig(tmp_path / "objects.sqlite"))
     return MemoryObjectStore()
@@ -85,6 +113,18 @@ async def test_random_calls_agree_with_a_dictionary(store):
                     (n, len(expected[n])) for n in names[:limit]
                 ]
                 assert all(abs(info.modified_at - time.time()) < 180 for info in infos)
+
+
+async def test_listing_continues_beyond_one_page(store):
+    paths = [f"log/{number:04}" for number in range(MAX_LIST_COUNT + 2)]
+    for start in range(0, len(paths), 50):
+        await asyncio.gather(
+            *(store.create_object(path, b"x") for path in paths[start : start + 50])
+        )
+    first = await store.list_objects("log")
+    second = await store.list_objects("log", first[-1].path)
+    assert len(first) == MAX_LIST_COUNT
+    assert [info.path for info in first + second] == paths
 
 
 async def test_empty_and_large_objects_are_written_only_once(store):

@@ -53,6 +53,7 @@ class S3ObjectStore(ObjectStore):
             region=config.region,
             access_key_id=key_id,
             secret_access_key=secret,
+            disable_bulk_delete=True,
             client_options=options,
             retry_config=_RETRY_CONFIG,
         )

@@ -11,6 +11,8 @@ from dataclasses import dataclass
 
 from hearthline.testbed.scenario import Event, GpuClass, Links, Scenario
 
+OBJECT_STORE_ID = "object-store"
+
 
 @dataclass(frozen=True, slots=True)
 class LinkState:
@@ -75,6 +77,10 @@ class Plan:
             if self.scenario.forwarding
         }
 
+    @property
+    def has_object_store_faults(self) -> bool:
+        return any(fault.target_id == OBJECT_STORE_ID for fault in self.faults)
+
     def list_signalled_ids(self) -> set[str | None]:
         """Return the members that a fault signals, and the homes that need their watchdog."""
         faults = (fault for fault in self.faults if fault.event.action in ("kill", "pause"))
@@ -88,7 +94,9 @@ def build_plan(scenario: Scenario) -> Plan:
     }
     faults: list[Fault] = []
     for index, event in enumerate(scenario.events):
-        for metro in scenario.select_metros(event.metro):
+        selected = scenario.select_metros(event.metro)
+        # The fleet has one object store, which counts as a server of the first metro.
+        for metro in selected[:1] if event.role == "object_store" else selected:
             rng = random.Random(f"{scenario.seed}/event/{index}/{metro.name}")
             if event.same_targets:
                 previous = scenario.events[index - 1]
@@ -169,6 +177,8 @@ def _order_candidates(
     match event.role:
         case "journal_leader":
             candidates = [None]
+        case "object_store":
+            candidates = [OBJECT_STORE_ID]
         case "journal":
             candidates = list(metro_plan.replica_ids)
         case "router":

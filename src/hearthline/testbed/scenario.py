@@ -25,13 +25,16 @@ EventAction: TypeAlias = Literal[
     "reclaim", "silence_panel", "degrade_link", "kill", "pause", "drain", "partition", "slow_disk"
 ]
 LINK_EVENT_ACTIONS = ("degrade_link", "partition")
-EventRole: TypeAlias = Literal["node", "agent", "router", "journal", "journal_leader"]
+EventRole: TypeAlias = Literal[
+    "node", "agent", "router", "journal", "journal_leader", "object_store"
+]
 RestartDisk: TypeAlias = Literal["intact", "empty", "old"]
 
 # msgspec 0.23 crashes on a union of a constrained float and a fixed-length tuple.
 _PAIR = msgspec.Meta(min_length=2, max_length=2)
 _SHARE_SUM_TOLERANCE = 0.021
 _ROLE_OF_ACTION = {"reclaim": "node", "silence_panel": "node", "drain": "router"}
+_OBJECT_STORE_ACTIONS = ("kill", "pause", "partition")
 _ACTION_OF_OPTION = {
     "budget_fraction": "reclaim",
     "announce_s": "reclaim",
@@ -130,6 +133,13 @@ class Event(Config, frozen=True):
     def __post_init__(self) -> None:
         if self.action == "slow_disk" and not (self.fsync_ms and self.role.startswith("journal")):
             raise ValueError("'slow_disk' needs `fsync_ms`, and the role of a journal replica")
+        if self.role == "object_store" and (
+            self.action not in _OBJECT_STORE_ACTIONS or self.metro or self.restart_disk
+        ):
+            raise ValueError(
+                f"the role 'object_store' needs an action in {_OBJECT_STORE_ACTIONS}, "
+                "and takes neither `metro` nor `restart_disk`"
+            )
         if self.redraw_targets and not self.every_s:
             raise ValueError("`redraw_targets` needs `every_s`")
         if self.share is not None and self.count is not None:
@@ -326,7 +336,9 @@ class Scenario(Config, frozen=True, kw_only=True):
 
 def count_candidates(metro: Metro, role: EventRole) -> int:
     """Return how many members of `metro` an event with `role` can target."""
-    counts = {"router": metro.routers, "journal": metro.journal_replicas, "journal_leader": 1}
+    if role in ("journal_leader", "object_store"):
+        return 1
+    counts = {"router": metro.routers, "journal": metro.journal_replicas}
     return counts.get(role, metro.nodes)
 
 

@@ -9,7 +9,6 @@ from msgspec.structs import asdict, replace
 
 from hearthline.journal.config import JournalConfig
 from hearthline.node.config import NodeConfig
-from hearthline.objects.config import DEFAULT_SQLITE_NAME, ObjectStoreConfig
 from hearthline.protocol.addresses import split_address
 from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.replica.config import ReplicaConfig, SupervisorConfig
@@ -22,6 +21,7 @@ from hearthline.testbed.cluster.layout import (
     RouterLayout,
     SiteLayout,
 )
+from hearthline.testbed.cluster.object_store import prepare_client_config
 from hearthline.testbed.cluster.settings import ClusterSettings
 from hearthline.testbed.cluster.state import StateDirectory
 from hearthline.testbed.engine_configs import (
@@ -62,7 +62,7 @@ class ConfigBuilder:
             credentials_directory=directory / "credentials",
             journal=journal,
             object_store=self.settings.object_store
-            or ObjectStoreConfig(self.state.path / DEFAULT_SQLITE_NAME),
+            or prepare_client_config(self.state, self.layout.object_store),
             api_address=router.api_address,
             admin_address=router.admin_address,
             link_address=router.link_address,

@@ -27,6 +27,7 @@ _PROCESS_ROLES: dict[TargetRole, tuple[ProcessRole, ...]] = {
     "agent": ("agent",),
     "router": ("router",),
     "journal": ("journal",),
+    "object_store": ("object_store",),
 }
 
 

@@ -18,6 +18,7 @@ from hearthline.testbed.cluster.fork_server import ForkServer
 from hearthline.testbed.cluster.layout import Layout
 from hearthline.testbed.cluster.load_balancers import prepare_load_balancer
 from hearthline.testbed.cluster.managed_engines import wait_for_managed_engines
+from hearthline.testbed.cluster.object_store import prepare_server
 from hearthline.testbed.cluster.ports import PortReservations
 from hearthline.testbed.cluster.processes import ProcessRole, ProcessSpec, ProcessTable
 from hearthline.testbed.cluster.settings import ClusterSettings
@@ -32,7 +33,7 @@ _REAP_INTERVAL_S = 0.1
 # Routers hand their requests over while the journal is still up.
 _STOP_ORDER: tuple[tuple[ProcessRole, ...], ...] = (
     ("router", "agent", "watchdog"),
-    ("engine", "panel", "journal", "load_balancer"),
+    ("engine", "panel", "journal", "load_balancer", "object_store"),
 )
 
 
@@ -171,7 +172,10 @@ async def run_cluster(
     )
 
     def prepare_all(deployment: Deployment) -> Iterable[ProcessSpec]:
-        return (spec for metro in metros.values() for spec in deployment.prepare_metro(metro))
+        if layout.object_store:
+            yield prepare_server(state, layout.object_store)
+        for metro in metros.values():
+            yield from deployment.prepare_metro(metro)
 
     async with run_processes(
         layout, state, settings, prepare_all, waits_for_journals=True

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from typing import TypeAlias
 
 from hearthline.testbed.links import Endpoint
-from hearthline.testbed.plan import Home, MetroPlan, Plan
+from hearthline.testbed.plan import OBJECT_STORE_ID, Home, MetroPlan, Plan
 
 PortAllocator: TypeAlias = Callable[[str, str], int]
 """Returns a port for a member's ID and the name of one of its services."""
@@ -69,10 +69,18 @@ class MetroLayout:
 
 
 @dataclass(frozen=True, slots=True)
+class ObjectStoreLayout:
+    endpoint: Endpoint
+    address: str
+
+
+@dataclass(frozen=True, slots=True)
 class Layout:
     plan: Plan
     metros: dict[str, MetroLayout]
     homes: dict[str, HomeLayout]
+    object_store: ObjectStoreLayout | None
+    """None if the routers share an SQLite file, which needs no process."""
 
     @property
     def routers(self) -> list[RouterLayout]:
@@ -80,7 +88,11 @@ class Layout:
 
 
 def build_layout(
-    plan: Plan, get_endpoint: Callable[[str], Endpoint], allocate_port: PortAllocator
+    plan: Plan,
+    get_endpoint: Callable[[str], Endpoint],
+    allocate_port: PortAllocator,
+    *,
+    is_distributed: bool = False,
 ) -> Layout:
     def allocate_addresses(member_id: str, services: Iterable[str]) -> tuple[str, ...]:
         host = get_endpoint(member_id).host
@@ -113,6 +125,10 @@ def build_layout(
                 tuple(build_home(home, panel_address) for home in homes),
             )
 
+    object_store = None
+    if is_distributed or plan.has_object_store_faults:
+        (address,) = allocate_addresses(OBJECT_STORE_ID, ["s3"])
+        object_store = ObjectStoreLayout(get_endpoint(OBJECT_STORE_ID), address)
     metros = {
         name: MetroLayout(
             metro,
@@ -123,4 +139,4 @@ def build_layout(
         for name, metro in plan.metros.items()
     }
     homes = {home.home.node_id: home for metro in metros.values() for home in metro.homes}
-    return Layout(plan, metros, homes)
+    return Layout(plan, metros, homes, object_store)

@@ -4,21 +4,22 @@ from contextlib import AbstractContextManager
 
 from hearthline.config import ConfigError
 from hearthline.testbed.links import Backend, LinkProfile, Links, MetroTopology, open_links
-from hearthline.testbed.plan import LinkState, MetroPlan, Plan
+from hearthline.testbed.plan import OBJECT_STORE_ID, LinkState, MetroPlan, Plan
 from hearthline.testbed.scenario import LINK_EVENT_ACTIONS
 
 
 def open_plan_links(plan: Plan, backend: Backend | None) -> AbstractContextManager[Links]:
     """Enter the result before any thread starts. Events that `backend` cannot apply are errors."""
     check_link_events(plan, backend)
+    store_ids = [OBJECT_STORE_ID] * plan.has_object_store_faults
     metros = [
         MetroTopology(
             homes={home.node_id: convert_link(home.link) for home in metro.homes},
-            servers=[*metro.router_ids, *metro.replica_ids],
+            servers=[*metro.router_ids, *metro.replica_ids, *([] if index else store_ids)],
             shaped_servers=_list_degraded_servers(plan, metro),
             backbone_rtt_ms=plan.scenario.get_backbone_rtts_ms()[metro.name],
         )
-        for metro in plan.metros.values()
+        for index, metro in enumerate(plan.metros.values())
     ]
     return open_links(backend, metros)
 

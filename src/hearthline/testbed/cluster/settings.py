@@ -14,7 +14,7 @@ JournalKind: TypeAlias = Literal["sqlite", "etcd"]
 class ClusterSettings:
     journal: JournalKind = "sqlite"
     object_store: ObjectStoreConfig | None = None
-    """The default is an SQLite file in the state directory."""
+    """An external store, instead of the cluster's own."""
     policy: str = "hearthline"
     tenant_count: int = 2
     homes_per_process: int = 1

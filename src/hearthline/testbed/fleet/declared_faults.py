@@ -8,6 +8,7 @@ import msgspec
 from hearthline.config import Config
 from hearthline.testbed.fleet.machines import Assignment, find_assignment
 from hearthline.testbed.history import FaultRecord, LinkAction, ProcessAction, TargetRole
+from hearthline.testbed.plan import OBJECT_STORE_ID
 from hearthline.testbed.scenario import NonNegative
 
 _ACTIONS: dict[str, tuple[ProcessAction | LinkAction, ProcessAction | LinkAction]] = {
@@ -48,4 +49,6 @@ def convert_faults(
 def _list_members(assignment: Assignment) -> Iterator[tuple[TargetRole, str]]:
     yield from (("router", router_id) for router_id in assignment.router_ids)
     yield from (("journal", replica_id) for replica_id in assignment.replica_ids)
+    if assignment.has_object_store:
+        yield "object_store", OBJECT_STORE_ID
     yield from (("node", home.node_id) for home in assignment.homes)

@@ -8,10 +8,10 @@ from typing import Annotated, Literal, TypeAlias, get_args
 import msgspec
 
 from hearthline.config import Config, ConfigError, Name
-from hearthline.testbed.plan import Fault, Home, Plan
+from hearthline.testbed.plan import OBJECT_STORE_ID, Fault, Home, Plan
 from hearthline.testbed.scenario import LINK_EVENT_ACTIONS
 
-MachineRole: TypeAlias = Literal["router", "journal", "homes", "load"]
+MachineRole: TypeAlias = Literal["router", "journal", "homes", "load", "object_store"]
 
 
 class Machine(Config, frozen=True):
@@ -39,10 +39,12 @@ class Assignment:
     """This machine creates the metro's journal, and records when the metro is ready."""
     target_router_ids: Sequence[str]
     """Its own routers if all of the metro's machines with either role have routers and load."""
+    has_object_store: bool
 
     @property
     def member_ids(self) -> list[str]:
-        return [*self.router_ids, *self.replica_ids, *(home.node_id for home in self.homes)]
+        server_ids = *self.router_ids, *self.replica_ids, *[OBJECT_STORE_ID] * self.has_object_store
+        return [*server_ids, *(home.node_id for home in self.homes)]
 
 
 def assign_machines(plan: Plan, machines: Sequence[Machine]) -> dict[str, Assignment]:
@@ -50,6 +52,10 @@ def assign_machines(plan: Plan, machines: Sequence[Machine]) -> dict[str, Assign
     _check_machines(plan, machines)
     for fault in plan.faults:
         _check_fault(plan, fault)
+
+    store_machine = next(
+        each for role in ("object_store", "router") for each in machines if role in each.roles
+    )
 
     def get_slice(machine: Machine, role: MachineRole) -> slice:
         peers = _select_machines(machines, machine.metro, role)
@@ -69,6 +75,7 @@ def assign_machines(plan: Plan, machines: Sequence[Machine]) -> dict[str, Assign
             get_slice(machine, "load"),
             has_first_replica=metro.replica_ids[0] in replica_ids,
             target_router_ids=router_ids if is_load_local and router_ids else metro.router_ids,
+            has_object_store=machine == store_machine,
         )
 
     return {machine.address: assign_machine(machine) for machine in machines}
@@ -99,6 +106,7 @@ def _check_machines(plan: Plan, machines: Sequence[Machine]) -> None:
             # Replicas that share a machine would lose their power together.
             required_count = {
                 "journal": len(metro.replica_ids),
+                "object_store": 0,
                 "homes": int(bool(metro.homes)),
                 "load": int(plan.scenario.has_traffic(name)),
             }.get(role, 1)

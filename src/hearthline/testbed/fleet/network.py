@@ -55,7 +55,10 @@ def open_machine_network(
             endpoints |= dict.fromkeys(own.member_ids, server_endpoint)
             endpoints |= {node_id: links.get_endpoint(node_id) for node_id in homes.homes}
         allocate_port = create_sequential_allocator(endpoints.__getitem__)
-        yield build_layout(bundle.plan, endpoints.__getitem__, allocate_port), links
+        yield (
+            build_layout(bundle.plan, endpoints.__getitem__, allocate_port, is_distributed=True),
+            links,
+        )
 
 
 def _resolve_address(address: str) -> str:

@@ -12,6 +12,7 @@ import os
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 import click
@@ -26,6 +27,7 @@ from hearthline.testbed.cluster.deployment import Deployment
 from hearthline.testbed.cluster.injector import ClusterInjector
 from hearthline.testbed.cluster.launcher import Cluster, run_processes
 from hearthline.testbed.cluster.layout import Layout
+from hearthline.testbed.cluster.object_store import prepare_server
 from hearthline.testbed.cluster.processes import ProcessSpec
 from hearthline.testbed.cluster.settings import ClusterSettings
 from hearthline.testbed.cluster.state import StateDirectory, open_state_directory
@@ -110,7 +112,9 @@ class _Machine:
             homes_per_process=self._run.homes_per_process,
         )
         async with (
-            run_processes(self._layout, state, settings, self._prepare_specs) as cluster,
+            run_processes(
+                self._layout, state, settings, partial(self._prepare_specs, state)
+            ) as cluster,
             asyncio.TaskGroup() as group,
         ):
             click.echo(f"Started {len(cluster.specs)} processes", err=True)
@@ -123,8 +127,12 @@ class _Machine:
     def _get_elapsed_s(self) -> float:
         return time.time() - self._run.started_at
 
-    def _prepare_specs(self, deployment: Deployment) -> Iterator[ProcessSpec]:
+    def _prepare_specs(
+        self, state: StateDirectory, deployment: Deployment
+    ) -> Iterator[ProcessSpec]:
         metro, member_ids = self._metro, set(self._own.member_ids)
+        if self._own.has_object_store and self._layout.object_store:
+            yield prepare_server(state, self._layout.object_store)
         for replica in metro.replicas:
             if replica.replica_id in member_ids:
                 yield deployment.prepare_replica(metro, replica)

@@ -105,7 +105,7 @@ class _Observer:
     def measure_response(self, event: Event, faults: Sequence[_AppliedFault]) -> dict[str, Any]:
         if event.role == "router":
             return self._measure_takeover(faults)
-        if event.role in ("journal", "journal_leader"):
+        if event.role in ("journal", "journal_leader", "object_store"):
             return self._measure_refusals(faults)
         figures = self._measure_use(event, faults)
         if event.action in ("reclaim", "silence_panel"):

@@ -13,7 +13,7 @@ from hearthline.store.interface import Transaction
 from hearthline.testbed.history import FaultRecord, History, RequestRecord, TargetRole
 from hearthline.testbed.load.client import RetryingClient
 from hearthline.testbed.peers.sparrow import PLACERS
-from hearthline.testbed.plan import LinkState, MetroPlan, Plan
+from hearthline.testbed.plan import OBJECT_STORE_ID, LinkState, MetroPlan, Plan
 from hearthline.testbed.scenario import RestartDisk
 from hearthline.testbed.simulator.api import RouterTransport
 from hearthline.testbed.simulator.configs import (
@@ -57,6 +57,7 @@ class SimulatedCluster:
         self._replicas: dict[str, Replica] = {}
         self._programs: dict[tuple[TargetRole, str], list[Program]] = {}
         self.object_service = SimulatedObjectService(self.scheduler)
+        self.hosts[OBJECT_STORE_ID] = self.object_service.host
         for metro in plan.metros.values():
             self._add_homes(metro)
             self._add_journal(metro)
@@ -105,12 +106,12 @@ class SimulatedCluster:
         raise NotImplementedError("the simulator has no disks")
 
     async def kill(self, role: TargetRole, target_id: str) -> None:
-        if role == "journal":
-            self._replicas[target_id].state = ProcessState.DEAD
+        self._set_service_state(role, target_id, ProcessState.DEAD)
         for program in self._select_programs("kill", role, target_id):
             program.kill()
 
     async def restart(self, role: TargetRole, target_id: str, disk: RestartDisk) -> None:
+        self._set_service_state(role, target_id, ProcessState.RUNNING)
         if role == "journal":
             self._replicas[target_id].restart(has_intact_disk=disk == "intact")
         for program in self._select_programs("restart", role, target_id):
@@ -124,19 +125,24 @@ class SimulatedCluster:
                 program.drain()
 
     async def pause(self, role: TargetRole, target_id: str) -> None:
-        if role == "journal":
-            self._replicas[target_id].state = ProcessState.PAUSED
+        self._set_service_state(role, target_id, ProcessState.PAUSED)
         for program in self._select_programs("pause", role, target_id):
             program.pause()
 
     async def resume(self, role: TargetRole, target_id: str) -> None:
-        if role == "journal":
-            self._replicas[target_id].state = ProcessState.RUNNING
+        self._set_service_state(role, target_id, ProcessState.RUNNING)
         for program in self._select_programs("resume", role, target_id):
             program.resume()
 
     async def save_disk(self, role: TargetRole, target_id: str) -> None:
         """The journal model treats an old disk like an empty one."""
+
+    def _set_service_state(self, role: TargetRole, target_id: str, state: ProcessState) -> None:
+        """Apply a fault to a member that is a model, and so has no program."""
+        if role == "journal":
+            self._replicas[target_id].state = state
+        elif role == "object_store":
+            self.object_service.state = state
 
     def _select_programs(self, action: str, role: TargetRole, target_id: str) -> list[Program]:
         _logger.info("%s %s %s", action, role, target_id)

@@ -16,6 +16,7 @@ from hearthline.objects.interface import (
     StoredObject,
 )
 from hearthline.objects.limits import CALL_TIMEOUT_S
+from hearthline.testbed.plan import OBJECT_STORE_ID
 from hearthline.testbed.simulator.network import Host
 from hearthline.testbed.simulator.scheduler import Process, ProcessState, Scheduler
 
@@ -87,11 +88,12 @@ class SimulatedObjectService:
     """The fleet's one store."""
 
     def __init__(self, scheduler: Scheduler) -> None:
-        self.process = Process(scheduler, "object-store")
+        self.process = Process(scheduler, OBJECT_STORE_ID)
         self.state = ProcessState.RUNNING
         """A dead service refuses calls at once, and a paused one lets them time out."""
         self.database = ObjectDatabase(self.process.runtime.get_wall_time)
         self.database.write_object(IDENTITY_PATH, b"simulated", None)  # The store is not new.
+        self.host = Host(OBJECT_STORE_ID, metro="")
         self.delay_range_s = (0.02, 0.15)
         self.fault_probability = 0.0
         """Share of calls that fail. Half of them are applied, up to `_MAX_WRITE_DELAY_S` later."""
@@ -111,7 +113,8 @@ class SimulatedObjectStore(MemoryObjectStore):
     async def _run_call(self, operation: str, path: str, apply: Callable[[], _T]) -> _T:
         service, rng = self._service, self._service.process.runtime.rng
         delay_s = rng.uniform(*service.delay_range_s) / 2
-        is_silent = service.state is ProcessState.PAUSED or self._host.is_partitioned
+        is_partitioned = self._host.is_partitioned or service.host.is_partitioned
+        is_silent = is_partitioned or service.state is ProcessState.PAUSED
         if is_silent or service.state is ProcessState.DEAD:
             await asyncio.sleep(CALL_TIMEOUT_S if is_silent else delay_s)
             raise ObjectStoreUnavailableError(f"the call for {path} has no answer")

@@ -1,0 +1,123 @@
+"""An S3 server with only the calls that routers make, for runs that need the store as a process.
+
+It keeps one bucket in an embedded store, so its writes are atomic and survive a power loss. It
+compares a request's key ID, which only TLS keeps secret, and ignores the signature.
+"""
+
+import asyncio
+import contextlib
+import datetime
+import email.utils
+import hmac
+import random
+import re
+import ssl
+from dataclasses import dataclass
+from http import HTTPStatus
+from pathlib import Path
+from xml.sax.saxutils import escape
+
+from aiohttp import web
+
+from hearthline.objects.interface import (
+    MAX_LIST_COUNT,
+    MAX_OBJECT_BYTES,
+    ObjectStore,
+    StoredObject,
+)
+from hearthline.objects.sqlite import SqliteObjectStore
+from hearthline.protocol.addresses import split_address
+
+BUCKET = "hearthline"
+TYPICAL_DELAY_RANGE_S = (0.02, 0.15)
+
+
+@dataclass(frozen=True, slots=True)
+class FakeS3Config:
+    address: str
+    certificate_path: Path
+    """The PEM certificate and its key."""
+    key_id: str
+    sqlite_path: Path
+    delay_range_s: tuple[float, float] = TYPICAL_DELAY_RANGE_S
+
+
+async def serve_fake_s3(config: FakeS3Config) -> None:
+    """Serve until cancelled."""
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    context.load_cert_chain(config.certificate_path)
+    async with contextlib.AsyncExitStack() as stack:
+        store = SqliteObjectStore(config.sqlite_path)
+        stack.push_async_callback(store.close)
+        application = web.Application(client_max_size=MAX_OBJECT_BYTES + 1)
+        application.router.add_route(
+            "*", f"/{BUCKET}{{path:.*}}", _Bucket(config, store).handle_request
+        )
+        runner = web.AppRunner(application, access_log=None, shutdown_timeout=1)
+        await runner.setup()
+        stack.push_async_callback(runner.cleanup)
+        await web.TCPSite(runner, *split_address(config.address), ssl_context=context).start()
+        await asyncio.Event().wait()
+
+
+class _Bucket:
+    def __init__(self, config: FakeS3Config, store: ObjectStore) -> None:
+        self._config = config
+        self._store = store
+
+    async def handle_request(self, request: web.Request) -> web.Response:
+        match = re.search(r"Credential=(\w*)", request.headers.get("Authorization", ""), re.ASCII)
+        if not (match and hmac.compare_digest(match[1], self._config.key_id)):
+            return _create_error(HTTPStatus.FORBIDDEN, "InvalidAccessKeyId")
+        await asyncio.sleep(random.uniform(*self._config.delay_range_s))
+        match request.method, request.match_info["path"].lstrip("/"):
+            case "GET", "":
+                return await self._list_objects(request)
+            case "GET", path:
+                return await self._get_object(request, path)
+            case "PUT", path:
+                return await self._write_object(request, path)
+            case "DELETE", path:
+                await self._store.delete_object(path)
+                return web.Response(status=HTTPStatus.NO_CONTENT)
+        return _create_error(HTTPStatus.NOT_IMPLEMENTED, "NotImplemented")
+
+    async def _get_object(self, request: web.Request, path: str) -> web.Response:
+        if not (stored := await self._store.get_object(path)):
+            return _create_error(HTTPStatus.NOT_FOUND, "NoSuchKey")
+        headers, start = _build_headers(stored), request.http_range.start
+        if start is None:
+            return web.Response(body=stored.data, headers=headers)
+        if not (data := stored.data[request.http_range]):
+            return _create_error(HTTPStatus.REQUESTED_RANGE_NOT_SATISFIABLE, "InvalidRange")
+        headers["Content-Range"] = f"bytes {start}-{start + len(data) - 1}/{len(stored.data)}"
+        return web.Response(status=HTTPStatus.PARTIAL_CONTENT, body=data, headers=headers)
+
+    async def _write_object(self, request: web.Request, path: str) -> web.Response:
+        version = request.headers.get("If-Match")
+        if not await self._store.write_object(path, await request.read(), version):
+            return _create_error(HTTPStatus.PRECONDITION_FAILED, "PreconditionFailed")
+        return web.Response(headers={"ETag": "unused"})
+
+    async def _list_objects(self, request: web.Request) -> web.Response:
+        query = request.query
+        after = query.get("continuation-token") or query.get("start-after", "")
+        infos = await self._store.list_objects(query["prefix"].rstrip("/"), after)
+        elements = [
+            f"<Contents><Key>{escape(info.path)}</Key><Size>{info.size_bytes}</Size><LastModified>"
+            f"{datetime.datetime.fromtimestamp(info.modified_at, datetime.UTC).isoformat()}"
+            "</LastModified></Contents>"
+            for info in infos
+        ]
+        if len(infos) == MAX_LIST_COUNT:
+            token = escape(infos[-1].path)
+            elements.append(f"<NextContinuationToken>{token}</NextContinuationToken>")
+        return web.Response(text=f"<ListBucketResult>{''.join(elements)}</ListBucketResult>")
+
+
+def _build_headers(stored: StoredObject) -> dict[str, str]:
+    return {"ETag": stored.version, "Last-Modified": email.utils.formatdate(usegmt=True)}
+
+
+def _create_error(status: HTTPStatus, code: str) -> web.Response:
+    return web.Response(status=status, text=f"<Error><Code>{code}</Code></Error>")
