@@ -7,6 +7,7 @@ from unittest import mock
 import pytest
 
 from hearthline.node.directory_file import load_directories, save_directories
+from hearthline.protocol.capabilities import Capability
 from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.messages import Directory, Hello, Welcome
 from hearthline.runtime import Runtime
@@ -189,3 +190,14 @@ async def test_restarted_agent_dials_its_neighbours_while_its_metro_is_down(tmp_
     for each in (home, successor):
         await each.agent.stop()
     await runtime.cancel_tasks()
+
+
+@with_home()
+async def test_routers_learn_of_changed_capabilities_at_once_and_on_a_new_link(home):
+    home.engine.capabilities = frozenset({Capability.TOOLS, Capability.STOP})
+    home.engine.set_health(True)
+    assert home.router.received[-1].capabilities == (("stop", "tools"),)
+    home.router.close()
+    await sleep(3)
+    hellos = [message for message in home.router.received if type(message) is Hello]
+    assert hellos[-1].capabilities == (("stop", "tools"),) != hellos[0].capabilities

@@ -11,6 +11,7 @@ from hearthline.node.agent import Agent
 from hearthline.node.config import EngineConfig, NodeConfig
 from hearthline.node.engine_record import EngineRecord
 from hearthline.node.tracked_engine import TrackedEngine
+from hearthline.protocol.capabilities import Capability
 from hearthline.protocol.framing import FrameDecoder, encode_frame
 from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.messages import Grant, Ping, Pull, Reserve, Stopped
@@ -101,6 +102,10 @@ class ScriptedEngine:
         self.calls: list[ScriptedCall] = []
         self.cancel_delay_s: float | None = 0.01
         """None ignores cancels."""
+        self.capabilities = frozenset(Capability)
+
+    def get_capabilities(self):
+        return self.capabilities
 
     def start_call(self, body: bytes, listener) -> ScriptedCall:
         self.calls.append(ScriptedCall(self, listener))

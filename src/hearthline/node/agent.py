@@ -38,6 +38,7 @@ from hearthline.protocol.messages import (
     Cancel,
     Confirm,
     Decline,
+    GpuCapabilities,
     GpuInfo,
     GpuState,
     Grant,
@@ -95,6 +96,7 @@ class Agent:
         self._tasks: list[asyncio.Task[None]] = []
         self._budget_watts = 0.0
         self._reported_slots = [0] * len(engines)
+        self._capabilities = self._read_capabilities()
         self._ping_states: list[GpuState] = []
         self._ping_states_expire_at = -math.inf
         self._timer: asyncio.TimerHandle | None = None
@@ -163,6 +165,7 @@ class Agent:
                 states,
                 release=get_release(),
                 instance_id=self._instance_id,
+                capabilities=self._capabilities,
             )
         )
 
@@ -273,7 +276,15 @@ class Agent:
                 link.send(Report(0, self.ledger.get_states(now)))
         self._publish_changes(now)
 
+    def _read_capabilities(self) -> GpuCapabilities:
+        reports = (engine.get_capabilities() for engine in self._engines)
+        return tuple(None if names is None else tuple(sorted(names)) for names in reports)
+
     def _handle_health(self, gpu: Gpu, is_healthy: bool) -> None:
+        if (capabilities := self._read_capabilities()) != self._capabilities:
+            self._capabilities = capabilities
+            states = self.ledger.get_states(self._runtime.get_time())
+            self.links.broadcast_message(Report(0, states, capabilities=capabilities))
         if is_healthy != gpu.is_healthy and not self._is_stopping:
             gpu.is_healthy = is_healthy
             gpu.cache.clear_prefixes()  # The engine has probably restarted.

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from typing import Any, NamedTuple, Protocol, TypeAlias
 
 from hearthline.node.config import EngineConfig
+from hearthline.protocol.capabilities import Capability
 from hearthline.protocol.messages import StopReason
 
 JsonObject: TypeAlias = dict[str, Any]
@@ -103,6 +104,12 @@ class Gauge(Protocol):
 class Engine(Protocol):
     def start_call(self, body: bytes, listener: EngineListener) -> EngineCall:
         """Start one generation for `Grant.body`. Never calls `listener` before it returns."""
+
+    def get_capabilities(self) -> frozenset[Capability] | None:
+        """Return what the engine serves exactly, or None until it has first been identified.
+
+        The agent reads this after each report of `watch_health`.
+        """
 
     def defer_until_checked(self, callback: Callable[[], None]) -> bool:
         """Call `callback` once an immediate health check has ended, or return False instead."""

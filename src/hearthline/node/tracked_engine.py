@@ -26,6 +26,7 @@ class TrackedEngine:
     ) -> None:
         self.calls = CallTable(engine, record, gauge, runtime)
         self.defer_until_checked = engine.defer_until_checked
+        self.get_capabilities = engine.get_capabilities
         self._engine = engine
         self._record = record
         self._runtime = runtime

@@ -125,6 +125,16 @@ class GpuState(Fields, frozen=True):
 
 
 _GpuStates = Annotated[list[GpuState], msgspec.Meta(max_length=MAX_GPU_COUNT)]
+_CapabilityNames = Annotated[
+    tuple[Annotated[str, msgspec.Meta(max_length=40)], ...], msgspec.Meta(max_length=128)
+]
+GpuCapabilities: TypeAlias = Annotated[
+    tuple[_CapabilityNames | None, ...], msgspec.Meta(max_length=MAX_GPU_COUNT)
+]
+"""For each GPU: its `Capability` names, or None until the agent has identified its engine.
+
+A router ignores the names that it does not know.
+"""
 
 
 class Prefix(Fields, frozen=True):
@@ -198,6 +208,8 @@ class Hello(Fields, frozen=True, tag=1):
     """The agent's version."""
     instance_id: Annotated[bytes, msgspec.Meta(max_length=16)] = b""
     """Random for each start of the agent. It tells a redial from a second machine with this ID."""
+    capabilities: GpuCapabilities = ()
+    """Empty from release 0.8.0."""
 
 
 class Welcome(Fields, frozen=True, tag=2):
@@ -272,6 +284,8 @@ class Report(Fields, frozen=True, tag=6):
         tuple[_RequestId, ...], msgspec.Meta(max_length=MAX_UNCLAIMED_COUNT)
     ] = ()
     """The requests of running attempts whose router is gone or silent. The receiver adopts them."""
+    capabilities: GpuCapabilities = ()
+    """Unless empty, it replaces `Hello.capabilities`."""
 
 
 class Reserve(Fields, frozen=True, tag=7):

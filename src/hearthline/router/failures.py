@@ -1,6 +1,6 @@
 """The errors that the request lifecycle reports to clients."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
@@ -9,12 +9,12 @@ from hearthline.protocol.events import MAX_OUTPUT_BYTES
 
 _RETRY_AFTER_S = 0.8
 
+UNSUPPORTED_CODE = "unsupported_parameter"
+
 INVALID_API_KEY = Failure(401, "invalid_api_key", "The API key is unknown or was revoked.")
 NOT_FOUND = Failure(404, "request_not_found", "No request of this tenant has this ID.")
 DELETED = Failure(410, "request_deleted", "The request was deleted.")
-EXPIRED = Failure(
-    410, "request_expired", "The request is past the retention period, or was lost in a restore."
-)
+EXPIRED = Failure(410, "request_expired", "The request is past the retention period.")
 PENDING = Failure(409, "request_pending", "The request is not finished. Fetch it again.")
 KEY_REUSED = Failure(
     422, "idempotency_key_reused", "The Idempotency-Key was already used with another body."
@@ -135,6 +135,15 @@ def describe_unknown_model(model: str, known_models: list[str]) -> Failure:
 
 def describe_context_overflow(message: str) -> Failure:
     return Failure(400, "context_length_exceeded", message, "messages")
+
+
+def describe_missing_capabilities(model: str, names: Sequence[str], param: str) -> Failure:
+    listing = " together with ".join(f"`{name}`" for name in names)
+    message = (
+        f"This value of `{param}` is not supported. "
+        f"No home of the model {model!r} has the capability {listing}."
+    )
+    return Failure(400, UNSUPPORTED_CODE, message, param)
 
 
 def describe_invalid_output(message: str) -> Failure:

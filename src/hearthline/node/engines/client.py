@@ -14,6 +14,7 @@ from hearthline.node.engines.health import HealthMonitor
 from hearthline.node.engines.image_sizes import check_image_sizes
 from hearthline.node.interfaces import EngineCall, EngineListener, HealthHandler, JsonObject
 from hearthline.node.time_budget import HIDDEN_WORK_TIMEOUT_S, STOP_TIMEOUT_S
+from hearthline.protocol.capabilities import CAPABILITIES_OF_0_8_0, Capability
 from hearthline.protocol.engine_request import compute_logprob_token_limit, decode_granted_request
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.messages import MAX_TOOL_SILENCE_S, StopReason
@@ -347,6 +348,9 @@ class HttpEngine:
                 self._abort_call(call, EngineError(message))
 
         self._runtime.spawn_task(wait_for_probe())
+
+    def get_capabilities(self) -> frozenset[Capability] | None:
+        return CAPABILITIES_OF_0_8_0
 
     def defer_until_checked(self, callback: Callable[[], None]) -> bool:
         return self.health.defer_until_checked(callback)

@@ -14,6 +14,7 @@ from typing import Any, TypeAlias
 import msgspec
 
 from hearthline.node.interfaces import EngineListener
+from hearthline.protocol.capabilities import Capability
 from hearthline.protocol.messages import StopReason
 from hearthline.testbed.fake_engine.completions import (
     ChatRequest,
@@ -107,6 +108,7 @@ class SimulatedEngine(Program):
         token_interval_s: float,
     ) -> None:
         self.config = config
+        self.capabilities: frozenset[Capability] | None = frozenset(Capability)
         self.records: list[EngineRun] = []
         self.outputs: dict[Run, _Output] = {}
         self.state_observers: dict[Callable[[], None], None] = {}
@@ -274,6 +276,9 @@ class EngineClient:
         call = EngineConnection(self._engine, self._process, listener, deliveries)
         call.start(body)
         return call
+
+    def get_capabilities(self) -> frozenset[Capability] | None:
+        return self._engine.capabilities
 
     def defer_until_checked(self, callback: Callable[[], None]) -> bool:
         """A running engine answers in no time."""

@@ -1,0 +1,129 @@
+"""What a request needs beyond plain text chat, and so what a GPU must report to be given it."""
+
+import enum
+from collections.abc import Iterator
+from typing import Any
+
+import msgspec
+
+
+class Capability(enum.StrEnum):
+    """A part of the API that an engine can serve exactly. The values are sent on links."""
+
+    TOOLS = enum.auto()
+    TOOL_HISTORY = enum.auto()
+    """Earlier tool calls or their results among the messages."""
+    STRUCTURED_OUTPUT = enum.auto()
+    TOOLS_WITH_FORMAT = enum.auto()
+    """`tools` together with a `response_format`."""
+    LOGPROBS = enum.auto()
+    REASONING = enum.auto()
+    IMAGE = enum.auto()
+    AUDIO = enum.auto()
+    VIDEO = enum.auto()
+    ASSISTANT_PREFILL = enum.auto()
+    """The answer continues the last message."""
+    STOP = enum.auto()
+    LOGIT_BIAS = enum.auto()
+    MIN_TOKENS = enum.auto()
+    IGNORE_EOS = enum.auto()
+    TYPICAL_P = enum.auto()
+    PENALTIES = enum.auto()
+
+
+CAPABILITIES_OF_0_8_0 = frozenset(
+    {
+        *(Capability.TOOLS, Capability.TOOL_HISTORY, Capability.STRUCTURED_OUTPUT),
+        *(Capability.LOGPROBS, Capability.REASONING),
+        *(Capability.IMAGE, Capability.AUDIO, Capability.VIDEO),
+        *(Capability.STOP, Capability.LOGIT_BIAS, Capability.MIN_TOKENS),
+        *(Capability.IGNORE_EOS, Capability.TYPICAL_P, Capability.PENALTIES),
+    }
+)
+"""Assumed for an agent of that release, which reports none."""
+
+_PART_CAPABILITIES = {
+    "image_url": Capability.IMAGE,
+    "audio_url": Capability.AUDIO,
+    "input_audio": Capability.AUDIO,
+    "video_url": Capability.VIDEO,
+}
+_FIELD_CAPABILITIES: dict[str, tuple[Capability, tuple[object, ...]]] = {
+    "logprobs": (Capability.LOGPROBS, (False,)),
+    "reasoning_effort": (Capability.REASONING, ("none",)),
+    "continue_final_message": (Capability.ASSISTANT_PREFILL, (False,)),
+    "stop": (Capability.STOP, ("", [])),
+    "logit_bias": (Capability.LOGIT_BIAS, ({},)),
+    "min_tokens": (Capability.MIN_TOKENS, (0,)),
+    "ignore_eos": (Capability.IGNORE_EOS, (False,)),
+    "typical_p": (Capability.TYPICAL_P, (1,)),
+    "frequency_penalty": (Capability.PENALTIES, (0,)),
+    "presence_penalty": (Capability.PENALTIES, (0,)),
+    "repetition_penalty": (Capability.PENALTIES, (1,)),
+    "repeat_penalty": (Capability.PENALTIES, (1,)),
+}
+"""By field: the capability that it needs, and the values with which it needs none."""
+
+
+class PromptFeatures(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
+    """The facts about a request that routers need after parsing it. The journal stores them."""
+
+    capabilities: tuple[Capability, ...] = ()
+    capability_fields: tuple[str, ...] = ()
+    """For each of `capabilities`, the first field that needs it."""
+    has_tools: bool = False
+    """An engine may buffer a tool call, and so be silent for long."""
+    media_count: int = 0
+    max_tokens: int = 0
+    """0 if the request sets no limit."""
+    top_logprobs: int = 0
+
+    @property
+    def has_response_format(self) -> bool:
+        return Capability.STRUCTURED_OUTPUT in self.capabilities
+
+    def limit_tokens(self, token_count: int) -> int:
+        return min(token_count, self.max_tokens or token_count)
+
+    def get_field(self, capability: Capability) -> str:
+        return self.capability_fields[self.capabilities.index(capability)]
+
+
+def extract_features(request: dict[str, Any]) -> PromptFeatures:
+    """Describe `request`, a result of `rebuild_request`."""
+    fields: dict[Capability, str] = {}
+    media_count = 0
+    for capability, field in list_required_capabilities(request):
+        fields.setdefault(capability, field)
+        media_count += capability in _PART_CAPABILITIES.values()
+    return PromptFeatures(
+        tuple(fields),
+        tuple(fields.values()),
+        bool(request.get("tools")),
+        media_count,
+        max(request.get("max_tokens") or 0, request.get("max_completion_tokens") or 0),
+        request.get("top_logprobs") or 0,
+    )
+
+
+def list_required_capabilities(request: dict[str, Any]) -> Iterator[tuple[Capability, str]]:
+    """Yield each capability that a rebuilt `request` needs, with each field that needs it."""
+    if may_call_tools := request.get("tools") and request.get("tool_choice") != "none":
+        yield Capability.TOOLS, "tools"
+    if "response_format" in request and request["response_format"]["type"] != "text":
+        yield Capability.STRUCTURED_OUTPUT, "response_format"
+        if may_call_tools:
+            yield Capability.TOOLS_WITH_FORMAT, "response_format"
+    for name, value in request.items():
+        if (entry := _FIELD_CAPABILITIES.get(name)) and value not in entry[1]:
+            yield entry[0], name
+    for value in request.get("chat_template_kwargs", {}).values():
+        if value not in (False, "none"):
+            yield Capability.REASONING, "chat_template_kwargs"
+    for index, message in enumerate(request["messages"]):
+        if message["role"] == "tool" or message.get("tool_calls"):
+            yield Capability.TOOL_HISTORY, f"messages[{index}]"
+        if isinstance(parts := message.get("content"), list):
+            for part in parts:
+                if capability := _PART_CAPABILITIES.get(part["type"]):
+                    yield capability, f"messages[{index}].content"
