@@ -8,10 +8,8 @@
 
 **Cause:** A TLS transport passes a write of any size to its underlying transport, whose buffer `get_write_buffer_size` omits.
 
-**Fix:** A reply is written in slices of 16 KiB, each after the buffer has drained, and a reset during the last wait is no delivery. Up to about 150 KiB still count as written in that buffer, like the bytes in the kernel's.
+**Fix:** The router counts only the bytes that the client's TCP has acknowledged, and runs TLS itself on the plain transport. See [acknowledged-delivery.md](../acknowledged-delivery.md).
 
-**Test:** `tests/api/test_tls_deliveries.py::test_large_reply_that_the_client_does_not_read_is_no_delivery`
-
-**Cost:** One write for each slice.
+**Test:** `tests/api/test_acknowledgements.py::test_reply_that_the_client_does_not_read_is_no_delivery`
 
 **Failed attempts:** Slices alone passed the test, but not the tester's script. uvloop's TLS transport pauses only at 512 KiB, and a reset empties its buffer as if it had been sent.

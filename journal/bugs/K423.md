@@ -8,10 +8,8 @@
 
 **Cause:** The fix of [K9](K9.md) relied on `is_closing`, which a TLS transport reports late.
 
-**Fix:** The end of each response first checks the socket's TCP state.
+**Fix:** The router counts only the bytes that the client's TCP has acknowledged, and runs TLS itself on the plain transport. See [acknowledged-delivery.md](../acknowledged-delivery.md).
 
-**Test:** `tests/api/test_tls_deliveries.py::test_reply_to_a_client_that_closed_during_a_stall_is_no_delivery`
-
-**Cost:** One `getsockopt` for each response.
+**Test:** `tests/api/test_acknowledgements.py::test_reply_to_a_client_that_closed_during_a_stall_is_no_delivery`
 
 **Failed attempts:** None.

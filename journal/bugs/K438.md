@@ -10,7 +10,7 @@
 
 **Fix:** It applies only to deliveries.
 
-**Test:** `tests/api/test_tls_deliveries.py::test_half_closed_call_without_a_delivery_gets_its_reply`
+**Test:** `tests/api/test_acknowledgements.py::test_half_closed_call_gets_a_reply_that_is_ready_at_once`
 
 **Cost:** None.
 

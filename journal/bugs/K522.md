@@ -8,10 +8,10 @@
 
 **Cause:** The drain asked `get_write_buffer_size`, which omits the buffer below a TLS transport ([K422](K422.md)).
 
-**Fix:** That of [K550](K550.md): the call lasts until the kernel's buffer has room. The drain also waits while the kernel has unacknowledged data for a TLS connection.
+**Fix:** The drain waits until each reply is acknowledged ([K550](K550.md)).
 
-**Test:** `tests/api/test_tls_deliveries.py`
+**Test:** `tests/api/test_acknowledgements.py::test_drain_and_delivery_wait_for_the_end_of_a_reply`
 
-**Cost:** A TLS client that stops reading can prolong a drain up to `drain_timeout_s`.
+**Cost:** A client that stops reading can prolong a drain up to `drain_timeout_s`.
 
 **Failed attempts:** The first fix made only the drain wait, for the kernel's queue. It passed the script, but the reply still counted as delivered too early.

@@ -1,12 +1,6 @@
 # K555: A TLS reply that arrived whole can count as undelivered
 
-**Severity:** minor
-
-**Issue:** With the router's own TLS, a reply of about 40 KB or more can count as undelivered if its client reads it and closes at once, mostly on a busy router. Until it is fetched or expires, its `store: false` text is then kept, and such a call without a stream is not billed
-
-**Workaround:** Reuse connections, or terminate TLS at the load balancer
-
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test. The fix of [K550](K550.md) caused it.
 
@@ -15,10 +9,8 @@ With the router paused for 30 ms in every 40, that was 9 of 250 replies, against
 
 **Cause:** `finish_response` waits for room in the kernel's send buffer, even if the kernel already has the whole reply. If the client reads it and closes before the handler resumes, no complete receipt is sent.
 
-**Fix:** None. The fix of K550 stays, because that bug lost data.
+**Fix:** The router counts only the bytes that the client's TCP has acknowledged, and runs TLS itself on the plain transport. See [acknowledged-delivery.md](../acknowledged-delivery.md). The count is also read when the connection ends.
 
-**Test:** `tests/known_issues/test_tls_receipt.py`
+**Test:** `tests/api/test_acknowledgements.py::test_reply_that_is_read_and_closed_during_a_stall_is_a_delivery`
 
 **Cost:** None.
-
-**Failed attempts:** By reasoning only: ignoring a close during that wait would count an unread end as delivered, and omitting the wait with keep-alive would bring back [K522](K522.md).

@@ -1,12 +1,6 @@
 # K558: A waiting repeat delays its tenant's fetches
 
-**Severity:** availability
-
-**Issue:** A non-streaming repeat of a key whose first call is still open can delay its tenant's fetches on that router by 1 s
-
-**Workaround:** Send one call at a time for each key
-
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test, from a delay in a load's record
 
@@ -15,10 +9,8 @@
 **Cause:** The second call counts as a query ([K508](K508.md)), and an idle tenant has one query slot. `_handle_create` releases it at once only if the request has an outcome,
 so the repeat keeps it until `_QUERY_SLOT_TIMEOUT_S`, which is 1 s.
 
-**Fix:** None. The repeat could release its slot before it waits, as a long poll does.
+**Fix:** A repeat releases its slot once it has found its request.
 
-**Test:** `tests/known_issues/test_api.py::test_waiting_repeat_does_not_delay_a_fetch`
+**Test:** `tests/api/test_gate.py::test_waiting_repeat_does_not_delay_a_fetch`
 
 **Cost:** None.
-
-**Failed attempts:** No fix was attempted.

@@ -103,14 +103,14 @@ async def test_reader_that_pauses_receives_a_long_stream_in_order(http, service)
 
 @pytest.mark.parametrize("request_fields", [REQUEST, STREAMED_REQUEST], ids=["whole", "streamed"])
 async def test_reader_that_stalls_is_disconnected(port, service, monkeypatch, request_fields):
-    monkeypatch.setattr("hearthline.router.api.response.WRITE_TIMEOUT_S", 0.1)
+    monkeypatch.setattr("hearthline.router.api.channel.WRITE_TIMEOUT_S", 0.1)
     service.events = build_text_events(*["x" * 1000] * 20_000)
     reader, writer = await send_raw_request(port, request_fields)
     await service.is_waiting.wait()
     await asyncio.sleep(1)
-    received = await reader.read()
+    with pytest.raises(ConnectionResetError):
+        await reader.read()
     writer.close()
-    assert 0 < len(received) < 20_000_000
 
 
 async def test_client_that_leaves_without_the_id_abandons_its_request(port, service):

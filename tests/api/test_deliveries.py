@@ -11,8 +11,7 @@ import pytest
 from hearthline.journal.records import Receipt
 from hearthline.protocol.errors import RequestError
 from hearthline.router import failures
-from hearthline.router.api.connection import ClientConnection
-from hearthline.router.api.event_stream import IDLE_CHECK_DELAY_S
+from hearthline.router.api.calls import Call
 from hearthline.router.requests.readers import write_new_events
 from tests.support.api import (
     API_KEY,
@@ -56,7 +55,7 @@ async def test_fetch_that_gets_429_is_no_delivery(http, api_server, service, mon
         raise RequestError(failures.RATE_LIMITED)
 
     await (await http.post(CHAT, json=REQUEST)).read()
-    monkeypatch.setattr(ClientConnection, "hold_outcome", refuse_outcome)
+    monkeypatch.setattr(Call, "hold_outcome", refuse_outcome)
     assert (await http.get(f"{CHAT}/{REQUEST_ID}")).status == 429
     await wait_for_handlers(api_server)
     assert len(service.receipts) == 1
@@ -171,6 +170,6 @@ async def test_events_that_follow_a_close_during_a_stall_are_not_in_the_receipt(
         connection.request("POST", CHAT, body, headers)
         await service.is_waiting.wait()
         assert b'"lo"' in connection.sock.recv(1 << 16)
-    time.sleep(IDLE_CHECK_DELAY_S + 0.05)  # The loop must not read the close.
+    time.sleep(0.05)  # The loop must not read the close.
     service.sinks[0].write_events(1, 2, ["buffered"] * 50)
     assert await wait_for_receipt(service) == Receipt(attempt=1, token_count=2)

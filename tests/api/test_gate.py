@@ -2,22 +2,22 @@
 
 import asyncio
 import random
+import time
 import tracemalloc
 
 import pytest
 
 from hearthline.router import failures
 from hearthline.router.api import accounts, connection, server
-from hearthline.router.api.gate import MAX_READER_COUNT
+from hearthline.router.api.calls import MAX_READER_COUNT
 from tests.support.api import (
     API_KEY,
-    MAX_CONNECTION_COUNT,
     MAX_HELD_BYTES,
     OTHER_API_KEY,
     REQUEST_ID,
     build_text_events,
 )
-from tests.support.api_calls import BODY, CHAT, REQUEST, encode_head, encode_post
+from tests.support.api_calls import BODY, CHAT, REQUEST, encode_head, encode_post, read_status
 
 OTHER_TENANT = {"Authorization": f"Bearer {OTHER_API_KEY}"}
 
@@ -28,27 +28,6 @@ FETCH = encode_head(line=f"GET {CHAT}/{REQUEST_ID}")
 @pytest.fixture(autouse=True)
 def shorten_sweep_interval(monkeypatch):
     monkeypatch.setattr(server, "SWEEP_INTERVAL_S", 0.02)
-
-
-@pytest.fixture
-async def send_bytes(port):
-    writers = []
-
-    async def send_on_new_connection(data):
-        reader, writer = await asyncio.open_connection("127.0.0.1", port)
-        writers.append(writer)
-        writer.write(data)
-        return reader, writer
-
-    yield send_on_new_connection
-    for writer in writers:
-        writer.transport.abort()
-
-
-async def read_status(reader):
-    head = await asyncio.wait_for(reader.readuntil(b"\r\n\r\n"), 20)
-    await reader.readexactly(int(head.partition(b"Content-Length: ")[2].partition(b"\r")[0] or 0))
-    return int(head[9:12])
 
 
 async def wait_until(is_true):
@@ -88,7 +67,7 @@ async def test_pipelined_calls_are_answered_in_order_however_they_are_split(send
             await asyncio.sleep(0)
         assert [await read_status(reader) for _ in chosen] == [status for _, status in chosen]
         writer.close()
-    await wait_until(lambda: not api_server.accounts.connections)
+    await wait_until(lambda: not api_server.list_connections())
     assert api_server.accounts.held_bytes == 0
 
 
@@ -108,7 +87,7 @@ async def test_mutated_bytes_raise_nothing_and_leak_nothing(send_bytes, api_serv
         reader, writer = await send_bytes(data)
         writer.write_eof()
         await reader.read()
-    await wait_until(lambda: not api_server.accounts.connections)
+    await wait_until(lambda: not api_server.list_connections())
     assert (api_server.accounts.held_bytes, caplog.text) == (0, "")
 
 
@@ -128,21 +107,11 @@ async def test_silent_connection_is_closed(send_bytes, monkeypatch, data):
     assert b" 200 " not in await asyncio.wait_for(reader.read(), 20)
 
 
-async def test_connection_limit_closes_only_those_of_the_largest_account(send_bytes, api_server):
-    reader, writer = await send_bytes(encode_post())
-    assert await read_status(reader) == 200
-    silent = [await send_bytes(b"") for _ in range(MAX_CONNECTION_COUNT + 20)]
-    assert await silent[0][0].read() == b""
-    assert len(api_server.accounts.connections) <= MAX_CONNECTION_COUNT
-    writer.write(encode_post())
-    assert await read_status(reader) == 200
-
-
 def test_only_unused_accounts_are_removed_beyond_their_limit(monkeypatch):
     monkeypatch.setattr(accounts, "MAX_ACCOUNT_COUNT", 10)
-    table = accounts.Accounts(lambda: 0.0, 100, 100)
-    before = {tenant: table.get_account(tenant) for tenant in ("connected", "charged", "unused")}
-    before["connected"].connections[object()] = None
+    table = accounts.Accounts(lambda: 0.0, 100)
+    before = {tenant: table.get_account(tenant) for tenant in ("holding", "charged", "unused")}
+    table.add_held_bytes(before["holding"], 1)
     before["charged"].bodies.charge_time(1.0, 0.0)
     for index in range(30):
         table.get_account(f"t{index}")
@@ -311,3 +280,22 @@ async def test_any_target_gets_one_response_and_no_server_error(send_bytes, http
         assert response.count(b"\r\n\r\n") == 1
         statuses.add(int(response.split()[1]))
     assert (statuses, caplog.text) == ({200, 400, 404, 405}, "")
+
+
+async def test_waiting_repeat_does_not_delay_a_fetch(http, service):
+    async def submit_request():
+        body, headers = REQUEST, {"Idempotency-Key": "key"}
+        async with http.post(CHAT, json=body, headers=headers) as response:
+            response.raise_for_status()
+
+    service.is_finished.clear()
+    async with asyncio.TaskGroup() as group:
+        for _ in range(2):
+            service.is_waiting.clear()
+            group.create_task(submit_request())
+            await service.is_waiting.wait()
+        started_at = time.monotonic()
+        async with http.get(f"{CHAT}/{REQUEST_ID}?wait=0"):
+            elapsed_s = time.monotonic() - started_at
+        service.is_finished.set()
+    assert elapsed_s < 0.2

@@ -190,8 +190,8 @@ async def test_failed_read_of_a_response_that_is_not_needed_is_ignored():
 async def test_requests_of_a_tenant_share_a_limit_on_concurrent_reads(
     http, service, monkeypatch, text_bytes
 ):
-    monkeypatch.setattr("hearthline.router.api.connection._QUERY_SLOT_TIMEOUT_S", 60)
-    monkeypatch.setattr("hearthline.router.api.connection._MAX_READ_WAIT_S", 60)
+    monkeypatch.setattr("hearthline.router.api.calls._QUERY_SLOT_TIMEOUT_S", 60)
+    monkeypatch.setattr("hearthline.router.api.calls._MAX_READ_WAIT_S", 60)
     responses, request_count = Responses(), 8
     response_ids = [(await responses.add_turn(None, [build_question("a")]))[0] for _ in range(62)]
     events = build_text_events("a" * text_bytes)
@@ -226,7 +226,7 @@ async def test_requests_of_a_tenant_share_a_limit_on_concurrent_reads(
 async def test_burst_of_turns_is_read_in_order(http, service, monkeypatch, service_tier):
     """A flex turn outlasts the others' limit, which would otherwise refuse every waiting one."""
     max_wait_s = 0 if service_tier == "flex" else 60
-    monkeypatch.setattr("hearthline.router.api.connection._MAX_READ_WAIT_S", max_wait_s)
+    monkeypatch.setattr("hearthline.router.api.calls._MAX_READ_WAIT_S", max_wait_s)
     responses, latest_id, read_ids = Responses(), None, []
     for _ in range(8):
         latest_id, *_ = await responses.add_turn(latest_id, [build_question("a")])
@@ -247,7 +247,7 @@ async def test_burst_of_turns_is_read_in_order(http, service, monkeypatch, servi
 
 
 async def test_request_is_refused_only_for_reads_of_other_requests(http, service, monkeypatch):
-    monkeypatch.setattr("hearthline.router.api.connection._QUERY_SLOT_TIMEOUT_S", 60)
+    monkeypatch.setattr("hearthline.router.api.calls._QUERY_SLOT_TIMEOUT_S", 60)
     responses, blocked_ids, is_released = Responses(), [], asyncio.Event()
     response_ids = [(await responses.add_turn(None, [build_question("a")]))[0] for _ in range(62)]
 

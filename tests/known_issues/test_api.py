@@ -8,7 +8,7 @@ import pytest
 
 from hearthline.protocol.errors import RequestError
 from hearthline.router import failures
-from tests.support.api import MAX_CONNECTION_COUNT, MESSAGES, MODEL, REQUEST_ID
+from tests.support.api import MAX_CONNECTION_COUNT, MESSAGES, MODEL
 from tests.support.api_calls import encode_post
 from tests.support.api_fixtures import api_server, catalogue, http, port, service  # noqa: F401
 
@@ -46,23 +46,3 @@ async def test_concurrent_repeats_get_their_busy_reply_within_800_ms(http, servi
 
     service.submit = refuse_after_search
     assert max(await asyncio.gather(*(measure_busy_reply_s() for _ in range(5)))) <= 0.8
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K558: a repeat keeps its query slot")
-async def test_waiting_repeat_does_not_delay_a_fetch(http, service):
-    async def submit_request():
-        body, headers = {"model": MODEL, "messages": MESSAGES}, {"Idempotency-Key": "key"}
-        async with http.post("/v1/chat/completions", json=body, headers=headers) as response:
-            response.raise_for_status()
-
-    service.is_finished.clear()
-    async with asyncio.TaskGroup() as group:
-        for _ in range(2):
-            service.is_waiting.clear()
-            group.create_task(submit_request())
-            await service.is_waiting.wait()
-        started_at = time.monotonic()
-        async with http.get(f"/v1/chat/completions/{REQUEST_ID}?wait=0"):
-            elapsed_s = time.monotonic() - started_at
-        service.is_finished.set()
-    assert elapsed_s < 0.2

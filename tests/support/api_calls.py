@@ -30,8 +30,12 @@ class UnbilledService(ScriptedService):
 
 
 async def wait_for_handlers(api_server):
+    """Wait until no handler runs, and each reply is acknowledged or its connection has ended."""
     async with asyncio.timeout(20):
-        while any(connection.is_serving for connection in api_server.accounts.connections):
+        while any(
+            connection.is_serving or connection.has_unacknowledged_reply
+            for connection in api_server.list_connections()
+        ):
             await asyncio.sleep(0.01)
 
 
@@ -45,6 +49,12 @@ def encode_head(*headers, line=f"POST {CHAT}", key=API_KEY):
 
 def encode_post(*headers, key=API_KEY):
     return encode_head(f"Content-Length: {len(BODY)}", *headers, key=key) + BODY
+
+
+async def read_status(reader):
+    head = await asyncio.wait_for(reader.readuntil(b"\r\n\r\n"), 20)
+    await reader.readexactly(int(head.partition(b"Content-Length: ")[2].partition(b"\r")[0] or 0))
+    return int(head[9:12])
 
 
 BASE_URLS = ["http://127.0.0.1:1/v1", "http://127.0.0.1:2/v1"]

@@ -38,7 +38,7 @@ async def port(api_server):
     listener = await loop.create_server(api_server.create_connection, "127.0.0.1", 0)
     yield listener.sockets[0].getsockname()[1]
     listener.close()
-    for connection in list(api_server.accounts.connections):
+    for connection in api_server.list_connections():
         connection.abort()
     await asyncio.sleep(0)
 
@@ -55,3 +55,18 @@ async def sdk(port):
     base_url = f"http://127.0.0.1:{port}/v1"
     async with openai.AsyncOpenAI(base_url=base_url, api_key=API_KEY, max_retries=0) as client:
         yield client
+
+
+@pytest.fixture
+async def send_bytes(port):
+    writers = []
+
+    async def send_on_new_connection(data):
+        reader, writer = await asyncio.open_connection("127.0.0.1", port)
+        writers.append(writer)
+        writer.write(data)
+        return reader, writer
+
+    yield send_on_new_connection
+    for writer in writers:
+        writer.transport.abort()

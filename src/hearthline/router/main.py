@@ -79,7 +79,7 @@ async def serve_router(
                 revocation_log,
             )
             router.metrics.registry.register(create_replica_collector(store))
-            api_server, api_listener = await _serve_api(stack, router, _create_api_context(config))
+            api_server = await _serve_api(stack, router)
             network.trust.is_recorded = lambda home: (
                 not router.homes.has_verified_registry
                 or router.registry.current.has_fingerprint(home)
@@ -98,9 +98,7 @@ async def serve_router(
         stack.push_async_callback(router.stop)
         stack.callback(link_listener.close)
         loop = asyncio.get_running_loop()
-        loop.add_signal_handler(
-            signal.SIGHUP, _reload_config, router, api_server, api_listener, read_config
-        )
+        loop.add_signal_handler(signal.SIGHUP, _reload_config, router, api_server, read_config)
         signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGHUP])
         _logger.info("router started", extra={"router": config.router_id})
         await _wait_for_stop(router, api_server, stop_signals)
@@ -123,16 +121,13 @@ async def _wait_for_stop(
 
 
 def _reload_config(
-    router: Router,
-    api_server: ApiServer,
-    api_listener: Listener,
-    read_config: Callable[[], RouterConfig],
+    router: Router, api_server: ApiServer, read_config: Callable[[], RouterConfig]
 ) -> None:
     try:
         config = read_config()
         # A load into the live context would keep the old certificate of another key type.
-        if api_listener.ssl_context and (context := _create_api_context(config)):
-            api_listener.ssl_context = context
+        if api_server.ssl_context and (context := _create_api_context(config)):
+            api_server.ssl_context = context
         api_server.set_cors_origins(config.cors_origins)
         router.apply_config(config)
         _logger.info("configuration reloaded")
@@ -152,21 +147,18 @@ def _create_api_context(config: RouterConfig) -> ssl.SSLContext | None:
     return context
 
 
-async def _serve_api(
-    stack: contextlib.AsyncExitStack, router: Router, ssl_context: ssl.SSLContext | None
-) -> tuple[ApiServer, Listener]:
+async def _serve_api(stack: contextlib.AsyncExitStack, router: Router) -> ApiServer:
     config = router.config
     limits = config.api_connection_limit, config.api_memory_limit_mib << 20
     server = ApiServer(router.service, router.catalogue, router.runtime, *limits)
     server.set_cors_origins(config.cors_origins)
+    server.ssl_context = _create_api_context(config)
     await server.start()
-    listener = Listener(
-        config.api_address, server.create_connection, ssl_context, _API_ACCEPT_LIMIT
-    )
+    listener = Listener(config.api_address, server.create_connection, None, _API_ACCEPT_LIMIT)
     stack.push_async_callback(listener.abort_connections)
     stack.push_async_callback(server.stop)
     stack.callback(listener.close)
-    return server, listener
+    return server
 
 
 async def _serve_admin_ports(

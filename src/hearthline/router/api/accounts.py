@@ -1,11 +1,9 @@
-"""What each tenant uses of this router's connections, memory and CPU time."""
+"""What each tenant uses of this router's memory and CPU time."""
 
 import asyncio
-import itertools
 import math
 from collections import OrderedDict
 from collections.abc import Callable
-from typing import Protocol
 
 from hearthline.router.api.read_slots import ReadSlots
 
@@ -22,20 +20,6 @@ MAX_ACCOUNT_COUNT = 20_000
 """Beyond this many, unused accounts are removed."""
 
 _TIMER_INTERVAL_S = 0.004
-_EVICTION_BATCH_SIZE = 32
-
-
-class Connection(Protocol):
-    timeout_at: float
-
-    def handle_timeout(self) -> None: ...
-
-    @property
-    def is_serving(self) -> bool:
-        """Whether a handler is running for this connection."""
-
-    def abort(self) -> None:
-        """Close the connection at once, and remove it from its account."""
 
 
 class CpuBudget:
@@ -115,7 +99,6 @@ class Account:
         "_query_window",
         "bodies",
         "call_counts",
-        "connections",
         "creations",
         "extra_reader_count",
         "held_bytes",
@@ -133,14 +116,21 @@ class Account:
         self.creations = creations
         """Never charged: only its slots apply."""
         creations.free_slots = MAX_STARTING_CREATIONS
-        self.connections: dict[Connection, None] = {}
-        """Those whose latest call was this tenant's, least recently used first."""
         self.read_slots = ReadSlots(MAX_CONCURRENT_READS)
         self.held_bytes = 0
         self.extra_reader_count = 0
         self.call_counts: dict[bytes, int] = {}
         """The running handlers, by the request ID or idempotency key that their calls name."""
         queries.free_slots = self._query_window = 1
+
+    def is_in_use(self, now: float) -> bool:
+        """Return whether a call holds a part of the account, or a budget is in debt."""
+        budgets = self.refusals, self.queries, self.bodies, self.creations
+        return (
+            bool(self.held_bytes or self.call_counts)
+            or self.queries.free_slots < self._query_window
+            or any(each.has_waiting_actions or each.available_at > now for each in budgets)
+        )
 
     def release_query_slot(self, *, is_large: bool) -> None:
         """Slow start: queries run one at a time after an idle period and after a large outcome."""
@@ -155,23 +145,13 @@ class Account:
 
 
 class Accounts:
-    def __init__(
-        self, get_time: Callable[[], float], max_connection_count: int, max_held_bytes: int
-    ) -> None:
-        self.connections: dict[Connection, None] = {}
+    def __init__(self, get_time: Callable[[], float], max_held_bytes: int) -> None:
         self.held_bytes = 0
-        self.tls_buffer_bytes = 0
-        """The sum of each TLS connection's largest read. Its two input buffers keep that size."""
-        self._get_time = get_time
-        self._max_connection_count = max_connection_count
+        self.get_time = get_time
         self._max_held_bytes = max_held_bytes
         self._accounts = OrderedDict[str, Account]()
         self._backlogged_refusals: set[CpuBudget] = set()
         self._backlogged_queries: set[CpuBudget] = set()
-
-    @property
-    def tls_buffer_fraction(self) -> float:
-        return 2 * self.tls_buffer_bytes / self._max_held_bytes
 
     def get_account(self, tenant: str) -> Account:
         account = self._accounts.get(tenant)
@@ -179,10 +159,10 @@ class Accounts:
             if len(self._accounts) >= MAX_ACCOUNT_COUNT:
                 self._remove_oldest_accounts()
             account = self._accounts[tenant] = Account(
-                CpuBudget(self._get_time, self._backlogged_refusals, burst_s=0.1),
-                CpuBudget(self._get_time, self._backlogged_queries, burst_s=1.0),
-                CpuBudget(self._get_time, set(), burst_s=1.0),
-                CpuBudget(self._get_time, set(), burst_s=0.0),
+                CpuBudget(self.get_time, self._backlogged_refusals, burst_s=0.1),
+                CpuBudget(self.get_time, self._backlogged_queries, burst_s=1.0),
+                CpuBudget(self.get_time, set(), burst_s=1.0),
+                CpuBudget(self.get_time, set(), burst_s=0.0),
             )
         return account
 
@@ -195,21 +175,9 @@ class Accounts:
         account.held_bytes += byte_count
         self.held_bytes += byte_count
 
-    def add_connection(self, new_connection: Connection) -> None:
-        """At the limit, close connections of the tenant that has the most, idle ones first."""
-        if len(self.connections) >= self._max_connection_count:
-            largest = max((account.connections for account in self._accounts.values()), key=len)
-            idle = (connection for connection in largest if not connection.is_serving)
-            batch_size = min(_EVICTION_BATCH_SIZE, 1 + len(largest) // 8)
-            evicted = list(itertools.islice(idle, batch_size))
-            for connection in evicted or list(itertools.islice(reversed(largest), batch_size)):
-                connection.abort()
-        self.connections[new_connection] = None
-
     def _remove_oldest_accounts(self) -> None:
         """Examine two for each new account, because a sweep of them all would stall the loop."""
         for _ in range(2):
             tenant, account = self._accounts.popitem(last=False)
-            available_at = max(account.queries.available_at, account.bodies.available_at)
-            if account.connections or available_at > self._get_time():
+            if account.is_in_use(self.get_time()):
                 self._accounts[tenant] = account

@@ -53,14 +53,14 @@ class Application:
                 response = create_error_response(INTERNAL_ERROR, may_retry=may_retry)
             if response:
                 await request.writer.send_response(response)
-                if response.delivery:
-                    self._gate.service.report_delivery(*response.delivery)
-        except BaseException as error:
+                request.call.charge_status(response.status)
+        except ConnectionError:
             request.connection.abort()
-            if not isinstance(error, ConnectionError):
-                raise
+        except Exception:
+            request.connection.abort()
+            raise
         else:
-            request.connection.finish_call(response.status if response else 200)
+            request.connection.finish_call(request)
 
     def _find_handler(self, request: Request) -> Handler:
         """Also set the request's `query` and `path_parameter`."""

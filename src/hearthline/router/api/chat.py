@@ -157,7 +157,7 @@ class ChatEndpoints(Endpoints):
             fields = decode_body(body)
             return build(fields, parse_chat_request(fields))
 
-        return request.connection.parse_body(parse_body)
+        return request.call.parse_body(parse_body)
 
     def _create_cursor(self, query: RetrieveQuery) -> Cursor:
         return Cursor(query.attempt, query.starting_after + 1)

@@ -1,7 +1,7 @@
 """The HTTP handlers that Chat Completions and Responses share."""
 
 import abc
-import asyncio
+import dataclasses
 import functools
 import logging
 from collections.abc import Awaitable, Callable
@@ -20,10 +20,9 @@ from hearthline.router.api import inputs
 from hearthline.router.api.body_hashes import BodyHashes, hash_body
 from hearthline.router.api.connection import Request
 from hearthline.router.api.errors import INTERNAL_ERROR, attribute_failure
-from hearthline.router.api.event_stream import EventStream, Renderer
+from hearthline.router.api.event_stream import EventStream, Renderer, TokenOffsets
 from hearthline.router.api.parsing import ParsedRequest, build_engine_request
 from hearthline.router.api.response import Response, create_error_response
-from hearthline.router.api.socket_wait import measure_socket_wait_s
 from hearthline.router.catalogue import Catalogue
 from hearthline.router.placement.prompts import build_prompt
 from hearthline.router.requests.deliveries import (
@@ -90,6 +89,27 @@ _UNFRAMED_STREAM = Failure(
 _logger = logging.getLogger(__name__)
 
 
+@dataclasses.dataclass(slots=True)
+class _StreamDelivery:
+    """Reports the part of a stream that its client has acknowledged. It holds no event."""
+
+    service: RequestService
+    info: RequestInfo
+    head_offset: int
+    is_broken: bool = False
+    ending: tuple[int, Receipt | None] | None = None
+    """The offset of the stream's end, and the receipt for all of it, once that is written."""
+
+    def report(self, attempt: int | None, tokens: TokenOffsets, acknowledged_bytes: int) -> None:
+        receipt = None
+        if self.ending and acknowledged_bytes >= self.ending[0]:
+            receipt = self.ending[1]
+        elif not self.is_broken and acknowledged_bytes >= self.head_offset:
+            receipt = Receipt(attempt, tokens.count_tokens(acknowledged_bytes))
+        if receipt:
+            self.service.report_delivery(self.info, receipt)
+
+
 class Endpoints(abc.ABC):
     """Create, retrieve, cancel and delete. A subclass supplies the wire format."""
 
@@ -145,7 +165,7 @@ class Endpoints(abc.ABC):
     async def _handle_create(self, request: Request) -> Response | None:
         tenant = request.call.tenant or authenticate(self._service, request)
         headers = inputs.parse_create_headers(request.call.head.headers)
-        waited_s = measure_socket_wait_s(request.writer.transport)
+        waited_s = request.connection.measure_input_wait_s()
         received_at = self._runtime.get_time()
         build = functools.partial(
             self._build_submission, request, tenant, headers, received_at, waited_s
@@ -161,8 +181,7 @@ class Endpoints(abc.ABC):
         else:
             submission, is_streaming = parsed
             handle = await self._service.submit(submission)
-        if isinstance(handle.state, Outcome):
-            hold_state(request, handle.state)
+        hold_state(request, handle.state)
         if is_streaming:
             await self._serve_stream(request, handle.info, Cursor(is_fresh=True), -1, handle)
             return None
@@ -223,7 +242,7 @@ class Endpoints(abc.ABC):
             except RequestError as error:
                 if error.failure.code != failures.PENDING.code:
                     raise
-            request.connection.release_query_slot()
+            request.call.release_query_slot()
         return await self._fetch_state(tenant, request_id, wait_s, hash_api_key(request))
 
     async def _handle_cancel(self, request: Request) -> Response:
@@ -328,8 +347,9 @@ class Endpoints(abc.ABC):
                 handle.abandon()
             raise
         if info.mode is Mode.BACKGROUND:
-            self._service.report_delivery(info, Receipt())
-        is_broken, receipt = False, None
+            request.writer.watch_delivery((info, Receipt()))
+        channel = request.connection
+        delivery = _StreamDelivery(self._service, info, channel.written_bytes)
         try:
             frames, ending = await self._relay_events(state, cursor, stream, renderer, handle)
             while frames is None:
@@ -337,18 +357,15 @@ class Endpoints(abc.ABC):
                 cursor = Cursor(is_fresh=True)
                 stream.replace_renderer(renderer, cursor)
                 frames, ending = await self._relay_events(info, cursor, stream, renderer, None)
-            is_broken = is_stream_broken(ending)
-            await stream.finish(frames)
-            cursor.token_count = stream.written_token_count
-            receipt = build_stream_receipt(ending, cursor)
-        except (asyncio.CancelledError, ConnectionError):
-            if not is_broken:
-                receipt = Receipt(cursor.attempt, stream.written_token_count)
-            raise
+            delivery.is_broken = is_stream_broken(ending)
+            stream.finish(frames)
+            cursor.token_count = stream.token_offsets.token_count
+            delivery.ending = channel.written_bytes, build_stream_receipt(ending, cursor)
         finally:
             stream.close()
-            if receipt:
-                self._service.report_delivery(info, receipt)
+            report = functools.partial(delivery.report, cursor.attempt, stream.token_offsets)
+            channel.watch_acknowledgement(report)
+        await channel.wait_until_writable()
 
     async def _relay_events(
         self,
@@ -440,8 +457,8 @@ def hold_state(request: Request, state: RequestInfo | PartialOutput | Outcome) -
         for events in (state.events, *(each.events for each in state.abandoned_outputs)):
             byte_count += sum(map(get_event_size, events)) + _EVENT_BYTES * len(events)
         history_bytes = len(state.history) if isinstance(state, Outcome) else 0
-        request.connection.hold_outcome(byte_count + history_bytes)
-    request.connection.release_query_slot()
+        request.call.hold_outcome(byte_count + history_bytes)
+    request.call.release_query_slot()
 
 
 def get_failure_status(code: str) -> str:
@@ -455,7 +472,7 @@ async def _render_remainder(
     """Write the events that follow `cursor`, but return the last with the end, for one write."""
     attempt, events = outcome.attempt, outcome.events
     if not (stream.has_output or cursor.token_count):  # The client has the events before `cursor`.
-        stream.written_token_count = estimate_output_tokens(events[: cursor.next_sequence])
+        stream.skip_tokens(estimate_output_tokens(events[: cursor.next_sequence]))
     cursor.token_count = 0  # An outcome has no count for each event.
     write_new_events(cursor, stream, attempt, events[:-1])
     await stream.flush()

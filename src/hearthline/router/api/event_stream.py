@@ -1,7 +1,9 @@
 """A server-sent event stream that node links write to without a task switch."""
 
 import asyncio
+import bisect
 import logging
+from array import array
 from collections import deque
 from collections.abc import Sequence
 from typing import Protocol
@@ -10,15 +12,12 @@ from hearthline.journal.records import Outcome
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.events import Event
 from hearthline.router.api.completions import BATCH_EVENT_COUNT
-from hearthline.router.api.response import WRITE_BUFFER_BYTES, ResponseWriter
-from hearthline.router.api.socket_wait import has_peer_closed
+from hearthline.router.api.response import ResponseWriter
 from hearthline.router.requests.interfaces import Cursor
 from hearthline.router.requests.output_tokens import estimate_output_tokens
 from hearthline.runtime import Runtime
 
 KEEP_ALIVE_INTERVAL_S = 5.0
-IDLE_CHECK_DELAY_S = 0.25
-"""After such a gap the router may have stalled, and its loop may not have read a close yet."""
 
 _STREAM_HEADERS = {
     "Content-Type": "text/event-stream; charset=utf-8",
@@ -48,27 +47,46 @@ class Renderer(Protocol):
         """Return frames that make every SDK raise. `is_final`: the failure is the outcome."""
 
 
+class TokenOffsets:
+    """How many of an attempt's tokens precede each write's end in a channel. It errs low."""
+
+    __slots__ = ("_offsets", "_token_counts", "token_count")
+
+    def __init__(self) -> None:
+        self.token_count = 0
+        """Of all writes."""
+        self._offsets, self._token_counts = array("Q"), array("Q")
+
+    def record_write(self, end_offset: int, token_count: int) -> None:
+        self.token_count = token_count
+        self._offsets.append(end_offset)
+        self._token_counts.append(token_count)
+
+    def count_tokens(self, offset: int) -> int:
+        """Return the tokens of the writes that end at or before `offset`."""
+        index = bisect.bisect_right(self._offsets, offset)
+        return self._token_counts[index - 1] if index else 0
+
+
 class EventStream:
     """The `Sink` of one HTTP response.
 
-    Up to `WRITE_BUFFER_BYTES` unsent, each call is one write to the transport. Then events go to a
-    backlog that a task renders in batches. The backlog holds references to one attempt's events,
-    so `MAX_OUTPUT_BYTES` bounds it, and a slow client never pauses a node link.
+    Until the channel is congested, each call is one write. Then events go to a backlog that a task
+    renders in batches. The backlog holds references to one attempt's events, so `MAX_OUTPUT_BYTES`
+    bounds it, and a slow client never pauses a node link.
     """
 
     __slots__ = (
         "_backlog",
         "_backlog_task",
-        "_batch_written_at",
+        "_channel",
         "_cursor",
         "_is_idle",
         "_keep_alive_timer",
         "_renderer",
         "_runtime",
-        "_transport",
-        "_writer",
         "has_output",
-        "written_token_count",
+        "token_offsets",
     )
 
     def __init__(
@@ -81,18 +99,15 @@ class EventStream:
     ) -> None:
         """Send the head. The caller must call `close` afterwards."""
         writer.start_stream(_STREAM_HEADERS | headers)
-        self._writer = writer
-        self._transport = writer.transport
+        self._channel = writer.channel
         self._renderer = renderer
         self._cursor = cursor
         self._runtime = runtime
-        self._batch_written_at = runtime.get_time()
         self._backlog: deque[tuple[int, int, Sequence[Event], int]] = deque()
         self._backlog_task: asyncio.Task[None] | None = None
         self.has_output = False
         """Whether an event has rendered a frame. A renderer may hold events back."""
-        self.written_token_count = 0
-        """Written to the transport. Between two counts of the node, the estimate errs low."""
+        self.token_offsets = TokenOffsets()
         self._write(renderer.render_start())
         self._schedule_keep_alive()
 
@@ -100,7 +115,7 @@ class EventStream:
         if (
             self._backlog_task is None
             and len(events) <= BATCH_EVENT_COUNT
-            and self._transport.get_write_buffer_size() <= WRITE_BUFFER_BYTES
+            and not self._channel.is_congested
         ):
             self._write_batch(attempt, sequence, events, self._cursor.token_count)
             return
@@ -114,19 +129,24 @@ class EventStream:
     def replace_renderer(self, renderer: Renderer, cursor: Cursor) -> None:
         """Continue with another attempt. Call this after `flush`, and only without `has_output`."""
         renderer.render_start()
-        self._renderer, self._cursor, self.written_token_count = renderer, cursor, 0
+        self._renderer, self._cursor, self.token_offsets = renderer, cursor, TokenOffsets()
+
+    def skip_tokens(self, token_count: int) -> None:
+        """Count the tokens before a resumed stream's first event, which the client has."""
+        self.token_offsets.record_write(self._channel.written_bytes, token_count)
 
     async def flush(self) -> None:
         """Wait until every event is rendered, or the client is disconnected."""
         if self._backlog_task is not None:
             await self._backlog_task
 
-    async def finish(self, frames: bytes) -> None:
+    def finish(self, frames: bytes) -> None:
         """End the body with `frames`. The caller must call `flush` before rendering them."""
         self.close()
         frames = _escape_line_breaks(frames)
-        frames = (frames and b"%x\r\n%b\r\n" % (len(frames), frames)) + b"0\r\n\r\n"
-        await self._writer.finish_response(frames)
+        if self._channel.is_closing:
+            raise ConnectionResetError("the client closed the connection")
+        self._channel.write((frames and b"%x\r\n%b\r\n" % (len(frames), frames)) + b"0\r\n\r\n")
 
     def close(self) -> None:
         self._keep_alive_timer.cancel()
@@ -137,49 +157,42 @@ class EventStream:
         self, attempt: int, sequence: int, events: Sequence[Event], token_count: int
     ) -> None:
         """`token_count` is the attempt's total up to the end of `events`, or 0 if it is unknown."""
-        previous_at, self._batch_written_at = self._batch_written_at, self._runtime.get_time()
+        if self._channel.is_closing:
+            return
         try:
-            is_after_gap = self._batch_written_at - previous_at > IDLE_CHECK_DELAY_S
-            if (
-                is_after_gap
-                and not self._transport.is_closing()
-                and has_peer_closed(self._transport)
-            ):
-                self._transport.abort()
             frames = self._renderer.render_events(attempt, sequence, events)
             self.has_output |= bool(frames)
             self._write(frames)
-            if self._transport.is_closing():
-                return
+            earlier_count = self.token_offsets.token_count
             if (partial_token_count := self._renderer.partial_token_count) is not None:
-                self.written_token_count += partial_token_count
+                token_count = earlier_count + partial_token_count
             elif not token_count:
-                self.written_token_count += estimate_output_tokens(events)
-            elif token_count > self.written_token_count:
-                self.written_token_count = token_count
+                token_count = earlier_count + estimate_output_tokens(events)
+            if token_count > earlier_count:
+                self.token_offsets.record_write(self._channel.written_bytes, token_count)
         except Exception:
             # The caller is a link's callback, which serves other streams too. An aborted
             # connection has no final chunk, so the client cannot mistake it for a completion.
             _logger.exception("failed to write events to a client")
-            self._transport.abort()
+            self._channel.abort()
 
     def _write(self, frames: bytes) -> None:
-        if not frames or self._transport.is_closing():
+        if not frames:
             return
         self._is_idle = False
         if not frames.isascii():
             frames = _escape_line_breaks(frames)
-        self._transport.write(b"%x\r\n%b\r\n" % (len(frames), frames))
+        self._channel.write(b"%x\r\n%b\r\n" % (len(frames), frames))
 
     async def _write_backlog(self) -> None:
         try:
-            while self._backlog and not self._transport.is_closing():
-                await self._writer.drain_buffer()
+            while self._backlog and not self._channel.is_closing:
+                await self._channel.wait_until_writable()
                 self._write_batch(*self._backlog.popleft())
                 # A long replay to a fast client must not delay other streams.
                 await asyncio.sleep(0)
         except ConnectionError:
-            self._transport.abort()
+            self._channel.abort()
         self._backlog_task = None
 
     def _schedule_keep_alive(self) -> None:

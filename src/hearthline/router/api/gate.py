@@ -1,14 +1,16 @@
-"""The decision about a call that is made from its headers, and the replies that need no handler."""
+"""Whether and when a call gets a handler, and the replies that need none."""
 
 import functools
 import time
+from collections.abc import Callable
 from http import HTTPStatus
 
 import msgspec
 
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.router import failures
-from hearthline.router.api.accounts import Account, Accounts
+from hearthline.router.api.accounts import Accounts
+from hearthline.router.api.calls import BODIES_OVER_BUDGET, SMALL_BYTES, Call
 from hearthline.router.api.cors import build_cors_headers
 from hearthline.router.api.errors import build_error_headers, qualify_busy_reply, render_error
 from hearthline.router.api.inputs import (
@@ -23,103 +25,22 @@ from hearthline.runtime import Runtime
 
 ANONYMOUS = ""
 """The tenant name of clients without a valid key."""
-MAX_READER_COUNT = 32
-"""Of one request, on one router."""
-MAX_EXTRA_READER_COUNT = 512
-"""Of one tenant, on one router, beyond the first reader of each request."""
-SMALL_BYTES = 64 << 10
-"""An outcome up to this size costs no more than its call."""
+MAX_DISCARDED_BYTES = 64 << 20
+"""Most clients read a refusal only after they have sent the whole body."""
 
-# CPU time, as measured by scripts/isolation-benchmark.
-REFUSAL_COST_S = 50e-6
-CALL_COST_S = 200e-6
-BYTE_COST_S = 15e-9
-BUSY_REPLY_COST_S = REFUSAL_COST_S / 2
+_REFUSAL_COST_S = 50e-6
+"""CPU time, as measured by scripts/isolation-benchmark."""
+_BUSY_REPLY_COST_S = _REFUSAL_COST_S / 2
 """Busy replies may take half of the core: in an overload, each late one adds a connection."""
-
+_MAX_REFUSAL_DELAY_S = 0.75
+"""Below the 800 ms within which a refusal is due."""
 _RETRY_DELAY_MS = 800
-_COPY_COUNT = 3
-"""How often a body or an outcome is in memory while its call lasts."""
 _HEALTH_CHECKER = "/"
 """Health checks have an account of their own, so that wrong keys do not delay them."""
 _CREATION_PATHS = (b"/v1/chat/completions", b"/v1/responses")
-BODIES_OVER_BUDGET = Failure(
-    429, "fleet_busy", "This tenant sends large or refused bodies faster than a router reads them."
-)
-_MEMORY_OVER_BUDGET = Failure(
-    429, "fleet_busy", "This tenant's open calls hold all of its share of the router's memory."
-)
-READS_OVER_BUDGET = Failure(
-    429, "fleet_busy", "This tenant's requests refer to responses faster than a router reads them."
-)
-_TOO_MANY_READERS = Failure(
-    429, "rate_limit_exceeded", "Too many other calls are waiting for this request."
-)
 QUERY_TIMED_OUT = Failure(
     429, "rate_limit_exceeded", "This tenant sends more queries than a router answers."
 )
-
-
-class Call:
-    """One HTTP request, and what it holds of its tenant's account."""
-
-    __slots__ = (
-        "_accounts",
-        "account",
-        "body",
-        "head",
-        "held_bytes",
-        "is_counted",
-        "is_query",
-        "reply",
-        "subject",
-        "tenant",
-    )
-
-    def __init__(self, head: RequestHead, tenant: str, accounts: Accounts) -> None:
-        self.head = head
-        self.tenant = tenant
-        self.account: Account = accounts.get_account(tenant)
-        self.body = bytearray()
-        self.reply: Failure | str | None = None
-        """A refusal, or the `status` of a health check. With None, the call gets a handler."""
-        self.is_counted = False
-        """Whether a refusal in `reply` is in the metrics already, or does not belong there."""
-        self.is_query = True
-        """False for the creation of a request, which never waits for a budget."""
-        self.subject: bytes | None = None
-        """The request ID or the idempotency key whose outcome the call may wait for."""
-        self.held_bytes = 0
-        self._accounts = accounts
-
-    def hold_bytes(self, byte_count: int) -> Failure | None:
-        """Account for a body or an outcome until `release_bytes`, or return the refusal."""
-        byte_count *= _COPY_COUNT
-        if not self._accounts.can_hold_bytes(self.account, byte_count):
-            return _MEMORY_OVER_BUDGET
-        self.held_bytes += byte_count
-        self._accounts.add_held_bytes(self.account, byte_count)
-        return None
-
-    def release_bytes(self) -> None:
-        self._accounts.add_held_bytes(self.account, -self.held_bytes)
-        self.held_bytes = 0
-        self.body.clear()
-
-    def add_reader(self) -> Failure | None:
-        if self.subject:
-            count = self.account.call_counts.get(self.subject, 0)
-            has_room = self.account.extra_reader_count < MAX_EXTRA_READER_COUNT
-            if count >= (MAX_READER_COUNT if has_room else 1):
-                return _TOO_MANY_READERS
-            self.account.extra_reader_count += count > 0
-            self.account.call_counts[self.subject] = count + 1
-        return None
-
-    def remove_reader(self) -> None:
-        if self.subject and (count := self.account.call_counts.pop(self.subject) - 1):
-            self.account.extra_reader_count -= 1
-            self.account.call_counts[self.subject] = count
 
 
 class Gate:
@@ -132,7 +53,8 @@ class Gate:
         self.get_time = runtime.get_time
         self._add_jitter = runtime.add_jitter
 
-    def check_head(self, head: RequestHead, now: float) -> Call:
+    def check_head(self, head: RequestHead) -> Call:
+        """Return the call, with its `reply` if the headers decide it."""
         path = parse_target(head.target)[0].encode()
         if path in (b"/healthz", b"/readyz"):
             call = Call(head, _HEALTH_CHECKER, self.accounts)
@@ -152,18 +74,43 @@ class Gate:
         if (head.body_bytes or 0) > MAX_BODY_BYTES:
             call.reply = BODY_TOO_LARGE
         elif head.method == b"POST" and path in _CREATION_PATHS:
-            call.reply = self.check_creation(call, now)
+            call.reply = self._check_creation(call)
         elif head.method == b"GET" and path.startswith(_CREATION_PATHS):
             call.subject = path.rpartition(b"/")[2]
         if head.body_bytes and not call.reply:
             call.reply = call.hold_bytes(head.body_bytes)
         return call
 
-    def check_creation(self, call: Call, now: float) -> Failure | None:
+    def admit_call(self, call: Call, proceed: Callable[[Call, Failure | None], None]) -> None:
+        """Call `proceed` when `call`, which has its body, may run or is refused."""
+
+        def proceed_after_wait() -> None:
+            # A whole burst passes the first check, because none of it has been submitted by then.
+            refusal = None if call.is_query else self._check_creation(call)
+            proceed(call, refusal or call.acquire_slots())
+
+        call.is_query |= call.subject in call.account.call_counts  # A repeat of a running call.
+        budget = call.account.queries if call.is_query else call.account.creations
+        if (refusal := self._decode_body(call)) or budget.is_available(self.get_time()):
+            proceed(call, refusal or call.acquire_slots())
+        else:
+            call.enqueue_action(budget, proceed_after_wait)
+
+    def schedule_reply(self, call: Call, send_reply: Callable[[], None]) -> None:
+        """Delay a tenant's refusals beyond its budget, which slows a client without backoff."""
+        call.leave_queue()
+        call.release_bytes()
+        budget, now = call.account.refusals, self.get_time()
+        if budget.is_available(now):
+            send_reply()
+        else:
+            call.enqueue_action(budget, send_reply, now + _MAX_REFUSAL_DELAY_S)
+
+    def _check_creation(self, call: Call) -> Failure | None:
         headers = call.head.headers
         call.subject = headers.get(b"idempotency-key")
         call.is_query = False
-        if call.account.bodies.available_at > now:
+        if call.is_over_body_budget:
             return BODIES_OVER_BUDGET
         failure = self.service.check_headers(
             call.tenant,
@@ -174,12 +121,12 @@ class Gate:
         call.is_counted = failure is not None
         return failure
 
-    def decode_body(self, call: Call, now: float) -> Failure | None:
+    def _decode_body(self, call: Call) -> Failure | None:
         """Undo the `Content-Encoding` of a complete body, or return the refusal."""
         encoding = call.head.headers.get(b"content-encoding", b"identity").lower()
         if encoding == b"identity" or not call.body:
             return None
-        if call.account.bodies.available_at > now:
+        if call.is_over_body_budget:
             return BODIES_OVER_BUDGET
         started_cpu_s = time.thread_time()
         try:
@@ -187,13 +134,18 @@ class Gate:
         except RequestError as error:
             return error.failure
         finally:
-            call.account.bodies.charge_time(time.thread_time() - started_cpu_s, now)
+            call.account.bodies.charge_time(time.thread_time() - started_cpu_s, self.get_time())
         call.release_bytes()
         call.body += body
         return call.hold_bytes(len(body))
 
     def render_reply(self, call: Call, *, is_keep_alive: bool) -> bytes:
+        """Return the response for `call.reply`, and charge its cost."""
         reply = call.reply
+        read_count = 1 + min(call.head.body_bytes or 0, MAX_DISCARDED_BYTES) // SMALL_BYTES
+        is_busy = isinstance(reply, Failure) and reply.code == failures.FLEET_BUSY.code
+        cost_s = _BUSY_REPLY_COST_S if is_busy and read_count == 1 else read_count * _REFUSAL_COST_S
+        call.account.refusals.charge_time(cost_s, self.get_time())
         if isinstance(reply, Failure):
             if not call.is_counted:
                 self.service.count_refusal(reply)

@@ -2,12 +2,14 @@
 
 import asyncio
 import resource
+import ssl
 from collections.abc import Iterable
 from typing import cast
 
 from hearthline.router.api.accounts import Accounts
 from hearthline.router.api.application import Application
 from hearthline.router.api.connection import ClientConnection
+from hearthline.router.api.connection_limit import ConnectionLimit
 from hearthline.router.api.gate import Gate
 from hearthline.router.catalogue import Catalogue
 from hearthline.router.requests.interfaces import RequestService
@@ -29,8 +31,10 @@ class ApiServer:
     ) -> None:
         # Homes and the journal need descriptors too.
         descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
-        max_connection_count = min(max_connection_count, descriptor_limit // 2)
-        self.accounts = Accounts(runtime.get_time, max_connection_count, max_held_bytes)
+        self._limit = ConnectionLimit(min(max_connection_count, descriptor_limit // 2))
+        self.ssl_context: ssl.SSLContext | None = None
+        """It may be replaced, for the connections accepted from then on."""
+        self.accounts = Accounts(runtime.get_time, max_held_bytes)
         self._gate = Gate(service, runtime, self.accounts)
         self._application = Application(self._gate, catalogue, runtime)
 
@@ -40,9 +44,9 @@ class ApiServer:
     async def stop(self) -> None:
         """Give the running handlers `_SHUTDOWN_TIMEOUT_S` to finish, and close each connection."""
         self._sweep_timer.cancel()
-        if tasks := [connection.task for connection in self._list_connections() if connection.task]:
+        if tasks := [connection.task for connection in self.list_connections() if connection.task]:
             await asyncio.wait(tasks, timeout=_SHUTDOWN_TIMEOUT_S)
-        for connection in self._list_connections():
+        for connection in self.list_connections():
             connection.close()
 
     def set_cors_origins(self, origins: Iterable[str]) -> None:
@@ -51,17 +55,19 @@ class ApiServer:
     def close_idle_connections(self) -> bool:
         """Make keep-alive clients reconnect. Return whether any call is still in progress."""
         now = self._gate.get_time()
-        return sum(connection.close_if_idle(now) for connection in self._list_connections()) > 0
+        return sum(connection.close_if_idle(now) for connection in self.list_connections()) > 0
 
     def create_connection(self) -> ClientConnection:
-        return ClientConnection(self._gate, self._application.serve_request)
+        return ClientConnection(
+            self._gate, self._limit, self._application.serve_request, self.ssl_context
+        )
 
-    def _list_connections(self) -> list[ClientConnection]:
-        return cast(list[ClientConnection], list(self.accounts.connections))
+    def list_connections(self) -> list[ClientConnection]:
+        return cast(list[ClientConnection], list(self._limit.connections))
 
     def _sweep_connections(self) -> None:
         loop, now = asyncio.get_running_loop(), self._gate.get_time()
         self._sweep_timer = loop.call_later(SWEEP_INTERVAL_S, self._sweep_connections)
-        for connection in self._list_connections():
+        for connection in self.list_connections():
             if connection.timeout_at <= now:
                 connection.handle_timeout()

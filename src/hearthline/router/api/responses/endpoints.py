@@ -55,7 +55,7 @@ class ResponsesEndpoints(Endpoints):
         @contextlib.asynccontextmanager
         async def hold_read_slot() -> AsyncIterator[None]:
             """With `own_slots`, only other requests' reads can get this request refused."""
-            async with own_slots, connection.hold_read_slot(started_at, is_flex=is_flex):
+            async with own_slots, call.hold_read_slot(started_at, is_flex=is_flex):
                 yield
 
         def parse_body(body: bytes) -> tuple[Conversation, bytes | dict[str, Any]]:
@@ -67,9 +67,9 @@ class ResponsesEndpoints(Endpoints):
             conversation = Conversation(parent_id, items, read_state, hold_read_slot)
             return conversation, body if conversation.has_references else fields
 
-        connection = request.connection
+        call = request.call
         started_at, own_slots = self._runtime.get_time(), asyncio.Semaphore(MAX_CONCURRENT_READS)
-        conversation, body = connection.parse_body(parse_body)
+        conversation, body = call.parse_body(parse_body)
         items: list[JsonObject] | Failure
         try:
             items = await conversation.resolve_items()
@@ -98,9 +98,9 @@ class ResponsesEndpoints(Endpoints):
                 parsed.history = conversation.encode_history(wall_time, margin_s, metro, journal_s)
             return build(fields, parsed)
 
-        result = connection.run_parser(build_submission)
+        result = call.run_parser(build_submission)
         if conversation.has_references:
-            connection.replace_held_bytes(
+            call.replace_held_bytes(
                 0 if isinstance(result, Refusal) else len(result[0].prompt.body)
             )
         return result

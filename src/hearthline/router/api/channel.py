@@ -1,0 +1,238 @@
+"""A client's byte stream, with or without TLS, and how much of it the client's TCP has received.
+
+Bytes count as delivered once they are acknowledged. An offset counts the bytes on the wire from the
+start of the connection, as the kernel does. See journal/acknowledged-delivery.md.
+"""
+
+import abc
+import asyncio
+import socket
+import ssl
+import struct
+from collections.abc import Callable
+from typing import NamedTuple, TypeAlias, cast
+
+from hearthline.router.api.tls import TlsSession
+
+WRITE_TIMEOUT_S = 30.0
+"""A client that does not accept one write within this time is disconnected."""
+WRITE_BUFFER_BYTES = 64 << 10
+MAX_UNACKNOWLEDGED_REPLY_COUNT = 16
+"""Of one connection. Only a client that pipelines its calls can have more than two."""
+
+_POLL_DELAY_S = 0.05
+"""Linux delays an acknowledgement by 40 ms, and signals none to the event loop."""
+_CLOSING_POLL_DELAY_S = 0.002
+_MAX_POLL_DELAY_S = 1.0
+"""Up to this, the delay doubles after each poll that leaves a reply unacknowledged."""
+_TCP_INFO = struct.Struct("B51xI64xQ")
+_TCP_ESTABLISHED, _TCP_CLOSE = 1, 7
+_RESET_ON_CLOSE = struct.pack("ii", 1, 0)
+
+AcknowledgementHandler: TypeAlias = Callable[[int], None]
+"""Takes the offset up to which the client has acknowledged."""
+
+
+class _TcpInfo(NamedTuple):
+    """Fields of Linux's `struct tcp_info`."""
+
+    state: int
+    last_data_recv_ms: int
+    acknowledged_bytes: int
+
+
+class Channel(asyncio.Protocol, abc.ABC):
+    """A subclass supplies the application protocol."""
+
+    __slots__ = (
+        "_final_offset",
+        "_poll_timer",
+        "_socket",
+        "_tls",
+        "_transport",
+        "_unacknowledged",
+        "_write_event",
+        "is_closing",
+        "is_congested",
+        "written_bytes",
+    )
+
+    def __init__(self, ssl_context: ssl.SSLContext | None) -> None:
+        self.written_bytes = 0
+        self.is_closing = False
+        """From then on, input and writes are discarded."""
+        self.is_congested = False
+        """Whether the unsent bytes in the router's memory exceed `WRITE_BUFFER_BYTES`."""
+        self._tls = TlsSession(ssl_context) if ssl_context else None
+        self._unacknowledged: list[tuple[int, AcknowledgementHandler | None]] = []
+        """The end of each reply that awaits its acknowledgement, in order."""
+        self._final_offset: int | None = None
+        """What had been acknowledged when the connection ended."""
+        self._poll_timer: asyncio.TimerHandle | None = None
+        self._write_event: asyncio.Event | None = None
+
+    @abc.abstractmethod
+    def handle_input(self, data: bytes) -> None: ...
+
+    @abc.abstractmethod
+    def handle_input_end(self) -> None:
+        """React to the client's FIN or `close_notify`, which must lead to `close`."""
+
+    @abc.abstractmethod
+    def handle_all_acknowledged(self) -> None:
+        """React to `has_unacknowledged_reply` becoming false on an open connection."""
+
+    @abc.abstractmethod
+    def handle_end(self) -> None:
+        """Free the connection's resources. This is called exactly once."""
+
+    @property
+    def has_unacknowledged_reply(self) -> bool:
+        return bool(self._unacknowledged)
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._transport.set_write_buffer_limits(WRITE_BUFFER_BYTES)
+        self._socket: socket.socket = transport.get_extra_info("socket")
+        if self._tls and self._read_tcp_info().state != _TCP_ESTABLISHED:
+            self.abort()  # The client gave up in the backlog, so its handshake would be wasted.
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._end_connection()
+
+    def data_received(self, data: bytes) -> None:
+        if self.is_closing:
+            return
+        if not (tls := self._tls):
+            self.handle_input(data)
+            return
+        try:
+            data = tls.decrypt(data)
+        except ssl.SSLError:
+            self._send_bytes(tls.take_output())
+            self.is_closing, self._tls = True, None
+            self.handle_input_end()
+            return
+        self._send_bytes(tls.take_output())
+        if data:
+            self.handle_input(data)
+        if tls.has_input_ended:
+            self.handle_input_end()
+
+    def eof_received(self) -> bool:
+        self.handle_input_end()
+        return True
+
+    def pause_writing(self) -> None:
+        self.is_congested = True
+
+    def resume_writing(self) -> None:
+        self.is_congested = False
+        self._wake_writer()
+
+    def write(self, data: bytes) -> None:
+        if not self.is_closing:
+            data = self._tls.encrypt(data) if self._tls else data
+            self.written_bytes += len(data)
+            self._transport.write(data)
+
+    async def wait_until_writable(self) -> None:
+        """Wait while the client is behind. Raise `ConnectionError` after `WRITE_TIMEOUT_S`."""
+        while self.is_congested or len(self._unacknowledged) >= MAX_UNACKNOWLEDGED_REPLY_COUNT:
+            self._write_event = self._write_event or asyncio.Event()
+            try:
+                async with asyncio.timeout(WRITE_TIMEOUT_S):
+                    await self._write_event.wait()
+            except TimeoutError:
+                message = f"the client did not read a write within {WRITE_TIMEOUT_S:g} s"
+                raise ConnectionResetError(message) from None
+
+    def watch_acknowledgement(self, handler: AcknowledgementHandler | None) -> None:
+        """Call `handler` once the bytes written so far are acknowledged, or the connection ends."""
+        if self._final_offset is not None:
+            if handler:
+                handler(self._final_offset)
+            return
+        if self._unacknowledged:
+            self._finish_replies(self._read_tcp_info().acknowledged_bytes)
+        self._unacknowledged.append((self.written_bytes, handler))
+        self._schedule_poll(_POLL_DELAY_S)
+
+    def measure_input_wait_s(self) -> float:
+        """Return the time since the socket last received data."""
+        return 0.0 if self.is_closing else self._read_tcp_info().last_data_recv_ms / 1000
+
+    def close(self) -> None:
+        """Close the connection once everything written is acknowledged.
+
+        An earlier `close_notify` could stay unread. The client's close would then be a reset, which
+        acknowledges nothing.
+        """
+        if self._final_offset is not None:
+            return
+        self.is_closing = True
+        self._finish_replies(acknowledged_bytes := self._read_tcp_info().acknowledged_bytes)
+        if acknowledged_bytes < self.written_bytes:
+            self._unacknowledged.append((self.written_bytes, None))
+            self._schedule_poll(_CLOSING_POLL_DELAY_S)
+            return
+        if self._tls:
+            self._send_bytes(self._tls.encode_close())
+        self._transport.close()
+        self._end_connection()
+
+    def abort(self) -> None:
+        """Close the connection now, and make the kernel drop what is unacknowledged."""
+        if self._final_offset is None:
+            self._end_connection()
+            if self._final_offset != self.written_bytes:
+                self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
+            self._transport.abort()
+
+    def _send_bytes(self, data: bytes) -> None:
+        if data:
+            self.written_bytes += len(data)
+            self._transport.write(data)
+
+    def _schedule_poll(self, delay_s: float) -> None:
+        if self._poll_timer:
+            self._poll_timer.cancel()
+        loop = asyncio.get_running_loop()
+        self._poll_timer = loop.call_later(delay_s, self._poll_socket, delay_s)
+
+    def _poll_socket(self, delay_s: float) -> None:
+        info, self._poll_timer = self._read_tcp_info(), None
+        self._finish_replies(info.acknowledged_bytes)
+        if info.state == _TCP_CLOSE:  # After a FIN, the event loop does not notice a reset.
+            self.abort()
+        elif self._unacknowledged:
+            self._schedule_poll(min(2 * delay_s, _MAX_POLL_DELAY_S))
+        elif self.is_closing:
+            self.close()
+        else:
+            self.handle_all_acknowledged()
+
+    def _finish_replies(self, offset: int, *, is_final: bool = False) -> None:
+        while self._unacknowledged and (is_final or self._unacknowledged[0][0] <= offset):
+            if handler := self._unacknowledged.pop(0)[1]:
+                handler(offset)
+            self._wake_writer()
+
+    def _wake_writer(self) -> None:
+        if self._write_event:
+            self._write_event.set()
+            self._write_event = None
+
+    def _end_connection(self) -> None:
+        if self._final_offset is None:
+            self.is_closing, self._tls = True, None
+            self._final_offset = self._read_tcp_info().acknowledged_bytes
+            if self._poll_timer:
+                self._poll_timer.cancel()
+                self._poll_timer = None
+            self.handle_end()
+            self._finish_replies(self._final_offset, is_final=True)
+
+    def _read_tcp_info(self) -> _TcpInfo:
+        info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+        return _TcpInfo._make(_TCP_INFO.unpack(info))
