@@ -1,6 +1,7 @@
 """`pid_path` must name the process that serves the address of `url`, not only its port."""
 
 import asyncio
+import contextlib
 import socket
 import subprocess
 
@@ -8,6 +9,7 @@ import pytest
 
 from hearthline.node.watchdog.processes import ExternalEngine
 from hearthline.runtime import Runtime
+from hearthline.testbed.cluster.ports import PortReservations
 from tests.support.node import build_engine_config, build_node_config
 
 
@@ -36,9 +38,12 @@ def test_engine_must_hold_every_socket_that_serves_its_url(
         await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task()})
         return watched.find_process_id()
 
+    # An outgoing connection may use an ephemeral port on the other host.
+    with contextlib.closing(PortReservations()) as reservations:
+        port = reservations.reserve_free_port()
     with (
-        socket.create_server((own_host, 0), reuse_port=True) as listener,
-        socket.create_server((other_host, port := listener.getsockname()[1]), reuse_port=True),
+        socket.create_server((own_host, port), reuse_port=True) as listener,
+        socket.create_server((other_host, port), reuse_port=True),
         subprocess.Popen(["cat"], stdin=subprocess.PIPE, pass_fds=[listener.fileno()]) as process,
     ):
         (tmp_path / "pid").write_text(f"{process.pid}\n")

@@ -77,7 +77,7 @@ def test_fleet_needs_s3_only_for_routers_on_several_hosts(tmp_path):
     machine = {"name": "m", "router_count": 2, "is_replica": True, "enrols_homes": True}
     metros = [{"name": "denver", "weight": 1, "machines": [machine]}]
     fleet = load_config(path, FleetFile, {"metros": metros, "entries": []})
-    assert fleet.resolve_object_store().sqlite_path == Path("/var/lib/hearthline/objects.sqlite")
+    assert fleet.resolve_object_store().sqlite_path == Path("/var/lib/hearthline/object-store.db")
 
 
 def test_bootstrap_refuses_a_store_that_ignores_conditions(tmp_path, monkeypatch):

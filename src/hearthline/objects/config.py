@@ -9,7 +9,7 @@ import msgspec
 from hearthline.config import Config
 from hearthline.protocol.addresses import is_loopback
 
-DEFAULT_SQLITE_NAME = "objects.sqlite"
+DEFAULT_SQLITE_NAME = "object-store.db"
 
 _Bucket = Annotated[str, msgspec.Meta(pattern=r"^[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]\Z")]
 _Endpoint = Annotated[str, msgspec.Meta(pattern=r"^https?://[^\s/@]+/?\Z")]

@@ -88,7 +88,8 @@ class SimulatedObjectService:
     """The fleet's one store."""
 
     def __init__(self, scheduler: Scheduler) -> None:
-        self.process = Process(scheduler, OBJECT_STORE_ID)
+        self.process = scheduler.main_process
+        self.rng = scheduler.create_rng(OBJECT_STORE_ID)
         self.state = ProcessState.RUNNING
         """A dead service refuses calls at once, and a paused one lets them time out."""
         self.database = ObjectDatabase(self.process.runtime.get_wall_time)
@@ -111,7 +112,7 @@ class SimulatedObjectStore(MemoryObjectStore):
         self._process = process
 
     async def _run_call(self, operation: str, path: str, apply: Callable[[], _T]) -> _T:
-        service, rng = self._service, self._service.process.runtime.rng
+        service, rng = self._service, self._service.rng
         delay_s = rng.uniform(*service.delay_range_s) / 2
         is_partitioned = self._host.is_partitioned or service.host.is_partitioned
         is_silent = is_partitioned or service.state is ProcessState.PAUSED
