@@ -20,3 +20,11 @@ so an adapter can rely on it for a body that an older router queued. Agents of 0
 A vLLM home of 0.8.0 then ignores it for a model without reasoning. `name` stays with the adapters, because only the chat template shows whether it is rendered.
 
 **Cost.** About 120 more bytes in each grant. Canaries are normalized too, so those recorded with a model file's own repetition penalty must be recorded again.
+
+## Fields that were accepted and ignored
+
+`tests/api/test_field_decisions.py` walks the request types of OpenAI's SDK, sets each field to sample values, and compares what the router would run. A field without any effect must be in the table of hints in `docs/api.md`.
+A hand-written list of decisions was the alternative, but it would not notice when the code stops honouring one.
+
+`verbosity`, a schema's descriptions, a namespace's description and the names of several assistants change an answer, and no engine renders them. Refusing them would break the Agents SDK,
+every Pydantic model with a described field, and multi-agent frameworks. So `router/api/prompt_notes.py` writes them into the prompt, where they are billed. A schema without a description is not added, so its prompt is unchanged.

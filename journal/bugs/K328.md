@@ -2,9 +2,9 @@
 
 **Severity:** wrong
 
-**Issue:** The `name` of an assistant's message reaches the model only if the chat template renders it, and never on Ollama. Earlier tool calls do not reach it if Ollama's `TEMPLATE` lacks `.ToolCalls`
+**Issue:** Earlier tool calls do not reach the model if Ollama's `TEMPLATE` lacks `.ToolCalls`
 
-**Workaround:** Put the name in the content, and use a template with tools
+**Workaround:** Use a template with tools
 
 **Status:** partly fixed
 
@@ -14,9 +14,9 @@
 
 **Cause:** llama-server and vLLM leave `name` to the chat template, and the tested one ignores it. Ollama has no such field, except for a tool's result.
 
-**Fix:** The content of a user's, system or developer message gets the prefix `NAME: `, unless the name repeats the role, or a probe shows that llama-server's template renders it. Still open: an assistant's name. A model copies a prefix from its own turns into its answer, and a refusal would break frameworks that set `name` by themselves.
+**Fix:** The content of a user's, system or developer message gets the prefix `NAME: `, unless the name repeats the role, or a probe shows that llama-server's template renders it. If a conversation has assistants with different names, the router says in the user's next message who wrote the earlier ones. A single name tells the model nothing, and is a documented hint. With that note, none of 20 answers of SmolLM2 on the real llama-server had a name.
 
-**Test:** `tests/node/test_message_names.py`. The open part is in `tests/known_issues/test_engine_finds.py`.
+**Test:** `tests/node/test_message_names.py`, and `tests/api/test_field_decisions.py::test_model_can_tell_several_assistants_apart`. The open part is in `tests/known_issues/test_engine_finds.py`.
 
 **Cost:** Such prompts change, by a few tokens. On vLLM, a template that would render the name gets the prefix instead.
 

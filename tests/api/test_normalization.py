@@ -19,7 +19,7 @@ EMPTY_ANSWER = {"role": "assistant", "content": ""}
 EMPTY_QUESTION = {"role": "user", "content": ""}
 PREFILL = {"continue_final_message": True, "add_generation_prompt": False}
 TOOLS = [{"type": "function", "function": {"name": "f"}}]
-SCHEMA_FORMAT = {"type": "json_schema", "json_schema": {"schema": {"type": "object"}}}
+SCHEMA_FORMAT = {"type": "json_schema", "json_schema": {}}
 
 
 def build_switches(is_enabled):
@@ -54,7 +54,7 @@ CASES = [
         },
     ),
     (
-        {"response_format": SCHEMA_FORMAT | {"json_schema": {}}},
+        {"response_format": SCHEMA_FORMAT | {"type": "json_object"}},
         {"response_format": {"type": "json_object"}},
     ),
     ({"reasoning_effort": "high"}, {"reasoning_effort": "high"} | build_switches(True)),

@@ -84,7 +84,7 @@ ModelName: TypeAlias = Annotated[str, Meta(min_length=1, max_length=200)]
 TokenLimit: TypeAlias = Annotated[int, Meta(ge=1, lt=1 << 31)]
 _Name: TypeAlias = Annotated[str, Meta(max_length=256)]
 _StopSequence: TypeAlias = Annotated[str, Meta(max_length=1000)]
-_ReasoningEffort: TypeAlias = Literal["none", "minimal", "low", "medium", "high", "xhigh", "max"]
+ReasoningEffort: TypeAlias = Literal["none", "minimal", "low", "medium", "high", "xhigh", "max"]
 _TokenId: TypeAlias = Annotated[str, Meta(pattern=r"\A[0-9]{1,7}\Z")]
 _LogitBias: TypeAlias = dict[_TokenId, Annotated[float, Meta(ge=-100, le=100)]]
 
@@ -172,6 +172,9 @@ class _Message(_Fields):
     refusal: str | None = None
     reasoning: str | None = None
     reasoning_content: str | None = None
+    function_call: dict[str, Any] | None = None
+    audio: dict[str, Any] | None = None
+    """Like `function_call`, it is refused unless it is null, as in a replayed reply."""
 
 
 def _check_references(schema: dict[str, Any] | None) -> None:
@@ -221,13 +224,13 @@ class _ResponseFormat(_Fields, forbid_unknown_fields=True):
 class _TemplateArguments(_Fields, forbid_unknown_fields=True):
     enable_thinking: bool | None = None
     thinking: bool | None = None
-    reasoning_effort: _ReasoningEffort | None = None
+    reasoning_effort: ReasoningEffort | None = None
 
 
 class _EngineRequest(_Fields):
     model: ModelName
     messages: Annotated[list[_Message], Meta(min_length=1, max_length=MAX_MESSAGE_COUNT + 2)]
-    """Two more than a client may send: `instructions`, and the message that normalization adds."""
+    """Two more than a client may send, since the router may add a first and a last one."""
     max_tokens: TokenLimit | None = None
     max_completion_tokens: TokenLimit | None = None
     temperature: Temperature | None = None
@@ -243,7 +246,7 @@ class _EngineRequest(_Fields):
     tool_choice: Literal["auto", "none", "required"] | _ToolChoice | None = None
     parallel_tool_calls: bool | None = None
     response_format: _ResponseFormat | None = None
-    reasoning_effort: _ReasoningEffort | None = None
+    reasoning_effort: ReasoningEffort | None = None
     # The rest are extensions that several engines share.
     top_k: TopK | None = None
     min_p: Probability | None = None
@@ -275,6 +278,10 @@ def rebuild_request(
             raise create_invalid_request_error(
                 f"`{param}` is required unless the role is `assistant`.", param
             )
+        if message.function_call is not None or message.audio is not None:
+            name = "audio" if message.function_call is None else "function_call"
+            advice = "Use `content` and `tool_calls`."
+            raise create_unsupported_error(f"messages[{index}].{name}", advice)
     has_grammar = request.response_format and request.response_format.type != "text"
     if request.ignore_eos and (has_grammar or request.tools):
         # llama-server aborts when it has to sample past the end of a grammar.

@@ -99,7 +99,8 @@ def _normalize_response_format(request: _JsonObject) -> None:
             pass
         case {"type": "text"}:
             del request["response_format"]
-        case {"type": "json_schema", "json_schema": {"schema": _} as settings}:
+        case {"type": "json_schema", "json_schema": settings}:
+            settings.setdefault("schema", {"type": "object"})
             settings["name"] = settings.get("name") or "response"
         case _:
             request["response_format"] = {"type": "json_object"}

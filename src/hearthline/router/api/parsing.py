@@ -12,14 +12,23 @@ from hearthline.protocol.engine_request import (
     rebuild_request,
 )
 from hearthline.protocol.events import MAX_OUTPUT_BYTES
-from hearthline.protocol.validation import create_invalid_request_error
+from hearthline.protocol.validation import create_invalid_request_error, validate_fields
 from hearthline.registry.models import Model
+from hearthline.router.api.prompt_notes import Verbosity, add_prompt_notes
 from hearthline.router.capabilities import check_capabilities
 
 Label: TypeAlias = Annotated[str, Meta(max_length=512)]
 Metadata: TypeAlias = Annotated[
     dict[Annotated[str, Meta(max_length=64)], Label], Meta(max_length=16)
 ]
+
+
+class _CacheOptions(msgspec.Struct, forbid_unknown_fields=True, gc=False):
+    prewarm: bool | None = None
+    mode: Any = None
+    ttl: Any = None
+    comparison_response_id: Any = None
+    """Like `mode` and `ttl`, it is a hint."""
 
 
 class RouterOptions(msgspec.Struct, kw_only=True, gc=False):
@@ -30,6 +39,15 @@ class RouterOptions(msgspec.Struct, kw_only=True, gc=False):
     store: bool | None = None
     service_tier: Literal["auto", "default", "flex", "scale", "priority", "fast"] | None = None
     prompt_cache_key: Label | None = None
+    prompt_cache_options: _CacheOptions | None = None
+
+    @property
+    def is_prewarm(self) -> bool:
+        return bool(self.prompt_cache_options and self.prompt_cache_options.prewarm)
+
+
+class _PromptOptions(msgspec.Struct, gc=False):
+    verbosity: Verbosity | None = None
 
 
 class ParsedRequest(msgspec.Struct, gc=False):
@@ -58,6 +76,7 @@ def build_engine_request(chat_fields: dict[str, Any], model: Model) -> dict[str,
     """Return the request for the engine, or raise a 400 that names what no home could serve."""
     request = rebuild_request(chat_fields, model.allowed_fields, model.sampling)
     check_capabilities(request, model)
+    add_prompt_notes(request, validate_fields(chat_fields, _PromptOptions).verbosity)
     if request.get("logprobs"):
         is_renamed = chat_fields.get("max_completion_tokens") is not None
         _limit_logprob_output(request, "max_completion_tokens" if is_renamed else "max_tokens")

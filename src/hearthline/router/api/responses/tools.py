@@ -31,6 +31,10 @@ class _Named(msgspec.Struct):
     namespace: ToolName | None = None
 
 
+class _Callers(msgspec.Struct):
+    allowed_callers: list[str] | None = None
+
+
 class _InputFormat(msgspec.Struct):
     type: str
 
@@ -43,6 +47,7 @@ class _CustomTool(msgspec.Struct):
 class _Namespace(msgspec.Struct):
     name: ToolName
     tools: Annotated[list[JsonObject], msgspec.Meta(max_length=MAX_TOOL_COUNT)]
+    description: str | None = None
 
 
 class CustomArguments(msgspec.Struct):
@@ -59,11 +64,18 @@ class ToolList:
         """In the Chat Completions format."""
         self.aliases: dict[str, ToolAlias] = {}
         """By function name, for the custom tools and those in a namespace."""
+        self.namespace_notes: list[str] = []
+        """The descriptions of the namespaces, as instructions."""
         self._function_names: set[str] = set()
         for index, tool in enumerate(tools):
             path = f"tools[{index}]"
             if tool.get("type") == "namespace":
                 namespace = validate_fields(tool, _Namespace, path=path)
+                if namespace.description:
+                    self.namespace_notes.append(
+                        f"About the tools whose names start with "
+                        f"`{qualify_name('', namespace.name)}`: {namespace.description}"
+                    )
                 for inner_index, inner_tool in enumerate(namespace.tools):
                     self._add_tool(inner_tool, namespace.name, f"{path}.tools[{inner_index}]")
             elif tool.get("type") in ("function", "custom", None):
@@ -73,6 +85,10 @@ class ToolList:
 
     def _add_tool(self, tool: JsonObject, namespace: str | None, path: str) -> None:
         own_name = _parse_name(tool, path).name
+        callers = validate_fields(tool, _Callers, path=path).allowed_callers
+        if callers and "direct" not in callers:
+            advice = "A model can call a tool only directly."
+            raise create_unsupported_error(f"{path}.allowed_callers", advice)
         name, is_custom = qualify_name(own_name, namespace), tool["type"] == "custom"
         if is_custom or namespace:
             self.aliases[name] = ToolAlias(own_name, namespace, is_custom)

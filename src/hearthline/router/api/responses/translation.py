@@ -4,13 +4,19 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from hearthline.protocol.engine_request import MAX_MESSAGE_COUNT, MAX_TOOL_COUNT, TokenLimit
+from hearthline.protocol.engine_request import (
+    MAX_MESSAGE_COUNT,
+    MAX_TOOL_COUNT,
+    ReasoningEffort,
+    TokenLimit,
+)
 from hearthline.protocol.validation import (
     create_invalid_request_error,
     create_unsupported_error,
     validate_fields,
 )
 from hearthline.router.api.parsing import Label, Metadata, ParsedRequest, RouterOptions
+from hearthline.router.api.prompt_notes import Verbosity
 from hearthline.router.api.responses.input_items import merge_messages, translate_item
 from hearthline.router.api.responses.tools import (
     JsonObject,
@@ -30,7 +36,8 @@ _UNSUPPORTED_FIELDS = {
     "logprobs": "Use /v1/chat/completions for log probabilities.",
     "top_logprobs": "Use /v1/chat/completions for log probabilities.",
     "max_tool_calls": "It applies only to hosted tools, of which there are none.",
-    "image": "Only text output is available.",
+    "image": "No model compresses images.",
+    "storage_routing": "Only this service stores responses. `store: false` avoids that.",
     "moderation": "There is no moderation model.",
 }
 _LOGPROBS_INCLUDE = "message.output_text.logprobs"
@@ -92,7 +99,7 @@ class ResponsesOptions(RouterOptions, kw_only=True):
 _FORWARDED_FIELDS = frozenset({"parallel_tool_calls", "temperature", "top_p", "model"})
 _CONSUMED_FIELDS = frozenset(
     {*ResponsesOptions.__struct_fields__, *Settings.__struct_fields__, *_UNSUPPORTED_FIELDS}
-    | {"access_programs", "background_options", "storage_routing"}
+    | {"access_programs", "background_options"}
 ).difference(_FORWARDED_FIELDS)
 
 
@@ -101,8 +108,19 @@ class _JsonSchemaFormat(msgspec.Struct):
     schema: JsonObject
 
 
-class _TextOptions(msgspec.Struct):
+class _TextOptions(msgspec.Struct, forbid_unknown_fields=True):
     format: JsonObject | None = None
+    verbosity: Verbosity | None = None
+
+
+class _ReasoningOptions(msgspec.Struct, forbid_unknown_fields=True):
+    effort: ReasoningEffort | None = None
+    context: Literal["auto", "current_turn", "all_turns"] | None = None
+    mode: str | None = None
+    experimental: JsonObject | None = None
+    summary: str | None = None
+    generate_summary: str | None = None
+    """Like `summary`, it is a hint: a response has the whole reasoning."""
 
 
 def parse_options(fields: JsonObject) -> ResponsesOptions:
@@ -125,14 +143,20 @@ def translate_request(
     """Translate `fields`, whose input is the end of `items`. Others are checked as in chat."""
     settings = validate_fields(fields, Settings)
     tools = ToolList(settings.tools or [])
-    instructions = settings.instructions
-    messages = [{"role": "system", "content": instructions}] if instructions else []
+    reasoning = _parse_reasoning(settings.reasoning or {})
+    instructions = filter(None, [settings.instructions, *tools.namespace_notes])
+    messages = [{"role": "system", "content": text} for text in instructions]
     for index, item in enumerate(items, len(options.list_items()) - len(items)):
         path = f"input[{index}]" if index >= 0 else "previous_response_id"
         messages.append(translate_item(item, path))
     chat_fields = {key: value for key, value in fields.items() if key not in _CONSUMED_FIELDS}
     chat_fields |= _translate_settings(settings, tools)
-    chat_fields["messages"] = merge_messages(messages)
+    if reasoning.effort:
+        chat_fields["reasoning_effort"] = reasoning.effort
+    is_current_only = reasoning.context == "current_turn"
+    chat_fields["messages"] = merge_messages(
+        _remove_earlier_reasoning(messages) if is_current_only else messages
+    )
     if not chat_fields["messages"]:
         raise create_invalid_request_error("`input` contains no message.", "input")
     settings.tools = settings.tools or None
@@ -144,6 +168,24 @@ def translate_request(
         api_context=_encode_context(context),
         sent_messages=messages,
     )
+
+
+def _parse_reasoning(fields: JsonObject) -> _ReasoningOptions:
+    reasoning = validate_fields(fields, _ReasoningOptions, path="reasoning")
+    if reasoning.context == "all_turns":
+        advice = "A chat template may drop the reasoning of earlier turns. Use `auto`."
+        raise create_unsupported_error("reasoning.context", advice)
+    if reasoning.mode not in (None, "standard"):
+        raise create_unsupported_error("reasoning.mode", "Only `standard` is available.")
+    if reasoning.experimental:
+        raise create_unsupported_error("reasoning.experimental", "Use `reasoning.effort`.")
+    return reasoning
+
+
+def _remove_earlier_reasoning(messages: list[JsonObject]) -> list[JsonObject]:
+    """Remove the reasoning items that precede the user's last message."""
+    start = max((i for i, each in enumerate(messages) if each["role"] == "user"), default=0)
+    return [each for i, each in enumerate(messages) if i > start or "reasoning" not in each]
 
 
 def _encode_context(context: Context) -> bytes:
@@ -160,17 +202,17 @@ def _translate_settings(settings: Settings, tools: ToolList) -> JsonObject:
     translated: JsonObject = {}
     if settings.max_output_tokens is not None:
         translated["max_tokens"] = settings.max_output_tokens
-    if settings.reasoning and settings.reasoning.get("effort"):
-        translated["reasoning_effort"] = settings.reasoning["effort"]
     if tools.functions:
         translated["tools"] = tools.functions
     if isinstance(settings.tool_choice, dict):
         translated["tool_choice"] = translate_tool_choice(settings.tool_choice)
     elif settings.tool_choice and (tools.functions or settings.tool_choice == "required"):
         translated["tool_choice"] = settings.tool_choice
-    text_format = validate_fields(settings.text or {}, _TextOptions, path="text").format
-    if text_format and text_format.get("type") != "text":
-        translated["response_format"] = _translate_format(text_format)
+    text = validate_fields(settings.text or {}, _TextOptions, path="text")
+    if text.format and text.format.get("type") != "text":
+        translated["response_format"] = _translate_format(text.format)
+    if text.verbosity:
+        translated["verbosity"] = text.verbosity
     return translated
 
 
