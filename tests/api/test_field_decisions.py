@@ -40,7 +40,7 @@ RESPONSES_REQUEST = {
 
 def parse_responses_request(fields):
     options = parse_options(fields)
-    return translate_request(fields, options, options.list_items())
+    return translate_request(fields, options, options.list_items(), Model().sampling)
 
 
 def compute_effect(parse_request, fields):

@@ -12,6 +12,7 @@ from openai.types.responses import Response, ResponseStreamEvent
 
 from hearthline.journal.records import Mode
 from hearthline.protocol.errors import RequestError
+from hearthline.protocol.normalization import Sampling
 from hearthline.registry.models import Model
 from hearthline.router import failures
 from hearthline.router.catalogue import Catalogue
@@ -338,7 +339,7 @@ async def test_function_name_is_whole_in_every_event(http, service, names):
     [
         {"user": "x" * 513},
         {"metadata": {f"{index:065}": "x" * 513 for index in range(17)}},
-        {"tools": [TOOL] * 513},
+        {"tools": [TOOL | {"description": "d"}] * 513},
     ],
 )
 async def test_stored_settings_are_read_without_the_request_limits(sdk, service, settings):
@@ -413,3 +414,27 @@ async def test_mutated_request_is_accepted_or_refused_with_400(http):
         async with http.post(RESPONSES, json=mutate_value(request, rng)) as response:
             statuses.add(response.status)
     assert statuses == {200, 400}
+
+
+async def test_response_has_the_fields_that_open_responses_requires(http, service, catalogue):
+    request = REQUEST | {"tools": [{"type": "function", "name": "f"}], "top_p": 0.5, "text": {}}
+    expected = {
+        "temperature": 1,
+        "top_p": 0.5,
+        "frequency_penalty": 0,
+        "presence_penalty": 0,
+        "top_logprobs": 0,
+        "max_tool_calls": None,
+        "text": {"format": {"type": "text"}},
+        "reasoning": {"effort": None, "summary": None},
+        "tools": [{"description": None, "parameters": None, "strict": False} | request["tools"][0]],
+    }
+    created, *_, completed = parse_sse(
+        await (await http.post(RESPONSES, json=request | {"stream": True})).read()
+    )
+    assert created["response"]["completed_at"] is None
+    for event in (created, completed):
+        assert {name: event["response"][name] for name in expected} == expected
+    catalogue.set_entries({MODEL: Model(sampling=Sampling(temperature=0.6, top_p=0.9))})
+    response = await (await http.post(RESPONSES, json=request)).json()
+    assert (response["temperature"], response["top_p"]) == (0.6, 0.5)

@@ -118,7 +118,7 @@ def test_only_known_fields_pass_in_either_direction(engine, client, other_client
     thoughts = [build_chunk_fields({"reasoning_content": text}) for text in ("Hm", "m.")]
     finish = build_chunk_fields({}, "stop", stop_reason=7) | {"timings": {"prompt_n": 3}}
     script = engine.add_script(build_stream(*thoughts, build_text("Yes"), finish))
-    fields = {"top_k": 20, "chat_template_kwargs": {"enable_thinking": False}}
+    fields = {"top_k": 20, "chat_template_kwargs": {"enable_thinking": False, "thinking": False}}
     chunks, completion = stream_and_fetch(
         client, other_client, script, extra_body=fields, **PRIVATE_FIELDS
     )

@@ -4,6 +4,7 @@ import asyncio
 import json
 
 from hearthline.router.audit.evidence import CANARY_TOKENS
+from tests.support.api import OPENAI_SAMPLING
 from tests.support.engine_calls import adapt_request, encode_response, serve_script
 from tests.support.operations import invoke_command
 
@@ -26,6 +27,7 @@ async def test_canary_is_recorded_with_the_agents_options(tmp_path):
     assert json.loads(result.output) == [
         {"prompt": "Hello", "answers": ["ab"], "prompt_tokens": 10}
     ]
-    body, _ = adapt_request("ollama", max_tokens=CANARY_TOKENS, temperature=0, seed=0)
+    options = {"max_tokens": CANARY_TOKENS, "temperature": 0, "seed": 0}
+    body, _ = adapt_request("ollama", **OPENAI_SAMPLING | options)
     del body["options"]["num_ctx"]
     assert received_options[0] == body["options"]

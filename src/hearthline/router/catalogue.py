@@ -5,6 +5,7 @@ from collections.abc import Callable, Mapping
 import msgspec
 
 from hearthline.protocol.errors import RequestError
+from hearthline.protocol.normalization import Sampling
 from hearthline.registry.models import Model
 from hearthline.router import failures
 from hearthline.router.fleet.fleet import Fleet
@@ -55,6 +56,9 @@ class Catalogue:
         if name not in self.entries:
             raise RequestError(failures.describe_unknown_model(name, self.list_names()))
         return self.entries[name]
+
+    def get_sampling(self, name: str) -> Sampling:
+        return self.entries.get(name, _CLAIMED_MODEL).sampling
 
     def get_context_tokens(self, name: str) -> int | None:
         pool = self._fleet.get_pool(name)

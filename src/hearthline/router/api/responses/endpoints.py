@@ -82,7 +82,8 @@ class ResponsesEndpoints(Endpoints):
             if isinstance(items, Failure):
                 route = Route(metro=conversation.metro)
                 return Refusal(items, hash_body(self.path, fields), route, bool(options.stream))
-            parsed = translate_request(fields, options, items)
+            sampling = self._catalogue.get_sampling(options.model)
+            parsed = translate_request(fields, options, items, sampling)
             metro = None
             if conversation.metro:
                 headers = parse_create_headers(request.call.head.headers)

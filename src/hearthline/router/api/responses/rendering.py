@@ -9,11 +9,12 @@ import msgspec
 from hearthline.journal.records import Mode, Outcome, RequestInfo
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.events import Event
+from hearthline.protocol.normalization import DEFAULT_SAMPLING
 from hearthline.router.api.completions import iterate_batches
 from hearthline.router.api.endpoints import get_failure_status
 from hearthline.router.api.errors import render_error
 from hearthline.router.api.responses.items import OutputBuilder, StreamEvent
-from hearthline.router.api.responses.translation import Context, Settings
+from hearthline.router.api.responses.translation import SAMPLING_SETTINGS, Context, Settings
 from hearthline.router.requests.interfaces import PartialOutput
 from hearthline.router.requests.output_tokens import estimate_output_tokens
 
@@ -100,19 +101,41 @@ def render_response(info: RequestInfo, status: str = "in_progress") -> dict[str,
         "status": status,
         "background": info.mode is Mode.BACKGROUND,
         "output": [],
+        "completed_at": None,
         "error": None,
         "incomplete_details": None,
         "usage": None,
         **{name: getattr(settings, name) for name in Settings.__struct_fields__},
+        **{
+            name: getattr(DEFAULT_SAMPLING, name)
+            for name in SAMPLING_SETTINGS
+            if getattr(settings, name) is None
+        },
+        "top_logprobs": 0,
+        "max_tool_calls": None,
+        "reasoning": {"effort": None, "summary": None} | (settings.reasoning or {}),
         "metadata": settings.metadata or {},
         "parallel_tool_calls": settings.parallel_tool_calls is not False,
-        "text": settings.text or {"format": {"type": "text"}},
+        "text": _render_text_settings(settings.text or {}),
         "tool_choice": settings.tool_choice or "auto",
-        "tools": settings.tools or [],
+        "tools": list(map(_render_tool, settings.tools or ())),
         "store": settings.store is not False,
         "service_tier": "flex" if settings.service_tier == "flex" else "default",
         "truncation": "disabled",
     }
+
+
+def _render_text_settings(text: dict[str, Any]) -> dict[str, Any]:
+    text_format = text.get("format") or {"type": "text"}
+    if text_format["type"] == "json_schema":
+        text_format = {"description": None, "strict": False} | text_format
+    return text | {"format": text_format}
+
+
+def _render_tool(tool: dict[str, Any]) -> dict[str, Any]:
+    if tool.get("type") != "function":
+        return tool
+    return {"description": None, "parameters": None, "strict": False} | tool
 
 
 async def render_outcome(outcome: Outcome) -> dict[str, Any]:

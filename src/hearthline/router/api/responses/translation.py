@@ -10,6 +10,7 @@ from hearthline.protocol.engine_request import (
     ReasoningEffort,
     TokenLimit,
 )
+from hearthline.protocol.normalization import DEFAULT_SAMPLING, Sampling
 from hearthline.protocol.validation import (
     create_invalid_request_error,
     create_unsupported_error,
@@ -27,6 +28,8 @@ from hearthline.router.api.responses.tools import (
 
 MAX_ECHO_BYTES = 2048
 """A longer setting is not repeated in `response` objects, which last for the retention period."""
+SAMPLING_SETTINGS = ("temperature", "top_p", "frequency_penalty", "presence_penalty")
+"""A `response` has their effective values."""
 
 _UNSUPPORTED_FIELDS = {
     "conversation": "Use `previous_response_id`, or send the earlier turns in `input`.",
@@ -57,6 +60,8 @@ class Settings(msgspec.Struct, kw_only=True, omit_defaults=True):
     tool_choice: Literal["auto", "none", "required"] | JsonObject | None = None
     tools: Annotated[list[JsonObject], msgspec.Meta(max_length=MAX_TOOL_COUNT)] | None = None
     top_p: float | None = None
+    frequency_penalty: float | None = None
+    presence_penalty: float | None = None
     user: Label | None = None
     safety_identifier: Label | None = None
     prompt_cache_key: Label | None = None
@@ -96,7 +101,7 @@ class ResponsesOptions(RouterOptions, kw_only=True):
         return self.input or []
 
 
-_FORWARDED_FIELDS = frozenset({"parallel_tool_calls", "temperature", "top_p", "model"})
+_FORWARDED_FIELDS = frozenset({"parallel_tool_calls", "model", *SAMPLING_SETTINGS})
 _CONSUMED_FIELDS = frozenset(
     {*ResponsesOptions.__struct_fields__, *Settings.__struct_fields__, *_UNSUPPORTED_FIELDS}
     | {"access_programs", "background_options"}
@@ -138,7 +143,7 @@ def parse_options(fields: JsonObject) -> ResponsesOptions:
 
 
 def translate_request(
-    fields: JsonObject, options: ResponsesOptions, items: list[JsonObject]
+    fields: JsonObject, options: ResponsesOptions, items: list[JsonObject], sampling: Sampling
 ) -> ParsedRequest:
     """Translate `fields`, whose input is the end of `items`. Others are checked as in chat."""
     settings = validate_fields(fields, Settings)
@@ -160,6 +165,9 @@ def translate_request(
     if not chat_fields["messages"]:
         raise create_invalid_request_error("`input` contains no message.", "input")
     settings.tools = settings.tools or None
+    for name in SAMPLING_SETTINGS:
+        if getattr(settings, name) is None and sampling != DEFAULT_SAMPLING:
+            setattr(settings, name, getattr(sampling, name))
     context = Context(**msgspec.structs.asdict(settings), tool_aliases=tools.aliases or None)
     return ParsedRequest(
         options,
