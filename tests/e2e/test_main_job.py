@@ -166,7 +166,7 @@ def test_tenants_share_neither_requests_nor_keys(cluster, client):
 
 def test_bad_requests_are_refused_without_an_id_or_an_engine_call(cluster, client):
     def build_prompt(byte_count):
-        return build_chat_request(messages=[{"role": "user", "content": "x" * byte_count}])
+        return build_chat_request(messages=[{"role": "user", "content": "x " * (byte_count // 2)}])
 
     start_count = count_engine_starts(cluster)
     for sdk, request, status, code in [

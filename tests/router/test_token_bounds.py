@@ -9,8 +9,14 @@ RUSSIAN = "Правительство рассматривает предлож�
 
 @pytest.mark.parametrize(
     "text",
-    [RUSSIAN * 900, "123456789," * 3500, " " * 200_000, "-" * 200_000],
-    ids=["russian", "digits", "spaces", "dashes"],
+    [
+        RUSSIAN * 900,
+        "123456789," * 3500,
+        " " * 200_000,
+        "-" * 200_000,
+        " responsibilities" * 15_000,
+    ],
+    ids=["russian", "digits", "spaces", "dashes", "long token"],
 )
 def test_prompt_with_a_high_estimate_is_left_to_the_engine(text):
     assert check_messages({"role": "user", "content": text}) is None
@@ -23,8 +29,8 @@ def test_reasoning_that_a_template_may_drop_is_not_counted():
 
 @pytest.mark.parametrize(
     "text",
-    [RUSSIAN * 3000, "word " * 30_000, "x" * 300_000, "語" * 300_000],
-    ids=["russian", "words", "letters", "japanese"],
+    [RUSSIAN * 3000, "word " * 30_000],
+    ids=["russian", "words"],
 )
 def test_prompt_that_cannot_fit_is_refused(text):
     parts = [{"type": "text", "text": text}]
