@@ -12,7 +12,7 @@ import tomli_w
 from .processes import HEARTHLINE, ServiceManager
 
 MODEL = "hearthline-8b"
-PREVIOUS_RELEASE_COMMIT = "6a48a01"
+PREVIOUS_RELEASE_COMMIT = "67aa66a"
 TENANTS = ("acme", "globex", "initech", "hooli")
 """The first two behave well."""
 API_KEYS = {tenant: f"hl-test-key-of-{tenant}" for tenant in TENANTS}
@@ -256,7 +256,6 @@ class Deployment(ServiceManager):
             "engines": [common | gpu],
         }
         if home in self.record.old_homes:
-            del config["engine_user"], config["engines"][0]["active_watts"]
             for name in (watchdog, home):
                 self.get_service(name).environment = {"PYTHONPATH": "previous-release/src"}
         self.add_service(engine, "fake-engine", common | engine_config)

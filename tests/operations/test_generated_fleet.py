@@ -1,6 +1,6 @@
 """The generated files of a metro and an entry, on real routers, replicas, HAProxy and homes.
 
-The authority and one home are of release 0.6.0. The tests share the fleet and run in order.
+The authority is of release 0.6.0, and one home of 0.8.0. The tests share the fleet, in order.
 """
 
 import asyncio
@@ -36,7 +36,7 @@ from hearthline.testbed.fake_engine.config import MODEL
 from tests.support.commands import HEARTHLINE
 from tests.support.generated_fleet import HOST, GeneratedFleet
 from tests.support.operations import call_url, invoke_command
-from tests.support.releases import extract_previous_release
+from tests.support.releases import extract_release
 from tests.support.sdk import assert_single_run, build_chat_request, join_text
 from tests.support.waiting import wait_until
 
@@ -49,10 +49,10 @@ RENEW_AS_PREVIOUS_RELEASE = """
 import asyncio, pathlib, sys, time
 from hearthline.config import load_config
 from hearthline.node.config import NodeConfig
-from hearthline.node.enrolment import renew_credentials
+from hearthline.node.enrolment import Renewal
 from hearthline.runtime import Runtime
 config = load_config(pathlib.Path(sys.argv[1]), NodeConfig)
-asyncio.run(renew_credentials(config, Runtime(get_wall_time=lambda: time.time() + 4e6), sys.exit))
+assert asyncio.run(Renewal(config, Runtime(get_wall_time=lambda: time.time() + 4e6)).renew_if_due())
 """
 
 
@@ -87,9 +87,9 @@ def are_routers_ready(fleet):
 @pytest.fixture(scope="module")
 def fleet(tmp_path_factory):
     with GeneratedFleet(tmp_path_factory.mktemp("fleet")) as fleet:
-        previous = fleet.previous_release = extract_previous_release()
+        fleet.previous_release = extract_release("0.8.0")
         arguments = "credentials", "create-authority", fleet.directory / "authority"
-        fleet.start_process("authority", *previous, *arguments)
+        fleet.start_process("authority", *extract_release("0.6.0"), *arguments)
         machines = fleet.machines = {
             "r1": fleet.build_machine("r1", router_count=1, enrols_homes=True),
             "r2": fleet.build_machine("r2", router_count=2, enrols_homes=True, exports_usage=True),

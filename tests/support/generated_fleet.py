@@ -43,6 +43,8 @@ class GeneratedFleet(contextlib.ExitStack):
     def __init__(self, directory: Path) -> None:
         super().__init__()
         self.directory, self.path = directory, directory / "fleet.toml"
+        self.program = HEARTHLINE
+        """The release that runs commands and units."""
         self.processes: dict[str, subprocess.Popen] = {}
         self.ports = self.enter_context(contextlib.closing(PortReservations()))
         self.table = {"public_host": HOST, "private_host": HOST, "hardware": {}}
@@ -79,9 +81,17 @@ class GeneratedFleet(contextlib.ExitStack):
         panel_url = f"http://{panel_address}/homes/home"
         self.table["hardware"][name] = {"panel_url": panel_url, "engines": [engine]}
 
+    def run_command(self, *arguments: object, exit_code=0, stdin=None):
+        if self.program == HEARTHLINE:
+            return invoke_command(*arguments, exit_code=exit_code, stdin=stdin)
+        command = [*self.program, *map(str, arguments)]
+        result = subprocess.run(command, input=stdin, capture_output=True, text=True, timeout=60)
+        assert result.returncode == exit_code, result.stdout + result.stderr
+        return result
+
     def generate_files(self, *options: str) -> str:
         self.path.write_text(tomli_w.dumps(self.table))
-        return invoke_command("deploy", "generate", self.path, *options).stdout
+        return self.run_command("deploy", "generate", self.path, *options).stdout
 
     def get_bundle_directory(self, machine_id: str) -> Path:
         return self.directory / "generated/machines" / machine_id
@@ -90,7 +100,8 @@ class GeneratedFleet(contextlib.ExitStack):
         return "--admin-config", self.directory / "generated/operators" / token_name / "admin.toml"
 
     def run_admin_command(self, *arguments: object, token_name="admin", exit_code=0):
-        return invoke_command(*arguments, *self.get_admin_options(token_name), exit_code=exit_code)
+        options = self.get_admin_options(token_name)
+        return self.run_command(*arguments, *options, exit_code=exit_code)
 
     def start_process(self, name: str, *command: object) -> None:
         self.processes[name] = self.enter_context(run_program(command, self.get_log_path(name)))
@@ -111,7 +122,7 @@ class GeneratedFleet(contextlib.ExitStack):
             template, separator, instance = unit.partition("@")
             text = (directory / f"systemd/hearthline-{template}{separator}.service").read_text()
             line = re.search(r"^ExecStart=(.*)", text, re.MULTILINE)[1].replace("%i", instance)
-            line = line.replace("/opt/hearthline/bin/hearthline", shlex.join(HEARTHLINE))
+            line = line.replace("/opt/hearthline/bin/hearthline", shlex.join(self.program))
             line = line.replace("/etc/hearthline", str(directory))
             self.start_process(f"{machine_id}/{unit}", *shlex.split(line))
 
@@ -119,7 +130,7 @@ class GeneratedFleet(contextlib.ExitStack):
         """Return the installed file, with its paths moved below the home's root directory."""
         arguments = "home", "token", node_id, "--metro", metro, "--hardware", node_id
         token, root = self.run_admin_command(*arguments).stdout, self.directory / node_id
-        invoke_command("home", "install", "--root", root, stdin=token)
+        self.run_command("home", "install", "--root", root, stdin=token)
         path = root / "etc/hearthline/node.toml"
         table = tomllib.loads(path.read_text().replace("/var/lib/", f"{root}/var/lib/"))
         del table["engine_user"]

@@ -5,6 +5,7 @@ the same release gave after a restart. A test asks this release the same questio
 """
 
 import contextlib
+import itertools
 import json
 import re
 import subprocess
@@ -156,6 +157,8 @@ def _fetch_request(cluster: LocalCluster, request: dict) -> object:
         reply = resource.retrieve(request["id"], extra_query={"wait": 60}).to_dict()
     except openai.APIStatusError as error:
         return error.status_code, error.code
+    if reply.get("status") == "cancelled":
+        reply.pop("error", None)  # Only release 0.6.0 gave one.
     if not request.get("is_unfinished"):
         return reply
     text = "".join(part["text"] for item in reply["output"] for part in item["content"])
@@ -182,3 +185,14 @@ def _continue_conversation(cluster: LocalCluster, response_id: str) -> object:
         ).usage.input_tokens
     except openai.APIStatusError as error:
         return error.status_code, error.code
+
+
+def list_differences(expected: object, actual: object, path: str = "") -> list[str]:
+    """A later release may add fields, and give a value to one that was null."""
+    if isinstance(expected, dict) and isinstance(actual, dict):
+        pairs = [(key, value, actual.get(key)) for key, value in expected.items()]
+    elif isinstance(expected, list) and isinstance(actual, list) and len(expected) == len(actual):
+        pairs = list(zip(itertools.count(), expected, actual))
+    else:
+        return [] if expected in (None, actual) else [f"{path}: {expected!r} became {actual!r}"]
+    return [each for key, *values in pairs for each in list_differences(*values, f"{path}/{key}")]

@@ -104,8 +104,8 @@ class Recorder:
             name = f"{age} undelivered unstored"
             with send(name, chat, stream=True, store=False, token_count=60) as stream:
                 read_chunks(stream, 2)
-            time.sleep(0.7)
             send(f"{age} unstored", chat, store=False, is_keyed=True)
+        time.sleep(1.5)  # The closed streams' requests complete.
         send(f"{age} chat", chat, is_keyed=True)
         list(send(f"{age} stream", chat, stream=True))
         send(f"{age} response", responses, is_keyed=True)

@@ -17,20 +17,20 @@ def extract_release(release: str) -> tuple[str, ...]:
     All tests and runs share the directory, so that the code is compiled once.
     """
     commit = RELEASE_COMMITS[release]
-    source_directory = _REPOSITORY / ".tools" / f"release-{commit}" / "src"
-    if not source_directory.exists():
-        command = ["git", "archive", commit, "src"]
+    directory = _REPOSITORY / ".tools" / "releases" / commit
+    if not directory.exists():
+        command = ["git", "archive", f"--prefix={commit}/", commit, "src", "deploy"]
         archive = subprocess.run(command, cwd=_REPOSITORY, capture_output=True)
         if archive.returncode:
             pytest.skip(f"this checkout lacks commit {commit}")
-        source_directory.parent.mkdir(parents=True, exist_ok=True)
-        with tempfile.TemporaryDirectory(dir=source_directory.parent) as directory:
-            subprocess.run(["tar", "-x", "-C", directory], input=archive.stdout, check=True)
+        directory.parent.mkdir(parents=True, exist_ok=True)
+        with tempfile.TemporaryDirectory(dir=directory.parent) as staging_directory:
+            subprocess.run(["tar", "-x", "-C", staging_directory], input=archive.stdout, check=True)
             try:
-                Path(directory, "src").rename(source_directory)
+                Path(staging_directory, commit).rename(directory)
             except OSError:
-                assert source_directory.exists()  # Another worker has extracted it meanwhile.
-    return ("env", f"PYTHONPATH={source_directory}", sys.executable, "-m", "hearthline")
+                assert directory.exists()  # Another worker has extracted it meanwhile.
+    return ("env", f"PYTHONPATH={directory / 'src'}", sys.executable, "-m", "hearthline")
 
 
 def extract_previous_release() -> tuple[str, ...]:
