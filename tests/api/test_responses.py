@@ -8,7 +8,7 @@ import openai
 import pydantic
 import pytest
 from msgspec.structs import replace
-from openai.types.responses import Response, ResponseStreamEvent
+from openai.types.responses import Response, ResponseItemList, ResponseStreamEvent
 
 from hearthline.journal.records import Mode
 from hearthline.protocol.errors import RequestError
@@ -438,3 +438,32 @@ async def test_response_has_the_fields_that_open_responses_requires(http, servic
     catalogue.set_entries({MODEL: Model(sampling=Sampling(temperature=0.6, top_p=0.9))})
     response = await (await http.post(RESPONSES, json=request)).json()
     assert (response["temperature"], response["top_p"]) == (0.6, 0.5)
+
+
+async def test_input_items_are_listed_in_pages(sdk, http):
+    call = {"type": "function_call", "call_id": "c", "name": "f", "arguments": "{}"}
+    items = [
+        {"role": "user", "content": "a"},
+        {"role": "assistant", "content": "b"},
+        call,
+        {"type": "function_call_output", "call_id": "c", "output": "9"},
+    ]
+    await sdk.responses.create(model=MODEL, input=items)
+    listed = [each async for each in sdk.responses.input_items.list(REQUEST_ID, limit=3)]
+    assert [each.type for each in listed] == [
+        "function_call_output",
+        "function_call",
+        "message",
+        "message",
+    ]
+    page = await (await http.get(f"{RESPONSES}/{REQUEST_ID}/input_items?order=asc")).json()
+    data = ResponseItemList.model_validate(page).data
+    assert [each.id for each in data] == [each.id for each in reversed(listed)]
+    assert [each.content[0].text for each in data[:2]] == ["a", "b"]
+    for query in ("after=unknown", "limit=0", "order=up"):
+        error = (await (await http.get(f"{RESPONSES}/{REQUEST_ID}/input_items?{query}")).json())[
+            "error"
+        ]
+        assert error["param"] == query.partition("=")[0]
+    await sdk.responses.create(**REQUEST, store=False)
+    assert (await http.get(f"{RESPONSES}/{REQUEST_ID}/input_items")).status == 404

@@ -148,6 +148,18 @@ def test_chat_goes_on_with_the_text_that_was_seen_of_a_stopped_answer(client, en
     assert "request_cancelled" in raised.value.message
 
 
+def test_input_items_are_listed_only_for_their_tenant(cluster, client, engine):
+    set_replies(engine, build_reply({"content": "Hi"}))
+    response_id = create_response(client, "Hello").id
+    (item,) = client.responses.input_items.list(response_id)
+    assert (item.role, item.content[0].text) == ("user", "Hello")
+    with cluster.create_client(1, tenant_index=1) as other, expect_error(404, "request_not_found"):
+        other.responses.input_items.list(response_id)
+    client.responses.delete(response_id)
+    with expect_error(410, "request_deleted"):
+        client.responses.input_items.list(response_id)
+
+
 def test_references_cannot_exceed_the_size_of_a_body(client, engine):
     set_replies(engine, build_reply({"content": "x" * 10_000}))
     reference = build_reference(create_response(client, "Hello").output[0].id)

@@ -181,7 +181,12 @@ class ScriptedService:
         if self.failure:
             failure = replace(self.failure, request_id=request_id, attempt=self.attempt)
             return Outcome(*common, failure=failure)
-        return Outcome(*common, events=self.events, usage=json.dumps(USAGE).encode())
+        return Outcome(
+            *common,
+            events=self.events,
+            usage=json.dumps(USAGE).encode(),
+            history=self.submissions[-1].history,
+        )
 
 
 class ScriptedHandle:

@@ -67,7 +67,7 @@ Handler: TypeAlias = Callable[[Request], Awaitable[Response | None]]
 Routes: TypeAlias = dict[str, dict[bytes, Handler]]
 """By the path's regular expression, whose group is the `path_parameter`, and by method."""
 
-_REQUEST_ID_PATTERN = "([A-Za-z0-9._~-]{1,200})"
+REQUEST_ID_PATTERN = "([A-Za-z0-9._~-]{1,200})"
 _EVENT_BYTES = 100
 """The memory and the rendering time of an event, as that of so many bytes of text."""
 _MAX_PROMPT_BYTES = 4 * inputs.MAX_BODY_BYTES
@@ -125,7 +125,7 @@ class Endpoints(abc.ABC):
         self._runtime = runtime
 
     def get_routes(self) -> Routes:
-        item_path = f"{self.path}/{_REQUEST_ID_PATTERN}"
+        item_path = f"{self.path}/{REQUEST_ID_PATTERN}"
         return {
             self.path: {b"POST": self._handle_create},
             item_path: {b"GET": self._handle_retrieve, b"DELETE": self._handle_delete},
@@ -218,7 +218,7 @@ class Endpoints(abc.ABC):
     async def _handle_retrieve(self, request: Request) -> Response | None:
         tenant = authenticate(self._service, request)
         request_id = request.path_parameter
-        query = inputs.parse_retrieve_query(request.query)
+        query = inputs.parse_query(request.query, inputs.RetrieveQuery)
         if not query.stream:
             state = await self._wait_for_state(request, tenant, query.wait)
             hold_state(request, state)

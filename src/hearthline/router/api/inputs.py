@@ -2,7 +2,7 @@
 
 import zlib
 from collections.abc import Mapping
-from typing import Annotated, Any
+from typing import Annotated, Any, TypeVar
 from urllib.parse import parse_qsl
 
 import msgspec
@@ -31,6 +31,7 @@ _UNSUPPORTED_ENCODING = Failure(
 _MISSING_API_KEY = Failure(
     401, "invalid_api_key", "Send an ASCII API key in the header `Authorization: Bearer KEY`."
 )
+_T = TypeVar("_T")
 
 
 class CreateHeaders(
@@ -65,9 +66,9 @@ def parse_create_headers(headers: Mapping[bytes, bytes]) -> CreateHeaders:
     return validate_fields(values, CreateHeaders, strict=False) if values else CreateHeaders()
 
 
-def parse_retrieve_query(query: bytes) -> RetrieveQuery:
+def parse_query(query: bytes, query_type: type[_T]) -> _T:
     pairs = parse_qsl(query.decode("latin-1"), keep_blank_values=True)
-    return validate_fields(dict(reversed(pairs)), RetrieveQuery, strict=False)
+    return validate_fields(dict(reversed(pairs)), query_type, strict=False)
 
 
 def decode_body(body: bytes) -> dict[str, Any]:

@@ -15,16 +15,25 @@ from hearthline.router.api.accounts import MAX_CONCURRENT_READS
 from hearthline.router.api.body_hashes import hash_body
 from hearthline.router.api.connection import Request
 from hearthline.router.api.endpoints import (
+    REQUEST_ID_PATTERN,
     BuildSubmission,
     Endpoints,
     ParseResult,
     Refusal,
+    Routes,
+    authenticate,
     hash_api_key,
     hold_state,
 )
-from hearthline.router.api.inputs import RetrieveQuery, decode_body, parse_create_headers
+from hearthline.router.api.inputs import (
+    RetrieveQuery,
+    decode_body,
+    parse_create_headers,
+    parse_query,
+)
 from hearthline.router.api.response import Response
 from hearthline.router.api.responses.conversations import Conversation
+from hearthline.router.api.responses.input_list import ListQuery, render_input_page
 from hearthline.router.api.responses.rendering import (
     ResponsesRenderer,
     render_outcome,
@@ -37,10 +46,28 @@ from hearthline.router.api.responses.translation import (
 )
 from hearthline.router.requests.interfaces import Cursor, PartialOutput
 
+_INPUT_NOT_STORED = Failure(
+    404, "item_not_found", "The request's input was not stored, as with `store: false`."
+)
+
 
 class ResponsesEndpoints(Endpoints):
     path = "/v1/responses"
     deleted_object = "response.deleted"
+
+    def get_routes(self) -> Routes:
+        input_path = f"{self.path}/{REQUEST_ID_PATTERN}/input_items"
+        return super().get_routes() | {input_path: {b"GET": self._list_input_items}}
+
+    async def _list_input_items(self, request: Request) -> Response:
+        tenant, query = authenticate(self._service, request), parse_query(request.query, ListQuery)
+        outcome = await self._service.fetch(
+            tenant, request.path_parameter, 0, hash_api_key(request)
+        )
+        hold_state(request, outcome)
+        if not outcome.history:
+            raise RequestError(_INPUT_NOT_STORED)
+        return Response(msgspec.json.encode(render_input_page(outcome, query)))
 
     async def _parse_request(
         self, request: Request, tenant: str, build: BuildSubmission
