@@ -1,12 +1,6 @@
 # K308: Fetching a cancelled request could erase the bill of its stream
 
-**Severity:** minor
-
-**Issue:** During an upgrade, a delete through a router of 0.7.0 right after the reply can make a completion free. Such routers can also leave a closed or cancelled stream's tokens unbilled
-
-**Workaround:** Finish the upgrade
-
-**Status:** partly fixed. A delete through a router of 0.7.0 drops what is unbilled.
+**Status:** removed. What remained existed only beside routers of 0.7.0.
 
 **Found by:** an independent model-run test
 
@@ -14,11 +8,9 @@
 
 **Cause:** A failure's unbilled tokens were in `Outcome.adjustment`, which any complete receipt cleared, also that of a fetch with 0 tokens.
 
-**Fix:** They are in a field of their own, `Outcome.open_bill`, which only a higher token count changes. This also keeps them from a router of 0.7.0,
-which bills an `adjustment` in full for any query. In format 1, a failure used to pay for all that was relayed; it now has a `DeferredUsage`.
+**Fix:** A bill is a value of its own, which no fetch, cancel or delete rewrites.
 
-**Test:** `tests/simulator/test_late_receipts.py::test_fetch_of_a_cancelled_request_leaves_the_bill_of_its_stream`, and the seeded property test
-`tests/journal/test_receipt_orders.py::test_bill_equals_the_furthest_receipt`
+**Test:** `tests/journal/test_receipt_orders.py`
 
 **Expected failure:** `tests/known_issues/test_upgrade_bills.py`. With an emulated delete of 0.7.0, a stream's 40 tokens are not billed.
 

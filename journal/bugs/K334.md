@@ -1,12 +1,6 @@
 # K334: An upgrade after a restore failed running requests
 
-**Severity:** availability
-
-**Issue:** After an etcd restore by a supervisor of 0.7.0, the first upgraded router fails the running requests if the journal has no format 2 usage batch from after the restore, or if that router was cut off since before it
-
-**Workaround:** Upgrade the replicas before a restore, or submit those requests again
-
-**Status:** partly fixed. Open for an etcd restore that has stored no marker, as one by a supervisor of 0.7.0.
+**Status:** removed. What remained existed only after a restore by a supervisor of 0.7.0.
 
 **Found by:** an independent model-run test
 
@@ -14,9 +8,7 @@
 
 **Cause:** The fix of [K91](K91.md) took the registration of a restore as its time, but 0.7.0 registers nothing.
 
-**Fix:** A restore or a forced recovery stores the backup's last revision and ends its sessions (`supervisor/restore_marker.py`), and only requests up to that revision fail. On etcd, the isolated member that verifies the checksums writes this marker. Without a marker, a starting router that finds a usage batch under the new cluster ID knows that 0.7.0 has served the journal, and ends nothing.
-
-**Test:** `tests/journal/test_unregistered_restores.py` and `tests/journal/replicas/test_restore.py::test_registration_ends_only_the_requests_of_the_backup`.
+**Fix:** Only routers that register a restore can serve the journal.
 
 **Cost:** On etcd too, a restore now ends the sessions of routers of 0.7.0.
 

@@ -1,12 +1,6 @@
 # K341: A delete that overtook the receipt made a delivered completion free
 
-**Severity:** minor
-
-**Issue:** During an upgrade, a delete through a router of 0.7.0 right after the reply can make a completion free. Such routers can also leave a closed or cancelled stream's tokens unbilled
-
-**Workaround:** Finish the upgrade
-
-**Status:** partly fixed. It remains in format 2 for a delete through a router of 0.7.0.
+**Status:** removed. What remained existed only beside routers of 0.7.0.
 
 **Found by:** an independent model-run test
 
@@ -14,12 +8,9 @@
 
 **Cause:** The tombstone lacked `is_usage_deferred`, so the receipt billed nothing. A tombstone of 0.7.0 also lacks `adjustment`.
 
-**Fix:** A tombstone keeps what a receipt needs, and a receipt for any tombstone looks for format 1's deferred usage.
+**Fix:** A bill is a value of its own, which no fetch, cancel or delete rewrites.
 
-In format 2, a delete through 0.7.0 erases the only copy of the counts and releases the empty record. Its tombstone is the same whether or not another
-receipt was billed before, so billing from the receipt could bill twice. The tenant gets the doubt until the upgrade ends.
-
-**Test:** `tests/journal/test_receipt_orders.py::test_receipt_that_a_delete_overtakes_is_billed_in_format_1`; the open part in `tests/known_issues/test_storage.py`.
+**Test:** `tests/journal/test_receipt_orders.py`
 
 **Cost:** A receipt that finds a tombstone takes a few more reads.
 

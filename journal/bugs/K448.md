@@ -1,12 +1,12 @@
 # K448: A forwarded completion was not billed
 
-**Severity:** minor
+**Severity:** limit
 
-**Issue:** A delivered answer is not billed if every router with its receipt dies before the commit, or cannot reach the request's journal for 5 minutes
+**Issue:** A delivered answer is not billed if every router with its receipt dies before the commit
 
 **Workaround:** Watch for `never_fetched` in the usage
 
-**Status:** partly fixed. A receipt is lost if every router that has it dies first. That is an expected failure in `tests/known_issues/test_lost_receipt.py`.
+**Status:** partly fixed. A receipt is lost if every router that has it dies before its commit. That is an expected failure in `tests/known_issues/test_lost_receipt.py`.
 
 **Found by:** the fault simulator at 88f712d, seeds 4009 and 9609
 
@@ -21,3 +21,6 @@
 **Cost:** While a journal or a metro is down, a drain can take 5 minutes longer, within `drain_timeout_s`. As in [K130](K130.md), a receipt is lost if every router that has it exits before the journal returns.
 
 **Failed attempts:** None.
+
+**Why it remains:** A write to a socket and a commit cannot be atomic. After a crash between them the survivors see the same journal whether or not the client
+got the text, so they must either bill an answer that was not received or forgo one that was. They forgo it.

@@ -1,12 +1,6 @@
 # K509: A restart and a restore erased a `store: false` text early
 
-**Severity:** wrong
-
-**Issue:** After a restore, erased `store: false` text is served if the router that recorded its delivery is down, runs 0.7.0, has lost that record, or has 100,000 later ones. Expired outcomes return too. Text from a router's last minute before its exit is served until 60 s after its start
-
-**Workaround:** Start the old routers first, or delete such responses
-
-**Status:** partly fixed. The texts of a router's last minute are now erased late. That is an expected failure in `tests/known_issues/test_restored_text.py`.
+**Status:** fixed
 
 **Found by:** an independent model-run test. The fix of [K478](K478.md) caused it, and had recorded it as a cost. It was never released.
 
@@ -14,10 +8,10 @@
 
 **Cause:** Only memory showed which deliveries were under 60 s old, so a new process took all as due.
 
-**Fix:** The log records when an entry becomes due. After a restart, the others get another 60 s.
+**Fix:** The log of deliveries is gone. A restore drops all `store: false` text at once, as the documentation now says ([K478](K478.md)), so none is served late.
 
-**Test:** `tests/simulator/test_restored_texts.py::test_restore_leaves_a_delivered_text_its_minute`
+**Test:** `tests/simulator/test_restored_texts.py`
 
-**Cost:** Each delivery is written twice. After a restore, the texts of a router's last minute before its exit are served until 60 s after its start.
+**Cost:** See K478.
 
 **Failed attempts:** None.

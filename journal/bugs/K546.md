@@ -1,12 +1,6 @@
 # K546: A router of 0.7.0 does not bill an adopted background response that nobody fetches
 
-**Severity:** minor
-
-**Issue:** During an upgrade, a router of 0.7.0 that adopts a background response bills it only if it is fetched. No test shows it
-
-**Workaround:** Let such responses finish before a router's restart, and watch for `never_fetched` in the usage
-
-**Status:** open
+**Status:** removed. What remained existed only beside routers of 0.7.0.
 
 **Found by:** an independent model-run test
 
@@ -14,9 +8,7 @@
 
 **Cause:** An adopter of 0.7.0 does not take a background request as acknowledged. [K285](K285.md) had assumed that it does.
 
-**Fix:** None, because the fault is in the router of 0.7.0. It ends with the upgrade.
-
-**Test:** None, because it needs that release. The test of [K285](K285.md) covers an upgraded adopter.
+**Fix:** A bill is a value of its own, which no fetch, cancel or delete rewrites.
 
 **Cost:** None.
 

@@ -10,13 +10,13 @@ from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 
 import msgspec
+from hearthline.journal.packs import PACK_INTERVAL_MS, encode_packs
 
 from _soak.exporter import EXPORT_INTERVAL_S
 from hearthline.config import ConfigError
 from hearthline.journal.batches import ExpiryBatch, get_batch_key
 from hearthline.journal.clock import decode_reading
 from hearthline.journal.config import JournalConfig
-from hearthline.journal.packs import PACK_INTERVAL_MS, encode_packs
 from hearthline.journal.records import Mode, Outcome, RequestInfo, UsageRecord
 from hearthline.journal.stores import open_store
 from hearthline.protocol.events import Chunk

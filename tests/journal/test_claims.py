@@ -10,7 +10,7 @@ from hearthline.journal import claims
 from hearthline.journal.expiry import ExpiryBound, expire_batches
 from hearthline.journal.requests import ConditionFailedError, DuplicateKeyError
 from hearthline.store import keys
-from hearthline.store.interface import ABSENT, StoreStatus, Transaction, select_prefix
+from hearthline.store.interface import ABSENT, StoreStatus, Transaction
 from hearthline.store.values import CorruptValueError, encode_value
 from hearthline.testbed.simulator.database import MemoryDatabase
 from tests.support.records import (
@@ -151,8 +151,8 @@ async def test_batch_with_large_buckets_and_outcomes_fits_one_transaction():
     for index, key_hash in enumerate(hashes):
         work = build_work(build_id(index), key_hash, api_context=rng.randbytes(15_900))
         await finish_request(journal, work)
-    await batch_usage(store, select_prefix(keys.PENDING_USAGE, 251))
-    assert await list_keys(store, keys.PENDING_USAGE) == []
+    await batch_usage(store)
+    assert await list_keys(store, keys.QUEUE) == []
     for index, key_hash in enumerate(hashes):
         assert (await journal.read_claim(key_hash)).request_id == build_id(index)
 

@@ -19,12 +19,12 @@ async def test_outcome_after_a_long_space_alarm_does_not_expire_before_the_next_
     clock = JournalClock(store, journal.state, runtime)
     database.is_quota_hard, database.quota_bytes = True, 1
     for _ in range(100):
-        await clock.advance_time(has_format_1_member=False)
+        await clock.advance_time()
     earlier, max_revision = await clock.read_expiry_time()
     database.quota_bytes = 1 << 30
     await finish_request(journal, build_work())
     await batch_usage(store)
-    await expire_batches(store, ExpiryBound(earlier.time_s - 60, max_batch_revision=max_revision))
+    await expire_batches(store, ExpiryBound(earlier - 60, max_batch_revision=max_revision))
     later, _ = await clock.read_expiry_time()
-    await expire_batches(store, ExpiryBound(later.time_s - 60))
-    assert earlier.time_s == 100 and await journal.read_outcome("r1", "acme")
+    await expire_batches(store, ExpiryBound(later - 60))
+    assert earlier == 100 and await journal.read_outcome("r1", "acme")

@@ -2,9 +2,9 @@
 
 import msgspec
 import pytest
-
 from hearthline.journal.erasure_file import FileErasureLog
 from hearthline.journal.erasure_log import Erasure
+
 from hearthline.registry.entries import RegistryEntry
 from hearthline.registry.revocation_file import FileRevocationLog
 from hearthline.store.local_database import open_database

@@ -5,25 +5,27 @@ import random
 
 import pytest
 
-from hearthline.journal.format_1_usage import bill_deferred_usage
 from hearthline.journal.records import Receipt
 from hearthline.router import failures
 from hearthline.store import keys
-from hearthline.store.interface import StoreFullError, StoreStatus
+from hearthline.store.interface import Transaction
 from tests.support.receipts import (
     COMPLETION,
     FETCH_RECEIPT,
     TOKEN_COUNT,
-    erase_as_release_0_7_0,
+    UNSTORED_RECEIPT,
     finish_request,
     send_receipt,
 )
 from tests.support.records import (
+    RECORD,
     RETENTION_S,
     DelayingStore,
     build_id,
+    build_work,
     create_journal,
     list_keys,
+    read_all_entries,
     read_usage,
 )
 from tests.support.retention import run_maintenance
@@ -59,8 +61,8 @@ async def test_bill_equals_the_furthest_receipt(store, seed):
     async def run_random_call(time_s):
         journal, request_id = rng.choice(journals), rng.choice(list(results))
         if rng.random() < 0.1:
-            await journal.erase_outcome(await journal.read_outcome(request_id, "acme"))
-        elif time_s < 60 or request_id not in unstored_ids:  # Its erasure closes the bill.
+            await journal.erase_request(request_id, await journal.read_outcome(request_id, "acme"))
+        else:
             receipt = Receipt(1, rng.randint(1, TOKEN_COUNT), is_complete=rng.random() < 0.15)
             receipts[request_id].append(receipt := rng.choice([receipt] * 5 + [FETCH_RECEIPT]))
             await send_receipt(journal, request_id, receipt)
@@ -78,7 +80,7 @@ async def test_bill_equals_the_furthest_receipt(store, seed):
         bill = sum(each.prompt_tokens for each in own), sum(each.completion_tokens for each in own)
         assert bill == compute_bill(result, receipts[request_id]), (own, receipts[request_id])
         assert [record.is_adjustment for record in own] in ([False], [False, True]), own
-    for prefix in (keys.OUTCOME, keys.PACK, keys.TEXT, keys.PENDING_USAGE):
+    for prefix in (keys.OUTCOME, keys.TEXT, keys.BILL, keys.QUEUE, keys.EARLY_DELIVERY):
         assert await list_keys(store, prefix) == []
 
 
@@ -87,7 +89,8 @@ async def test_late_receipt_of_a_closed_stream_is_billed_after_30_s(store):
     await finish_request(journal, 0, COMPLETION)
     journal.state.time_s = 500
     await send_receipt(journal, build_id(0), Receipt(1, 40))
-    await run_maintenance(store, 530)
+    for time_s in (500, 530):
+        await run_maintenance(store, time_s)
     (record,), _ = await read_usage(store)
     assert (record.status, record.prompt_tokens, record.completion_tokens) == ("completed", 3, 40)
 
@@ -95,7 +98,7 @@ async def test_late_receipt_of_a_closed_stream_is_billed_after_30_s(store):
 async def test_fetch_of_an_unstored_failure_starts_its_erasure(store):
     journal = create_journal(store)
     await finish_request(journal, 0, failures.CANCELLED, is_stored=False)
-    await send_receipt(journal, build_id(0), FETCH_RECEIPT)
+    await send_receipt(journal, build_id(0), UNSTORED_RECEIPT)
     for time_s in (1, 66):
         await run_maintenance(store, time_s)
     assert (await journal.read_outcome(build_id(0), "acme")).is_deleted
@@ -111,76 +114,64 @@ async def test_fetch_of_an_unstored_failure_starts_its_erasure(store):
         (failures.CLIENT_GONE, [FETCH_RECEIPT], (0, 0)),
     ],
 )
-async def test_failure_in_format_1_pays_only_for_its_receipts(
-    store, result, receipts, expected_bill
-):
-    journal = create_journal(store, format_version=1)
+async def test_failure_pays_only_for_its_receipts(store, result, receipts, expected_bill):
+    journal = create_journal(store)
     await finish_request(journal, 0, result)
     for receipt in receipts:
         await send_receipt(journal, build_id(0), receipt)
-    await run_maintenance(store, 2 * RETENTION_S, format_version=1)
+    for time_s in (0, 30):
+        await run_maintenance(store, time_s)
     (record,), _ = await read_usage(store)
     assert (record.prompt_tokens, record.completion_tokens) == expected_bill
     assert record.status == "request_cancelled"
 
 
-@pytest.mark.parametrize("receipt_format_version", [1, 2])
-async def test_cancel_by_release_0_7_0_leaves_the_bill_open_in_format_1(
-    store, receipt_format_version
-):
-    outcome = await finish_request(create_journal(store, format_version=1), 0, failures.CANCELLED)
-    if outcome.is_usage_deferred:  # Release 0.7.0 does this for any query.
-        await bill_deferred_usage(store, build_id(0), 250.0)
-    journal = create_journal(store, format_version=receipt_format_version)
-    receipt = Receipt(1, 40, is_complete=True)
-    for _ in range(2):
-        assert not await journal.try_delivery(build_id(0), "acme", receipt, 300.0)
-        await send_receipt(journal, build_id(0), receipt)
-    await run_maintenance(store, 2 * RETENTION_S, format_version=1)
-    (record,), _ = await read_usage(store)
-    assert (record.prompt_tokens, record.completion_tokens) == (3, 40)
+async def test_receipt_that_a_delete_overtakes_is_billed(journal, store):
+    await journal.erase_request(build_id(0), await finish_request(journal, 0, COMPLETION))
+    await send_receipt(journal, build_id(0), FETCH_RECEIPT)
+    await run_maintenance(store, 1)
+    assert [record.completion_tokens for record in (await read_usage(store))[0]] == [TOKEN_COUNT]
+    assert (await journal.read_outcome(build_id(0), "acme")).events == []
 
 
-async def test_receipts_rewrite_packs_only_within_the_tenants_share(store):
-    journal = create_journal(store)
-    for index in range(50):
-        await finish_request(journal, index, COMPLETION, Receipt(1, 1))
-    await run_maintenance(store, 40)
-    assert await list_keys(store, keys.PACK)
-    journal.state.time_s = 40
-    journal.space.update_limit(StoreStatus(used_bytes=0, quota_bytes=10_000), router_count=1)
-    with pytest.raises(StoreFullError):
-        for index in range(50):
-            await send_receipt(journal, build_id(index), FETCH_RECEIPT)
-    journal.state.time_s = 240
-    journal.space.update_limit(StoreStatus(used_bytes=0, quota_bytes=10_000), router_count=1)
-    await send_receipt(journal, build_id(index), FETCH_RECEIPT)
-    assert not (await journal.read_outcome(build_id(index), "acme")).adjustment
+async def test_receipt_of_an_unfinished_request_waits_for_its_outcome(journal, store):
+    await journal.create_request(build_work(build_id(0)), RECORD, b"")
+    await send_receipt(journal, build_id(0), Receipt(1, 40))
+    await run_maintenance(store, 0)
+    assert await list_keys(store, keys.QUEUE) == []
+    await store.transact(Transaction(deletes=[keys.RECORD + build_id(0).encode()]))
+    await finish_request(journal, 0, failures.CLIENT_GONE)
+    for time_s in (0, 30):
+        await run_maintenance(store, time_s)
+    assert [record.completion_tokens for record in (await read_usage(store))[0]] == [40]
 
 
-@pytest.mark.parametrize(
-    ("result", "receipt", "is_older_router", "expected_count"),
-    [
-        (COMPLETION, FETCH_RECEIPT, False, TOKEN_COUNT),
-        (COMPLETION, FETCH_RECEIPT, True, TOKEN_COUNT),
-        (COMPLETION, Receipt(1, 40), False, 40),
-        (COMPLETION, Receipt(1, 40), True, 40),
-        (failures.CANCELLED, Receipt(1, 40, is_complete=True), False, 40),
-        (failures.CANCELLED, Receipt(1, 40, is_complete=True), True, 40),
-        (failures.CANCELLED, Receipt(1, 40), True, 40),
-    ],
-)
-async def test_receipt_that_a_delete_overtakes_is_billed_in_format_1(
-    store, result, receipt, is_older_router, expected_count
-):
-    journal = create_journal(store, format_version=1)
-    outcome = await finish_request(journal, 0, result)
-    if is_older_router:
-        await erase_as_release_0_7_0(store, outcome)
+async def test_receipt_after_the_bill_has_closed_bills_nothing(journal, store):
+    await finish_request(journal, 0, COMPLETION)
+    for time_s in range(3):
+        await send_receipt(journal, build_id(0), FETCH_RECEIPT)
+        await run_maintenance(store, time_s)
+    assert [record.completion_tokens for record in (await read_usage(store))[0]] == [TOKEN_COUNT]
+    assert await list_keys(store, keys.EARLY_DELIVERY) == []
+
+
+@pytest.mark.parametrize("delivered_s", [0, 500, None])
+async def test_unstored_text_is_erased_a_minute_after_its_delivery(journal, store, delivered_s):
+    await finish_request(journal, 0, COMPLETION, is_stored=False, api_context=b"private")
+
+    async def read_outcome_at(time_s):
+        await run_maintenance(store, time_s)
+        journal.state.time_s = time_s
+        return await journal.read_request(build_id(0), "acme")
+
+    await read_outcome_at(0)
+    if delivered_s is None:
+        assert (await read_outcome_at(RETENTION_S)).events
+        assert await read_outcome_at(RETENTION_S + 5) is None
     else:
-        await journal.erase_outcome(outcome)
-    for _ in range(2):
-        await send_receipt(journal, build_id(0), receipt)
-    await run_maintenance(store, 2 * RETENTION_S, format_version=1)
-    (record,), _ = await read_usage(store)
-    assert (record.prompt_tokens, record.completion_tokens) == (3, expected_count)
+        await read_outcome_at(delivered_s)
+        await send_receipt(journal, build_id(0), UNSTORED_RECEIPT)
+        assert (await read_outcome_at(delivered_s + 60)).events
+        assert (await read_outcome_at(delivered_s + 66)).is_deleted
+    assert await list_keys(store, keys.TEXT) == []
+    assert not any(b"private" in entry.value for entry in await read_all_entries(store))

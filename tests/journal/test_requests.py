@@ -79,7 +79,7 @@ async def test_only_a_dead_session_loses_its_request(journal, store):
 
 async def test_idempotency_key_belongs_to_the_first_request_even_after_a_delete(journal):
     await finish_request(journal, build_work("r1", b"key"))
-    await journal.erase_outcome(await journal.read_request("r1", "acme"))
+    await journal.erase_request("r1", await journal.read_request("r1", "acme"))
     with pytest.raises(DuplicateKeyError):
         await journal.create_request(build_work("r2", b"key"), RECORD, b"body")
     tombstone = await journal.read_request((await journal.read_claim(b"key")).request_id, "acme")
@@ -117,11 +117,6 @@ async def test_usage_cursor_yields_each_outcome_once(journal, store, seed):
     assert sorted(usage.request_id for usage in exported) == sorted(request_ids)
 
 
-def test_format_version_1_still_decodes():
-    stored = b"\x01\x83\xa5owner\xa1a\xa7attempt\x01\xa7node_id\xa6home-1"
-    assert decode_value(stored, Record) == RECORD
-
-
 def test_unknown_format_version_is_named():
     with pytest.raises(CorruptValueError, match="format version 3"):
         decode_value(b"\x03" + encode_value(RECORD)[1:], Record)
@@ -138,7 +133,7 @@ async def test_accepted_request_finishes_in_a_store_that_is_above_its_quota(jour
     await full_journal.finalize_request(current, *build_ending(work))
     await batch_usage(full_store)
     await expire_batches(full_store, ExpiryBound(1.0))
-    for prefix in (keys.WORK, keys.OUTCOME, keys.PACK):
+    for prefix in (keys.WORK, keys.OUTCOME):
         assert await list_keys(full_store, prefix) == []
     await full_store.close()
 
@@ -155,3 +150,11 @@ def test_damaged_value_decodes_or_raises_only_corrupt_value_error(text):
         except CorruptValueError:
             error_count += 1
     assert error_count > 1500
+
+
+async def test_owner_recognizes_its_outcome_after_a_delete(journal):
+    """Otherwise a repeated commit of a cancel fails, and nobody tells the node to stop."""
+    current = await journal.create_request(work := build_work(), RECORD, b"")
+    revision = await journal.finalize_request(current, *build_ending(work))
+    await journal.erase_request("r1", build_ending(work)[0])
+    assert await journal.finalize_request(current, *build_ending(work)) > revision

@@ -7,10 +7,11 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
+from hearthline.billing.usage import UsageRecord
 from hearthline.journal.batches import ExpiryBatch, get_batch_key
 from hearthline.journal.config import JournalConfig
 from hearthline.journal.expiry import ExpiryBound, expire_batches
-from hearthline.journal.records import HISTORY_MARGIN_FRACTION, PendingUsage, Record, UsageRecord
+from hearthline.journal.records import HISTORY_MARGIN_FRACTION, Record
 from hearthline.journal.state import JournalState
 from hearthline.journal.stores import open_store
 from hearthline.journal.usage_export import (
@@ -23,7 +24,6 @@ from hearthline.router.maintenance import JournalMaintenance
 from hearthline.runtime import Runtime
 from hearthline.store import keys
 from hearthline.store.interface import KeyRange, Transaction, select_prefix
-from hearthline.store.scans import split_prefix
 from hearthline.store.values import encode_value
 from tests.support.records import (
     NOW,
@@ -34,7 +34,6 @@ from tests.support.records import (
     build_work,
     create_journal,
     open_store_with_sessions,
-    read_usage,
     set_journal_time,
 )
 from tests.support.retention import sample_backlog_age_s
@@ -80,16 +79,12 @@ def build_request_ids():
     return [format_request_id(*origin, rng.randbytes(16), "acme") for origin in origins]
 
 
-def build_pending_usage(request_id, finished_at=NOW):
-    return PendingUsage(UsageRecord(request_id, "acme", "m", None, finished_at, "completed"))
-
-
 async def put_batches(store, numbers):
     """Batch `n` has one outcome, which finished at time `n`."""
     puts = [(keys.NEXT_BATCH, encode_value(numbers.stop))]
     for number in numbers:
-        usage = [build_pending_usage(f"r{number}", number).usage]
-        expiry = ExpiryBatch(0.0, [keys.OUTCOME + b"r%d" % number], number + 0.5)
+        usage = [UsageRecord(f"r{number}", "acme", "m", None, number, "completed")]
+        expiry = ExpiryBatch([keys.OUTCOME + b"r%d" % number], number + 0.5)
         puts.append((get_batch_key(keys.USAGE_BATCH, number), encode_value(usage)))
         puts.append((get_batch_key(keys.EXPIRY_BATCH, number), encode_value(expiry)))
         puts.append((keys.OUTCOME + b"r%d" % number, b""))
@@ -104,25 +99,6 @@ async def test_scan_yields_each_record_once_whatever_the_clock(store, now):
     assert sorted([r.request_id async for page in pages for r in page]) == sorted(request_ids)
     if now == NOW:
         assert store.max_visited_count < 300
-
-
-async def test_competing_routers_batch_each_record_once(store):
-    request_ids = build_request_ids()
-    await store.put_all(
-        [
-            (keys.PENDING_USAGE + name.encode(), encode_value(build_pending_usage(name)))
-            for name in request_ids
-        ]
-    )
-
-    async def batch_all(now):
-        while await store.count_keys(keys.PENDING_USAGE):
-            for key_range in split_prefix(keys.PENDING_USAGE, "denver", now):
-                await batch_usage(store, key_range)
-
-    await asyncio.gather(batch_all(NOW), batch_all(NOW), batch_all(NOW - 3))
-    records, _ = await read_usage(store)
-    assert sorted(usage.request_id for usage in records) == sorted(request_ids)
 
 
 @pytest.mark.parametrize("batch_count", [0, 1, 255, 256, 257, 513, 3000])
@@ -153,18 +129,14 @@ async def test_competing_routers_expire_only_what_is_due(store):
 
 
 @pytest.mark.parametrize(("history", "expected_counts"), [(b"", [0, 0]), (b"input", [1, 0])])
-@pytest.mark.parametrize("is_delivered", [True, False])
-async def test_history_outlasts_the_turns_that_need_it(
-    tmp_path, history, is_delivered, expected_counts
-):
+async def test_history_outlasts_the_turns_that_need_it(tmp_path, history, expected_counts):
     async with open_store_with_sessions(tmp_path) as store:
         journal, work = create_journal(store), build_work()
         outcome, usage = build_ending(work)
         await journal.finalize_request(
             await journal.create_request(work, RECORD, b""),
             replace(outcome, history=history),
-            usage if is_delivered else None,
-            deferred_usage=None if is_delivered else usage,
+            usage,
         )
         await batch_usage(store)
         counts = []
@@ -197,12 +169,10 @@ async def test_maintenance_applies_the_margin_of_its_present_retention(tmp_path)
         current = await journal.create_request(work, RECORD, b"")
         await journal.finalize_request(current, replace(outcome, history=b"[]"), usage)
         await batch_usage(store)
-        membership = Mock(journal_state=JournalState(format_version=2), members={})
+        membership = Mock(journal_state=JournalState(), members={})
         for fraction, is_expected in ((0.5, True), (2, False)):
             await set_journal_time(store, retention_s * (1 + fraction * HISTORY_MARGIN_FRACTION))
-            maintenance = JournalMaintenance(
-                "metro", Runtime(), membership, Mock(), store, retention_s
-            )
+            maintenance = JournalMaintenance(Runtime(), membership, Mock(), store, retention_s)
             await maintenance._expire_outcomes()
             assert bool(await journal.read_outcome("r1", "acme")) == is_expected
 
@@ -219,7 +189,7 @@ async def test_backlog_ages_from_the_creation_of_its_first_batch(tmp_path, is_fi
         if is_first_empty:
             key = get_batch_key(keys.USAGE_BATCH, 0)
             await store.transact(Transaction(puts=[(key, encode_value([]))]))
-        wall_time = usage.finished_at + 10_000
+        wall_time = usage.total.finished_at + 10_000
         await set_journal_time(store, 30)
         assert await sample_backlog_age_s(store, wall_time) == 30
         await expire_batches(store, ExpiryBound(30))

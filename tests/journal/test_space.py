@@ -1,4 +1,4 @@
-"""A tenant's share of the journal follows what it holds, and what its deletes write."""
+"""A tenant's share of the journal follows what it holds."""
 
 import random
 
@@ -6,16 +6,15 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.journal.config import DEFAULT_RETENTION_S
-from hearthline.store.interface import StoreFullError, StoreStatus, Transaction
+from hearthline.store.interface import StoreStatus, Transaction
+from tests.support.receipts import UNSTORED_RECEIPT, send_receipt
 from tests.support.records import (
     RECORD,
-    batch_usage,
     build_ending,
     build_id,
     build_work,
     create_journal,
     finish_request,
-    open_store_with_sessions,
 )
 
 QUOTA_BYTES = 4_000_000
@@ -33,31 +32,13 @@ async def test_deleted_outcomes_leave_the_share(journal, store, is_same_router):
         await store.transact(Transaction(puts=[(b"other", rng.randbytes(2_700_000))]))
     for index in range(100):
         await finish_request(journal, build_work(f"r{index}", api_context=rng.randbytes(150_000)))
-        await deleter.erase_outcome(await deleter.read_outcome(f"r{index}", "acme"))
+        await deleter.erase_request(f"r{index}", await deleter.read_outcome(f"r{index}", "acme"))
         await update_limit(journal, store)
         assert journal.space.has_space("acme")
 
 
-async def test_deletes_rewrite_no_more_than_the_free_space_between_compactions(journal, store):
-    rng, written_bytes = random.Random(0), 0
-    for index in range(60):
-        await finish_request(
-            journal, build_work(build_id(index), api_context=rng.randbytes(15_000))
-        )
-    await batch_usage(store)
-    await update_limit(journal, store)
-    with pytest.raises(StoreFullError):
-        for index in range(60):
-            await journal.erase_outcome(await journal.read_outcome(build_id(index), "acme"))
-            written_bytes += 15_000 * (59 - index)
-    assert 0 < written_bytes < 0.8 * QUOTA_BYTES
-    journal.state.time_s += 120
-    await update_limit(journal, store)
-    await journal.erase_outcome(await journal.read_outcome(build_id(59), "acme"))
-
-
 async def test_history_of_a_large_tenant_does_not_refuse_a_small_one(journal):
-    """etcd keeps deleted prompts and the originals of packed outcomes until its next compaction."""
+    """etcd keeps deleted prompts until its next compaction."""
     space = journal.space
     space.outcomes.add_bytes("large", 0.5 * QUOTA_BYTES)
     space.outcomes.add_bytes("small", 0.01 * QUOTA_BYTES)
@@ -69,30 +50,16 @@ async def test_history_of_a_large_tenant_does_not_refuse_a_small_one(journal):
     assert not space.has_space("new")
 
 
-async def test_deletes_through_another_router_leave_the_share_beside_other_data(tmp_path):
-    async with open_store_with_sessions(tmp_path) as store:
-        journal, deleter, rng = create_journal(store), create_journal(store), random.Random(0)
-        journal.state.router_id, deleter.state.router_id = "writer", "deleter"
-        await store.transact(Transaction(puts=[(b"other", rng.randbytes(2_700_000))]))
-        for index in range(100):
-            work = build_work(f"r{index}", api_context=rng.randbytes(150_000))
-            await finish_request(journal, work)
-            await deleter.erase_outcome(await deleter.read_outcome(f"r{index}", "acme"))
-            journal.space.record_freed_bytes(deleter.space.take_freed_bytes())
-            await update_limit(journal, store)
-            assert journal.space.has_space("acme")
-
-
 @pytest.mark.parametrize("is_deleted", [False, True])
 async def test_delivered_unstored_text_counts_until_its_erasure(journal, store, is_deleted):
     rng = random.Random(0)
     for index in range(19):
         work = build_work(f"r{index}", api_context=rng.randbytes(150_000), is_stored=False)
         current = await journal.create_request(work, RECORD, b"")
-        finalized = await journal.finalize_request(current, *build_ending(work), is_delivered=False)
-        await journal.record_delivery(finalized.outcome, 300.0)
+        await journal.finalize_request(current, *build_ending(work))
+        await send_receipt(journal, work.info.request_id, UNSTORED_RECEIPT)
         if is_deleted:
-            await journal.erase_outcome(finalized.outcome)
+            await journal.erase_request(work.info.request_id, build_ending(work)[0])
     status = StoreStatus(19 * 150_000, QUOTA_BYTES)
     journal.space.update_limit(status, router_count=1)
     assert (journal.space.has_space("acme"), journal.space.has_space("other")) == (is_deleted, True)

@@ -1,21 +1,19 @@
-"""A journal between its restore and its registration by a router of this release."""
+"""A journal between its restore and its registration by a router."""
 
 import contextlib
 import sqlite3
 
 import pytest
 
-from hearthline.journal.generation import encode_generation, register_generation
+from hearthline.journal.generation import register_generation
 from hearthline.replica.backups import back_up_sqlite, restore_sqlite
 from hearthline.store import keys
-from hearthline.store.interface import StoreUnavailableError, Transaction
+from hearthline.store.interface import StoreUnavailableError
 from tests.support.records import (
     RECORD,
-    batch_usage,
     build_id,
     build_work,
     create_journal,
-    finish_request,
     list_keys,
     open_store_with_sessions,
 )
@@ -38,29 +36,8 @@ async def test_registration_ends_only_the_requests_of_an_sqlite_backup(tmp_path)
         assert [await is_adopted(store, each) for each in (restored, later)] == [False, True]
 
 
-@pytest.mark.parametrize(
-    ("has_batch", "known_cluster_id", "is_kept"),
-    [(True, 0, True), (True, 7, False), (False, 0, False)],
-)
-async def test_starting_router_keeps_the_requests_of_a_journal_that_has_been_in_use(
-    tmp_path, has_batch, known_cluster_id, is_kept
-):
-    """The `GENERATION` key is as after an etcd restore by 0.7.0, which does not rewrite it."""
-    async with open_store_with_sessions(tmp_path):
-        restore_own_backup(tmp_path)
-    async with open_store_with_sessions(tmp_path) as store:
-        await store.transact(Transaction(puts=[encode_generation(7, metro="denver")]))
-        await finish_request(journal := create_journal(store), build_work(build_id(0)))
-        if has_batch:
-            await batch_usage(store)
-        running = await journal.create_request(build_work(build_id(1)), RECORD, b"")
-        await register_generation(store, SESSIONS, known_cluster_id, "denver")
-        assert bool(await list_keys(store, keys.SESSION)) is is_kept
-        assert await is_adopted(store, running) is is_kept
-
-
 async def test_marker_of_an_earlier_restore_is_ignored(tmp_path):
-    """Release 0.7.0 has restored a backup of a journal that had a marker and was not registered."""
+    """A forced recovery follows a restore that no router has registered."""
     async with open_store_with_sessions(tmp_path):
         restore_own_backup(tmp_path)
     async with open_store_with_sessions(tmp_path) as store:

@@ -9,7 +9,6 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 from click.testing import CliRunner
-from msgspec.structs import replace
 
 from hearthline.cli.usage import command
 from hearthline.config import ConfigError
@@ -19,6 +18,7 @@ from hearthline.journal.generation import (
     predates_restore,
     register_generation,
 )
+from hearthline.journal.records import Receipt
 from hearthline.journal.state import JournalState
 from hearthline.replica.backups import back_up_sqlite, restore_sqlite
 from hearthline.router.admin.application import convert_errors
@@ -26,10 +26,10 @@ from hearthline.router.admin.usage_routes import list_usage_routes
 from hearthline.runtime import Runtime
 from hearthline.store import keys
 from hearthline.store.interface import Transaction, select_prefix
+from tests.support.receipts import COMPLETION, FETCH_RECEIPT, send_receipt
+from tests.support.receipts import finish_request as finish_stream
 from tests.support.records import (
-    RECORD,
     batch_usage,
-    build_ending,
     build_id,
     build_work,
     create_journal,
@@ -79,26 +79,25 @@ async def operator(store, tmp_path):
         yield Operator(store, tmp_path)
 
 
-async def write_batches(store, indexes, format_version=2):
+async def write_batches(store, indexes):
     for index in indexes:
-        await finish_request(create_journal(store, format_version), build_work(build_id(index)))
-        await batch_usage(store, format_version=format_version)
+        await finish_request(create_journal(store), build_work(build_id(index)))
+        await batch_usage(store)
 
 
 @pytest.mark.parametrize("later_count", [0, 1, 5])
-@pytest.mark.parametrize("format_version", [1, 2])
 @pytest.mark.parametrize("names", ["aaaa", "abbb", "abcd"])
 async def test_restore_is_reported_once_and_each_record_is_exported_once(
-    store, operator, names, format_version, later_count
+    store, operator, names, later_count
 ):
-    await write_batches(store, [0], format_version)
+    await write_batches(store, [0])
     operator.back_up_journal()
-    await write_batches(store, [1, 2], format_version)
+    await write_batches(store, [1, 2])
     exit_codes = [await operator.export_usage(names[0])]
     await operator.restore_journal()
-    await write_batches(store, range(3, 3 + later_count), format_version)
+    await write_batches(store, range(3, 3 + later_count))
     for index, name in enumerate(names[1:], 3 + later_count):
-        await write_batches(store, [index] if index > 3 else [], format_version)
+        await write_batches(store, [index] if index > 3 else [])
         exit_codes.append(await operator.export_usage(name))
     indexes = [index for index in range(6 + later_count) if later_count or index != 3]
     assert operator.sum_tokens() == {build_id(index): 1 for index in indexes}
@@ -132,24 +131,19 @@ async def test_closed_stream_is_billed_once_in_whichever_history_it_is_fetched(
     store, journal, operator, first_fetch, second_fetch, later_name
 ):
     """An early fetch is merged into the first record, and a late one is an adjustment."""
-    work = build_work(build_id(0))
-    outcome, usage = build_ending(work)
-    current = await journal.create_request(work, RECORD, b"")
-    partial, total = (replace(usage, completion_tokens=count) for count in (10, 120))
-    outcome = (
-        await journal.finalize_request(current, outcome, partial, deferred_usage=total)
-    ).outcome
+    await finish_stream(journal, 0, COMPLETION, Receipt(1, 10))
+    await batch_usage(store)
     operator.back_up_journal()
 
     async def run_history(fetch, name):
         await set_journal_time(store, 0.0, journal)
         if fetch == "early":
-            await journal.record_delivery(outcome, 300.0)
+            await send_receipt(journal, build_id(0), FETCH_RECEIPT)
         await set_journal_time(store, 100.0, journal)
         await batch_usage(store)
         await operator.export_usage("a")
         if fetch == "late":
-            await journal.record_delivery(outcome, 400.0)
+            await send_receipt(journal, build_id(0), FETCH_RECEIPT)
         await batch_usage(store)
         await operator.export_usage(name)
 
@@ -157,7 +151,7 @@ async def test_closed_stream_is_billed_once_in_whichever_history_it_is_fetched(
     await operator.restore_journal()
     await run_history(second_fetch, later_name)
     is_fetched = {first_fetch, second_fetch} != {"never"}
-    assert operator.sum_tokens() == {build_id(0): 120 if is_fetched else 10}
+    assert operator.sum_tokens() == {build_id(0): 100 if is_fetched else 10}
 
 
 async def test_records_that_were_kept_and_acknowledged_later_are_not_repeated(store, operator):

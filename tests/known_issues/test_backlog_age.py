@@ -31,4 +31,4 @@ async def test_backlog_has_an_age_behind_16_empty_batches(tmp_path):
         batch_keys = [get_batch_key(keys.USAGE_BATCH, index) for index in range(empty_count)]
         await store.transact(Transaction(puts=[(key, encode_value([])) for key in batch_keys]))
         await expire_batches(store, ExpiryBound(30))
-        assert await sample_backlog_age_s(store, usage.finished_at + 10_000) == 10_000
+        assert await sample_backlog_age_s(store, usage.total.finished_at + 10_000) == 10_000

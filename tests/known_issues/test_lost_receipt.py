@@ -43,11 +43,3 @@ def test_delivery_is_billed_if_its_router_dies_during_a_journal_outage(monkeypat
         await cluster.kill("router", OWNER_ROUTER)
 
     assert bill_delivery_during_outage(monkeypatch, OWNER_ROUTER, kill_router) == TOKEN_COUNT
-
-
-@expect_failure("K311: a router retries a receipt for 5 minutes")
-def test_delivery_is_billed_after_a_journal_outage_of_6_minutes(monkeypatch):
-    billed_count = bill_delivery_during_outage(
-        monkeypatch, OWNER_ROUTER, lambda _: asyncio.sleep(360)
-    )
-    assert billed_count == TOKEN_COUNT

@@ -7,28 +7,9 @@ import sys
 import openai
 import pytest
 
-from hearthline.journal.records import Receipt
 from hearthline.router.api.responses.conversations import MAX_SOURCE_COUNT
 from hearthline.store.interface import StoreUnavailableError, Transaction
 from hearthline.store.sqlite.store import SqliteStore
-from tests.support.journal_simulation import delete_and_restore
-from tests.support.receipts import (
-    COMPLETION,
-    FETCH_RECEIPT,
-    erase_as_release_0_7_0,
-    finish_request,
-    send_receipt,
-)
-from tests.support.records import (
-    RECORD,
-    batch_usage,
-    build_ending,
-    build_work,
-    create_journal,
-    open_store_with_sessions,
-    read_usage,
-    set_journal_time,
-)
 from tests.support.sdk import MODEL
 
 PAUSED_WRITER_SCRIPT = """
@@ -47,15 +28,6 @@ async def write_key():
 
 asyncio.run(write_key())
 """
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="K91: a restore undoes a delete whose every copy is lost",
-)
-def test_delete_outlasts_the_loss_of_every_router():
-    assert delete_and_restore(are_logs_lost=True) == "request_deleted"
 
 
 @pytest.mark.xfail(
@@ -95,32 +67,3 @@ def test_deleted_turn_does_not_reach_the_engine_again(create_cluster):
         client.responses.delete(first.id)
         with contextlib.suppress(openai.BadRequestError):
             assert add_turn("next", last.id).usage.input_tokens < first.usage.input_tokens
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K18: format 1 bills a closed stream late"
-)
-async def test_closed_stream_is_billed_in_format_1(tmp_path):
-    async with open_store_with_sessions(tmp_path) as store:
-        journal, work = create_journal(store, format_version=1), build_work()
-        outcome, usage = build_ending(work)
-        current = await journal.create_request(work, RECORD, b"")
-        finalized = await journal.finalize_request(current, outcome, None, deferred_usage=usage)
-        await journal.record_delivery(finalized.outcome, 300.0, Receipt(1, token_count=1))
-        await set_journal_time(store, 100.0, journal)
-        await batch_usage(store, format_version=1)
-        assert [record.prompt_tokens for record in (await read_usage(store))[0]] == [3]
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K341: a delete by release 0.7.0 drops the bill"
-)
-async def test_receipt_that_an_older_routers_delete_overtakes_is_billed(tmp_path):
-    async with open_store_with_sessions(tmp_path) as store:
-        journal = create_journal(store)
-        outcome = await finish_request(journal, 0, COMPLETION)
-        await erase_as_release_0_7_0(store, outcome)
-        await send_receipt(journal, outcome.info.request_id, FETCH_RECEIPT)
-        await set_journal_time(store, 100.0, journal)
-        await batch_usage(store)
-        assert sum(record.completion_tokens for record in (await read_usage(store))[0]) == 100

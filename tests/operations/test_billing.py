@@ -5,9 +5,9 @@ import json
 
 import pytest
 
+from hearthline.billing.usage import UsageRecord
 from hearthline.cli import _usage_file
 from hearthline.config import ConfigError
-from hearthline.journal.records import UsageRecord
 from hearthline.protocol.files import write_private_file
 from hearthline.router.admin.schema import UsagePage
 from tests.support.cluster import start_cluster

@@ -5,7 +5,7 @@ from unittest.mock import Mock
 import msgspec
 import pytest
 
-from hearthline.journal.records import Mode, Receipt, Record, RequestInfo, Work
+from hearthline.journal.records import Mode, Record, RequestInfo, Work
 from hearthline.protocol.messages import Events
 from hearthline.router import failures
 from hearthline.router.placement.prompts import build_prompt
@@ -44,10 +44,9 @@ def test_cancelled_prompt_costs_no_more_than_a_completed_one(text, true_count):
         failures.CANCELLED,
         Progress(5, 5, 20, 100),
         1.0,
-        receipt=Receipt(1, 5),
         has_reader=False,
     )
-    assert true_count / 4 <= settlement.usage.prompt_tokens <= true_count
+    assert true_count / 4 <= settlement.summary.total.prompt_tokens <= true_count
 
 
 async def test_long_tokens_of_a_node_without_counts_are_not_overcounted(fleet):

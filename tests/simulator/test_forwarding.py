@@ -332,8 +332,9 @@ def test_repeat_whose_answer_is_lost_bills_nothing():
         (repeat,) = await submit_keyed(cluster, [request])
         assert repeat.request_id is None
 
-    (trace,) = run_requests(cluster, [], close_and_repeat).audit.traces.values()
-    assert (trace.outcome.failure, trace.billed_at) == (None, float("inf"))
+    audit = run_requests(cluster, [], close_and_repeat).audit
+    ((request_id, trace),) = audit.traces.items()
+    assert (trace.outcome.failure, audit.is_billed_in_full(request_id)) == (None, False)
 
 
 @pytest.mark.parametrize("is_repeated", [False, True])
@@ -351,9 +352,10 @@ def test_keyed_request_whose_acknowledgement_is_lost_is_billed_only_for_a_repeat
             (repeat,) = await submit_keyed(cluster, [request])
             assert repeat.calls[0].result == "completed"
 
-    (trace,) = run_requests(cluster, [], lose_acknowledgement).audit.traces.values()
+    audit = run_requests(cluster, [], lose_acknowledgement).audit
+    ((request_id, trace),) = audit.traces.items()
     assert trace.outcome.failure is None
-    assert (trace.billed_at < float("inf")) == is_repeated
+    assert audit.is_billed_in_full(request_id) == is_repeated
 
 
 def test_requests_skip_metros_that_know_the_model_but_have_no_gpu_for_it():

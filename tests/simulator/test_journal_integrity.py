@@ -5,7 +5,6 @@ import random
 
 import pytest
 
-from hearthline.journal.packs import get_outcome_keys
 from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.registry.changes import (
     AddKey,
@@ -26,6 +25,7 @@ from tests.support.journal_simulation import call_router, fetch_result, run_scri
 from tests.support.simulator import METRO, create_cluster, submit_request
 
 PREFIXES = {name: value for name, value in vars(keys).items() if name.isupper()}
+del PREFIXES["PREFIX"]
 CORRUPT_VALUES = (b"", b"\x01\xc1", b"\x81not zstd", b"\x7f\x80", encode_value("wrong type"))
 KEY_HASH = hash_secret("revoked")
 
@@ -40,7 +40,7 @@ async def apply_changes(cluster, router_id, *changes):
 
 def predict_result(request_id, corrupt_keys):
     name = request_id.encode()
-    own_keys = {keys.RECORD + name, keys.WORK + name, *get_outcome_keys(request_id)}
+    own_keys = {keys.RECORD + name, keys.WORK + name, keys.OUTCOME + name}
     return "completed" if own_keys.isdisjoint(corrupt_keys) else "internal_error"
 
 
@@ -67,7 +67,7 @@ def test_metro_serves_and_expires_outcomes_after_corruption_of(name):
         await asyncio.sleep(3)
         results = [await fetch_result(cluster, first_id, each.request_id) for each in records]
         assert results == [predict_result(each.request_id, targets) for each in records]
-        if name in ("RECORD", "WORK", "PACK"):
+        if name in ("RECORD", "WORK", "OUTCOME"):
             assert "internal_error" in results and count_corrupt_values()
         assert await fetch_result(cluster, second_id, "", "revoked") == "invalid_api_key"
         assert cluster.routers[second_id].router.registry.current.api_keys[KEY_HASH].is_revoked

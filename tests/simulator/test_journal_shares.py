@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from hearthline.journal.space import ADMISSION_QUOTA_FRACTION
 from hearthline.router.service import RouterService
+from hearthline.store import keys
 from hearthline.store.interface import Transaction
 from hearthline.testbed.history import Call, RequestRecord
 from hearthline.testbed.load.transport import CallRecorder
@@ -46,7 +47,7 @@ def test_flex_batch_with_long_answers_waits_for_its_share(monkeypatch):
         request_id = (await submit_request(cluster, router_id, output_tokens=4)).request_id
         assert await fetch_result(cluster, router_id, request_id) == "completed"
         await asyncio.sleep(300)
-        assert not any(key.startswith(b"record/") for key in database.entries)
+        assert not any(key.startswith(keys.RECORD) for key in database.entries)
 
     run_script(cluster, check_shares)
 
@@ -108,29 +109,6 @@ def test_running_flex_requests_of_one_tenant_do_not_fill_the_journal(monkeypatch
         return await submit_request(cluster, router_id, 2)
 
     assert cluster.scheduler.run(submit_after_batch()).calls[0].error_code is None
-
-
-def test_deletes_through_another_router_lower_the_writers_count(monkeypatch):
-    monkeypatch.setattr("hearthline.store.values._MIN_COMPRESSED_BYTES", 1 << 30)
-    cluster = create_cluster(
-        gpu_classes=(GpuClass("fast", 1, 2, 8000, 1000, 0.0, 50, 40),),
-        metros=(Metro(METRO, nodes=2, routers=2),),
-        journal=Journal(quota_bytes=QUOTA_BYTES),
-    )
-    (writer_id, deleter_id), database = cluster.routers, cluster.journals[METRO].database
-
-    async def submit_and_delete():
-        database.apply_transaction(Transaction(puts=[(b"other", bytes(QUOTA_BYTES * 2 // 3))]))
-        for _ in range(40):
-            record = await submit_request(cluster, writer_id, 4000, is_background=True)
-            assert record.calls[0].error_code is None
-            request_id = record.request_id
-            assert await fetch_result(cluster, writer_id, request_id) == "completed"
-            await call_router(
-                cluster, deleter_id, lambda r, each=request_id: r.service.delete("tenant", each)
-            )
-
-    run_script(cluster, submit_and_delete)
 
 
 def test_flex_reservation_follows_the_token_limit(monkeypatch):
@@ -208,7 +186,7 @@ def test_queued_work_runs_above_90_percent_only_if_that_frees_space(
         await asyncio.sleep(5)
         await set_budgets(1000)
         await asyncio.sleep(60)
-        queued_count = sum(key.startswith(b"record/") for key in database.entries)
+        queued_count = sum(key.startswith(keys.RECORD) for key in database.entries)
         assert queued_count == (0 if output_tokens == 2 else 14)
 
     run_script(cluster, run_batch)
@@ -277,7 +255,7 @@ def test_adopter_of_a_flex_backlog_admits_its_tenant(monkeypatch, is_finished):
             if is_finished:
                 patch.undo()
                 await asyncio.sleep(60)
-                assert not any(key.startswith(b"record/") for key in database.entries)
+                assert not any(key.startswith(keys.RECORD) for key in database.entries)
             assert database.get_status().used_bytes > 0.57 * QUOTA_BYTES
             assert await list_error_codes(cluster, "tenant") == [None] * 3
 

@@ -37,3 +37,9 @@ def test_repeated_receipt_is_kept_and_billed_once(monkeypatch):
             assert len(each.router.service.list_pending_receipts()) <= 1
 
     assert bill_delivery_during_outage(monkeypatch, ENTRY_ROUTER, count_receipts) == TOKEN_COUNT
+
+
+@pytest.mark.parametrize("router_id", [OWNER_ROUTER, ENTRY_ROUTER])
+def test_delivery_is_billed_after_a_journal_outage_of_6_minutes(monkeypatch, router_id):
+    billed_count = bill_delivery_during_outage(monkeypatch, router_id, lambda _: asyncio.sleep(360))
+    assert billed_count == TOKEN_COUNT

@@ -2,11 +2,13 @@
 
 import asyncio
 import contextlib
+from unittest.mock import AsyncMock
 
 import pytest
+from msgspec.structs import replace
 
+from hearthline.billing.usage import BillingCondition
 from hearthline.journal import outcomes, requests
-from hearthline.journal.records import Receipt
 from hearthline.node.attempts import AttemptTable
 from hearthline.node.scheduling.ledger import SlotLedger
 from hearthline.node.watchdog.enforcer import Enforcer
@@ -28,6 +30,7 @@ MAX_SEED_COUNT = 200
 
 def skip_recovery(monkeypatch):
     monkeypatch.setattr(Recovery, "run", lambda self: asyncio.Event().wait())
+    monkeypatch.setattr(Recovery, "take_over_request", AsyncMock(return_value=False))
 
 
 def acknowledge_before_commit(monkeypatch):
@@ -61,13 +64,15 @@ def bill_without_a_client(monkeypatch):
     settle_request = driver.settle_request
 
     def settle_with_reader(*arguments, **fields):
-        return settle_request(*arguments, **fields | {"receipt": Receipt(is_complete=True)})
+        settlement = settle_request(*arguments, **fields)
+        summary = replace(settlement.summary, condition=BillingCondition.NONE)
+        return replace(settlement, summary=replace(summary, ordered_tokens=summary.max_tokens))
 
     monkeypatch.setattr(driver, "settle_request", settle_with_reader)
 
 
 def skip_deferred_billing(monkeypatch):
-    monkeypatch.setattr(outcomes, "apply_receipt", lambda stored, *_, **__: (stored, []))
+    monkeypatch.setattr(outcomes.OutcomeStore, "append_deliveries", AsyncMock())
 
 
 def continue_stream_on_next_attempt(monkeypatch):

@@ -6,10 +6,10 @@ import functools
 import pytest
 from msgspec.structs import replace
 
-from hearthline.journal.requests import RequestJournal
 from hearthline.protocol.errors import RequestError
 from hearthline.router.api.responses.conversations import Conversation
 from hearthline.router.service import RouterService
+from hearthline.store import keys
 from hearthline.testbed.scenario import Links
 from tests.support.simulation.bills import count_received_tokens
 from tests.support.simulation.references import count_referenced_tokens
@@ -143,7 +143,7 @@ def test_reference_to_text_that_was_lost_with_owner_and_home_is_refused(monkeypa
 
 def has_abandoned_outputs(cluster):
     entries = cluster.journals[METRO].database.entries
-    return any(key.startswith(b"abandoned/") for key in entries)
+    return any(key.startswith(keys.ABANDONED_OUTPUTS) for key in entries)
 
 
 @pytest.mark.parametrize("ending", [None, "cancel", "fetch"])
@@ -164,25 +164,3 @@ def test_reference_after_a_move_and_an_adoption_has_the_text_that_was_streamed(m
         assert await count_referenced_tokens(other, record) == received_count > 0
 
     cluster.scheduler.run(refer_after_adoption())
-
-
-def test_abandoned_text_expires_if_an_outcome_of_an_earlier_release_leaves_it(monkeypatch):
-    store_responses(monkeypatch)
-    commit_outcome = RequestJournal._commit_outcome
-
-    def commit_without_new_deletes(journal, current, outcome, write):
-        return commit_outcome(journal, current, outcome, replace(write, deletes=write.deletes[:2]))
-
-    monkeypatch.setattr(RequestJournal, "_commit_outcome", commit_without_new_deletes)
-    monkeypatch.setattr("hearthline.router.requests.table.REQUEST_TIMEOUT_S", 40)
-    cluster = create_cluster()
-    owner, other, _ = cluster.routers.values()
-
-    async def cancel_after_move():
-        record = await stream_until_fault(cluster, owner, lambda: set_partition(cluster, True))
-        await make_call(cluster, record, "cancel", other.host.name)
-        assert has_abandoned_outputs(cluster)
-        await asyncio.sleep(45)
-        assert not has_abandoned_outputs(cluster)
-
-    cluster.scheduler.run(cancel_after_move())

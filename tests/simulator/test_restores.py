@@ -14,11 +14,8 @@ from tests.support.journal_simulation import (
 from tests.support.simulator import METRO, create_cluster, submit_request
 
 
-@pytest.mark.parametrize("has_generation_key", [True, False], ids=["current", "0.7.0"])
 @pytest.mark.parametrize("should_restart", [False, True])
-def test_request_that_is_unfinished_in_the_backup_never_runs_again(
-    should_restart, has_generation_key
-):
+def test_request_that_is_unfinished_in_the_backup_never_runs_again(should_restart):
     cluster = create_cluster()
     database, router_id = cluster.journals[METRO].database, next(iter(cluster.routers))
 
@@ -29,8 +26,6 @@ def test_request_that_is_unfinished_in_the_backup_never_runs_again(
         running = await submit_request(cluster, router_id, **options)
         backup = dict(database.entries)
         assert keys.RECORD + running.request_id.encode() in backup
-        if not has_generation_key:
-            backup.pop(b"generation", None)
         assert await fetch_result(cluster, router_id, running.request_id) == "completed"
         await asyncio.sleep(3)
         restore_database(database, backup)
@@ -38,7 +33,7 @@ def test_request_that_is_unfinished_in_the_backup_never_runs_again(
             router.kill()
             router.start()
         await asyncio.sleep(20)
-        assert await fetch_result(cluster, router_id, running.request_id) == "request_expired"
+        assert await fetch_result(cluster, router_id, running.request_id) == "request_lost"
         assert await fetch_result(cluster, router_id, finished.request_id) == "completed"
         assert (await submit_request(cluster, router_id, **options)).request_id in (
             running.request_id,
@@ -68,7 +63,7 @@ def test_owner_that_the_backup_revives_does_not_continue():
         await asyncio.sleep(1)
         cluster.routers[owner_id].resume()
         await asyncio.sleep(20)
-        assert await fetch_result(cluster, owner_id, request_id) == "request_expired"
+        assert await fetch_result(cluster, owner_id, request_id) == "request_lost"
 
     run_script(cluster, check_outcome)
 

@@ -57,7 +57,8 @@ class StepFault:
     def _observe_transaction(self, sender, transaction, result):
         for key, _ in transaction.puts:
             if key.startswith((keys.RECORD, keys.OUTCOME)):
-                self._count_step(f"commit {key.partition(b'/')[0].decode()}", sender.name)
+                step = "commit record" if key.startswith(keys.RECORD) else "commit outcome"
+                self._count_step(step, sender.name)
 
     def _count_step(self, name, sender_id):
         self.router = self.router or self._cluster.routers[sender_id]
@@ -136,9 +137,8 @@ def test_router_that_wakes_changes_nothing(monkeypatch, wake_delay_s):
         owner.process.deliver(owner.router.requests.by_id[request_id].handle_event, ClientLeft())
 
         def observe_transaction(sender, transaction, result):
-            if sender is owner.process and any(
-                request_id.encode() in k for k, _ in transaction.puts
-            ):
+            own_keys = {each + request_id.encode() for each in (keys.RECORD, keys.OUTCOME)}
+            if sender is owner.process and own_keys & dict(transaction.puts).keys():
                 late_writes.append(result.is_applied)
 
         def observe_message(link, message):

@@ -4,9 +4,6 @@ import asyncio
 import json
 import subprocess
 
-from msgspec.structs import replace
-
-from hearthline.journal.records import UsageRecord
 from tests.support.api import (
     API_KEY,
     MESSAGES,
@@ -21,9 +18,10 @@ REQUEST = {"model": MODEL, "messages": MESSAGES}
 
 
 class UnbilledService(ScriptedService):
+    """Its requests complete before a cancel."""
+
     async def fetch(self, tenant, request_id, wait_s=None, key_hash=""):
-        outcome = await super().fetch(tenant, request_id, wait_s)
-        return replace(outcome, adjustment=UsageRecord(request_id, tenant, MODEL, None, 0.0, ""))
+        return await super().fetch(tenant, request_id, wait_s)
 
     async def cancel(self, tenant, request_id, key_hash=""):
         return await self.fetch(tenant, request_id)

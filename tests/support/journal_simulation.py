@@ -2,7 +2,6 @@
 
 import asyncio
 
-from hearthline.journal.erasure_log import ErasureLogs
 from hearthline.protocol.errors import RequestError
 from hearthline.registry.revocation_log import RevocationLog
 from hearthline.store.interface import Transaction
@@ -52,7 +51,7 @@ async def fetch_result(cluster, router_id, request_id, api_key=None):
 def replace_machine(simulated):
     """Restart a router with an empty `witness_directory`."""
     simulated.kill()
-    simulated.erasure_logs, simulated.revocation_log = ErasureLogs(), RevocationLog()
+    simulated.revocation_log = RevocationLog()
     simulated.start()
 
 

@@ -2,10 +2,11 @@
 
 import contextlib
 
+from hearthline.billing.usage import BillingCondition, OutcomeSummary, UsageRecord
 from hearthline.journal.batching import UsageBatcher
 from hearthline.journal.clock import ClockReading
 from hearthline.journal.config import JournalConfig
-from hearthline.journal.records import Mode, Outcome, Prompt, Record, RequestInfo, UsageRecord, Work
+from hearthline.journal.records import Mode, Outcome, Prompt, Record, RequestInfo, Work
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.sessions import Member
 from hearthline.journal.state import JournalState
@@ -15,6 +16,7 @@ from hearthline.protocol.request_ids import format_request_id
 from hearthline.store import keys
 from hearthline.store.interface import KeyRange, Transaction, select_prefix
 from hearthline.store.values import encode_value
+from hearthline.testbed.simulator.objects import MemoryObjectStore
 
 RETENTION_S = 3600.0
 RECORD = Record("a", 1, "home-1")
@@ -38,13 +40,12 @@ class DelayingStore:
         return await self._store.transact(transaction)
 
 
-def create_journal(store, format_version=2):
-    return RequestJournal(store, JournalState(format_version=format_version))
+def create_journal(store):
+    return RequestJournal(store, MemoryObjectStore(), JournalState())
 
 
-async def batch_usage(store, key_range=None, format_version=2):
-    batcher = UsageBatcher(store, JournalState(format_version=format_version), RETENTION_S)
-    await batcher.batch_usage(key_range or select_prefix(keys.PENDING_USAGE, 250))
+async def batch_usage(store):
+    await UsageBatcher(store, RETENTION_S).batch_usage()
 
 
 async def set_journal_time(store, time_s, *journals):
@@ -63,7 +64,7 @@ async def read_usage(store, cursor=None):
 @contextlib.asynccontextmanager
 async def open_store_with_sessions(directory):
     store = await open_store(JournalConfig(sqlite_path=directory / "journal.db"))
-    member = encode_value(Member("router", "", format_version=2))
+    member = encode_value(Member("router", ""))
     await store.transact(Transaction(puts=[(keys.SESSION + name, member) for name in (b"a", b"b")]))
     yield store
     await store.close()
@@ -84,9 +85,11 @@ def build_work(request_id="r1", idempotency_hash=b"", **fields):
 
 
 def build_ending(work, text="answer", finished_at=200.0):
+    """The request is billed in full without a delivery."""
     info = work.info
     usage = UsageRecord(info.request_id, "acme", "m", "home-1", finished_at, "completed", 3, 1)
-    return Outcome(info, 1, "home-1", finished_at, events=[text]), usage
+    summary = OutcomeSummary(usage, 1, BillingCondition.NONE, ordered_tokens=1, max_tokens=1)
+    return Outcome(info, 1, "home-1", finished_at, events=[text]), summary
 
 
 async def list_keys(store, prefix):

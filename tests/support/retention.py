@@ -3,7 +3,6 @@
 from unittest.mock import Mock
 
 from hearthline.journal.expiry import ExpiryBound, expire_batches, expire_texts
-from hearthline.journal.format_1_usage import expire_deferred_usage
 from hearthline.router.admin.monitor import Monitor
 from tests.support.records import (
     RETENTION_S,
@@ -20,9 +19,8 @@ async def sample_backlog_age_s(store, wall_time):
     return (await monitor.sample_journal()).unexported_age_s
 
 
-async def run_maintenance(store, time_s, format_version=2):
+async def run_maintenance(store, time_s):
     await set_journal_time(store, time_s)
-    await expire_deferred_usage(store, ExpiryBound(time_s - RETENTION_S), 300.0)
-    await batch_usage(store, format_version=format_version)
+    await batch_usage(store)
     await expire_texts(store, time_s)
     await expire_batches(store, ExpiryBound(time_s - RETENTION_S))

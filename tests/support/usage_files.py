@@ -2,9 +2,9 @@
 
 import json
 
+from hearthline.billing.usage import UsageRecord
 from hearthline.cli._usage_file import open_usage_file
 from hearthline.cli._usage_totals import read_rows
-from hearthline.journal.records import UsageRecord
 from hearthline.router.admin.schema import UsagePage
 
 

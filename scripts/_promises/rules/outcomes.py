@@ -17,7 +17,7 @@ from .common import (
     is_flex,
 )
 
-LOSS_CODES = ("request_not_found", "request_expired")
+LOSS_CODES = ("request_not_found", "request_expired", "request_lost")
 FORWARDING_S, MAX_ATTEMPTS = 1, 5
 UNSTORED_MINIMUM_S, UNSTORED_MAXIMUM_S, EXPIRY_DELAY_S = 60, 80, 70
 
@@ -256,11 +256,11 @@ def check_restored_request(verdicts, evidence, request):
             is_kept = all(call.error_code not in LOSS_CODES for call in request.list_calls())
             # A request that is unfinished in the backup must not run again. Its failure has a
             # usage record, which a lost request lacks.
-            is_failed = [row["status"] for row in rows] == ["request_expired"] and not any(
+            is_failed = [row["status"] for row in rows] == ["request_lost"] and not any(
                 call.outcome and call.end < fault.start for call in calls
             )
             is_failed &= all(
-                call.status != 404 and call.outcome in ("", "request_expired")
+                call.status != 404 and call.outcome in ("", "request_expired", "request_lost")
                 for call in request.list_calls()
                 if call.start > fault.end
             )

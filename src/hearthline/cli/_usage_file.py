@@ -23,10 +23,10 @@ from typing import BinaryIO
 import msgspec
 from msgspec.structs import asdict, replace
 
+from hearthline.billing.usage import UsageRecord
 from hearthline.cli._usage_repeats import remove_repeats
 from hearthline.cli._usage_totals import read_rows
 from hearthline.config import ConfigError
-from hearthline.journal.records import UsageRecord
 from hearthline.journal.usage_export import parse_cursor
 from hearthline.protocol.files import write_private_file
 from hearthline.router.admin.schema import UsagePage

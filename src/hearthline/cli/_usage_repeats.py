@@ -8,7 +8,7 @@ from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
-from hearthline.journal.records import NEVER_FETCHED_STATUS, UsageRecord
+from hearthline.billing.usage import NEVER_FETCHED_STATUS, UsageRecord
 
 _ADJUSTABLE_STATUSES = ("completed", NEVER_FETCHED_STATUS, "request_cancelled", "output_too_large")
 

@@ -7,8 +7,8 @@ from pathlib import Path
 
 import msgspec
 
+from hearthline.billing.usage import UsageRecord
 from hearthline.config import ConfigError
-from hearthline.journal.records import UsageRecord
 
 GROUP_FIELDS = {
     "tenant": "tenant",

@@ -8,7 +8,7 @@ import zlib
 from collections.abc import Sequence
 from typing import Any
 
-from hearthline.journal.records import UsageRecord
+from hearthline.billing.usage import UsageRecord
 from hearthline.store import keys
 from hearthline.store.corruption import decode_entry
 from hearthline.store.interface import Entry, KeyRange, Store, Transaction, select_prefix
@@ -25,7 +25,7 @@ _REPAIR_PAGE_SIZE = 32
 class BatchPosition(Stored, frozen=True):
     number: int
     checksum: int = 0
-    """Of all earlier batches, so it differs after a restore of the journal. 0 in format 1."""
+    """Of all earlier batches, so it differs after a restore of the journal."""
     cluster_id: int = 0
     """Of the store when the previous batch was written."""
 
@@ -38,11 +38,9 @@ class UsageBatch(Stored, frozen=True):
 
 
 class ExpiryBatch(Stored, frozen=True):
-    last_finished_at: float
-    """Wall time, by which release 0.6.0 expires the batch."""
     expiring_keys: list[bytes]
-    created_journal_s: float | None = None
-    """No outcome of the batch committed later. None if release 0.6.0 created it."""
+    created_journal_s: float
+    """No outcome of the batch committed later."""
     bucket_keys: Sequence[bytes] = ()
     """The claim buckets that were written with the batch."""
     margin_s: float = 0.0
@@ -73,16 +71,14 @@ def decode_usage_batch(entry: Entry) -> UsageBatch | None:
 
 
 def encode_usage_batch(
-    position: BatchPosition, records: list[UsageRecord], cluster_id: int, *, has_format_2: bool
+    position: BatchPosition, records: list[UsageRecord], cluster_id: int
 ) -> list[tuple[bytes, bytes]]:
     """Return the puts of the batch and of the position after it."""
     key = get_batch_key(keys.USAGE_BATCH, position.number)
-    if not has_format_2:
-        return [(key, encode_value(records)), (keys.NEXT_BATCH, encode_value(position.number + 1))]
-    value = encode_value(UsageBatch(records, position.checksum, position.cluster_id), version=2)
+    value = encode_value(UsageBatch(records, position.checksum, position.cluster_id))
     checksum = 1 + zlib.crc32(value) % (CHECKSUM_MODULUS - 1)
     next_position = BatchPosition(position.number + 1, checksum, cluster_id)
-    return [(key, value), (keys.NEXT_BATCH, encode_value(next_position, version=2))]
+    return [(key, value), (keys.NEXT_BATCH, encode_value(next_position))]
 
 
 async def read_next_position(store: Store) -> BatchPosition:

@@ -21,8 +21,6 @@ _MIN_STANDBY_STEP_S = 0.8 * MAX_STEP_S
 
 class ClockReading(Stored, frozen=True):
     time_s: float
-    format_1_seen_s: float = 0.0
-    """When a router of release 0.6.0 last had a session. 0 is the journal's first reading."""
 
 
 def decode_reading(entry: Entry | None) -> ClockReading | None:
@@ -42,16 +40,14 @@ class JournalClock:
         self._batch_revision = ABSENT
         self._seen_at = runtime.get_time()
 
-    async def advance_time(self, *, has_format_1_member: bool, is_standby: bool = False) -> None:
+    async def advance_time(self, *, is_standby: bool = False) -> None:
         """A standby writes only once the value has been unchanged for most of `MAX_STEP_S`."""
         await self._read_clock()
         now = self._get_time()
         step_s = min(MAX_STEP_S, now - self._seen_at)
         if is_standby and step_s < _MIN_STANDBY_STEP_S:
             return
-        time_s = self.reading.time_s + step_s
-        seen_s = time_s if has_format_1_member else self.reading.format_1_seen_s
-        reading = ClockReading(time_s, seen_s)
+        reading = ClockReading(self.reading.time_s + step_s)
         value = encode_value(reading)
         conditions = [(keys.CLOCK, self._entry.revision if self._entry else ABSENT)]
         try:
@@ -64,14 +60,16 @@ class JournalClock:
         if result.is_applied:
             self._set_reading(Entry(keys.CLOCK, value, result.revision), reading)
 
-    async def read_expiry_time(self) -> tuple[ClockReading, float]:
+    async def read_expiry_time(self) -> tuple[float, float]:
         """Return the stored reading plus `unwritten_s`, so that expiry can free a full store.
 
         The second value is the highest revision of a batch that has aged by `unwritten_s`.
         """
         await self._read_clock()
-        reading = ClockReading(self.reading.time_s + self.unwritten_s, self.reading.format_1_seen_s)
-        return reading, self._batch_revision if self.unwritten_s else math.inf
+        return (
+            self.reading.time_s + self.unwritten_s,
+            self._batch_revision if self.unwritten_s else math.inf,
+        )
 
     async def _read_clock(self) -> None:
         result = await self._store.transact(Transaction(reads=[keys.CLOCK, keys.NEXT_BATCH]))
@@ -89,5 +87,5 @@ class JournalClock:
         key = get_batch_key(keys.EXPIRY_BATCH, (await read_next_position(self._store)).number - 1)
         entry = (await self._store.transact(Transaction(reads=[key]))).find_entry(key)
         batch = decode_entry(entry, ExpiryBatch) if entry else None
-        time_s = max(self._state.time_s, (batch.created_journal_s or 0.0) if batch else 0.0)
-        return ClockReading(time_s, time_s)
+        time_s = max(self._state.time_s, batch.created_journal_s if batch else 0.0)
+        return ClockReading(time_s)

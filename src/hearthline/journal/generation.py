@@ -5,15 +5,10 @@ unfinished may have finished or moved in the lost commits, so it must not genera
 
 A router uses a session only under a registered cluster ID. Registering a restore ends every
 session, so a `Work` that is older than the `GENERATION` key has no owner and never gets one.
-
-Routers of release 0.7.0 register nothing, and may serve a restored journal for long. What they have
-accepted is then older than the key too, so `Generation.restored_revision` replaces its revision.
 """
 
 from msgspec.structs import replace
 
-from hearthline.journal.batches import decode_position, decode_usage_batch, get_batch_key
-from hearthline.protocol.request_ids import parse_prefix_metro
 from hearthline.store import keys
 from hearthline.store.corruption import decode_entry
 from hearthline.store.interface import (
@@ -23,11 +18,8 @@ from hearthline.store.interface import (
     Store,
     StoreUnavailableError,
     Transaction,
-    select_prefix,
 )
 from hearthline.store.values import Stored, encode_value
-
-_REQUEST_PREFIXES = (keys.PENDING_USAGE, keys.RECORD, keys.PACK)
 
 
 class ForeignJournalError(StoreUnavailableError):
@@ -75,16 +67,16 @@ def is_restored(result: Result) -> bool:
 
 async def check_registration(store: Store, metro: str, known_cluster_id: int) -> None:
     """Refuse a restored journal that no router has accepted, because it may be another metro's."""
-    result = await store.transact(Transaction(reads=[keys.GENERATION, keys.NEXT_BATCH]))
+    result = await store.transact(Transaction(reads=[keys.GENERATION]))
     if not is_registered(result) and _has_cluster_changed(result, known_cluster_id):
         raise StoreUnavailableError("the journal was restored, and no router has accepted it")
-    await _check_origin(store, result, metro)
+    _check_origin(result, metro)
 
 
 async def check_metro(store: Store, metro: str) -> int:
     """Refuse another metro's backup, whose usage would be billed twice. Return the cluster ID."""
-    result = await store.transact(Transaction(reads=[keys.GENERATION, keys.NEXT_BATCH]))
-    await _check_origin(store, result, metro)
+    result = await store.transact(Transaction(reads=[keys.GENERATION]))
+    _check_origin(result, metro)
     return result.cluster_id
 
 
@@ -98,57 +90,30 @@ async def record_renaming(store: Store, result: Result, metro: str) -> None:
         await store.transact(Transaction([(keys.GENERATION, revision)], puts, is_quota_exempt=True))
 
 
-async def _check_origin(store: Store, result: Result, metro: str) -> None:
-    """A restore of a backup of release 0.7.0 can leave no trace, so none is required."""
-    if is_registered(result):
-        return
+def _check_origin(result: Result, metro: str) -> None:
     generation = decode_generation(result)
-    if generation and generation.metro:
-        origins = {generation.metro}
-    else:
-        origins = await _read_request_metros(store, result) if metro else set()
-    if origins and metro not in origins:
+    if generation and generation.metro not in ("", metro) and not is_registered(result):
         raise ForeignJournalError(
-            f"the journal is from a backup of the metro {min(origins)}; restore one of {metro}, "
-            "or if the metro was renamed, start one router under the old name first"
+            f"the journal is from a backup of the metro {generation.metro}; restore one of "
+            f"{metro}, or if the metro was renamed, start one router under the old name first"
         )
 
 
 def _has_cluster_changed(result: Result, known_cluster_id: int) -> bool:
-    """Release 0.7.0 stored a cluster ID only with each usage batch."""
-    position = decode_position(result.find_entry(keys.NEXT_BATCH))
-    earlier_ids = {known_cluster_id, position.cluster_id if position else 0}
-    return is_restored(result) or not earlier_ids <= {0, result.cluster_id}
-
-
-async def _read_request_metros(store: Store, result: Result) -> set[str]:
-    """Return the metros in a sample of request IDs. Release 0.7.0 stored the name only there."""
-    position = decode_position(result.find_entry(keys.NEXT_BATCH))
-    batch_key = get_batch_key(keys.USAGE_BATCH, position.number - 1 if position else 0)
-    key_ranges = [select_prefix(prefix, 1) for prefix in _REQUEST_PREFIXES]
-    sample = await store.transact(Transaction(reads=[batch_key, *key_ranges], is_bulk=True))
-    if sample.cluster_id != result.cluster_id:
-        raise StoreUnavailableError("the journal was replaced while its metro was checked")
-    metros = set()
-    for entry in sample.entries:
-        if entry.key != batch_key:
-            metros.add(parse_prefix_metro(entry.key.decode(errors="replace").split("/")[1]))
-        elif batch := decode_usage_batch(entry):
-            metros |= {parse_prefix_metro(record.request_id) for record in batch.records}
-    return {metro for metro in metros if metro}
+    return is_restored(result) or known_cluster_id not in (0, result.cluster_id)
 
 
 async def register_generation(
     store: Store, sessions: KeyRange, known_cluster_id: int, metro: str
 ) -> None:
     """`known_cluster_id` is that of the caller's latest session, or 0."""
-    read = Transaction(reads=[keys.GENERATION, keys.NEXT_BATCH, sessions], is_urgent=True)
+    read = Transaction(reads=[keys.GENERATION, sessions], is_urgent=True)
     if is_registered(result := await store.transact(read)):
         return
-    await _check_origin(store, result, metro)
+    _check_origin(result, metro)
     has_changed = _has_cluster_changed(result, known_cluster_id)
     session_keys = [entry.key for entry in result.entries if entry.key.startswith(keys.SESSION)]
-    revision = _find_restored_revision(result, known_cluster_id)
+    revision = _find_restored_revision(result)
     put = encode_generation(
         result.cluster_id, is_restored=has_changed, metro=metro, restored_revision=revision
     )
@@ -162,16 +127,12 @@ async def register_generation(
     await store.transact(write)
 
 
-def _find_restored_revision(result: Result, known_cluster_id: int) -> int | None:
-    """Return None unless the journal's sessions are known to be in use since the restore."""
+def _find_restored_revision(result: Result) -> int | None:
+    """Return the backup's last revision if a restore has stored it, and has ended each session."""
     generation = decode_generation(result)
     if generation and generation.restored_cluster_id == result.cluster_id != 0:
-        return generation.restored_revision  # The restore has ended each session.
-    # Only release 0.7.0 writes a batch before the registration. It has also adopted every request
-    # of the backup, unless the restore has just happened, as it has if the caller saw the change.
-    position = decode_position(result.find_entry(keys.NEXT_BATCH))
-    is_in_use = position and position.cluster_id == result.cluster_id != 0
-    return 0 if is_in_use and not known_cluster_id else None
+        return generation.restored_revision
+    return None
 
 
 def predates_restore(entry: Entry, result: Result) -> bool:

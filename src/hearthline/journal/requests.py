@@ -5,7 +5,7 @@
 | create     | session; no record, outcome or claim      | record, work, idempotency claim     |
 | update     | session; record's revision                | record; abandoned outputs at a move |
 | claim      | session; record's revision; owner is gone | record                              |
-| finalize   | session; record's revision                | outcome, usage; deletes the rest    |
+| finalize   | session; record's revision                | outcome, bill; deletes the rest     |
 
 Any method may fail with `StoreUnavailableError`, after which its write may still commit. Repeating
 the call with the same arguments settles that, because each method recognizes its own earlier write.
@@ -13,33 +13,29 @@ The methods that return a future start at once, and use no task.
 """
 
 import asyncio
-import math
 from collections.abc import AsyncIterator, Sequence
 
 import msgspec
 from msgspec.structs import replace
 
-from hearthline.journal import claims, packs
-from hearthline.journal.batches import get_batch_key
+from hearthline.billing.usage import OutcomeSummary, UsageRecord
+from hearthline.journal import claims
 from hearthline.journal.generation import check_registration, predates_restore
 from hearthline.journal.outcomes import (
     OutcomeStore,
     build_corrupt_outcome,
+    build_lost_outcome,
+    build_tombstone,
     build_unknown_info,
-    encode_outcome,
-    is_later_version,
 )
 from hearthline.journal.records import (
     AttemptOutput,
     IdempotencyClaim,
     Outcome,
-    Receipt,
     Record,
     RequestInfo,
-    UsageRecord,
     Work,
 )
-from hearthline.protocol.errors import Failure
 from hearthline.store import keys
 from hearthline.store.corruption import decode_entry
 from hearthline.store.interface import (
@@ -62,9 +58,6 @@ _SHORT_REQUEST_S = 0.25
 """The outcome of a longer request may wait proportionally longer for its batch."""
 _CORRUPT_RECORD = Record(owner="", attempt=1, node_id=None)
 """Stands for a record that cannot be decoded. It has no owner, so a sweep claims it."""
-_LOST_IN_RESTORE = Failure(
-    410, "request_expired", "The request's outcome was lost in a restore. Send a new request."
-)
 
 
 class OwnershipLostError(Exception):
@@ -85,18 +78,10 @@ class VersionedRecord(msgspec.Struct, frozen=True):
     revision: int
     work_bytes: int = 0
     """After a creation or a claim: the stored size of the `Work`."""
-    receipt: Receipt | None = None
-    """After a claim: what an earlier owner gave to `store_receipt`."""
     abandoned_outputs: tuple[AttemptOutput, ...] = ()
     """After a claim: what an earlier owner gave to `commit_move`."""
     is_adopted: bool = False
     """For `finalize_request`: the owner got the request by a claim."""
-
-
-class Finalized(msgspec.Struct, frozen=True):
-    outcome: Outcome
-    """As it is stored, which is the form that `record_delivery` needs."""
-    revision: int
 
 
 class RequestJournal(OutcomeStore):
@@ -132,65 +117,32 @@ class RequestJournal(OutcomeStore):
         return start_operation(self._store, operation)
 
     def commit_move(
-        self,
-        current: VersionedRecord,
-        tenant: str,
-        outputs: Sequence[AttemptOutput],
-        expires_at_journal_s: float,
+        self, current: VersionedRecord, tenant: str, outputs: Sequence[AttemptOutput]
     ) -> asyncio.Future[VersionedRecord]:
-        """Write `current.record`, and keep `outputs` for later owners until the outcome.
-
-        An outcome of release 0.7.0 does not delete them, so they also expire with the request.
-        """
-        name = _encode_id(current.request_id)
-        key = keys.ABANDONED_OUTPUTS + name
-        expiry_key = get_batch_key(keys.TEXT_EXPIRY, math.ceil(expires_at_journal_s)) + b"/" + name
-        puts = [(key, encode_value(outputs)), (expiry_key, encode_value([key]))]
+        """Write `current.record`, and keep `outputs` for later owners until the outcome."""
+        puts = [(keys.ABANDONED_OUTPUTS + _encode_id(current.request_id), encode_value(outputs))]
         operation = _update_record(
             current, current.record, self.state.cluster_id, puts, tenant, is_forced=False
         )
         return start_operation(self._store, operation)
 
-    def store_receipt(
-        self, info: RequestInfo, receipt: Receipt, session_id: str
-    ) -> asyncio.Future[Result]:
-        """Keep `receipt` for later owners, unless the request is finished or the session ended."""
-        name = info.request_id.encode()
-        write = Transaction(
-            [(keys.RECORD + name, PRESENT), (keys.SESSION + session_id.encode(), PRESENT)],
-            [(keys.EARLY_RECEIPT + name, encode_value(receipt))],
-            is_quota_exempt=True,
-            tenant=info.tenant,
-        )
-        return asyncio.ensure_future(self._store.transact(write))
-
     def finalize_request(
         self,
         current: VersionedRecord,
         outcome: Outcome,
-        usage: UsageRecord | None,
+        summary: OutcomeSummary,
         *,
-        deferred_usage: UsageRecord | None = None,
-        is_delivered: bool = True,
         should_release_key: bool = False,
-    ) -> asyncio.Future[Finalized]:
-        """Commit the one outcome of a request, and delete its prompt.
-
-        `usage` is billed in any case, and is None if the request has no known client.
-        `deferred_usage` is the total that `record_delivery` raises the bill to. With it, or without
-        `is_delivered`, the text of a `store: false` request also waits for `record_delivery`.
-        """
+    ) -> asyncio.Future[int]:
+        """Commit the one outcome of a request, and delete its prompt. Return the revision."""
         name, idempotency_hash = _encode_id(current.request_id), outcome.info.idempotency_hash
-        deletes = [keys.RECORD + name, keys.WORK + name, keys.EARLY_RECEIPT + name]
-        if outcome.history and current.record.abandoned_attempts:
+        deletes = [keys.RECORD + name, keys.WORK + name]
+        if current.record.abandoned_attempts:
             deletes.append(keys.ABANDONED_OUTPUTS + name)
         if should_release_key and idempotency_hash:
             deletes.append(keys.IDEMPOTENCY + idempotency_hash)
             idempotency_hash = b""  # This outcome's expiry must not delete the key's next claim.
-        outcome = replace(outcome, writer_id=self.state.router_id)
-        outcome, puts = encode_outcome(
-            outcome, usage, deferred_usage, idempotency_hash, self.state, is_delivered=is_delivered
-        )
+        puts = self._encode_outcome(outcome, summary, idempotency_hash)
         delay_factor = (outcome.finished_at - outcome.info.created_at) / _SHORT_REQUEST_S
         write = Transaction(
             [_require_session(current.record), (keys.RECORD + name, current.revision)],
@@ -210,11 +162,8 @@ class RequestJournal(OutcomeStore):
         If its record or its work is corrupt or predates a restore, commit a failure and raise
         `OwnershipLostError`.
         """
-        if not self.state.format_version:
-            raise StoreUnavailableError("the journal's format version has not been read yet")
         key = keys.WORK + _encode_id(orphan.request_id)
-        receipt_key = keys.EARLY_RECEIPT + _encode_id(orphan.request_id)
-        reads, is_bulk = [key, receipt_key, keys.GENERATION], bool(orphan.record.large_work_bytes)
+        reads, is_bulk = [key, keys.GENERATION], bool(orphan.record.large_work_bytes)
         outputs_key = keys.ABANDONED_OUTPUTS + _encode_id(orphan.request_id)
         if orphan.record.abandoned_attempts:
             reads.append(outputs_key)
@@ -226,20 +175,18 @@ class RequestJournal(OutcomeStore):
         if orphan.record is not _CORRUPT_RECORD:
             current = await self.update_record(orphan, current.record, is_forced=is_forced)
             if entry and work and not is_restored:
-                stored = result.find_entry(receipt_key)
-                receipt = decode_entry(stored, Receipt) if stored else None
                 if stored := result.find_entry(outputs_key):
                     outputs = decode_entry(stored, tuple[AttemptOutput, ...])
                     current = replace(current, abandoned_outputs=outputs or ())
-                return replace(current, work_bytes=len(entry.value), receipt=receipt), work
+                return replace(current, work_bytes=len(entry.value)), work
         request_id = orphan.request_id.encode(errors="replace").decode()
         info = work.info if work else build_unknown_info(request_id, "")
-        outcome, status = build_corrupt_outcome(info, wall_time), "internal_error"
-        if is_restored:
-            failure = replace(_LOST_IN_RESTORE, request_id=request_id)
-            outcome, status = replace(outcome, failure=failure), failure.code
-        usage = UsageRecord(request_id, info.tenant, info.model, None, wall_time, status)
-        await self.finalize_request(current, outcome, usage, is_delivered=False)
+        outcome = (build_lost_outcome if is_restored else build_corrupt_outcome)(info, wall_time)
+        assert outcome.failure
+        usage = UsageRecord(
+            request_id, info.tenant, info.model, None, wall_time, outcome.failure.code
+        )
+        await self.finalize_request(current, outcome, OutcomeSummary(usage))
         raise OwnershipLostError
 
     async def read_request(self, request_id: str, tenant: str) -> VersionedRecord | Outcome | None:
@@ -255,13 +202,13 @@ class RequestJournal(OutcomeStore):
         return _decode_record(entry) if entry else None
 
     async def read_info(self, current: VersionedRecord, tenant: str) -> RequestInfo | None:
-        """Read a whole prompt for its `info`. Return None if the request has finished since."""
+        """Read a whole prompt for its `info`. Return None if it is gone, or is from a backup."""
         key, is_bulk = keys.WORK + _encode_id(current.request_id), current.record.large_work_bytes
         result = await self._store.transact(
-            Transaction(reads=[key], is_bulk=bool(is_bulk), tenant=tenant)
+            Transaction(reads=[key, keys.GENERATION], is_bulk=bool(is_bulk), tenant=tenant)
         )
         entry = result.find_entry(key)
-        work = decode_entry(entry, Work) if entry else None
+        work = decode_entry(entry, Work) if entry and not predates_restore(entry, result) else None
         return work.info if work else None
 
     async def read_claim(self, idempotency_hash: bytes) -> IdempotencyClaim | None:
@@ -314,13 +261,11 @@ class RequestJournal(OutcomeStore):
         info, value, work_value = work.info, encode_value(record), encode_value(work)
         name, key_hash = info.request_id.encode(), info.idempotency_hash
         record_key, claim_key = keys.RECORD + name, keys.IDEMPOTENCY + key_hash
-        outcome_key, pack_key = packs.get_outcome_keys(info.request_id)
-        # The outcome's absence, from its key and its pack, keeps a delayed copy of this write from
-        # reviving the request.
-        expected = {record_key: ABSENT, outcome_key: ABSENT, pack_key: ABSENT}
+        # The outcome's absence keeps a delayed copy of this write from reviving the request.
+        expected = {record_key: ABSENT, keys.OUTCOME + name: ABSENT}
         expected.update((_require_session(record), *other_conditions))
         puts = [(record_key, value), (keys.WORK + name, work_value)]
-        reads = [record_key, pack_key, *dict(other_conditions)]
+        reads = [record_key, *dict(other_conditions)]
         if key_hash:
             bucket_key = claims.get_bucket_key(key_hash)
             puts.append((claim_key, encode_value(claim)))
@@ -344,10 +289,6 @@ class RequestJournal(OutcomeStore):
                 expected |= self._check_key(result, key_hash, reads)
             if any(result.get_revision(key) != revision for key, revision in other_conditions):
                 raise ConditionFailedError
-            # After an outage, or by a slow clock, the pack can exist without this request.
-            pack = result.find_entry(pack_key)
-            if pack and info.request_id not in (packs.decode_pack(pack) or ()):
-                expected[pack_key] = PRESENT
             if conditions == list(expected.items()):
                 raise OwnershipLostError
 
@@ -375,34 +316,23 @@ class RequestJournal(OutcomeStore):
 
     def _commit_outcome(
         self, current: VersionedRecord, outcome: Outcome, write: Transaction
-    ) -> Operation[Finalized]:
+    ) -> Operation[int]:
         result, info = (yield write), outcome.info
-        revision = result.revision
+        revision, (outcome_key, value) = result.revision, write.puts[0]
         if not result.is_applied:
-            reads = packs.get_outcome_keys(info.request_id)
-            result = yield Transaction(reads=reads, is_bulk=True, tenant=info.tenant)
-            stored = packs.find_outcome(result.entries, info.request_id)
-            if not stored or not is_later_version(decode_entry(stored, Outcome), outcome):
+            result = yield Transaction(reads=[outcome_key], is_bulk=True, tenant=info.tenant)
+            stored = result.find_entry(outcome_key)
+            if not stored or stored.value not in (value, encode_value(build_tombstone(outcome))):
                 raise OwnershipLostError
             revision = stored.revision
-        size_bytes = 0
-        for key, value in write.puts:
-            if outcome.adjustment or not key.startswith(keys.TEXT):
-                size_bytes += len(value)
-            else:
-                self.space.delivered_texts.add_bytes(info.tenant, len(value))
-        if current.is_adopted:
-            self.space.record_adopted_outcome(info.tenant, size_bytes)
-        else:
-            self.space.outcomes.add_bytes(info.tenant, size_bytes)
+        text_bytes = sum(len(text) for key, text in write.puts if key.startswith(keys.TEXT))
+        self.space.record_outcome(info, len(value), text_bytes, is_adopted=current.is_adopted)
         if info.is_flex:
-            # Batching reduces the pending usage to less than the size of the work's key.
-            kept_bytes = sum(len(v) for k, v in write.puts if not k.startswith(keys.PENDING_USAGE))
             record = keys.RECORD + _encode_id(current.request_id) + encode_value(current.record)
             self.space.record_flex_outcome(
-                info.tenant, kept_bytes, current.work_bytes + len(record)
+                info.tenant, len(value) + text_bytes, current.work_bytes + len(record)
             )
-        return Finalized(outcome, revision)
+        return revision
 
 
 def _update_record(

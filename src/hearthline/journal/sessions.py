@@ -13,8 +13,6 @@ import logging
 import math
 from collections.abc import Callable, Sequence
 
-from msgspec.structs import replace
-
 from hearthline.journal.clock import decode_reading
 from hearthline.journal.generation import ForeignJournalError, is_registered, register_generation
 from hearthline.journal.state import JournalState
@@ -54,12 +52,7 @@ _logger = logging.getLogger(__name__)
 class Member(Stored, frozen=True):
     router_id: str
     link_address: str
-    can_read_packs: bool = False
-    """Always written as True, because routers of release 0.6.0 stop packing otherwise."""
-    format_version: int = 1
-    """The newest journal format that the router supports."""
-    erasure_cluster_ids: tuple[int, ...] | None = None
-    """Of its logged deletes. None from release 0.7.0, which does not know `Method.ERASURE`."""
+    format_version: int = 2
 
 
 class Membership:
@@ -86,14 +79,13 @@ class Membership:
         """Called with the registry's head and the start time of each heartbeat."""
         self.takeover_listeners: list[Callable[[], None]] = []
         """Called after any router's `announce_takeover`."""
-        self.list_erasure_cluster_ids: Callable[[], tuple[int, ...] | None] = lambda: None
         self._takeover_revision: int | None = None
         self._metro = metro
         self._refusal = ""
         """The last `ForeignJournalError` that was logged."""
         self._store = store
         self._runtime = runtime
-        self._member = replace(member, can_read_packs=True, format_version=2)
+        self._member = member
         self._handle_session_end = handle_session_end
         self._handle_member_change = handle_member_change
         self._next_session_id = self._create_session_id()
@@ -164,7 +156,6 @@ class Membership:
         known_id, state = self.session_id, self.journal_state
         session_id = known_id or self._next_session_id
         key = _get_key(session_id)
-        member = replace(self._member, erasure_cluster_ids=self.list_erasure_cluster_ids())
         should_read = (
             not known_id
             or known_id in self.list_watchers()
@@ -173,7 +164,7 @@ class Membership:
         result = await self._store.transact(
             Transaction(
                 conditions=[(key, PRESENT)] if known_id else [],
-                puts=[(key, encode_value(member))],
+                puts=[(key, encode_value(self._member))],
                 reads=[*_HEARTBEAT_KEYS, _SESSIONS] if should_read else _HEARTBEAT_KEYS,
                 max_delay_s=BATCH_DELAY_S,
                 is_quota_exempt=True,

@@ -2,14 +2,14 @@
 
 A tenant may hold at most `FREE_SPACE_MULTIPLE` times the space that is still free. So one tenant
 can use most of an empty journal, and the smaller ones always find room. Each router applies this
-to its own writes and to an equal part of the free space. Routers exchange only what they delete of
-each other's writes. Adopted requests came from any router's part, so they count against all parts.
+to its own writes and to an equal part of the free space. Adopted requests came from any router's
+part, so they count against all parts.
 """
 
 import math
-from collections import deque
-from collections.abc import Mapping
+from collections import OrderedDict, deque
 
+from hearthline.journal.records import RequestInfo
 from hearthline.journal.state import JournalState
 from hearthline.store.interface import StoreStatus
 
@@ -33,10 +33,8 @@ _DECAY_STEP_COUNT = 20
 _MIN_COUNTED_BYTES = 256
 _DELIVERED_TEXT_LIFETIME_S = 80.0
 """`TEXT_RETENTION_S`, and the delay of the erasure."""
-_HISTORY_LIFETIME_S = 120.0
-"""The longest time between two compactions."""
-_MIN_REWRITE_QUOTA_FRACTION = 0.02
-"""A tenant can still delete its data in a journal that takes no new requests."""
+_MAX_REMEMBERED_TEXTS = 10_000
+"""A text that is delivered after this many later ones counts as undelivered."""
 
 
 class _Ledger:
@@ -76,10 +74,8 @@ class JournalSpace:
         self.outcomes = _Ledger(retention_s)
         self.delivered_texts = _Ledger(_DELIVERED_TEXT_LIFETIME_S)
         """Of `store: false` requests. They have left `outcomes`, and await their erasure."""
-        self.rewrites = _Ledger(_HISTORY_LIFETIME_S)
-        """Copies of packs, which etcd keeps until its next compaction."""
-        self.receipts = _Ledger(_HISTORY_LIFETIME_S)
-        """The same for receipts, which a tenant's deletes must not delay."""
+        self._undelivered_texts = OrderedDict[str, tuple[str, float]]()
+        """By request ID: the tenant and the bytes that `outcomes` counts for the text."""
         self._flex_growth = _Ledger(retention_s)
         """Above `_MAX_GROWTH_FRACTION`, of the flex requests that have ended beyond the share."""
         self._prompt_bytes: dict[str, int] = {}
@@ -89,8 +85,7 @@ class JournalSpace:
         self._added_prompt_bytes = 0
         """Since the last status."""
         self._state = state
-        self._unsent_freed_bytes: dict[tuple[str, str], int] = {}
-        self._free_bytes = self._max_free_bytes = self._rewrite_limit_bytes = math.inf
+        self._free_bytes = self._max_free_bytes = math.inf
         """This router's parts, at the last status."""
         self._recent_used_bytes = deque[float](maxlen=_RESERVE_STATUS_COUNT)
         """Each with the writes up to the last status, as if every router wrote like this one."""
@@ -112,10 +107,23 @@ class JournalSpace:
     def record_prompt_write(self, size_bytes: int) -> None:
         self._added_prompt_bytes += size_bytes
 
-    def record_adopted_outcome(self, tenant: str, size_bytes: int) -> None:
-        counted_bytes = size_bytes / self._router_count
-        self.outcomes.add_bytes(tenant, counted_bytes)
-        self.outcomes.added_bytes += size_bytes - counted_bytes
+    def record_outcome(
+        self, info: RequestInfo, size_bytes: int, text_bytes: int, *, is_adopted: bool
+    ) -> None:
+        """`text_bytes` is the size of the `TEXT` key of a `store: false` request."""
+        share = 1 / self._router_count if is_adopted else 1
+        self.outcomes.add_bytes(info.tenant, share * (size_bytes + text_bytes))
+        self.outcomes.added_bytes += (1 - share) * (size_bytes + text_bytes)
+        if text_bytes:
+            self._undelivered_texts[info.request_id] = info.tenant, share * text_bytes
+            if len(self._undelivered_texts) > _MAX_REMEMBERED_TEXTS:
+                self._undelivered_texts.popitem(last=False)
+
+    def record_text_delivery(self, request_id: str) -> None:
+        if text := self._undelivered_texts.pop(request_id, None):
+            tenant, size_bytes = text
+            self.outcomes.add_bytes(tenant, -size_bytes)
+            self.delivered_texts.add_bytes(tenant, size_bytes)
 
     def add_prompt_bytes(self, tenant: str, size_bytes: int, *, is_adopted: bool = False) -> None:
         """`size_bytes` is negative when this router stops owning the request."""
@@ -162,28 +170,11 @@ class JournalSpace:
         limit_bytes = self._compute_limit_bytes(reserved_bytes)
         return self._get_outcome_bytes(tenant) + reserved_bytes < limit_bytes
 
-    def free_outcome(self, writer_id: str, tenant: str, size_bytes: int) -> None:
-        if writer_id in ("", self._state.router_id):
-            self.outcomes.add_bytes(tenant, -size_bytes)
-        else:
-            key, unsent = (writer_id, tenant), self._unsent_freed_bytes
-            unsent[key] = unsent.get(key, 0) + size_bytes
-
-    def take_freed_bytes(self) -> dict[tuple[str, str], int]:
-        """Return, by writer and tenant, what this router has freed of other routers' outcomes."""
-        freed_bytes, self._unsent_freed_bytes = self._unsent_freed_bytes, {}
-        return freed_bytes
-
-    def record_freed_bytes(self, freed_bytes: Mapping[tuple[str, str], int]) -> None:
-        for (writer_id, tenant), size_bytes in freed_bytes.items():
-            if writer_id == self._state.router_id:
-                self.outcomes.add_bytes(tenant, -size_bytes)
-
-    def has_rewrite_space(self, tenant: str) -> bool:
-        return self.rewrites.get_bytes(tenant) < self._rewrite_limit_bytes
-
-    def has_receipt_space(self, tenant: str) -> bool:
-        return self.receipts.get_bytes(tenant) < self._rewrite_limit_bytes
+    def free_outcome(self, info: RequestInfo, size_bytes: int) -> None:
+        text = self._undelivered_texts.pop(info.request_id, None)
+        ledger = self.outcomes if info.is_stored or text else self.delivered_texts
+        decay = ledger.compute_decay(info.created_journal_s or 0.0)
+        ledger.add_bytes(info.tenant, -decay * size_bytes)
 
     def update_limit(self, status: StoreStatus, router_count: int) -> None:
         self._router_count = router_count = max(1, router_count)
@@ -196,9 +187,6 @@ class JournalSpace:
         self._free_bytes = free_bytes / router_count
         self._max_free_bytes = max_free_bytes / router_count
         self._added_prompt_bytes = self.outcomes.added_bytes = 0
-        rewrite_bytes = max(free_bytes, _MIN_REWRITE_QUOTA_FRACTION * status.quota_bytes)
-        self._rewrite_limit_bytes = rewrite_bytes / router_count
-        # Another router's report of a delete can be lost, but it shows in the space in use.
-        ledgers = self.outcomes, self.delivered_texts, self.rewrites, self.receipts
-        for ledger in (*ledgers, self._flex_growth):
+        # Another router's delete or delivery is not counted here, but shows in the space in use.
+        for ledger in (self.outcomes, self.delivered_texts, self._flex_growth):
             ledger.apply_decay(self._state.time_s, max_bytes=status.used_bytes)

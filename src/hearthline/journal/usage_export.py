@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 from typing import NamedTuple
 
+from hearthline.billing.usage import UsageRecord
 from hearthline.journal.batches import (
     CHECKSUM_MODULUS,
     WINDOW_SIZE,
@@ -23,7 +24,6 @@ from hearthline.journal.batches import (
 )
 from hearthline.journal.clock import MAX_STEP_S, decode_reading
 from hearthline.journal.generation import is_restored
-from hearthline.journal.records import UsageRecord
 from hearthline.store import keys
 from hearthline.store.corruption import decode_entry
 from hearthline.store.interface import Result, Store, StoreFullError, Transaction
@@ -123,7 +123,7 @@ async def read_backlog_age_s(store: Store, backlog: UsageBacklog, wall_time: flo
     result = await store.transact(Transaction(reads=[keys.CLOCK, key]))
     clock, entry = decode_reading(result.find_entry(keys.CLOCK)), result.find_entry(key)
     expiry = decode_entry(entry, ExpiryBatch) if entry else None
-    if clock and expiry and expiry.created_journal_s is not None:
+    if clock and expiry:
         return max(0.0, clock.time_s - expiry.created_journal_s + MAX_STEP_S)
     if backlog.oldest_finished_at is not None:
         return wall_time - backlog.oldest_finished_at

@@ -11,7 +11,6 @@ from typing import NamedTuple
 SECRET_BYTES = 16
 
 _PATTERN = re.compile(r"req_([\w.-]{1,63})_([0-9a-f]{11})([0-9a-f]{32})([0-9a-f]{8})", re.ASCII)
-_PREFIX_PATTERN = re.compile(r"req_([\w.-]{1,63})_[0-9a-f]{11,}", re.ASCII)
 
 
 class RequestOrigin(NamedTuple):
@@ -39,12 +38,6 @@ def parse_request_id(request_id: str, tenant: str) -> RequestOrigin | None:
 
 def parse_metro(request_id: str) -> str | None:
     match = _PATTERN.fullmatch(request_id)
-    return match[1] if match else None
-
-
-def parse_prefix_metro(id_prefix: str) -> str | None:
-    """Act as `parse_metro`, also for a result of `format_id_prefix`."""
-    match = _PREFIX_PATTERN.fullmatch(id_prefix)
     return match[1] if match else None
 
 

@@ -6,7 +6,6 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from hearthline.journal.erasure_log import ErasureLogs
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.sessions import SESSION_TIMEOUT_S, Member, Membership
 from hearthline.objects.identity import VerifiedObjectStore
@@ -33,7 +32,6 @@ from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.homes import Homes
 from hearthline.router.fleet.node_link import TICK_INTERVAL_S
 from hearthline.router.fleet.session_reports import SessionReports
-from hearthline.router.lookup.erasures import ErasureReplication
 from hearthline.router.lookup.resolver import Resolver
 from hearthline.router.maintenance import JournalMaintenance
 from hearthline.router.metrics import Metrics
@@ -76,7 +74,6 @@ class Router:
         objects: ObjectStore,
         network: Network,
         create_placer: type[Placer] = Placer,
-        erasure_logs: ErasureLogs | None = None,
         revocation_log: RevocationLog | None = None,
     ) -> None:
         self.config = config
@@ -104,9 +101,8 @@ class Router:
         self.registry.add_listener(self._apply_registry)
         self.revocation_writer = RevocationWriter(self.registry, revocation_log or RevocationLog())
         self._journal = RequestJournal(
-            store, membership.journal_state, config.journal.retention_s, erasure_logs
+            store, self.objects, membership.journal_state, config.journal.retention_s
         )
-        membership.list_erasure_cluster_ids = self._journal.erasure_logs.list_cluster_ids
         self.placer = create_placer(fleet, runtime, self.tenants.get_weight)
         self.peers = Peers(network, runtime)
         rate_limits = RateLimits(self.tenants.get_rate_limit)
@@ -147,7 +143,6 @@ class Router:
             FlushSchedule(runtime.get_cpu_time),
             self.metrics,
             lambda request_id, revision: self._transfers.transfer_request(request_id, revision),
-            lambda info, receipt: self._resolver.receipts.send_receipt(info, receipt),
         )
         self.placer.is_tenant_blocked = lambda tenant, now: (
             dependencies.blame.is_tenant_blocked(tenant, now)
@@ -172,9 +167,6 @@ class Router:
         )
         self._metros = RemoteMetros(config.metro, runtime, self.peers, self.forwarding)
         self.catalogue.list_remote_models = self._metros.list_models
-        erasures = ErasureReplication(
-            member.link_address, self._journal, membership, self.peers, runtime
-        )
         self._resolver: Resolver = Resolver(
             config.metro,
             dependencies,
@@ -182,7 +174,6 @@ class Router:
             self.peers,
             self._metros,
             recovery,
-            erasures,
             config.journal.retention_s,
         )
         rate_grants = RateGrants(
@@ -245,7 +236,6 @@ class Router:
             self._transfers.run(),
             self.auditor.run(),
             JournalMaintenance(
-                self.config.metro,
                 self.runtime,
                 self.membership,
                 self._journal,
@@ -300,7 +290,9 @@ class Router:
             await asyncio.sleep(TICK_INTERVAL_S / 4)
         self.readiness.is_draining = True
         while (
-            close_idle_connections() or self._has_clients() or self._resolver.receipts.pending
+            close_idle_connections()
+            or self._has_clients()
+            or self._resolver.receipts.has_pending_receipts
         ) and get_time() < timeout_at:
             await asyncio.sleep(TICK_INTERVAL_S / 4)
 

@@ -35,7 +35,10 @@ JOURNAL_FULL = Failure(
     503, "journal_unavailable", "The journal is near its quota and takes no new requests."
 )
 KEY_EXPIRED = Failure(
-    503, "journal_unavailable", "The Idempotency-Key expired during its lookup. Send it again."
+    503, "router_stalled", "The Idempotency-Key was released during its lookup. Send it again."
+)
+ARCHIVE_UNAVAILABLE = Failure(
+    503, "archive_unavailable", "The object store that this call needs is unavailable."
 )
 METRO_UNAVAILABLE = Failure(
     503, "metro_unavailable", "No router of the metro that accepted this request is reachable."

@@ -13,8 +13,6 @@ from aiohttp.http import HttpProcessingError
 from aiohttp.log import server_logger
 
 from hearthline.config import ConfigError
-from hearthline.journal.erasure_file import FileErasureLog
-from hearthline.journal.erasure_log import ErasureLogs
 from hearthline.journal.stores import create_replica_collector, open_store
 from hearthline.objects.stores import open_object_store
 from hearthline.process import watch_stop_signals
@@ -60,11 +58,6 @@ async def serve_router(
             stack.push_async_callback(objects.close)
             store = await open_store(config.journal, config.router_id)
             stack.push_async_callback(store.close)
-            erasure_logs = ErasureLogs(
-                FileErasureLog(state_directory / f"erasures-{config.router_id}.db"),
-                FileErasureLog(state_directory / f"copied-erasures-{config.router_id}.db"),
-                FileErasureLog(state_directory / f"deliveries-{config.router_id}.db"),
-            )
             revocation_log = FileRevocationLog(
                 state_directory / f"revocations-{config.router_id}.db"
             )
@@ -75,7 +68,6 @@ async def serve_router(
                 objects,
                 network,
                 create_placer,
-                erasure_logs,
                 revocation_log,
             )
             router.metrics.registry.register(create_replica_collector(store))

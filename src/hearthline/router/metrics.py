@@ -7,7 +7,7 @@ from prometheus_client import CollectorRegistry, Counter, Histogram, Metric
 from prometheus_client.core import CounterMetricFamily
 from prometheus_client.registry import Collector
 
-from hearthline.journal.records import UsageRecord
+from hearthline.billing.usage import UsageRecord
 from hearthline.protocol.errors import Failure
 
 MAX_TENANT_MODEL_PAIRS = 500

@@ -302,7 +302,7 @@ class RouterService:
 
     def list_pending_receipts(self) -> list[str]:
         """Return the request IDs of the receipts that an exit of this process would lose."""
-        return list(self._resolver.receipts.pending.values())
+        return self._resolver.receipts.list_pending_ids()
 
     def report_delivery(self, info: RequestInfo, receipt: Receipt) -> None:
         self._resolver.receipts.send_receipt(info, receipt)
@@ -356,12 +356,13 @@ class RouterService:
         try:
             return await self.resolve_outcome(query, is_new_call=False)
         except asyncio.CancelledError:
+            self.report_delivery(info, Receipt())
             self._runtime.spawn_task(self._abandon_request(info))
             raise
 
     async def _abandon_request(self, info: RequestInfo) -> None:
         """If this fails, the owner cancels the request after `READER_TIMEOUT_S`."""
-        query = Query(Operation.ABANDON, info.tenant, info.request_id, receipt=Receipt())
+        query = Query(Operation.ABANDON, info.tenant, info.request_id)
         with contextlib.suppress(RequestError):
             await self._resolver.resolve_query(query, is_new_call=False)
 
@@ -425,7 +426,7 @@ class _Handle:
             except OwnershipLostError:
                 is_keyed, self._request = self._request.state.is_keyed, None
             except asyncio.CancelledError:
-                self._request.record_receipt(Receipt())
+                self._service.report_delivery(self.info, Receipt())
                 self.abandon()
                 raise
             if not is_keyed:

@@ -5,11 +5,10 @@ import contextlib
 
 from msgspec.structs import replace
 
-from hearthline.journal.batches import decode_usage_batch
-from hearthline.store import keys
 from hearthline.testbed.history import Call, RequestRecord
 from hearthline.testbed.load.transport import CallRecorder
 from hearthline.testbed.scenario import Journal, Links, Metro
+from hearthline.testbed.simulator.usage import list_written_usage
 from tests.support.simulator import METRO, create_cluster, create_request, run_requests
 
 ENTRY_ROUTER = "entry-router-0"
@@ -57,13 +56,12 @@ def run_and_read_bills(cluster, run_script):
 
     run, bills = run_requests(cluster, [], run_until_expiry), {}
     assert run.audit.violations == []
-    for key, entry in cluster.journals[METRO].database.entries.items():
-        for usage in decode_usage_batch(entry).records if key.startswith(keys.USAGE_BATCH) else ():
-            prompt_tokens, token_count = bills.get(usage.request_id, (0, 0))
-            bills[usage.request_id] = (
-                prompt_tokens + usage.prompt_tokens,
-                token_count + usage.completion_tokens,
-            )
+    for usage in list_written_usage(cluster, METRO):
+        prompt_tokens, token_count = bills.get(usage.request_id, (0, 0))
+        bills[usage.request_id] = (
+            prompt_tokens + usage.prompt_tokens,
+            token_count + usage.completion_tokens,
+        )
     assert bills.keys() == run.audit.traces.keys()
     return bills, run.audit.traces
 

@@ -73,7 +73,6 @@ def restore_erased_texts(monkeypatch, disturb_router=lambda simulated: None):
         backup = dict(database.entries)
         assert (await make_call(cluster, records[1], "fetch", router_id, 1)).http_status == 200
         await asyncio.sleep(100)
-        assert not cluster.routers[router_id].erasure_logs.own.entries
         disturb_router(cluster.routers[router_id])
         restore_database(database, backup)
         await asyncio.sleep(8)

@@ -2,7 +2,6 @@
 
 import msgspec
 
-from hearthline.journal import packs
 from hearthline.journal.records import Outcome, Record, RequestInfo, Work
 from hearthline.router.admin.schema import RequestHistory
 from hearthline.store import keys
@@ -12,9 +11,9 @@ from hearthline.store.values import decode_value
 
 async def read_history(store: Store, request_id: str) -> RequestHistory | None:
     name = request_id.encode(errors="replace")
-    reads = [keys.RECORD + name, keys.WORK + name, *packs.get_outcome_keys(name.decode())]
-    entries = (await store.transact(Transaction(reads=reads))).entries
-    if stored := packs.find_outcome(entries, request_id):
+    reads = [keys.RECORD + name, keys.WORK + name, keys.OUTCOME + name]
+    entries = (result := await store.transact(Transaction(reads=reads))).entries
+    if stored := result.find_entry(reads[-1]):
         outcome = decode_value(stored.value, Outcome)
         status = "deleted" if outcome.is_deleted else "completed"
         history = _build_history(

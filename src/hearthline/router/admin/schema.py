@@ -4,7 +4,8 @@ from typing import Annotated
 
 import msgspec
 
-from hearthline.journal.records import AbandonedAttempt, UsageRecord
+from hearthline.billing.usage import UsageRecord
+from hearthline.journal.records import AbandonedAttempt
 from hearthline.registry.routing import ForwardingTable
 
 MAX_USAGE_PAGE_RECORDS = 30_000

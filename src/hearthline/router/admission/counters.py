@@ -37,7 +37,6 @@ class MetroCounters:
         self.compute_reservable_bytes = space.compute_reservable_bytes
         self.router_count = 1
         self._fleet = fleet
-        self._space = space
         self._crashes = DecayingSums(_CRASH_HALF_LIFE_S / math.log(2))
         self._reports: dict[str, tuple[Counters, float]] = {}
         """The latest counters of each other router, and when they arrived."""
@@ -82,9 +81,8 @@ class MetroCounters:
             bool(slots),
         )
         models, self._unsent_models = self._unsent_models, ()
-        freed_bytes = self._space.take_freed_bytes()
-        counters = Counters(slots, requests, crashes, models, freed_bytes, refunds)
-        return counters if has_news or models or freed_bytes else None
+        counters = Counters(slots, requests, crashes, models, refund_counts=refunds)
+        return counters if has_news or models else None
 
     def record_remote_counters(self, router_id: str, counters: Counters, now: float) -> None:
         if previous := self._reports.get(router_id):
@@ -96,7 +94,6 @@ class MetroCounters:
         self.rate_limits.record_remote_requests(counters.request_counts, now)
         for tenant, count in counters.refund_counts.items():
             self.rate_limits.record_remote_requests({tenant: -count}, now)
-        self._space.record_freed_bytes(counters.freed_bytes)
 
     def _list_slots(self, *, is_flex: bool) -> Iterator[SlotCounts]:
         for model, shares in (

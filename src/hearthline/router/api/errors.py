@@ -18,6 +18,7 @@ _TRANSIENT_CODES = frozenset(
     for failure in (
         BODY_TIMED_OUT,
         INTERNAL_ERROR,
+        failures.ARCHIVE_UNAVAILABLE,
         failures.CRASH_LIMIT_EXCEEDED,
         failures.DRAINING,
         failures.FLEET_BUSY,

@@ -360,7 +360,8 @@ class _RemoteHandle:
             if (answer := await self._query_owner(Operation.FETCH)) and answer.outcome:
                 return answer.outcome
         except asyncio.CancelledError:
-            self._runtime.spawn_task(self._query_owner(Operation.ABANDON, receipt=Receipt()))
+            self._service.report_delivery(self.info, Receipt())
+            self.abandon()
             raise
         if not self._is_keyed:
             return await self._service.fetch_for_submitter(self.info)
@@ -371,7 +372,6 @@ class _RemoteHandle:
         operation: Operation,
         cursor: Cursor | None = None,
         sink: Sink | None = None,
-        receipt: Receipt | None = None,
     ) -> Coroutine[Any, Any, Answer | None]:
-        query = Query(operation, self.info.tenant, self.info.request_id, cursor, receipt=receipt)
+        query = Query(operation, self.info.tenant, self.info.request_id, cursor)
         return self._resolver.query_accepting_router(self._address, query, sink)

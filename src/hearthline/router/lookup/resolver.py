@@ -9,20 +9,19 @@ import collections
 import contextlib
 import functools
 import math
-from http import HTTPStatus
 
 from msgspec.structs import replace
 
-from hearthline.journal.outcomes import build_unknown_info
+from hearthline.journal.outcomes import LOST, build_unknown_info
 from hearthline.journal.records import LARGE_WORK_BYTES, Mode, Outcome, Receipt, RequestInfo
 from hearthline.journal.requests import OwnershipLostError, VersionedRecord
 from hearthline.journal.sessions import SESSION_TIMEOUT_S
+from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.request_ids import parse_request_id
 from hearthline.router import failures
 from hearthline.router.billing.receipts import ReceiptSender
 from hearthline.router.failover.recovery import Recovery
-from hearthline.router.lookup.erasures import ErasureReplication
 from hearthline.router.metros.metros import RemoteMetros
 from hearthline.router.requests import events
 from hearthline.router.requests.dependencies import Dependencies
@@ -68,7 +67,6 @@ class Resolver:
         peers: Peers,
         metros: RemoteMetros,
         recovery: Recovery,
-        erasures: ErasureReplication,
         retention_s: float,
     ) -> None:
         self.active_count = 0
@@ -85,10 +83,9 @@ class Resolver:
         self._peers = peers
         self._metros = metros
         self._recovery = recovery
-        self._erasures = erasures
         self.retention_s = retention_s
         self._retention_s_by_metro: dict[str, float] = {}
-        self.receipts = ReceiptSender(metro, dependencies, requests, self._resolve_receipt)
+        self.receipts = ReceiptSender(metro, dependencies, self._resolve_receipt)
 
     async def resolve_query(
         self, query: Query, sink: Sink | None = None, *, is_new_call: bool = True
@@ -103,18 +100,18 @@ class Resolver:
                 return await self._query_other_metro(origin.metro, query, sink)
             if is_new_call and not self._membership.is_registry_current:
                 raise RequestError(failures.JOURNAL_UNAVAILABLE)
-            if await self._try_delivery(query):
+            if query.receipt:
+                await self.receipts.commit_receipt(query.request_id, query.receipt)
                 return Answer(build_unknown_info(query.request_id, query.tenant), None)
             answer = await self._query_own_metro(query, sink)
             if answer.info.tenant != query.tenant:
                 raise RequestError(failures.NOT_FOUND)
             if answer.outcome:
                 await self._settle_outcome(query, answer.outcome)
-            elif await self._erasures.is_erased(query.request_id):  # Unfinished in a backup.
-                raise RequestError(failures.DELETED)
-            return Answer(answer.info, None) if query.receipt else answer
-        except (RequestError, StoreUnavailableError) as error:
-            failure = failures.JOURNAL_UNAVAILABLE
+            return answer
+        except (RequestError, StoreUnavailableError, ObjectStoreUnavailableError) as error:
+            is_archive = isinstance(error, ObjectStoreUnavailableError)
+            failure = failures.ARCHIVE_UNAVAILABLE if is_archive else failures.JOURNAL_UNAVAILABLE
             if isinstance(error, RequestError):
                 failure = error.failure
             raise failures.create_client_error(failure, self._runtime.add_jitter) from None
@@ -148,19 +145,13 @@ class Resolver:
             try:
                 answer = await self.resolve_query(query, sink, is_new_call=False)
                 return replace(answer, retention_s=self.retention_s)
-            except asyncio.CancelledError:
-                if query.receipt and not self._readiness.is_stopping:
-                    self.receipts.adopt_receipt(query)
-                raise
-            except RequestError as error:
+            except RequestError:
                 if not self._readiness.is_stopping:
-                    if query.receipt and error.failure.status == HTTPStatus.SERVICE_UNAVAILABLE:
-                        self.receipts.adopt_receipt(query)
                     raise
         elif request := self._requests.by_id.get(query.request_id):
-            answer = await _query_owned_request(request, query, sink)
+            answer = await self._query_owned_request(request, query, sink)
             # If this fails, the caller asks again by ID.
-            with contextlib.suppress(StoreUnavailableError):
+            with contextlib.suppress(StoreUnavailableError, ObjectStoreUnavailableError):
                 if answer.outcome and query.is_from_submitter:
                     await self._settle_outcome(query, answer.outcome)
                 return answer
@@ -169,26 +160,17 @@ class Resolver:
     async def _resolve_receipt(self, query: Query) -> None:
         await self.resolve_query(query, is_new_call=False)
 
-    async def _try_delivery(self, query: Query) -> bool:
-        """A complete receipt implies an outcome, so the request need not be located."""
-        if not (query.receipt and query.receipt.is_complete):
-            return False
-        now = self._runtime.get_wall_time()
-        return await self._journal.try_delivery(query.request_id, query.tenant, query.receipt, now)
-
     async def _settle_outcome(self, query: Query, outcome: Outcome) -> None:
-        """Bill a receipt, erase the outcome, or check that the client may receive it."""
-        now = self._runtime.get_wall_time()
-        if query.receipt:
-            await self._journal.record_delivery(outcome, now, query.receipt)
-            return
+        """Erase the outcome, or check that the client may receive it."""
         if query.operation is Operation.DELETE:
-            # Also for a tombstone: the delete that wrote it may have failed before it was logged.
-            await self._erasures.erase_outcome(outcome)
+            # Also for a tombstone: the delete that wrote it may have failed before its last step.
+            await self._journal.erase_request(query.request_id, outcome)
             if not outcome.is_deleted:
                 return
-        if outcome.is_deleted or await self._erasures.is_erased(query.request_id):
+        if outcome.is_deleted:
             raise RequestError(failures.DELETED)
+        if outcome.failure and outcome.failure.code == LOST.code:
+            raise RequestError(outcome.failure)
         if query.cursor and not outcome.failure:
             failure = find_cursor_conflict(
                 query.cursor, query.request_id, outcome.attempt, was_restarted=outcome.was_restarted
@@ -267,7 +249,9 @@ class Resolver:
 
         async def query_owner() -> None:
             try:
-                with contextlib.suppress(RequestError, StoreUnavailableError):
+                with contextlib.suppress(
+                    RequestError, StoreUnavailableError, ObjectStoreUnavailableError
+                ):
                     description = Query(Operation.DESCRIBE, query.tenant, request_id)
                     await self._query_own_metro(description, None)
             finally:
@@ -281,7 +265,7 @@ class Resolver:
         if found := await self._journal.read_request(query.request_id, query.tenant):
             return found
         if query.operation is Operation.DELETE and self._may_be_restored(query):
-            await self._erasures.erase_missing_request(query.request_id, query.tenant)
+            await self._journal.erase_request(query.request_id, None)
         raise RequestError(failures.EXPIRED)  # A client learns an ID only after its commit.
 
     def _may_be_restored(self, query: Query) -> bool:
@@ -310,7 +294,7 @@ class Resolver:
                         if not (is_outage and self._membership.is_session_certain):
                             raise
             elif request := self._requests.by_id.get(query.request_id):
-                return await _query_owned_request(request, query, sink)
+                return await self._query_owned_request(request, query, sink)
         return None
 
     async def _wait_before_retry(self, timeout_at: float) -> None:
@@ -371,32 +355,31 @@ class Resolver:
             return query
         return replace(query, wait_s=max(0.0, timeout_at - self._runtime.get_time()))
 
-
-async def _query_owned_request(request: OwnedRequest, query: Query, sink: Sink | None) -> Answer:
-    if request.info.tenant != query.tenant:
-        raise RequestError(failures.NOT_FOUND)
-    is_recorded = not query.receipt or request.record_receipt(query.receipt)
-    if query.operation is Operation.ABANDON:
-        request.abandon()
-        return Answer(request.info, None)
-    if not is_recorded:
-        raise OwnershipLostError  # The next try finds the outcome.
-    request.register_client()
-    if query.operation is Operation.READ_OUTPUT:
-        return Answer(request.info, None, await request.read_output())
-    if query.operation not in _READ_OPERATIONS + _CANCEL_OPERATIONS:
-        if query.cursor:
-            request.check_cursor(query.cursor)
-        return Answer(request.info, None)
-    if request.info.mode is Mode.BACKGROUND:
-        request.record_receipt(Receipt())  # Only a client that has the ID makes such a call.
-    if query.operation is Operation.CANCEL:
-        await request.wait_for_replay()
-    if query.operation in _CANCEL_OPERATIONS:
-        request.handle_event(events.Failed(failures.CANCELLED))
-    stream = Stream(query.cursor, sink) if query.cursor and sink else None
-    try:
-        async with asyncio.timeout(query.wait_s):
-            return Answer(request.info, await request.wait_for_outcome(stream))
-    except TimeoutError:
-        raise RequestError(failures.PENDING) from None
+    async def _query_owned_request(
+        self, request: OwnedRequest, query: Query, sink: Sink | None
+    ) -> Answer:
+        if request.info.tenant != query.tenant:
+            raise RequestError(failures.NOT_FOUND)
+        if query.operation is Operation.ABANDON:
+            request.abandon()
+            return Answer(request.info, None)
+        request.register_client()
+        if query.operation is Operation.READ_OUTPUT:
+            return Answer(request.info, None, await request.read_output())
+        if query.operation not in _READ_OPERATIONS + _CANCEL_OPERATIONS:
+            if query.cursor:
+                request.check_cursor(query.cursor)
+            return Answer(request.info, None)
+        if request.info.mode is Mode.BACKGROUND:
+            # Only a client that has the ID makes such a call.
+            self.receipts.send_receipt(request.info, Receipt())
+        if query.operation is Operation.CANCEL:
+            await request.wait_for_replay()
+        if query.operation in _CANCEL_OPERATIONS:
+            request.handle_event(events.Failed(failures.CANCELLED))
+        stream = Stream(query.cursor, sink) if query.cursor and sink else None
+        try:
+            async with asyncio.timeout(query.wait_s):
+                return Answer(request.info, await request.wait_for_outcome(stream))
+        except TimeoutError:
+            raise RequestError(failures.PENDING) from None

@@ -6,18 +6,13 @@ import logging
 from collections.abc import Sequence
 
 from hearthline.journal.checked_store import CheckedStore
-from hearthline.journal.clock import decode_reading
 from hearthline.journal.sessions import Membership
 from hearthline.registry.changes import ApiKey, RegistryError, Tenant
 from hearthline.registry.client import RegistryClient
 from hearthline.registry.entries import INITIAL_VERSION, RegistryEntry
 from hearthline.router.config import TenantConfig
 from hearthline.runtime import Runtime
-from hearthline.store import keys
-from hearthline.store.interface import Entry, Store, StoreUnavailableError, Transaction
-
-FORMAT_SWITCH_DELAY_S = 900.0
-"""Journal time for which a router of release 0.6.0 may be paused, cut off or restarting."""
+from hearthline.store.interface import Entry, Store, StoreUnavailableError
 
 _WRITE_INTERVAL_S = 0.4
 _MAX_READ_AGE_S = 0.7
@@ -78,23 +73,13 @@ class RegistryFollower(RegistryClient):
             await asyncio.sleep(self._runtime.add_jitter(_WRITE_INTERVAL_S))
             if self._state.has_format_2 and self._membership.is_first_member:
                 self.cache.date_keys(self._runtime.get_wall_time(), _MAX_DATED_KEY_COUNT)
-            for step in (self.write_missing_entries, self._upgrade_if_due):
-                try:
-                    with contextlib.suppress(StoreUnavailableError):
-                        await step()
-                except RegistryError as error:
-                    if str(error) != self._last_error:
-                        self._last_error = str(error)
-                        _logger.error("registry was not written", extra={"error": str(error)})
-
-    async def _upgrade_if_due(self) -> None:
-        if self._state.format_version != 1 or not self._membership.is_first_member:
-            return
-        result = await self._store.transact(Transaction(reads=[keys.CLOCK]))
-        clock = decode_reading(result.find_entry(keys.CLOCK))
-        if clock and clock.time_s - clock.format_1_seen_s >= FORMAT_SWITCH_DELAY_S:
-            await self.upgrade_format()
-            _logger.info("journal switched to format 2")
+            try:
+                with contextlib.suppress(StoreUnavailableError):
+                    await self.write_missing_entries()
+            except RegistryError as error:
+                if str(error) != self._last_error:
+                    self._last_error = str(error)
+                    _logger.error("registry was not written", extra={"error": str(error)})
 
     def _handle_read(self) -> None:
         """A seed applies before it is stored, so that its key is never refused as unknown."""

@@ -2,25 +2,17 @@
 
 from hearthline.journal.records import Outcome, Receipt
 from hearthline.protocol.errors import Failure
-from hearthline.protocol.events import get_event_size
 from hearthline.router import failures
 from hearthline.router.requests.interfaces import Cursor
-
-_MAX_SMALL_BYTES = 32 << 10
 
 
 def build_receipt(outcome: Outcome, cursor: Cursor | None = None) -> Receipt | None:
     """Return None if the delivery changes nothing. A stream passes its `cursor`."""
-    # A router of release 0.7.0 relays an outcome without its `open_bill`.
-    may_have_open_bill = outcome.failure and cursor and cursor.token_count
-    if not (outcome.awaits_receipt or may_have_open_bill):
-        return None
-    size_bytes = len(outcome.history) + len(outcome.info.api_context)
-    size_bytes += sum(map(get_event_size, outcome.events))
-    for output in outcome.abandoned_outputs:
-        size_bytes += sum(map(get_event_size, output.events))
     attempt, token_count = (cursor.attempt, cursor.token_count) if cursor else (None, 0)
-    return Receipt(attempt, token_count, is_complete=True, is_small=size_bytes <= _MAX_SMALL_BYTES)
+    is_stored = outcome.info.is_stored
+    if outcome.failure and not token_count and is_stored:
+        return None
+    return Receipt(attempt, token_count, is_complete=True, has_unstored_text=not is_stored)
 
 
 def is_stream_broken(ending: Outcome | Failure) -> bool:

@@ -3,7 +3,6 @@
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
-from hearthline.journal.records import Receipt, RequestInfo
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.sessions import Membership
 from hearthline.router.admission.control import AdmissionControl
@@ -34,5 +33,3 @@ class Dependencies:
     metrics: Metrics
     transfer_request: Callable[[str, int], Awaitable[bool | None]]
     """Offers a request ID and revision to other routers. True if one has taken it."""
-    send_receipt: Callable[[RequestInfo, Receipt], None]
-    """Takes a receipt to the request's current owner, or to its outcome."""

@@ -13,9 +13,10 @@ from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from msgspec.structs import replace
 
+from hearthline.billing.usage import UsageRecord
 from hearthline.journal.clock import MAX_STEP_S
-from hearthline.journal.records import AttemptOutput, Mode, Outcome, Receipt, UsageRecord, Work
-from hearthline.journal.requests import Finalized, OwnershipLostError, VersionedRecord
+from hearthline.journal.records import AttemptOutput, Mode, Outcome, Work
+from hearthline.journal.requests import OwnershipLostError, VersionedRecord
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.messages import Adopt, Confirm, Grant, Priority
 from hearthline.router import failures
@@ -28,7 +29,6 @@ from hearthline.router.requests.abandoned_outputs import select_abandoned_output
 from hearthline.router.requests.attempt import Attempt, Cancellation
 from hearthline.router.requests.cancels import wait_for_stop
 from hearthline.router.requests.dependencies import Dependencies
-from hearthline.router.requests.early_receipt import EarlyReceipt
 from hearthline.router.requests.first_grant import (
     explain_missing_offer,
     get_refusal_time,
@@ -93,13 +93,11 @@ class OwnedRequest:
         ticket: Ticket,
         body_hash: bytes = b"",
         conditions: Sequence[tuple[bytes, int]] = (),
-        receipt: Receipt | None = None,
         canonical_hash: bytes = b"",
     ) -> None:
         self.info = work.info
         self.state = state
         self.readers = Readers()
-        self.early_receipt = EarlyReceipt(dependencies, work.info, receipt)
         self.answer: asyncio.Future[Failure | None] = asyncio.get_running_loop().create_future()
         """The submitter's refusal, or None for the acknowledgement."""
         self.is_submitter_expected = False
@@ -188,16 +186,6 @@ class OwnedRequest:
         space.add_prompt_bytes(self.info.tenant, added_bytes, is_adopted=self._was_claimed)
         self._work_bytes = size_bytes
 
-    def record_receipt(self, receipt: Receipt) -> bool:
-        """Return False if the outcome is already decided, and so needs `receipt` in the journal.
-
-        A complete receipt shows an outcome, which a later owner may have committed.
-        """
-        if self.state.phase >= Phase.FINALIZING or receipt.is_complete:
-            return False
-        self.early_receipt.add_receipt(receipt)
-        return True
-
     async def wait_for_replay(self) -> None:
         """After an adoption, wait for the text that an earlier owner may have streamed."""
         state, get_time = self.state, self._dependencies.runtime.get_time
@@ -274,8 +262,6 @@ class OwnedRequest:
             waited_s = now - self._ticket.demand.started_at
             if waited_s > _CREATION_TIMEOUT_S:
                 self.handle_event(events.WriteStalled(waited_s))
-        if not self.early_receipt.is_stored:
-            self.early_receipt.store_receipt()
         if self.state.phase is Phase.PLACING and self.info.is_flex:
             # It waits for a commit turn, which no write ends during an outage or in a full journal.
             refusal = self._dependencies.readiness.find_refusal(now)
@@ -534,9 +520,7 @@ class OwnedRequest:
         current = VersionedRecord(self.info.request_id, state.record, state.revision)
         send = functools.partial(journal.update_record, current, state.record)
         if has_outputs:
-            send = functools.partial(
-                journal.commit_move, current, self.info.tenant, outputs, state.expires_at_journal_s
-            )
+            send = functools.partial(journal.commit_move, current, self.info.tenant, outputs)
         self._start_write(send, self._handle_record)
 
     def _handle_record(self, current: VersionedRecord) -> None:
@@ -574,16 +558,15 @@ class OwnedRequest:
             effect.result,
             self._progress,
             dependencies.runtime.get_wall_time(),
-            receipt=self.early_receipt.receipt,
             has_reader=bool(self.readers.waiters),
             is_adopted=state.is_adopted,
             timing=measure_first_token(demand, self._first_event, self._acknowledged_at),
         )
-        outcome, bill = settlement.outcome, settlement.outcome.open_bill
+        outcome = settlement.outcome
         if self._abandoned_outputs:
             outputs = select_abandoned_outputs(self._abandoned_outputs, outcome.events)
             outcome = replace(outcome, abandoned_outputs=outputs)
-        self._usage = bill.total if bill else settlement.deferred_usage or settlement.usage
+        self._usage = settlement.summary.total
         send = functools.partial(
             dependencies.journal.finalize_request,
             VersionedRecord(
@@ -594,16 +577,14 @@ class OwnedRequest:
                 is_adopted=self._was_claimed,
             ),
             outcome,
-            settlement.usage,
-            deferred_usage=settlement.deferred_usage,
-            is_delivered=False,
+            settlement.summary,
             should_release_key=was_refused(settlement.outcome),
         )
-        self._start_write(send, self._handle_outcome)
+        self._start_write(send, functools.partial(self._handle_outcome, outcome))
 
-    def _handle_outcome(self, finalized: Finalized) -> None:
-        self._outcome = finalized.outcome
-        self.handle_event(events.Committed(finalized.revision))
+    def _handle_outcome(self, outcome: Outcome, revision: int) -> None:
+        self._outcome = outcome
+        self.handle_event(events.Committed(revision))
 
     def _start_write(
         self, send: Callable[[], Awaitable[_T]], handle_commit: Callable[[_T], None]
@@ -675,8 +656,6 @@ class OwnedRequest:
     def _close_request(self, effect: events.Close, now: float) -> None:
         del self._table[self.info.request_id]
         self.set_work_bytes(0)
-        if self.state.revision and not self._outcome:
-            self.early_receipt.forward_receipt()
         if self.readers.waiters:
             self.readers.fail_readers(OwnershipLostError)
         if self._write:

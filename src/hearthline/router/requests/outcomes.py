@@ -1,23 +1,16 @@
-"""The outcome of a request, and what its tenant pays.
-
-A tenant pays for the prompt and the tokens that it received or ordered for later, and for nothing
-that we broke. Only a `Receipt` shows either, so the rest of the usage waits in the outcome.
-"""
+"""The outcome of a request, and the summary from which its usage is computed."""
 
 from collections.abc import Sequence
 
 import msgspec
 
-from hearthline.journal.deliveries import reduce_usage
+from hearthline.billing.usage import COMPLETED_STATUS, BillingCondition, OutcomeSummary, UsageRecord
 from hearthline.journal.records import (
     FirstTokenTiming,
     Mode,
-    OpenBill,
     Outcome,
     Prompt,
-    Receipt,
     Record,
-    UsageRecord,
     Work,
 )
 from hearthline.protocol.engine_request import decode_output_limits
@@ -52,10 +45,7 @@ class Progress(msgspec.Struct, frozen=True, gc=False):
 
 class Settlement(msgspec.Struct, frozen=True, gc=False):
     outcome: Outcome
-    usage: UsageRecord | None
-    """Billed with the outcome."""
-    deferred_usage: UsageRecord | None = None
-    """A completion's total, up to which later receipts raise the bill."""
+    summary: OutcomeSummary
 
 
 def was_refused(outcome: Outcome) -> bool:
@@ -87,12 +77,10 @@ def settle_request(
     progress: Progress,
     finished_at: float,
     *,
-    receipt: Receipt | None,
     has_reader: bool,
     is_adopted: bool = False,
     timing: FirstTokenTiming | None = None,
 ) -> Settlement:
-    """`receipt` is the furthest so far. Without one, the client may have got only an error."""
     info, abandoned = work.info, record.abandoned_attempts
     common = (info, record.attempt, record.node_id, finished_at, record.was_restarted)
     billed = (info.request_id, info.tenant, info.model, record.node_id, finished_at)
@@ -111,12 +99,11 @@ def settle_request(
             timing=timing,
         )
         usage = UsageRecord(*billed, failure.code, key_id=info.key_id)
-        token_count = receipt.get_token_count(record.attempt) if receipt else 0
-        has_started = progress.token_count or progress.gpu_ms or token_count
-        is_billed = has_started and _is_billed(result, receipt, has_reader=has_reader)
-        may_be_billed = info.mode is not Mode.BLOCKING and (has_started or is_adopted)
-        if not (is_billed or (may_be_billed and result in _BILLABLE_FAILURES)):
-            return Settlement(outcome, usage)
+        condition = _find_failure_condition(
+            result, info.mode, progress, has_reader=has_reader, is_adopted=is_adopted
+        )
+        if condition is None:
+            return Settlement(outcome, OutcomeSummary(usage, record.attempt))
         total = msgspec.structs.replace(
             usage,
             prompt_tokens=estimate_billed_tokens(work.prompt),
@@ -124,21 +111,17 @@ def settle_request(
             is_estimated=True,
             gpu_ms=progress.gpu_ms,
         )
-        if info.mode is Mode.BACKGROUND:
-            token_count = max(token_count, progress.token_count)
+        ordered_tokens = total.completion_tokens if info.mode is Mode.BACKGROUND else 0
         # An adopter does not know how much its predecessor relayed.
         relayed_count = MAX_OUTPUT_BYTES if is_adopted else progress.relayed_token_count
-        bill = OpenBill(total, _limit_output(max(token_count, relayed_count), work.prompt))
-        if not is_billed:
-            return Settlement(msgspec.structs.replace(outcome, open_bill=bill), usage)
-        usage = bill.compute_usage(token_count)
-        open_bill = bill.deduct_tokens(usage.completion_tokens)
-        return Settlement(msgspec.structs.replace(outcome, open_bill=open_bill), usage)
+        max_tokens = _limit_output(max(ordered_tokens, relayed_count), work.prompt)
+        summary = OutcomeSummary(total, record.attempt, condition, ordered_tokens, max_tokens)
+        return Settlement(outcome, summary)
     counts = _correct_counts(result.counts, work.prompt, progress)
     is_estimated = counts is not result.counts
     usage = UsageRecord(
         *billed,
-        "completed",
+        COMPLETED_STATUS,
         counts.prompt_tokens,
         counts.completion_tokens,
         is_estimated,
@@ -154,14 +137,25 @@ def settle_request(
         history=work.history,
         timing=timing,
     )
-    received = reduce_usage(usage, outcome, receipt) if receipt else None
-    return Settlement(outcome, received, None if received == usage else usage)
+    condition = BillingCondition.TOKENS if info.mode is Mode.BLOCKING else BillingCondition.CALL
+    token_count = counts.completion_tokens
+    ordered_tokens = token_count if info.mode is Mode.BACKGROUND else 0
+    summary = OutcomeSummary(usage, record.attempt, condition, ordered_tokens, token_count)
+    return Settlement(outcome, summary)
 
 
-def _is_billed(failure: Failure, receipt: Receipt | None, *, has_reader: bool) -> bool:
-    if failure is failures.OUTPUT_TOO_LARGE:
-        return has_reader or receipt is not None
-    return failure is failures.CANCELLED or (failure is failures.CLIENT_GONE and bool(receipt))
+def _find_failure_condition(
+    failure: Failure, mode: Mode, progress: Progress, *, has_reader: bool, is_adopted: bool
+) -> BillingCondition | None:
+    """Return None for a failure that is never billed."""
+    if failure not in _BILLABLE_FAILURES:
+        return None
+    if not (progress.token_count or progress.gpu_ms):
+        may_have_streamed = is_adopted and mode is not Mode.BLOCKING
+        return BillingCondition.TOKENS if may_have_streamed else None
+    if failure is failures.CANCELLED or (failure is failures.OUTPUT_TOO_LARGE and has_reader):
+        return BillingCondition.NONE
+    return BillingCondition.CALL
 
 
 def _correct_counts(claimed: TokenCounts, prompt: Prompt, progress: Progress) -> TokenCounts:

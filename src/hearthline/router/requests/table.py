@@ -3,7 +3,7 @@
 import math
 from collections.abc import Sequence
 
-from hearthline.journal.records import LARGE_WORK_BYTES, Mode, Receipt, Record, RequestInfo, Work
+from hearthline.journal.records import LARGE_WORK_BYTES, Mode, Record, RequestInfo, Work
 from hearthline.journal.requests import VersionedRecord
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.request_ids import SECRET_BYTES, format_request_id
@@ -32,12 +32,11 @@ class RequestTable:
         return sum(len(request.readers.streams) for request in self.by_id.values())
 
     def has_clients(self) -> bool:
-        """Return whether any client waits for one of the requests, or has an unstored receipt."""
+        """Return whether any client waits for one of the requests."""
         return any(
             request.readers.waiters
             or request.is_submitter_expected
             or not request.state.is_answered
-            or not request.early_receipt.is_stored
             for request in self.by_id.values()
         )
 
@@ -59,7 +58,7 @@ class RequestTable:
             return failures.JOURNAL_FULL
         if dependencies.blame.is_tenant_blocked(tenant, now):
             return failures.CRASH_LIMIT_EXCEEDED
-        history = submission.history if dependencies.journal.state.has_format_2 else b""
+        history = submission.history
         byte_count = len(submission.prompt.body) + len(submission.api_context) + len(history)
         ticket = admission.admit_request(
             tenant,
@@ -100,7 +99,6 @@ class RequestTable:
             None,
             started_count=0,
             large_work_bytes=byte_count if byte_count > LARGE_WORK_BYTES else 0,
-            has_receipts=True,
         )
         state = self._create_state(
             info, record, 0, needs_confirmation=submission.needs_confirmation
@@ -145,9 +143,7 @@ class RequestTable:
             is_flex=info.is_flex,
         )
         state = self._create_state(info, current.record, current.revision, needs_confirmation=False)
-        is_ordered = info.mode is Mode.BACKGROUND and not current.record.has_receipts
-        receipt = Receipt() if is_ordered else current.receipt
-        request = OwnedRequest(dependencies, self.by_id, work, state, ticket, receipt=receipt)
+        request = OwnedRequest(dependencies, self.by_id, work, state, ticket)
         request.load_claim(current)
         request.handle_event(events.Adopted())
 

@@ -12,7 +12,7 @@ def send_counters(
 ) -> None:
     """Send to this router's successors in the ring of sessions.
 
-    Crashes, deletes and rate-limited requests go to all, since no sample can stand for them.
+    Crashes and rate-limited requests go to all, since no sample can stand for them.
     """
     members, own_id = membership.members, membership.session_id or ""
     if not (counters := metro_counters.take_local_counters(len(members), now)):
@@ -22,7 +22,7 @@ def send_counters(
     successor_ids = other_ids[index:] + other_ids[:index]
     own_member = members.get(own_id)
     rate_counts = counters.request_counts or counters.refund_counts
-    is_broadcast = counters.crash_counts or rate_counts or counters.freed_bytes
+    is_broadcast = counters.crash_counts or rate_counts
     for session_id in successor_ids[: None if is_broadcast else MAX_RECIPIENT_COUNT]:
         # An earlier session of this router may still be listed.
         if own_member and (address := members[session_id].link_address) != own_member.link_address:

@@ -378,7 +378,4 @@ def _merge_counters(earlier: Counters | None, later: Counters) -> Counters:
         return later
     request_counts = dict(Counter(earlier.request_counts) + Counter(later.request_counts))
     models = later.absent_models or earlier.absent_models
-    freed_bytes = dict(Counter(earlier.freed_bytes) + Counter(later.freed_bytes))
-    return msgspec.structs.replace(
-        later, request_counts=request_counts, absent_models=models, freed_bytes=freed_bytes
-    )
+    return msgspec.structs.replace(later, request_counts=request_counts, absent_models=models)

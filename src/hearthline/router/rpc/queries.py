@@ -44,7 +44,7 @@ class Query(msgspec.Struct):
     key_hash: str = ""
     """Of a client's new call. The metro that holds the request checks the API key again."""
     receipt: Receipt | None = None
-    """For `RECORD_RECEIPT` and `ABANDON`. The answer then has no outcome."""
+    """For `RECORD_RECEIPT`. The answer then has no outcome."""
 
 
 class Answer(msgspec.Struct, frozen=True):

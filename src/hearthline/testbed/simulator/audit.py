@@ -11,19 +11,15 @@ from dataclasses import dataclass, field
 from http import HTTPStatus
 
 import msgspec
-from msgspec.structs import replace
 
-from hearthline.journal.batches import decode_usage_batch
-from hearthline.journal.records import (
+from hearthline.billing.usage import (
+    COMPLETED_STATUS,
     NEVER_FETCHED_STATUS,
-    Hold,
-    Outcome,
-    PendingUsage,
-    Record,
-    RequestInfo,
+    OutcomeSummary,
     UsageRecord,
-    Work,
 )
+from hearthline.journal.queue import StoredBill
+from hearthline.journal.records import Outcome, Record, RequestInfo, Work
 from hearthline.protocol.link import Message
 from hearthline.protocol.messages import Grant
 from hearthline.router.requests.outcomes import was_refused
@@ -37,6 +33,7 @@ from hearthline.testbed.simulator.api import extract_text
 from hearthline.testbed.simulator.cluster import SimulatedCluster
 from hearthline.testbed.simulator.network import SimulatedLink
 from hearthline.testbed.simulator.scheduler import Process
+from hearthline.testbed.simulator.usage import predict_usage
 
 _REFUSAL_STATUSES = (HTTPStatus.TOO_MANY_REQUESTS, HTTPStatus.SERVICE_UNAVAILABLE)
 RECEIPT_DELAY_S = 0.5
@@ -51,8 +48,7 @@ class RequestTrace:
     records: list[tuple[float, Record]] = field(default_factory=list)
     outcome: Outcome | None = None
     finished_at: float = float("inf")
-    billed_at: float = float("inf")
-    held_usage: UsageRecord | None = None
+    summary: OutcomeSummary | None = None
 
 
 class Audit:
@@ -68,6 +64,8 @@ class Audit:
         self._processes: dict[Process, None] = {}
         self._lost_receipts: set[tuple[str, str]] = set()
         """The router ID and the request ID of each receipt that was pending at a router's exit."""
+        self._usage: dict[str, list[UsageRecord]] | None = None
+        """The result of `predict_usage`, until the next transaction."""
         cluster.fabric.observers.append(self._observe_message)
         for journal in cluster.journals.values():
             journal.observers.append(self._observe_transaction)
@@ -96,39 +94,35 @@ class Audit:
     def check_usage(self) -> None:
         """Require exactly one usage record, with the same status, for each outcome.
 
-        A completion or a failure with an `OpenBill` may also have one adjustment.
-        A completion may be deferred or never fetched. `check_calls` requires that no client got it.
+        It may also have one adjustment. `check_calls` requires that a delivered one is billed.
         """
-        billed: Counter[tuple[str, str]] = Counter()
-        adjusted_ids: Counter[str] = Counter()
-        for journal in self._cluster.journals.values():
-            for key, entry in journal.database.entries.items():
-                usage: list[UsageRecord] = []
-                if key.startswith(keys.PENDING_USAGE):
-                    pending = decode_value(entry.value, PendingUsage).usage
-                    # An adjustment without counts marks a delivery, and must reach no batch.
-                    usage = [pending] if pending.has_counts or not pending.is_adjustment else []
-                elif key.startswith(keys.USAGE_BATCH) and (batch := decode_usage_batch(entry)):
-                    usage = batch.records
-                adjusted_ids.update(each.request_id for each in usage if each.is_adjustment)
-                for each in (each for each in usage if not each.is_adjustment):
-                    is_unbilled = each.status == NEVER_FETCHED_STATUS
-                    billed[each.request_id, "completed" if is_unbilled else each.status] += 1
+        records = [record for each in self._predict_usage().values() for record in each]
+        billed = Counter(
+            (each.request_id, each.status.replace(NEVER_FETCHED_STATUS, COMPLETED_STATUS))
+            for each in records
+            if not each.is_adjustment
+        )
         expected = Counter(
-            (request_id, trace.outcome.failure.code if trace.outcome.failure else "completed")
+            (request_id, trace.outcome.failure.code if trace.outcome.failure else COMPLETED_STATUS)
             for request_id, trace in self.traces.items()
             if trace.outcome
         )
         if billed != expected:
             evidence = f"missing {list(expected - billed)}, surplus {list(billed - expected)}"
             self.add_violation("P1", "wrong_usage", evidence)
-        adjusted_ids -= Counter(
-            request_id
-            for request_id, trace in self.traces.items()
-            if trace.outcome and (trace.outcome.open_bill or not trace.outcome.failure)
-        )
-        if adjusted_ids:
-            self.add_violation("P1", "wrong_usage", f"surplus adjustments {list(adjusted_ids)}")
+        adjusted_ids = Counter(each.request_id for each in records if each.is_adjustment)
+        for request_id, trace in self.traces.items():
+            max_tokens = trace.summary.max_tokens if trace.summary else 0
+            if adjusted_ids[request_id] > 1 or self._count_billed_tokens(request_id) > max_tokens:
+                evidence = f"surplus usage {self._predict_usage()[request_id]}"
+                self.add_violation("P1", "wrong_usage", evidence)
+
+    def is_billed_in_full(self, request_id: str) -> bool:
+        """Return whether a completion is billed, or will be without any further delivery."""
+        summary, records = self.traces[request_id].summary, self._predict_usage().get(request_id)
+        if not (summary and records and records[0].status == COMPLETED_STATUS):
+            return False
+        return self._count_billed_tokens(request_id) == summary.max_tokens
 
     def add_violation(self, promise: Promise, kind: str, evidence: str) -> None:
         now = self._cluster.runtime.get_wall_time()
@@ -137,7 +131,15 @@ class Audit:
     def _is_bill_missing(self, call: Call, request_id: str) -> bool:
         """The bill follows the reply, so it is lost if the router ends with the receipt pending."""
         is_lost = (call.router_id, request_id) in self._lost_receipts
-        return not is_lost and self.traces[request_id].billed_at == float("inf")
+        return not (is_lost or self.is_billed_in_full(request_id))
+
+    def _predict_usage(self) -> dict[str, list[UsageRecord]]:
+        if self._usage is None:
+            self._usage = predict_usage(self._cluster)
+        return self._usage
+
+    def _count_billed_tokens(self, request_id: str) -> int:
+        return sum(each.completion_tokens for each in self._predict_usage().get(request_id, ()))
 
     def _record_exit(self, router_id: str) -> None:
         service = self._cluster.routers[router_id].router.service
@@ -146,7 +148,7 @@ class Audit:
     def _check_refusal(
         self, record: RequestRecord, call: Call, request_id: str
     ) -> Iterator[Violation]:
-        if self.traces[request_id].billed_at < float("inf"):
+        if self.is_billed_in_full(request_id):
             finding = f"was refused, but billed as {request_id}"
             yield create_violation("P1", "billed_refusal", record, call, finding)
 
@@ -161,7 +163,7 @@ class Audit:
     def _observe_transaction(
         self, sender: Process, transaction: Transaction, result: Result
     ) -> None:
-        metro = self._cluster.hosts[sender.name].metro
+        metro, self._usage = self._cluster.hosts[sender.name].metro, None
         if sender not in self._processes:
             self._processes[sender] = None
             sender.exit_callbacks[functools.partial(self._record_exit, sender.name)] = None
@@ -174,8 +176,8 @@ class Audit:
                 self._observe_outcome(sender, request_id, decode_value(value, Outcome))
             elif key.startswith(keys.WORK):
                 self._observe_work(metro, decode_value(value, Work))
-            elif key.startswith(keys.PENDING_USAGE):
-                self._observe_usage(decode_value(value, PendingUsage))
+            elif key.startswith(keys.BILL) and (trace := self.traces[request_id]).summary is None:
+                trace.summary = decode_value(value, StoredBill).bill.summary
 
     def _observe_work(self, metro: str, work: Work) -> None:
         request_id, claim = work.info.request_id, self._get_claim(metro, work.info)
@@ -190,19 +192,6 @@ class Audit:
     def _get_claim(self, metro: str, info: RequestInfo) -> tuple[str, bytes]:
         """With forwarding, a key may run only once in the whole fleet."""
         return "" if self._cluster.plan.scenario.forwarding else metro, info.idempotency_hash
-
-    def _observe_usage(self, pending: PendingUsage) -> None:
-        """A held record covers only the part of a completion that was delivered.
-
-        A delete ends the hold, which does not make that record cover the rest.
-        """
-        trace = self.traces[pending.usage.request_id]
-        is_released = trace.held_usage == pending.usage
-        if pending.hold is not Hold.NONE:
-            trace.held_usage = pending.usage
-        is_total = pending.hold is Hold.NONE and (pending.is_delivery or not is_released)
-        if is_total and pending.usage.status == "completed":
-            trace.billed_at = self._cluster.runtime.get_wall_time()
 
     def _observe_record(
         self, sender: Process, request_id: str, trace: RequestTrace, record: Record
@@ -225,9 +214,7 @@ class Audit:
             trace.outcome, trace.finished_at = outcome, self._cluster.runtime.get_wall_time()
             if was_refused(outcome):
                 self._idempotency_hashes.discard(self._get_claim(trace.metro, outcome.info))
-        elif not outcome.is_deleted and trace.outcome != replace(
-            outcome, adjustment=trace.outcome.adjustment, open_bill=trace.outcome.open_bill
-        ):
+        elif not outcome.is_deleted and trace.outcome != outcome:
             self.add_violation(
                 "P1", "second_outcome", f"{sender.name} finalized {request_id} again"
             )

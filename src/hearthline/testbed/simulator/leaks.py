@@ -13,7 +13,7 @@ def count_resources(cluster: SimulatedCluster) -> dict[str, int]:
     counts: dict[str, int] = {}
     for metro, journal in cluster.journals.items():
         entries = journal.database.entries
-        for prefix in (keys.RECORD, keys.WORK, keys.EARLY_RECEIPT, keys.ABANDONED_OUTPUTS):
+        for prefix in (keys.RECORD, keys.WORK, keys.EARLY_DELIVERY, keys.ABANDONED_OUTPUTS):
             counts[f"{metro} {prefix.decode()} keys"] = sum(k.startswith(prefix) for k in entries)
         session_count = sum(key.startswith(keys.SESSION) for key in entries)
         router_count = len(cluster.plan.metros[metro].router_ids)

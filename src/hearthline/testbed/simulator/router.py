@@ -2,7 +2,6 @@
 
 import asyncio
 
-from hearthline.journal.erasure_log import ErasureLogs
 from hearthline.protocol.link import Identity, Role
 from hearthline.registry.revocation_log import RevocationLog
 from hearthline.router.config import RouterConfig
@@ -38,9 +37,8 @@ class SimulatedRouter(Program):
         self._journal = journal
         self._object_service = object_service
         self._create_placer = create_placer
-        self.erasure_logs = ErasureLogs()
-        """Stands for the files, which outlast a process."""
         self.revocation_log = RevocationLog()
+        """Stands for the file, which outlasts a process."""
         self.clock_offset_s = clock_skew_s
         """Of the machine's wall clock. It may change at any time."""
         self.start()
@@ -60,7 +58,6 @@ class SimulatedRouter(Program):
             SimulatedObjectStore(self._object_service, self.host, process),
             self.network,
             self._create_placer,
-            self.erasure_logs,
             self.revocation_log,
         )
         self.network.listen(config.link_address, self.router.accept_link)

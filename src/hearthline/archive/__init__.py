@@ -1,0 +1,1 @@
+"""What outlasts a metro's journal, in the object store."""

@@ -1,0 +1,1 @@
+"""What a request costs: pure functions of its outcome and of what its clients have received."""

@@ -1,0 +1,134 @@
+"""The usage of a request, as a function of its outcome and its delivery.
+
+A tenant pays for the prompt and the tokens that it received or ordered for later, and for nothing
+that the system broke.
+"""
+
+import enum
+
+import msgspec
+from msgspec.structs import replace
+
+COMPLETED_STATUS = "completed"
+NEVER_FETCHED_STATUS = "never_fetched"
+UNKNOWN_ATTEMPT = 0
+
+_COUNT_FIELDS = ("prompt_tokens", "completion_tokens", "cached_tokens", "gpu_ms")
+
+
+class UsageRecord(msgspec.Struct, frozen=True, omit_defaults=True):
+    """One line of the usage export."""
+
+    request_id: str
+    tenant: str
+    model: str
+    node_id: str | None
+    finished_at: float
+    status: str
+    """`completed`, `never_fetched`, or the failure's code."""
+    prompt_tokens: int = 0
+    completion_tokens: int = 0
+    is_estimated: bool = False
+    """The node's counts were implausible, and these are the router's estimates."""
+    key_id: str = ""
+    cached_tokens: int = 0
+    """The part of `prompt_tokens` that the engine had cached."""
+    gpu_ms: int = 0
+    """How long the billed attempt held its slot."""
+    is_adjustment: bool = False
+    """The counts add to those of the request's first record."""
+
+    @property
+    def has_counts(self) -> bool:
+        return any(getattr(self, name) for name in _COUNT_FIELDS)
+
+    def add_counts(self, other: "UsageRecord", sign: int = 1) -> "UsageRecord":
+        """Return a copy with `sign` times the counts of `other` added. No count falls below 0."""
+        sums = {name: getattr(self, name) + sign * getattr(other, name) for name in _COUNT_FIELDS}
+        return replace(self, **{name: max(0, count) for name, count in sums.items()})
+
+    def clear_counts(self, status: str) -> "UsageRecord":
+        return replace(self.add_counts(self, sign=-1), status=status, is_estimated=False)
+
+
+class BillingCondition(enum.IntEnum):
+    """What a delivery must show before any part of a request is billed."""
+
+    NONE = 0
+    CALL = 1
+    """A client has the acknowledgement, or has closed its call."""
+    TOKENS = 2
+
+
+class OutcomeSummary(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The part of an outcome that its usage depends on. It has no text."""
+
+    total: UsageRecord
+    """The counts of the last attempt. They are 0 for a failure that is never billed."""
+    attempt: int = 1
+    condition: BillingCondition = BillingCondition.NONE
+    ordered_tokens: int = 0
+    """Billed without being received, once `condition` holds."""
+    max_tokens: int = 0
+    """Above `total` after an adoption, since an earlier owner may have relayed more."""
+
+    @property
+    def is_completion(self) -> bool:
+        return self.total.status == COMPLETED_STATUS
+
+
+class Delivery(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What has been written to a request's clients. It only grows, by `merge`."""
+
+    token_counts: dict[int, int] = {}
+    """By attempt: the most tokens in one call. A call without any is listed with 0."""
+    is_complete: bool = False
+    """The whole outcome was written."""
+    delivered_at: float = 0.0
+    """The wall time of the last growth. No count depends on it."""
+
+    @property
+    def is_empty(self) -> bool:
+        return not (self.token_counts or self.is_complete)
+
+    def merge(self, other: "Delivery") -> "Delivery":
+        """Return the least delivery that includes both, whatever their order and repetition."""
+        if self.is_empty or other.is_empty:
+            return other if self.is_empty else self
+        token_counts = dict(self.token_counts)
+        for attempt, token_count in other.token_counts.items():
+            token_counts[attempt] = max(token_count, token_counts.get(attempt, 0))
+        merged = Delivery(token_counts, self.is_complete or other.is_complete, self.delivered_at)
+        if merged == self:
+            return self
+        return replace(merged, delivered_at=max(self.delivered_at, other.delivered_at))
+
+
+def compute_usage(outcome: OutcomeSummary, delivery: Delivery) -> UsageRecord | None:
+    """Return the request's whole usage, or None if not even its prompt is billed.
+
+    No count falls when `delivery` grows.
+    """
+    total, is_completion = outcome.total, outcome.is_completion
+    if is_completion and delivery.is_complete:
+        return total
+    # A move breaks an open stream, so an earlier attempt's count is from a client that closed its
+    # stream. The completion that it can fetch is billed that far, and a failure is not.
+    received_tokens = max(
+        (
+            token_count
+            for attempt, token_count in delivery.token_counts.items()
+            if is_completion or attempt in (UNKNOWN_ATTEMPT, outcome.attempt)
+        ),
+        default=0,
+    )
+    if outcome.condition is BillingCondition.TOKENS and not received_tokens:
+        return None
+    if outcome.condition is BillingCondition.CALL and not delivery.token_counts:
+        return None
+    token_count = min(max(received_tokens, outcome.ordered_tokens), outcome.max_tokens)
+    if is_completion and token_count == total.completion_tokens:
+        return total
+    generated_count = min(token_count, total.completion_tokens)
+    gpu_ms = total.gpu_ms * generated_count // max(1, total.completion_tokens)
+    return replace(total, completion_tokens=token_count, gpu_ms=gpu_ms)

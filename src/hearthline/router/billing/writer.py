@@ -1,0 +1,78 @@
+"""Appends the receipts of this metro's requests to its journal, many in one write."""
+
+import asyncio
+import itertools
+import logging
+from dataclasses import dataclass, field
+
+from hearthline.billing.usage import Delivery
+from hearthline.journal.outcomes import OutcomeStore
+from hearthline.journal.records import Receipt
+from hearthline.journal.sessions import Membership
+from hearthline.runtime import Runtime
+from hearthline.store.interface import StoreUnavailableError
+from hearthline.store.scans import PAGE_SIZE
+
+MAX_PENDING_RECEIPTS = 100_000
+
+_RETRY_DELAY_S = 0.25
+_logger = logging.getLogger(__name__)
+
+
+@dataclass(slots=True)
+class _Batch:
+    deliveries: dict[str, Delivery] = field(default_factory=dict)
+    unstored_ids: dict[str, None] = field(default_factory=dict)
+    is_committed: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+class DeliveryWriter:
+    """One write is in progress at a time, and is repeated until it commits."""
+
+    def __init__(self, journal: OutcomeStore, membership: Membership, runtime: Runtime) -> None:
+        self.task: asyncio.Task[None] | None = None
+        """It runs while any receipt is pending."""
+        self._journal = journal
+        self._membership = membership
+        self._runtime = runtime
+        self._batches: list[_Batch] = []
+        """The first one takes no receipt while `_is_sending`."""
+        self._is_sending = False
+
+    def list_pending_ids(self) -> list[str]:
+        return list(itertools.chain.from_iterable(each.deliveries for each in self._batches))
+
+    def add_receipt(self, request_id: str, receipt: Receipt) -> asyncio.Event:
+        """Return the event that is set by the commit of `receipt`."""
+        batches = self._batches
+        if len(batches) <= self._is_sending or len(batches[-1].deliveries) >= PAGE_SIZE:
+            if len(batches) * PAGE_SIZE >= MAX_PENDING_RECEIPTS:
+                _logger.warning("a delivery is not billed", extra={"request_id": request_id})
+                return asyncio.Event()
+            batches.append(_Batch())
+        batch, delivery = batches[-1], receipt.convert_to_delivery(self._runtime.get_wall_time())
+        batch.deliveries[request_id] = batch.deliveries.get(request_id, Delivery()).merge(delivery)
+        if receipt.has_unstored_text:
+            batch.unstored_ids[request_id] = None
+        self.task = self.task or self._runtime.spawn_task(self._write_batches())
+        return batch.is_committed
+
+    async def _write_batches(self) -> None:
+        try:
+            while self._batches:
+                if self._membership.is_session_certain and await self._try_write(self._batches[0]):
+                    self._batches.pop(0).is_committed.set()
+                else:
+                    await asyncio.sleep(self._runtime.add_jitter(_RETRY_DELAY_S))
+        finally:
+            self.task = None
+
+    async def _try_write(self, batch: _Batch) -> bool:
+        name, self._is_sending = self._runtime.generate_secret(8).hex(), True
+        try:
+            await self._journal.append_deliveries(batch.deliveries, list(batch.unstored_ids), name)
+        except StoreUnavailableError:
+            return False
+        finally:
+            self._is_sending = False
+        return True

@@ -1,0 +1,116 @@
+"""Any order and repetition of deliveries gives one bill, of no more than was delivered."""
+
+import functools
+import math
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from hearthline.billing.bills import RESUME_HOLD_S, Bill, advance_bill
+from hearthline.billing.usage import (
+    BillingCondition,
+    Delivery,
+    OutcomeSummary,
+    UsageRecord,
+    compute_usage,
+)
+
+TOTAL = UsageRecord("r", "acme", "m", "home", 1000.0, "completed", 30, 100, gpu_ms=700)
+STREAM = OutcomeSummary(TOTAL, 2, BillingCondition.CALL, max_tokens=100)
+CLOSES_S = 3600.0
+
+
+def draw_summary(rng):
+    token_count = rng.choice([0, 1, 100])
+    total = replace(TOTAL, completion_tokens=token_count, cached_tokens=rng.randrange(30))
+    condition, max_tokens = rng.choice(list(BillingCondition)), token_count
+    if rng.random() < 0.5:
+        total = replace(total, status="request_cancelled", is_estimated=True)
+        max_tokens += rng.choice([0, 50])
+    return OutcomeSummary(total, 2, condition, rng.choice([0, token_count]), max_tokens)
+
+
+def draw_delivery(rng):
+    token_counts = {rng.randrange(3): rng.choice([0, rng.randrange(200)])}
+    is_complete = rng.random() < 0.15
+    return Delivery({} if is_complete and rng.random() < 0.5 else token_counts, is_complete)
+
+
+def sum_counts(records):
+    names = ("prompt_tokens", "completion_tokens", "cached_tokens", "gpu_ms")
+    return [sum(getattr(record, name) for record in records if record) for name in names]
+
+
+def run_bill(summary, timed_deliveries):
+    bill, records = Bill(summary, CLOSES_S), []
+    for time_s, delivery in [(0.0, Delivery()), *timed_deliveries, (math.inf, Delivery())]:
+        while bill and bill.due_journal_s < time_s:
+            bill, record = advance_bill(bill, Delivery(), bill.due_journal_s)
+            records.append(record)
+        if bill:
+            bill, record = advance_bill(bill, delivery, time_s)
+            records.append(record)
+    assert bill is None
+    return [record for record in records if record]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_order_and_repetition_of_deliveries_do_not_change_the_bill(seed):
+    rng = random.Random(seed)
+    for _ in range(500):
+        summary, deliveries = (
+            draw_summary(rng),
+            [draw_delivery(rng) for _ in range(rng.randrange(5))],
+        )
+        expected = compute_usage(summary, functools.reduce(Delivery.merge, deliveries, Delivery()))
+        for _ in range(3):
+            repeated = deliveries + rng.choices(deliveries, k=len(deliveries))
+            rng.shuffle(repeated)
+            times = sorted(rng.choice([1, 29, 31, 70, 3000]) for _ in repeated)
+            records = run_bill(summary, zip(times, repeated, strict=True))
+            assert sum_counts(records) == sum_counts([expected]), (summary, repeated)
+            assert [record.is_adjustment for record in records] in ([False], [False, True])
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_usage_only_grows_and_never_exceeds_what_was_delivered_or_ordered(seed):
+    rng = random.Random(seed)
+    for _ in range(1000):
+        summary, delivery, earlier_counts = draw_summary(rng), Delivery(), [0] * 4
+        for _ in range(4):
+            counts = sum_counts([compute_usage(summary, delivery)])
+            assert all(a <= b for a, b in zip(earlier_counts, counts, strict=True))
+            delivered = max([summary.ordered_tokens, *delivery.token_counts.values()])
+            if delivery.is_complete and summary.is_completion:
+                delivered = summary.total.completion_tokens
+            assert counts[1] <= min(delivered, summary.max_tokens)
+            assert counts[0] in (0, 30) and counts[3] <= 700
+            if delivery.is_empty and summary.condition is not BillingCondition.NONE:
+                assert not any(counts)
+            delivery, earlier_counts = delivery.merge(draw_delivery(rng)), counts
+
+
+@pytest.mark.parametrize(
+    ("fetched_s", "expected"),
+    [
+        (None, [(25, False)]),
+        (RESUME_HOLD_S, [(100, False)]),
+        (RESUME_HOLD_S + 2, [(25, False), (75, True)]),
+        (CLOSES_S + 1, [(25, False)]),
+    ],
+)
+def test_closed_stream_is_billed_up_to_its_close_unless_fetched(fetched_s, expected):
+    fetches = [(fetched_s, Delivery(is_complete=True))] if fetched_s else []
+    records = run_bill(STREAM, [(1.0, Delivery({2: 25})), *fetches])
+    assert [(each.completion_tokens, each.is_adjustment) for each in records] == expected
+
+
+def test_completion_without_a_delivery_is_never_fetched():
+    assert run_bill(STREAM, []) == [TOTAL.clear_counts("never_fetched")]
+
+
+def test_late_record_has_the_time_of_its_delivery():
+    for delivered_at, expected_at in ((1001.0, 1000.0), (2000.0, 2000.0)):
+        (record,) = run_bill(STREAM, [(1.0, Delivery({}, True, delivered_at))])
+        assert record == replace(TOTAL, finished_at=expected_at)
