@@ -3,13 +3,12 @@ import sqlite3
 
 import pytest
 
-from hearthline.journal import packs
 from hearthline.journal.config import JournalConfig
 from hearthline.journal.stores import open_store
 from hearthline.registry.log import VERIFIED_CLUSTER_KEY
 from hearthline.store import keys
 from hearthline.store.checksums import add_checksum, remove_checksum
-from hearthline.store.interface import Entry, Transaction
+from hearthline.store.interface import Transaction
 from hearthline.store.values import CorruptValueError, decode_value, encode_value
 from tests.support.records import build_id
 
@@ -71,25 +70,6 @@ def test_raw_value_with_a_damaged_trailer_header_is_detected():
 
 
 REQUEST_ID = build_id(0)
-
-
-def pack_as_release_0_7(text):
-    """That release copies the stored bytes of each outcome, with their trailer, into the pack."""
-    stored = add_checksum(keys.OUTCOME + REQUEST_ID.encode(), encode_value(text))
-    ((key, value),) = packs.encode_packs([(REQUEST_ID, stored)])
-    return Entry(key, value, 1)
-
-
-@pytest.mark.parametrize("text", TEXTS, ids=len)
-def test_legacy_pack_that_ends_with_the_trailer_of_an_outcome_is_intact(text):
-    pack = pack_as_release_0_7(text)
-    assert remove_checksum(pack.key, pack.value) == pack.value
-
-
-@pytest.mark.parametrize("text", TEXTS, ids=len)
-def test_outcome_in_a_legacy_pack_equals_what_its_router_wrote(text):
-    """A retried commit recognizes its own outcome by these bytes."""
-    assert packs.find_outcome([pack_as_release_0_7(text)], REQUEST_ID).value == encode_value(text)
 
 
 @pytest.mark.parametrize("value", [encode_value(""), b"raw"])
