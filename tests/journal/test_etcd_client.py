@@ -9,13 +9,13 @@ import msgspec
 import pytest
 from aiohttp import test_utils, web
 
-from hearthline.store.checksums import add_checksum, mark_undecodable
+from hearthline.store.checksums import UNVERIFIED_PREFIX, add_checksum
 from hearthline.store.etcd.endpoint import Endpoint
 from hearthline.store.etcd.store import MAX_TRY_TIMEOUT_S, EtcdStore
 from hearthline.store.interface import QueueTimeoutError, StoreUnavailableError, Transaction
 from hearthline.store.witness.client import Witness
 
-SUCCESS = {"header": {"revision": "7"}, "responses": [{"response_txn": {"succeeded": True}}]}
+SUCCESS = {"header": {"revision": "7"}, "responses": [{"response_txn": {"succeeded": True}}, {}]}
 
 
 @pytest.fixture(autouse=True)
@@ -186,47 +186,67 @@ async def test_replies_that_are_always_late_count_once_a_heartbeat_has_seen_one(
     assert (await store.transact(Transaction())).is_applied
 
 
-def create_read_handler(*values):
-    """Return the handler of a member that stores `values` under the keys `0`, `1` and so on."""
-    kvs = [
-        {"key": b"%d" % index, "mod_revision": 5, "value": value}
-        for index, value in enumerate(values)
-    ]
-    nested = {"succeeded": True, "responses": [{"response_range": {"kvs": kvs}}]}
+INTACT = add_checksum(b"key", b"value")
+DAMAGED = INTACT.replace(b"value", b"vblue")
+READ = Transaction(reads=[b"key"])
 
-    async def send_entries(_):
-        body = msgspec.json.encode({**SUCCESS, "responses": [{"response_txn": nested}]})
-        return web.json_response(body=body)
+
+def create_read_handler(value, cluster_id=0):
+    """Return the handler of a member that stores `value` under `key`, or nothing if it is None."""
+    kvs = [{"key": b"key", "mod_revision": 5, "value": value}] if value else []
+    responses = [{"response_range": {"kvs": kvs}}]
+
+    async def send_entries(request):
+        is_local = b"serializable" in await request.read()
+        nested = [{"response_txn": {"succeeded": True, "responses": responses}}, {}]
+        header = {"revision": 7, "cluster_id": cluster_id, "member_id": request.url.port}
+        body = {"header": header, "responses": responses if is_local else nested}
+        return web.json_response(body=msgspec.json.encode(body))
 
     return send_entries
 
 
-INTACT = [add_checksum(b"%d" % index, b"value") for index in range(2)]
-DAMAGED = [each.replace(b"value", b"vblue") for each in INTACT]
-
-
-async def test_entry_that_is_damaged_on_every_replica_hides_no_other(open_mock_store, monkeypatch):
-    monkeypatch.setattr(Witness, "replica_count", 3)
-    store, _ = await open_mock_store(*[create_read_handler(DAMAGED[0], INTACT[1])] * 3)
-    result = await store.transact(Transaction())
-    assert [each.value for each in result.entries] == [mark_undecodable(DAMAGED[0]), b"value"]
+@pytest.mark.parametrize(
+    ("stored_values", "expected"),
+    [
+        ((DAMAGED, INTACT, INTACT), [b"value"]),
+        ((None, INTACT, INTACT), [b"value"]),
+        ((INTACT, None, None), []),
+        ((INTACT, None, INTACT), [b"value"]),
+        ((DAMAGED, INTACT, DAMAGED), [UNVERIFIED_PREFIX + DAMAGED]),
+    ],
+)
+async def test_result_is_the_one_that_two_members_give(open_mock_store, stored_values, expected):
+    store, _ = await open_mock_store(*map(create_read_handler, stored_values))
+    assert [each.value for each in (await store.transact(READ)).entries] == expected
 
 
 @pytest.mark.parametrize(
-    ("replica_count", "last_handler"),
-    [
-        (0, create_read_handler(DAMAGED[0], INTACT[1])),
-        (5, create_read_handler(DAMAGED[0], INTACT[1])),
-        (3, create_read_handler(INTACT[0], DAMAGED[1])),
-        (3, refuse),
-    ],
-    ids=["unknown replicas", "unlisted replicas", "other damage", "unavailable replica"],
+    "other_handler",
+    [refuse, hang, create_read_handler(INTACT), create_read_handler(None, cluster_id=1)],
+    ids=["unavailable", "paused", "other data", "other cluster"],
 )
-async def test_damaged_entry_that_may_have_an_intact_copy_is_not_returned(
-    open_mock_store, monkeypatch, replica_count, last_handler
+async def test_absence_that_no_second_member_confirms_is_not_returned(
+    open_mock_store, other_handler
 ):
-    monkeypatch.setattr(Witness, "replica_count", replica_count)
-    handlers = [create_read_handler(DAMAGED[0], INTACT[1])] * 2
-    store, _ = await open_mock_store(*handlers, last_handler)
-    with pytest.raises(StoreUnavailableError, match="differs from its checksum"):
-        await store.transact(Transaction())
+    store, _ = await open_mock_store(create_read_handler(None), other_handler, refuse)
+    with pytest.raises(StoreUnavailableError):
+        await store.transact(READ)
+
+
+async def test_plain_commit_waits_for_no_confirmation_of_its_batch(open_mock_store):
+    async def hang_on_local_reads(request):
+        body = await request.json()
+        if "failure" not in body:
+            await hang(request)
+        return web.json_response(
+            {**SUCCESS, "responses": SUCCESS["responses"][:1] * len(body["success"])}
+        )
+
+    store, _ = await open_mock_store(*[hang_on_local_reads] * 3)
+    read = store.transact(READ)
+    for _ in range(2):
+        await store.transact(Transaction([(b"id", 0)], [(b"id", b"")], needs_confirmation=False))
+    assert not read.done()
+    with pytest.raises(StoreUnavailableError):
+        await read

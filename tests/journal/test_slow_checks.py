@@ -5,6 +5,7 @@ from functools import partial
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from hearthline.config import load_config
 from hearthline.replica import consistency, member, server
@@ -66,7 +67,6 @@ async def return_late(result, *_):
     return result
 
 
-@pytest.mark.parametrize("check_name", ["verify_checksums", "check_own_data"])
 @pytest.mark.parametrize(
     ("verdict", "expected"),
     [
@@ -76,18 +76,14 @@ async def return_late(result, *_):
         (Verdict.UNKNOWN, "did not become a voter in time"),
     ],
 )
-async def test_start_timeout_waits_for_a_verdict(
-    replica, monkeypatch, check_name, verdict, expected
-):
-    monkeypatch.setattr(DataCheck, check_name, staticmethod(partial(return_late, verdict)))
+async def test_start_timeout_waits_for_a_verdict(replica, monkeypatch, verdict, expected):
+    monkeypatch.setattr(DataCheck, "check_own_data", staticmethod(partial(return_late, verdict)))
     assert expected in await run_start(replica)
     assert replica.may_serve() == (verdict is Verdict.INTACT)
 
 
 async def test_start_timeout_waits_for_the_checks_of_a_snapshot(replica, monkeypatch):
-    Group.fetch_metrics.return_value = f"{member._SNAPSHOT_COUNT_METRIC} 1"
-    replica.prior_values = mock.Mock()
-    monkeypatch.setattr(member, "has_changed_value", partial(return_late, False))
+    replica.exchange.state = replace(replica.exchange.state, is_unconfirmed_copy=True)
     monkeypatch.setattr(DataCheck, "is_equal_to_all", staticmethod(partial(return_late, True)))
     assert "its data is intact" in await run_start(replica)
     assert not replica.exchange.state.is_unconfirmed_copy

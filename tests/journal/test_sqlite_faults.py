@@ -3,6 +3,7 @@
 import contextlib
 import os
 import random
+import re
 import shutil
 import sqlite3
 import subprocess
@@ -12,7 +13,9 @@ import pytest
 
 from hearthline.config import ConfigError
 from hearthline.replica.backups import back_up_sqlite, restore_sqlite
+from hearthline.store.checksums import UNVERIFIED_PREFIX
 from hearthline.store.interface import (
+    ABSENT,
     StoreFullError,
     StoreUnavailableError,
     Transaction,
@@ -24,6 +27,7 @@ from tests.support.sqlite_journal import QUOTA_BYTES, open_journal
 
 PAGE_BYTES = 4096
 ENTRIES = {b"key/%04d" % i: encode_value(b"%04d" % i * 200 + os.urandom(300)) for i in range(600)}
+LOST_VALUE = UNVERIFIED_PREFIX
 FULL_DISK_SCRIPT = """
 import asyncio, contextlib, itertools, os, pathlib, sys
 from hearthline.store.sqlite.store import SqliteStore
@@ -162,7 +166,7 @@ async def test_damaged_page_loses_only_its_own_values(path, is_index):
         if content[offset] == page_type and b"key/0300" in content[offset : offset + PAGE_BYTES]
     )
     page = content[start : start + PAGE_BYTES]
-    lost_values = {} if is_index else {key: b"" for key in ENTRIES if ENTRIES[key] in page}
+    lost_values = {} if is_index else {key: LOST_VALUE for key in ENTRIES if ENTRIES[key] in page}
     content[start : start + PAGE_BYTES] = bytes(PAGE_BYTES)
     path.write_bytes(content)
     async with open_journal(path) as store, open_journal(path) as other_store:
@@ -171,6 +175,39 @@ async def test_damaged_page_loses_only_its_own_values(path, is_index):
         assert await read_values(store) == {}
     with contextlib.closing(sqlite3.connect(path)) as connection:
         assert connection.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+
+
+@pytest.mark.parametrize("copy_index", range(3))
+@pytest.mark.parametrize("damage", ["key", "revision or row ID", "cell count"])
+@pytest.mark.parametrize("first_call", ["read", "claim", "delete"])
+async def test_damaged_copy_of_a_key_gives_no_wrong_result(path, copy_index, damage, first_call):
+    """The table and each index have one copy. SQLite reports none of this damage in a lookup."""
+    key, content = b"key/0300", bytearray(path.read_bytes())
+    leaf_offsets = [
+        match.start()
+        for match in re.finditer(key, content)
+        if content[match.start() // PAGE_BYTES * PAGE_BYTES] in (0x0A, 0x0D)
+    ]
+    offset = leaf_offsets[copy_index - len(leaf_offsets)]
+    page_start, expected = offset // PAGE_BYTES * PAGE_BYTES, dict(ENTRIES)
+    if damage != "cell count":
+        content[offset + (1 if damage == "key" else len(key))] ^= 1
+    else:
+        if content[page_start] == 0x0D:
+            page = content[page_start : page_start + PAGE_BYTES]
+            expected |= dict.fromkeys([each for each in ENTRIES if each in page][1:], LOST_VALUE)
+        content[page_start + 3 : page_start + 5] = b"\0\1"
+    path.write_bytes(content)
+    async with open_journal(path) as store:
+        if first_call == "claim":
+            claim = Transaction([(key, ABSENT)], [(key, b"second")])
+            assert not (await retry_transaction(store, claim)).is_applied
+        elif first_call == "delete":
+            await retry_transaction(store, Transaction(deletes=[key]))
+            del expected[key]
+        for entry in (await retry_transaction(store, Transaction(reads=[key]))).entries:
+            assert (await store.transact(Transaction([(key, entry.revision)]))).is_applied
+        assert await read_values(store) == expected
 
 
 def run_on_small_disk(tmp_path, python_source):

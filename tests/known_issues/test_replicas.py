@@ -9,13 +9,10 @@ from msgspec.structs import replace
 
 from hearthline.replica import rules
 from hearthline.replica.election_timeout import Sample
-from hearthline.store.interface import Transaction
 from hearthline.store.witness.messages import Phase
-from tests.support.journal import ReplicaGroup, corrupt_value, start_router_load
+from tests.support.journal import ReplicaGroup, start_router_load
 from tests.support.replica_damage import (
     roll_back_b,
-    start_lagging_group,  # noqa: F401
-    store_value,
     write_without_c,
 )
 from tests.support.replica_states import create_states, decide_action, list_timeouts_ms
@@ -48,43 +45,12 @@ async def test_disk_that_has_lost_its_last_moments_with_every_router_does_not_vo
 
 
 @pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="K90: a router that reaches one replica reads its damage, if no checksum covers that",
-)
-async def test_value_without_checksum_that_is_damaged_on_one_serving_replica_is_never_read(
-    running_group,
-):
-    group, load = running_group
-    value, path = await store_value(group, load, "b")
-    await load.close()
-    group.kill("c")  # No comparison can then replace the disk before the read.
-    corrupt_value(path, value)
-    load.resume(store := await group.open_store(names="b"))
-    result = await wait_for_result(lambda: store.transact(Transaction(reads=[b"key"])))
-    assert result.entries[0].value == value
-
-
-@pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="K28: a start waits up to 60 s for silent routers"
 )
 def test_bare_majority_with_one_router_starts_within_15_seconds():
     a, b, _ = create_states()
     b = replace(b, router_machines=frozenset("xyz"))
     assert isinstance(decide_action(a, [b], router_machines={"x"}, uptime_s=15), rules.Announce)
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="K282: a leader and its snapshot serve damage to a value that only the leader had",
-)
-async def test_copied_damage_to_a_later_value_without_checksum_is_not_served(start_lagging_group):
-    group, _, value, path = await start_lagging_group(has_checksum=False, does_c_have_value=False)
-    group.kill("a", "b")
-    corrupt_value(path, value)
-    group.start("a", "c")
-    assert await group.wait_for_vote_or_reason("c", "differ") is not Phase.VOTER
 
 
 @pytest.mark.xfail(

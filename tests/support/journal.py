@@ -285,12 +285,6 @@ class ReplicaGroup:
             )
         return {each.key: remove_checksum(each.key, each.value) for each in response.kvs}
 
-    async def put_without_checksum(self, key: bytes, value: bytes) -> None:
-        """Write as release 0.7.0 does, so that only a comparison of replicas shows damage."""
-        async with Group(self.config) as group:
-            endpoint, parameters = group.get_endpoint("a"), {"key": key, "value": value}
-            await wait_for_result(lambda: call_method(endpoint, b"kv/put", parameters, dict))
-
     async def open_store(
         self, quota_bytes: int = 1 << 30, router_id: str = "", names: Sequence[str] = ()
     ) -> Store:
@@ -309,12 +303,12 @@ class ReplicaGroup:
             shutil.rmtree(self.directory / name, ignore_errors=True)
 
 
-def corrupt_value(database_path: Path, value: bytes) -> None:
+def corrupt_value(database_path: Path, value: bytes, replacement: bytes = b"") -> None:
     """Overwrite every copy of `value` in place, which a running etcd sees too."""
     with database_path.open("r+b") as file:
         for match in re.finditer(re.escape(value), file.read()):
             file.seek(match.start())
-            file.write(bytes(len(value)))
+            file.write(replacement or bytes(len(value)))
 
 
 @contextlib.contextmanager
@@ -340,7 +334,7 @@ class WriteLoad:
 
     async def _write_keys(self) -> None:
         while True:
-            key, value = b"load/%09d" % next(self._key_numbers), os.urandom(200)
+            key, value = b"LOAD/%09d" % next(self._key_numbers), os.urandom(200)
             transaction = Transaction(
                 [(key, ABSENT)], [(key, value)], conflict_reads=[key], max_delay_s=self._max_delay_s
             )
@@ -359,7 +353,7 @@ class WriteLoad:
         """Wait until writes succeed, and return the acknowledged keys that are missing or wrong."""
         await self.wait_for_writes()
         expected = dict(self.acknowledged)
-        scan = Transaction(reads=[select_prefix(b"load/", limit=10**9)])
+        scan = Transaction(reads=[select_prefix(b"LOAD/", limit=10**9)])
         result = await wait_for_result(lambda: self.store.transact(scan))
         stored = {entry.key: entry.value for entry in result.entries}
         return [key for key, value in expected.items() if stored.get(key) != value]
@@ -368,7 +362,7 @@ class WriteLoad:
         """Return how many acknowledged writes each running replica lacks, if it lacks any."""
         expected, counts = dict(self.acknowledged), {}
         for name in group.processes:
-            stored = await group.read_replica(name, b"load/")
+            stored = await group.read_replica(name, b"LOAD/")
             if lost_count := len(expected.items() - stored.items()):
                 counts[name] = lost_count
         return counts

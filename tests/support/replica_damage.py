@@ -3,14 +3,20 @@
 import asyncio
 import contextlib
 import os
+import re
+import signal
+import struct
 import sys
 
 import pytest
 
+from hearthline.store.checksums import add_checksum
 from hearthline.store.interface import StoreUnavailableError, Transaction
 from tests.support.journal import (
+    BLOCK_BYTES,
     WITNESS_DELAY_S,
     ReplicaGroup,
+    corrupt_value,
     start_router_load,
 )
 from tests.support.waiting import wait_for_result
@@ -43,18 +49,47 @@ async def wait_for_durable_index(group, name):
     await asyncio.sleep(WITNESS_DELAY_S)
 
 
-async def store_value(group, load, name, has_checksum=False):
-    """Return a random value of `b"key"`, and the database of replica `name` that now holds it."""
-    # A store would split a value whose first byte is a format version.
-    value, path = b"v" + os.urandom(31), group.directory / name / "etcd/member/snap/db"
-    if has_checksum:
-        await wait_for_result(lambda: load.store.transact(Transaction(puts=[(b"key", value)])))
-    else:
-        await group.put_without_checksum(b"key", value)
+async def store_value(group, load, name):
+    """Return a random value of `b"KEY"`, and the database of replica `name` that now holds it."""
+    value, path = os.urandom(32), group.directory / name / "etcd/member/snap/db"
+    await wait_for_result(lambda: load.store.transact(Transaction(puts=[(b"KEY", value)])))
     await load.wait_for_writes(100)  # Later commits then leave its page alone.
     await wait_for_result(lambda: value in path.read_bytes())
     await asyncio.sleep(WITNESS_DELAY_S)
     return value, path
+
+
+def forge_value(database_path, value):
+    """Replace `value` and its checksum, so that only a comparison of replicas shows the damage."""
+    corrupt_value(database_path, add_checksum(b"KEY", value), add_checksum(b"KEY", value[::-1]))
+
+
+def corrupt_revision(database_path, value):
+    """Flip a bit of the revision that etcd stores with `value`, which a running etcd sees too."""
+    varint = rb"[\x80-\xff]*[\0-\x7f]"
+    pattern = rb"KEY\x10%b\x18(%b)\x20\x01\x2a.%b" % (varint, varint, re.escape(value))
+    with database_path.open("r+b") as file:
+        matches = list(re.finditer(pattern, file.read(), re.DOTALL))
+        assert matches
+        for match in matches:
+            file.seek(match.start(1))
+            file.write(bytes([match[1][0] ^ 1]))
+
+
+def remove_entry(database_path, value):
+    """Lower the entry count of the page that has `value`, so that it ends before that entry."""
+    with database_path.open("r+b") as file:
+        for match in re.finditer(re.escape(value), content := file.read()):
+            page_start, index = match.start() // BLOCK_BYTES * BLOCK_BYTES, 0
+            while struct.unpack_from("<Q", content, page_start) != (page_start // BLOCK_BYTES,):
+                page_start -= BLOCK_BYTES  # The value is on an overflow page.
+            while True:
+                offset = page_start + 16 * (index + 1)
+                if offset + sum(struct.unpack_from("<4x3I", content, offset)) > match.start():
+                    break
+                index += 1
+            file.seek(page_start + 10)
+            file.write(index.to_bytes(2, "little"))
 
 
 @pytest.fixture
@@ -64,7 +99,12 @@ async def start_lagging_group(tmp_path):
     def list_snapshots():
         return set((tmp_path / "a/etcd/member/snap").glob("*.snap"))
 
-    async def start(has_checksum, does_c_have_value=True):
+    async def start(does_c_have_value=True, stop_signal=signal.SIGKILL):
+        def stop_c():
+            if stop_signal == signal.SIGKILL:
+                group.kill("c")
+            group.send_signal("c", stop_signal)
+
         group = stack.enter_context(contextlib.closing(ReplicaGroup(tmp_path, 3)))
         group.commands["a"] = NO_PERIODIC_CHECKS_COMMAND
         group.wrap_etcd("a", 'set -- "$@" --snapshot-count=50')
@@ -72,14 +112,14 @@ async def start_lagging_group(tmp_path):
         load = await start_router_load(group, max_delay_s=0)
         stack.push_async_callback(load.close)
         if not does_c_have_value:
-            group.kill("c")
-        value, path = await store_value(group, load, "a", has_checksum)
+            stop_c()
+        value, path = await store_value(group, load, "a")
         if does_c_have_value:
-            await group.read_replica("c", b"key")
+            await group.read_replica("c", b"KEY")
             await wait_for_result(
                 lambda: value in (tmp_path / "c/etcd/member/snap/db").read_bytes()
             )
-            group.kill("c")
+            stop_c()
         await load.wait_for_writes(100)
         for _ in range(3):  # The first can be for an old index, and the last not yet in the log.
             previous_paths = list_snapshots()

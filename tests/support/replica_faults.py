@@ -113,7 +113,7 @@ class ReplicaFaultInjector:
             self.log_action(f"zero block {block_index} of the log:", [name])
             self._group.zero_log_block(name, block_index)
         else:
-            key = b"load/%09d" % self._rng.randrange(40)
+            key = b"LOAD/%09d" % self._rng.randrange(40)
             self.log_action(f"zero {key.decode()} in the database:", [name])
             corrupt_value(disk.etcd_directory / "member/snap/db", key)
         self.lost_disks.append(name)

@@ -23,7 +23,6 @@ from hearthline.protocol.pki.credentials import AUTHORITY_FILE
 from hearthline.protocol.pki.trust import TRUST_FILE, TrustList
 from hearthline.replica.config import SupervisorConfig
 from hearthline.replica.disk import ReplicaDisk
-from hearthline.replica.snapshots import DATABASE_PATH
 from hearthline.router.config import RouterConfig
 
 _READY_TIMEOUT_S = 300.0
@@ -199,7 +198,7 @@ class Installer:
         config = load_config(self.config_directory / _JOURNAL_FILE, SupervisorConfig)
         disk = ReplicaDisk(self.resolve_path(config.data_directory))
         try:
-            return (disk.etcd_directory / DATABASE_PATH).stat().st_size
+            return disk.database_path.stat().st_size
         except OSError:
             return 0
 

@@ -13,11 +13,13 @@ from hearthline.config import ConfigError
 from hearthline.protocol.files import sync_directory
 from hearthline.replica.config import SupervisorConfig
 from hearthline.replica.data_check import DataCheck
+from hearthline.replica.database_scan import scan_file
 from hearthline.replica.group import Group
-from hearthline.replica.programs import find_tool, format_client_flags, run_program
+from hearthline.replica.programs import find_tool
 from hearthline.replica.restore_marker import encode_restore_marker
+from hearthline.replica.snapshots import save_snapshot
 from hearthline.store import keys
-from hearthline.store.checksums import remove_valid_trailer
+from hearthline.store.checksums import remove_checksum
 from hearthline.store.interface import StoreUnavailableError, select_prefix
 from hearthline.store.sqlite.file import replace_journal
 from hearthline.store.values import CorruptValueError, decode_value
@@ -30,27 +32,23 @@ _READ_BYTES = 1 << 20
 
 async def back_up_etcd(config: SupervisorConfig, output_path: Path) -> None:
     """Save a snapshot with every write that was acknowledged before this call."""
-    etcdctl = find_tool("etcdctl", config.etcd_command)
+    find_tool("etcdctl", config.etcd_command)
+    all_names, errors = [replica.name for replica in config.replicas], []
     async with Group(config) as group:
-        statuses = await group.probe_members(replica.name for replica in config.replicas)
-        if not statuses:
+        if not (statuses := await group.probe_members(all_names)):
             raise ConfigError("the journal has no leader, so no replica is known to be current")
-        names = sorted(statuses, key=lambda name: (statuses[name].is_leader, name != config.name))
-        url = group.get_endpoint(await _choose_intact_source(config, group, names)).url
-    with _create_atomically(output_path) as path:
-        flags = format_client_flags(url, config.credentials_directory)
-        await run_program(etcdctl, *flags, "snapshot", "save", str(path))
-
-
-async def _choose_intact_source(config: SupervisorConfig, group: Group, names: list[str]) -> str:
-    errors = []
-    for name in names:
-        try:
-            await DataCheck(config, group).check_source(name, (r.name for r in config.replicas))
-        except StoreUnavailableError as error:
-            errors.append(str(error))
-        else:
-            return name
+        for name in sorted(
+            statuses, key=lambda name: (statuses[name].is_leader, name != config.name)
+        ):
+            try:
+                await DataCheck(config, group).check_source(name, all_names)
+                with _create_atomically(output_path) as path:
+                    await save_snapshot(config, group.get_endpoint(name).url, path)
+                    if damage := await scan_file(path):
+                        raise StoreUnavailableError(f"the database of {name} is refused: {damage}")
+                return
+            except StoreUnavailableError as error:
+                errors.append(str(error))
     raise ConfigError("; ".join(errors))
 
 
@@ -107,7 +105,7 @@ def _verify_backup(path: Path) -> None:
             return
         for key, value in backup.execute("SELECT key, value FROM entries"):
             try:
-                if not key.startswith(keys.CORRUPT) and remove_valid_trailer(key, value) is None:
+                if not key.startswith(keys.CORRUPT) and remove_checksum(key, value) is None:
                     decode_value(value, object)
             except (CorruptValueError, TypeError, AttributeError) as error:
                 raise sqlite3.DatabaseError(f"key {key!r} of table entries: {error}") from error

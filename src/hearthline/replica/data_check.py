@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 import msgspec
 
 from hearthline.config import ConfigError
-from hearthline.replica import checksum_scan, membership
+from hearthline.replica import database_scan, membership
 from hearthline.replica.config import SupervisorConfig
 from hearthline.replica.consistency import Digest, fetch_digest, wait_while_responsive
 from hearthline.replica.group import REQUEST_TIMEOUT_S, Group
@@ -30,7 +30,7 @@ class Verdict(enum.Enum):
     INTACT = enum.auto()
     """A majority of the replicas, or of the voters, has the same data."""
     DAMAGED = enum.auto()
-    """An entry differs from its checksum, or a majority of the replicas agree on other data."""
+    """A scan has found damage, or a majority of the replicas agree on other data."""
     DISPUTED = enum.auto()
     """Some replica has other data, and no majority has the same."""
     UNKNOWN = enum.auto()
@@ -47,21 +47,21 @@ class DataCheck:
         self._config, self._group, self._get_reports = config, group, get_reports
         self._get_write_timeout_s = get_write_timeout_s
 
-    async def verify_checksums(self) -> Verdict:
+    async def scan_own_data(self) -> Verdict:
         """Damage that every voter shares has no intact copy, so it counts against none of them."""
         own_name = self._config.name
         endpoint = self._group.get_endpoint(own_name)
         try:
-            if not (entries := await checksum_scan.find_damaged_entries(endpoint)):
+            if not (damage := await database_scan.scan_member(self._config, endpoint)):
                 return Verdict.INTACT
             for name in () if await self._is_sole_voter() else self._list_other_names():
                 if not await self._compare_pair_with_retry(own_name, name):
                     return Verdict.DAMAGED
-            await checksum_scan.invalidate_entries(endpoint, entries)
+            await database_scan.repair_damage(endpoint, damage)
         except StoreFullError:
             return Verdict.INTACT  # Only a router clears a space alarm, so the member must serve.
         except StoreUnavailableError as error:
-            _logger.warning("cannot verify the checksums", extra={"error": str(error)})
+            _logger.warning("cannot scan the database", extra={"error": str(error)})
         return Verdict.UNKNOWN
 
     async def check_own_data(self) -> Verdict:
@@ -72,8 +72,8 @@ class DataCheck:
     async def check_source(self, source_name: str, other_names: Iterable[str]) -> None:
         """Raise `StoreUnavailableError` unless the data of `source_name` may be copied.
 
-        That needs equal data on a majority, if any of the replicas `other_names` serves, and
-        otherwise valid checksums.
+        That needs equal data on a majority, if any of the replicas `other_names` serves. Whoever
+        receives the copy also scans it.
         """
         results, candidate_names = {}, set(other_names) - {source_name}
         if serving_names := await self._group.probe_members(candidate_names):
@@ -87,8 +87,6 @@ class DataCheck:
             raise StoreUnavailableError(f"the data of {source_name} and of {names} differ")
         if results:
             raise StoreUnavailableError(f"cannot compare the data of {source_name} with another's")
-        if await checksum_scan.find_damaged_entries(self._group.get_endpoint(source_name)):
-            raise StoreUnavailableError(f"the data of {source_name} differ from their checksums")
 
     async def is_majority_behind(self, cluster_id: int, revision: int) -> bool:
         """Return whether a majority is below `revision` after a commit, given that this one is."""
@@ -137,24 +135,21 @@ class DataCheck:
             while len(differing_names) >= majority:
                 name, *differing_names = differing_names
                 names = [name, *[n for n in differing_names if await self._compare_pair(name, n)]]
-                if len(names) >= majority and await self._is_authoritative(names):
+                if len(names) >= majority and self._is_authoritative(names):
                     return Verdict.DAMAGED
         except StoreUnavailableError:
             return Verdict.UNKNOWN
         return Verdict.DISPUTED
 
-    async def _is_authoritative(self, names: Sequence[str]) -> bool:
+    def _is_authoritative(self, names: Sequence[str]) -> bool:
         """Return whether the equal data of the replicas `names` may replace this replica's.
 
         A copy shares the damage of its source, so two of them must be independent.
         """
         reports = self._get_reports()
         present = [reports[name] for name in names if name in reports]
-        serving_names = [each.name for each in present if each.is_voter]
-        if sum(not each.is_unconfirmed_copy for each in present) < 2 or not serving_names:
-            return False
-        endpoint = self._group.get_endpoint(serving_names[0])
-        return not await checksum_scan.find_damaged_entries(endpoint)
+        independent_count = sum(not each.is_unconfirmed_copy for each in present)
+        return independent_count >= 2 and any(each.is_voter for each in present)
 
     def _list_other_names(self) -> list[str]:
         """In random order, except that those which are likely to respond come first."""

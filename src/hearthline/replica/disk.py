@@ -1,4 +1,4 @@
-"""A replica's data directory. Only etcd's own programs read or write inside its subdirectories.
+"""A replica's data directory. Only etcd's own programs change the files of a database.
 
 state.db    the `ReplicaState`
 etcd/       etcd's data
@@ -33,6 +33,8 @@ class ReplicaDisk:
     def __init__(self, data_directory: Path) -> None:
         self._data_directory = data_directory
         self.etcd_directory = data_directory / "etcd"
+        self.database_path = self.etcd_directory / "member/snap/db"
+        """etcd's guide to disaster recovery names this file as an input for a restore."""
         self.restore_directory = data_directory / "restore"
         self.scratch_directory = data_directory / "scratch"
         self.peer_tls_directory = data_directory / "peer-tls"

@@ -128,9 +128,12 @@ class Group:
             for task in tasks:
                 task.cancel()
 
-    async def find_leader(self) -> tuple[str, MemberStatus] | None:
-        """Return the name and status of the member that leads, and has just committed a write."""
-        names = set(self._endpoints)
+    async def find_leader(self, names: Iterable[str] = ()) -> tuple[str, MemberStatus] | None:
+        """Return the name and status of the member that leads, and has just committed a write.
+
+        Only the replicas `names` are asked, if any are given.
+        """
+        names = set(names or self._endpoints)
         while statuses := await self.probe_members(names):
             for name, status in statuses.items():
                 if status.is_leader:

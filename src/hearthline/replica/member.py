@@ -5,13 +5,14 @@ import contextlib
 import dataclasses
 import logging
 import math
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Callable, Sequence
+from pathlib import Path
 
 from msgspec.structs import replace
 
 from hearthline.replica import election_timeout, membership, rules
-from hearthline.replica.checksum_scan import CHECKSUM_MISMATCH_REASON, has_changed_value
 from hearthline.replica.data_check import DataCheck, Verdict
+from hearthline.replica.database_scan import DAMAGE_REASON, scan_file
 from hearthline.replica.disk_monitor import parse_metrics
 from hearthline.replica.durable_index import DurableIndexTracker
 from hearthline.replica.etcd_process import (
@@ -26,6 +27,7 @@ from hearthline.replica.etcd_process import (
 from hearthline.replica.group import REQUEST_TIMEOUT_S
 from hearthline.replica.replica import Replica
 from hearthline.replica.revocations import Revocations
+from hearthline.replica.snapshot_gate import SnapshotGate, open_snapshot_gate
 from hearthline.replica.state import PeerEpoch
 from hearthline.runtime import Runtime
 from hearthline.store.etcd.codec import Header
@@ -52,15 +54,13 @@ _DATA_CHECK_INTERVAL_FACTOR = 100
 """The least mean time between two comparisons, as a multiple of their duration."""
 _DISPUTE_INTERVAL_S = 1.0
 _DISPUTE_REASON = "its data differ from another replica's, and no independent majority agrees yet"
-_CHANGED_VALUE_REASON = "the values in the leader's snapshot differ from those that it had stored"
+_DIFFERENCE_REASON = "its data differ from the majority's"
 _BARRIER_INTERVAL_S = 0.15
 _ELECTION_CHECK_INTERVAL_S = 1.0
 _FIRST_ELECTION_TIMEOUT_S = 10.0
 _MEMBERSHIP_INTERVAL_S = 2.0
 _POLL_INTERVAL_S = 0.05
 _START_CHECK_INTERVAL_S = 1.0
-_SNAPSHOT_COUNT_METRIC = "etcd_snap_db_fsync_duration_seconds_count"
-"""Rises when etcd has received a database from the leader, before it installs it."""
 
 
 class MemberRunner:
@@ -78,8 +78,9 @@ class MemberRunner:
         self._start_timeout_s = START_TIMEOUT_S
         self._start_elapsed_s = 0.0
         self._check_lock = asyncio.Lock()
-        """Held during each scan or comparison of a start. Their requests have own timeouts."""
-        self._snapshot_count = 0.0
+        """Held during each check of a start or a snapshot. Their requests have own timeouts."""
+        self._snapshot_count = 0
+        """How many of a leader's databases etcd has been allowed to install."""
         self._election_timeout_ms = replica.config.election_timeout_ms
 
     @property
@@ -111,21 +112,25 @@ class MemberRunner:
         override_flags = {**overrides.flags, "election-timeout": self._election_timeout_ms}
         overrides = dataclasses.replace(overrides, flags=override_flags)
         replica.set_phase(Phase.LEARNER if state.is_learner else Phase.STARTING, "")
-        async with (
-            run_etcd(replica.config, replica.disk, state, flags, overrides) as process,
-            run_watchdog(process.pid) as report_tick,
-        ):
+        async with contextlib.AsyncExitStack() as stack:
+            gate = stack.enter_context(open_snapshot_gate(replica.disk.database_path))
+            process = await stack.enter_async_context(
+                run_etcd(replica.config, replica.disk, state, flags, overrides)
+            )
+            gate.attach_process(process.pid)
+            report_tick = await stack.enter_async_context(run_watchdog(process.pid))
             replica.etcd_pid = process.pid
             spawn_task = self._runtime.spawn_task
             spawn_task(replica.disk_monitor.run(self._exchange.get_reports))
             checks = [
                 spawn_task(_wait_for_exit(process)),
-                spawn_task(self._add_ticks(report_tick)),
+                spawn_task(self._add_ticks(gate, report_tick)),
                 spawn_task(self._apply_rules(state.epoch)),
                 spawn_task(self._detect_failed_start()),
                 spawn_task(self._follow_metrics()),
                 spawn_task(self._adapt_election_timeout()),
-                spawn_task(self._answer_scan_requests()),
+                spawn_task(self._check_received_databases(gate, report_tick)),
+                spawn_task(self._scan_after_refusals()),
             ]
             if replica.is_private:
                 checks.append(spawn_task(self._check_data_once()))
@@ -133,7 +138,6 @@ class MemberRunner:
             else:
                 checks.append(spawn_task(self._follow_status()))
                 checks.append(spawn_task(self._check_data_periodically()))
-                checks.append(spawn_task(self._request_scans_after_copies()))
                 checks.append(spawn_task(self._remove_unlisted_voters()))
             if replica.revocations:
                 checks.append(spawn_task(self._wait_for_revocation(replica.revocations)))
@@ -143,17 +147,18 @@ class MemberRunner:
                 return process.returncode
             finally:
                 replica.etcd_pid = replica.etcd_status = None
-                replica.etcd_responded_at = replica.log_start_index = math.inf
+                replica.etcd_responded_at = math.inf
                 replica.ready_at = self._runtime.get_time()
                 await self._runtime.cancel_tasks()
 
-    async def _add_ticks(self, report_tick: Callable[[], None]) -> str:
+    async def _add_ticks(self, gate: SnapshotGate, report_tick: Callable[[], None]) -> str:
         while True:
             next_tick_at = self._runtime.get_time() + TICK_INTERVAL_S
             self._exchange.state = self._exchange.state.add_tick()
             try:
                 await self._exchange.save_state()
-                report_tick()
+                if not gate.is_closed():  # The watchdog resumes etcd after a late tick.
+                    report_tick()
             except OSError as error:
                 return f"stopped etcd, because its history cannot be recorded: {error}"
             await asyncio.sleep(next_tick_at - self._runtime.get_time())
@@ -195,16 +200,14 @@ class MemberRunner:
             await asyncio.sleep(_BARRIER_INTERVAL_S)
 
     async def _follow_metrics(self) -> str:
-        """Record `durable_index`, and that the database has become a copy of the leader's."""
+        """Record `durable_index`."""
         replica, tracker = self._replica, DurableIndexTracker()
-        self._snapshot_count = 0
         while True:
             if text := await replica.group.fetch_metrics(replica.config.name):
                 replica.etcd_responded_at = self._runtime.get_time()
             tracker.add_metrics(text)
             index = max(self._exchange.state.durable_index, tracker.durable_index)
             self._exchange.state = replace(self._exchange.state, durable_index=index)
-            self._record_snapshots(text)
             await asyncio.sleep(_BARRIER_INTERVAL_S)
 
     async def _adapt_election_timeout(self) -> str:
@@ -247,18 +250,10 @@ class MemberRunner:
             1000 * max(sorted(filter(None, durations_s))[:majority], default=0),
         )
 
-    def _record_snapshots(self, metrics_text: str) -> None:
-        (snapshot_count,) = parse_metrics(metrics_text, _SNAPSHOT_COUNT_METRIC) or [0]
-        if snapshot_count > self._snapshot_count:
-            self._snapshot_count, self._replica.log_start_index = snapshot_count, math.inf
-            self._exchange.state = replace(self._exchange.state, is_unconfirmed_copy=True)
-
     def _record_status(self, status: MemberStatus) -> None:
         self._replica.etcd_responded_at = self._runtime.get_time()
         self._replica.etcd_status, position = status, (status.raft_term, status.raft_index)
         self._exchange.state = replace(self._exchange.state, position=position)
-        if not self._snapshot_count:  # The status does not show when a snapshot is installed.
-            self._replica.log_start_index = min(self._replica.log_start_index, status.raft_index)
 
     async def _wait_for_commit(self) -> MemberStatus:
         """Return etcd's status once it is a voter, and a write has committed through it."""
@@ -294,17 +289,14 @@ class MemberRunner:
         replica.is_revision_checked, replica.needs_revision_check = not regression, bool(regression)
         if replica.may_serve():
             return "restarting etcd at its client address, because no commit is missing"
-        if await self._has_snapshot_changed_value():
-            return self._mark_data_damaged(_CHANGED_VALUE_REASON)
-        for check, activity, damage_reason in self._list_data_checks():
-            replica.set_phase(Phase.STARTING, activity)
-            while (verdict := await self._run_start_check(check)) is not Verdict.INTACT:
-                if verdict is Verdict.DAMAGED:
-                    return self._mark_data_damaged(damage_reason)
-                if verdict is Verdict.DISPUTED:
-                    replica.set_phase(Phase.STARTING, _DISPUTE_REASON)
-                    await asyncio.sleep(_DISPUTE_INTERVAL_S)
-                await asyncio.sleep(_POLL_INTERVAL_S)
+        replica.set_phase(Phase.STARTING, "comparing its data with another replica's")
+        while (verdict := await self._compare_at_start()) is not Verdict.INTACT:
+            if verdict is Verdict.DAMAGED:
+                return self._mark_data_damaged(_DIFFERENCE_REASON)
+            if verdict is Verdict.DISPUTED:
+                replica.set_phase(Phase.STARTING, _DISPUTE_REASON)
+                await asyncio.sleep(_DISPUTE_INTERVAL_S)
+            await asyncio.sleep(_POLL_INTERVAL_S)
         if regression:  # Its database is not the cause, because the majority's is equal.
             return await self._mark_regressed(regression)
         async with self._check_lock:
@@ -313,9 +305,10 @@ class MemberRunner:
         replica.is_data_checked = True
         return "restarting etcd at its client address, because its data is intact"
 
-    async def _run_start_check(self, check: Callable[[], Awaitable[Verdict]]) -> Verdict:
+    async def _compare_at_start(self) -> Verdict:
         async with self._check_lock:
-            if (verdict := await check()) in (Verdict.INTACT, Verdict.DAMAGED):
+            verdict = await self._data_check.check_own_data()
+            if verdict in (Verdict.INTACT, Verdict.DAMAGED):
                 self._start_elapsed_s = 0.0
             return verdict
 
@@ -328,23 +321,6 @@ class MemberRunner:
                 timeout_s = self._replica.compute_write_timeout_s()
                 header = await commit_barrier(self._endpoint, timeout_s)
                 return header, router_revisions.get(header.cluster_id, 0)
-
-    async def _has_snapshot_changed_value(self) -> bool:
-        replica = self._replica
-        while replica.prior_values:
-            if text := await replica.group.fetch_metrics(replica.config.name):
-                self._record_snapshots(text)
-                with contextlib.suppress(StoreUnavailableError):
-                    async with self._check_lock:
-                        if self._exchange.state.is_unconfirmed_copy and await has_changed_value(
-                            self._endpoint, replica.prior_values
-                        ):
-                            return True
-                        self._start_elapsed_s = 0.0
-                    replica.prior_values = None
-                    break
-            await asyncio.sleep(_POLL_INTERVAL_S)
-        return False
 
     async def _mark_regressed(self, regression: str) -> str:
         _logger.error("the journal has lost commits", extra={"error": regression})
@@ -360,7 +336,10 @@ class MemberRunner:
             await self._confirm_copy()
             await asyncio.sleep(self._runtime.add_jitter(interval_s))
             duration_s = 0.0
-            for check, _, damage_reason in self._list_data_checks():
+            for check, damage_reason in (
+                (self._data_check.scan_own_data, DAMAGE_REASON),
+                (self._data_check.check_own_data, _DIFFERENCE_REASON),
+            ):
                 started_at = self._runtime.get_time()
                 if (verdict := await check()) is Verdict.DAMAGED:
                     return self._mark_data_damaged(damage_reason)
@@ -368,49 +347,62 @@ class MemberRunner:
                     duration_s += self._runtime.get_time() - started_at
             interval_s = max(DATA_CHECK_INTERVAL_S, _DATA_CHECK_INTERVAL_FACTOR * duration_s)
 
-    async def _answer_scan_requests(self) -> str:
-        replica = self._replica
+    async def _check_received_databases(
+        self, gate: SnapshotGate, report_tick: Callable[[], None]
+    ) -> str:
+        """Let etcd install only a database that has passed the checks of a rejoin's source."""
+        replica, accepted_inode = self._replica, 0
         while True:
-            request_count = replica.scan_request_count
-            if replica.etcd_status and request_count > replica.answered_scan_request_count:
-                if await self._data_check.verify_checksums() is Verdict.DAMAGED:
-                    return self._mark_data_damaged(CHECKSUM_MISMATCH_REASON)
-                replica.answered_scan_request_count = request_count
-            await asyncio.sleep(_POLL_INTERVAL_S)
+            for path in await gate.wait_for_files():
+                is_installed = path == replica.disk.database_path
+                try:
+                    if not (is_installed and path.stat().st_ino == accepted_inode):
+                        async with self._check_lock:
+                            await self._accept_database(path, is_installed)
+                            self._start_elapsed_s = 0.0
+                    accepted_inode = 0 if is_installed else path.stat().st_ino
+                except (OSError, StoreUnavailableError) as error:
+                    replica.refused_snapshot_count += 1
+                    replica.require_scan()
+                    return f"refused the leader's database: {error}"
+            with contextlib.suppress(OSError):  # `_add_ticks` reports that.
+                report_tick()
+            gate.resume_process()
 
-    async def _request_scans_after_copies(self) -> str:
-        """Damage can arrive in a snapshot, or have reached a stale replica from this one."""
-        replica, snapshot_count = self._replica, 0.0
-        is_stale_by_name: dict[str, bool] = {}
+    async def _accept_database(self, path: Path, is_installed: bool) -> None:
+        """Raise `StoreUnavailableError` if the file is damaged, or its source is disputed."""
+        replica, exchange = self._replica, self._exchange
+        if damage := await scan_file(path):
+            raise StoreUnavailableError(str(damage))
+        if is_installed:
+            return
+        names = [each.name for each in replica.config.other_replicas]
+        # A rejoin has just compared its source.
+        if not exchange.state.is_learner and (leader := await replica.group.find_leader(names)):
+            await self._data_check.check_source(leader[0], names)
+        self._snapshot_count += 1
+        exchange.state = replace(exchange.state, is_unconfirmed_copy=True)
+        await exchange.save_state()
+
+    async def _scan_after_refusals(self) -> str:
+        """Another replica has refused a database, which may be this one's, or differ from it."""
+        replica, reports = self._replica, self._exchange.get_reports()
+        counts = {name: report.refused_snapshot_count for name, report in reports.items()}
         while True:
-            # etcd counts a snapshot before it installs it, and applies a write only afterwards.
-            count = self._snapshot_count
-            if count > snapshot_count and await replica.group.probe_member(replica.config.name):
-                snapshot_count = count
-                replica.scan_request_count += 1
-            for name, report in self._exchange.get_reports().items():
-                replica.scan_request_count += report.is_stale and not is_stale_by_name.get(name)
-                is_stale_by_name[name] = report.is_stale
             await asyncio.sleep(TICK_INTERVAL_S)
-
-    def _list_data_checks(self) -> list[tuple[Callable[[], Awaitable[Verdict]], str, str]]:
-        """Return each check, its description for `status`, and the reason if it finds damage."""
-        return [
-            (
-                self._data_check.verify_checksums,
-                "verifying its checksums",
-                CHECKSUM_MISMATCH_REASON,
-            ),
-            (
-                self._data_check.check_own_data,
-                "comparing its data with another replica's",
-                "its data differ from the majority's",
-            ),
-        ]
+            previous_counts, reports = counts, self._exchange.get_reports()
+            counts = counts | {name: each.refused_snapshot_count for name, each in reports.items()}
+            if all(count in (0, previous_counts.get(name)) for name, count in counts.items()):
+                continue
+            if replica.etcd_status:
+                if await self._data_check.scan_own_data() is Verdict.DAMAGED:
+                    return self._mark_data_damaged(DAMAGE_REASON)
+            elif not self._exchange.state.is_learner:  # etcd serves no copy before a commit.
+                replica.require_scan()
+                return "restarting etcd to scan its database, after another replica refused one"
 
     async def _confirm_copy(self) -> None:
         """A copy that equals every other database is as good a witness as its source."""
-        self._record_snapshots(await self._replica.group.fetch_metrics(self._replica.config.name))
         snapshot_count = self._snapshot_count
         if (
             self._exchange.state.is_unconfirmed_copy

@@ -13,7 +13,6 @@ from hearthline.replica.disk_monitor import DiskMonitor
 from hearthline.replica.exchange import StateExchange
 from hearthline.replica.group import REQUEST_TIMEOUT_S, Group
 from hearthline.replica.leadership import is_disk_slow
-from hearthline.replica.prior_values import PriorValues
 from hearthline.replica.revocations import Revocations
 from hearthline.replica.rules import WITNESS_TIMEOUT_S, LogCheck, View, list_gated_names
 from hearthline.replica.state import PeerReport, ReplicaState
@@ -61,11 +60,7 @@ class Replica:
         """Whether this process has found the database equal to another replica's."""
         self.needs_revision_check = False
         """Whether etcd must run out of the routers' reach, even if `is_data_checked`."""
-        self.prior_values: PriorValues | None = None
-        """From a start without a leader, until they are compared with the member's."""
-        self.log_start_index = math.inf
-        """The running etcd had each entry after this index in its log, when that was committed."""
-        self.scan_request_count = self.answered_scan_request_count = 0
+        self.refused_snapshot_count = 0
         self.is_private = False
         self.is_revision_checked = False
         self.is_recovering = False
@@ -91,6 +86,10 @@ class Replica:
 
     def may_serve(self) -> bool:
         return self.is_data_checked and not self.needs_revision_check
+
+    def require_scan(self) -> None:
+        """Make the next start of etcd repeat every check of its log and its database."""
+        self.is_data_checked, self.log_check = False, LogCheck.PENDING
 
     def is_voting(self) -> bool:
         idle_s = asyncio.get_running_loop().time() - self.committed_at
@@ -173,4 +172,5 @@ class Replica:
             is_etcd_running=bool(self.etcd_pid),
             is_revision_checked=self.is_revision_checked,
             write_duration_s=self.exchange.get_write_duration_s(),
+            refused_snapshot_count=self.refused_snapshot_count,
         )

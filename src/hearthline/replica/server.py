@@ -19,7 +19,6 @@ from hearthline.replica.disk import ReplicaDisk
 from hearthline.replica.group import SNAPSHOT_CONTENT_TYPE, Group
 from hearthline.replica.programs import check_etcd_version, find_tool
 from hearthline.replica.replica import Replica
-from hearthline.replica.scan_requests import SCAN_PATH, wait_for_own_scan
 from hearthline.replica.state import PeerEpoch, PeerReport
 from hearthline.replica.supervisor import Supervisor
 from hearthline.store.interface import StoreUnavailableError
@@ -79,7 +78,6 @@ class _Endpoints:
             web.post("/exchange", self._exchange_reports),
             web.post(WITNESS_PATH, self._exchange_histories),
             web.post("/digest", self._send_digest),
-            web.post(f"/{SCAN_PATH}", self._run_scan),
             web.post("/bootstrap", self._run_bootstrap),
             web.post("/force-recovery", self._run_forced_recovery),
             web.post("/restore", self._run_restore),
@@ -126,15 +124,9 @@ class _Endpoints:
 
     async def _send_digest(self, request: web.Request) -> web.Response:
         revision, config = msgspec.json.decode(await request.read(), type=int), self._replica.config
-        if revision and self._replica.prior_values:  # Its hash could confirm a damaged leader's.
-            raise StoreUnavailableError("the database is not verified yet")
         timeout_s = self._replica.compute_write_timeout_s()
         digest = await fetch_digest(config, self._replica.group, config.name, revision, timeout_s)
         return _create_response(digest)
-
-    async def _run_scan(self, request: web.Request) -> web.Response:
-        await wait_for_own_scan(self._replica, msgspec.json.decode(await request.read(), type=int))
-        return web.Response()
 
     async def _run_bootstrap(self, request: web.Request) -> web.Response:
         await self._supervisor.bootstrap(msgspec.json.decode(await request.read(), type=PeerEpoch))

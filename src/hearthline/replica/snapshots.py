@@ -1,4 +1,4 @@
-"""Builds the data of a new etcd cluster from a backup, or from this replica's own database."""
+"""Saves a member's database, and builds the data of a new etcd cluster from one."""
 
 import secrets
 from pathlib import Path
@@ -9,19 +9,28 @@ from hearthline.config import ConfigError
 from hearthline.replica.config import SupervisorConfig
 from hearthline.replica.disk import ReplicaDisk
 from hearthline.replica.etcd_process import format_peer_url
-from hearthline.replica.programs import check_etcd_version, find_tool, run_program
-
-DATABASE_PATH = "member/snap/db"
-"""etcd's guide to disaster recovery names this file as an input for a restore."""
+from hearthline.replica.programs import (
+    check_etcd_version,
+    find_tool,
+    format_client_flags,
+    run_program,
+)
 
 
 class _SnapshotStatus(msgspec.Struct):
     revision: int = 0
 
 
+async def save_snapshot(config: SupervisorConfig, url: str, output_path: Path) -> None:
+    """Write a consistent copy of the database of the member at `url`, or raise `ConfigError`."""
+    etcdctl = find_tool("etcdctl", config.etcd_command)
+    flags = format_client_flags(url, config.credentials_directory)
+    await run_program(etcdctl, *flags, "snapshot", "save", str(output_path))
+
+
 async def find_own_database(config: SupervisorConfig, disk: ReplicaDisk) -> Path:
     """Return the database of the stopped etcd, or raise `ConfigError` if it has no usable data."""
-    path = disk.etcd_directory / DATABASE_PATH
+    path = disk.database_path
     try:
         output = await run_program(
             await _find_snapshot_tool(config), "snapshot", "status", str(path), "--write-out=json"

@@ -75,6 +75,8 @@ class PeerReport(msgspec.Struct, frozen=True):
     """Whether the sender's private etcd has committed, at the routers' revision or a later one."""
     write_duration_s: float = 0.0
     """Of the sender's state file. Unlike `fsync_samples_s`, it is known before an election."""
+    refused_snapshot_count: int = 0
+    """Since the sender's supervisor started. Each refusal makes the others scan their databases."""
 
 
 class ReplicaState(msgspec.Struct, frozen=True):

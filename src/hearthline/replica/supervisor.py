@@ -20,7 +20,7 @@ from msgspec.structs import replace
 
 from hearthline.config import ConfigError
 from hearthline.replica import (
-    checksum_scan,
+    database_scan,
     isolation,
     membership,
     rules,
@@ -34,9 +34,7 @@ from hearthline.replica.etcd_process import (
     format_peer_url,
 )
 from hearthline.replica.member import MemberRunner
-from hearthline.replica.prior_values import PriorValues
 from hearthline.replica.replica import Replica
-from hearthline.replica.scan_requests import request_peer_scans
 from hearthline.replica.state import (
     CREDENTIAL_EPOCH,
     Entropy,
@@ -78,6 +76,7 @@ class Supervisor:
 
     async def run(self, serve_client_address: _ServerFactory) -> None:
         """Supervise etcd, and return if a signal from elsewhere ends it."""
+        await asyncio.to_thread(shutil.rmtree, self._disk.scratch_directory, ignore_errors=True)
         while True:
             try:
                 async with self._step_lock:
@@ -125,8 +124,8 @@ class Supervisor:
                 _logger.warning("recovering from the database alone", extra={"reason": warning})
             data_directory = directory / "etcd"
             await snapshots.restore_database(config, path, data_directory, has_checksum=not warning)
-            checksum_warning = await self._install_generation(data_directory)
-            return "; ".join(filter(None, (warning, checksum_warning)))
+            damage_warning = await self._install_generation(data_directory)
+            return "; ".join(filter(None, (warning, damage_warning)))
 
     async def restore(self, chunks: AsyncIterable[bytes]) -> None:
         """Make a backup the start of a new generation. An invalid backup changes nothing."""
@@ -179,10 +178,6 @@ class Supervisor:
     ) -> tuple[rules.Decision, rules.View]:
         """Return a decision that is current, or a `Wait` that has been carried out."""
         decision, view = await self._decide_action()
-        if decision == rules.Run() and any(r.is_etcd_running for r in view.reports.values()):
-            self._replica.set_phase(Phase.WAITING, "the running replicas verify their checksums")
-            await request_peer_scans(self._replica, lambda: self._is_stop_requested)
-            decision, view = await self._decide_action()
         if not isinstance(decision, rules.Wait):
             return decision, view
         self._replica.set_phase(Phase.WAITING, decision.reason)
@@ -210,11 +205,9 @@ class Supervisor:
         timeout_s = (1 + replica.failed_start_count) * _REPLAY_STALL_TIMEOUT_S
         replay = await self._replay_log(min(timeout_s, _MAX_REPLAY_STALL_TIMEOUT_S), should_stop)
         if replay.is_complete:
-            may_lead = self._config.other_replicas and not view.serving_names
-            # A restarted peer may be behind, and cannot request a scan before the election.
-            needs_scan = not replica.is_data_checked or rules.needs_revision_check(view)
-            if may_lead and needs_scan and not exchange.state.stale_reason:
-                await self._verify_stopped_database()
+            is_exempt = replica.is_data_checked or exchange.state.stale_reason
+            if self._config.other_replicas and not is_exempt:
+                await self._scan_stopped_database()
             replica.log_check, replica.readable_index = rules.LogCheck.PASSED, math.inf
         elif progress := replay.progress:
             replica.log_check = rules.LogCheck.PENDING
@@ -234,24 +227,12 @@ class Supervisor:
             replica.set_phase(Phase.WAITING, f"etcd exited with code {replay.exit_code}")
         return await self._count_failed_start(replay.exit_code)
 
-    async def _verify_stopped_database(self) -> None:
-        """Keep a damaged database out of an election. A leader sends its own to lagging members."""
-        replica, exchange = self._replica, self._exchange
-        replica.set_phase(Phase.WAITING, "verifying its checksums")
-        values = PriorValues()
-        try:
-            is_damaged = await checksum_scan.is_stopped_database_damaged(
-                self._config, self._disk, replica.group, values
-            )
-        except (ConfigError, StoreUnavailableError) as error:
-            # The disk may have no room for a copy. The member is scanned again before it serves.
-            _logger.warning("cannot verify a copy of the database", extra={"error": str(error)})
-            return
-        if not replica.is_data_checked:
-            replica.prior_values = replica.prior_values or values  # A snapshot may have come since.
-        if is_damaged:
-            exchange.state = exchange.state.mark_damaged(checksum_scan.CHECKSUM_MISMATCH_REASON)
-            await exchange.save_state()
+    async def _scan_stopped_database(self) -> None:
+        """A sole replica has nothing to rejoin, so it starts, and then repairs what it can."""
+        self._replica.set_phase(Phase.WAITING, "scanning its database")
+        if await database_scan.scan_file(self._disk.database_path):
+            self._exchange.state = self._exchange.state.mark_damaged(database_scan.DAMAGE_REASON)
+            await self._exchange.save_state()
 
     async def _replay_log(
         self, stall_timeout_s: float, should_stop: Callable[[], bool] = lambda: False
@@ -295,8 +276,7 @@ class Supervisor:
     async def _count_failed_start(self, exit_code: int | None) -> int | None:
         """Count an exit of etcd against its data, unless etcd fails without that data too."""
         if exit_code is not None and -exit_code not in _STOP_SIGNALS:
-            self._replica.is_data_checked = False  # A damaged page makes etcd panic.
-            self._replica.log_check = rules.LogCheck.PENDING
+            self._replica.require_scan()  # A damaged page makes etcd panic.
             count = self._replica.failed_start_count
             self._replica.failed_start_count = count + 1 if await self._can_etcd_start() else 0
         return exit_code
@@ -340,12 +320,11 @@ class Supervisor:
         try:
             if self._replica.revocations:
                 await self._replica.revocations.prepare_start()
-            count = await checksum_scan.invalidate_restored_entries(
+            warning = await database_scan.prepare_restored_data(
                 self._config, self._disk, self._replica.group, data_directory
             )
-            warning = f"{count} of its entries were damaged, and are lost" if count else ""
-        except StoreUnavailableError as error:
-            warning = f"its checksums could not be verified: {error}"
+        except (ConfigError, StoreUnavailableError) as error:
+            warning = f"its database could not be verified: {error}"
         if warning:
             _logger.warning("the new journal may be incomplete", extra={"reason": warning})
         exchange.state = exchange.state.mark_stale("a restore was interrupted")
@@ -361,7 +340,7 @@ class Supervisor:
         self._exchange.state, self._exchange.check = state, rules.Check.VERIFIED
         self._first_start_flags, self._replica.failed_start_count = flags, 0
         self._replica.is_data_checked, self._replica.readable_index = True, math.inf
-        self._replica.log_check, self._replica.prior_values = rules.LogCheck.PENDING, None
+        self._replica.log_check = rules.LogCheck.PENDING
         await self._exchange.save_state()
 
     def _check_empty(self) -> None:

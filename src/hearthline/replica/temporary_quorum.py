@@ -36,7 +36,7 @@ from hearthline.replica.isolation import (
     run_isolated_etcd,
 )
 from hearthline.replica.peer_tls import LOOPBACK_HOSTS
-from hearthline.replica.programs import find_tool, format_client_flags, run_program
+from hearthline.replica.snapshots import save_snapshot
 
 _ELECTION_TIMEOUT_S = 25.0
 """Without progress. A new member waits up to 10 s, twice, for a peer that is paused."""
@@ -77,10 +77,7 @@ async def save_whole_log(
         candidates = itertools.combinations(config.other_replicas, len(config.replicas) // 2)
         for replicas in (*candidates, ()):
             if await quorum.commit_log(survivor, replicas):
-                url = config.format_url(survivor.client_address)
-                flags = format_client_flags(url, config.credentials_directory)
-                etcdctl = find_tool("etcdctl", config.etcd_command)
-                await run_program(etcdctl, *flags, "snapshot", "save", str(output_path))
+                await save_snapshot(config, config.format_url(survivor.client_address), output_path)
                 return True
     return False
 

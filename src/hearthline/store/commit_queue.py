@@ -23,7 +23,9 @@ MAX_BATCH_TRANSACTIONS = 128
 MAX_BATCH_BYTES = 1 << 20
 """A larger transaction is a batch by itself."""
 
-CommitBatch = Callable[[list[Transaction]], Awaitable[Sequence[Result | Exception]]]
+BatchResult = Result | Exception | asyncio.Future[Result | Exception]
+"""A future is for a result that is not final yet. The next batch does not wait for it."""
+CommitBatch = Callable[[list[Transaction]], Awaitable[Sequence[BatchResult]]]
 
 
 class _Submission(msgspec.Struct):
@@ -174,13 +176,15 @@ class CommitQueue:
         return batch
 
 
-def _resolve(submission: _Submission, result: Result | Exception) -> None:
+def _resolve(submission: _Submission, result: BatchResult) -> None:
     if submission.future.done():
         return
-    if isinstance(result, Exception):
+    if isinstance(result, Result):
+        submission.future.set_result(result)
+    elif isinstance(result, Exception):
         submission.future.set_exception(result)
     else:
-        submission.future.set_result(result)
+        result.add_done_callback(lambda final: _resolve(submission, final.result()))
 
 
 def validate_transaction(transaction: Transaction) -> tuple[set[bytes], int]:

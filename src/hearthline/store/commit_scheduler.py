@@ -13,7 +13,7 @@ import functools
 from collections.abc import Callable, Sequence
 
 from hearthline.store.answer_timeout import AnswerTimeout
-from hearthline.store.commit_queue import CommitBatch, CommitQueue
+from hearthline.store.commit_queue import BatchResult, CommitBatch, CommitQueue
 from hearthline.store.interface import (
     QueueTimeoutError,
     Result,
@@ -83,11 +83,11 @@ class CommitScheduler:
             )
         return self._tenant_queues[tenant]
 
-    async def _commit_heartbeat(self, batch: list[Transaction]) -> Sequence[Result | Exception]:
+    async def _commit_heartbeat(self, batch: list[Transaction]) -> Sequence[BatchResult]:
         with self._timeout.measure_heartbeat(asyncio.get_running_loop().time):
             return await self._commit_batch(batch)
 
-    async def _commit_tenant_batch(self, batch: list[Transaction]) -> Sequence[Result | Exception]:
+    async def _commit_tenant_batch(self, batch: list[Transaction]) -> Sequence[BatchResult]:
         """The semaphore is first in, first out, so the tenants' queues are served round-robin."""
         try:
             async with asyncio.timeout(timeout_s := self.get_timeout_s()):

@@ -78,6 +78,12 @@ class Transaction(msgspec.Struct, frozen=True):
     """Whether it is a heartbeat, which must not queue behind other transactions."""
     tenant: str = ""
     """The tenant whose data it moves. Other tenants do not queue behind its large values."""
+    needs_confirmation: bool = True
+    """Whether a second replica must confirm that the conditions held, which takes a round trip.
+
+    Reads and failed conditions are always confirmed. Only the two commits of a plain stream clear
+    this, because their conditions fail only for a repeated write or a router that was fenced.
+    """
 
     @property
     def needs_quota(self) -> bool:
@@ -133,6 +139,11 @@ class Store(Protocol):
         """
 
     async def close(self) -> None: ...
+
+
+def check_condition(expected_revision: int, revision: int | None) -> bool:
+    """Return whether a condition holds for a key at `revision`, which is None if it is absent."""
+    return expected_revision in ((ABSENT,) if revision is None else (revision, PRESENT))
 
 
 def select_prefix(prefix: bytes, limit: int, after: bytes | None = None) -> KeyRange:

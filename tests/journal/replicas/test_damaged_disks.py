@@ -11,11 +11,11 @@ from tests.support.journal import (
     BLOCK_BYTES,
     ReplicaGroup,
     assert_recovered,
-    corrupt_value,
     start_router_load,
 )
 from tests.support.replica_damage import (
     FREQUENT_CHECKS_COMMAND,
+    forge_value,
     store_value,
     wait_for_durable_index,
 )
@@ -46,14 +46,9 @@ async def test_damaged_database_answers_no_router_and_is_replaced(start_group, s
     group, load = await start_group(has_tls=True)
     value, path = await store_value(group, load, "b")
     group.kill(*stopped_names)
-    corrupt_value(path, value)
+    forge_value(path, value)
     group.start(*stopped_names)
-    with_one_member = await group.open_store(names="b")
-    try:
-        read = await wait_for_result(lambda: with_one_member.transact(Transaction(reads=[b"key"])))
-    finally:
-        await with_one_member.close()
-    assert read.entries[0].value == value
+    assert await group.read_replica("b", b"KEY") == {b"KEY": value}
     await assert_recovered(group, load)
     assert [(await group.fetch_status(name)).has_archived_data for name in "abc"] == [0, 1, 0]
 
@@ -62,21 +57,21 @@ async def test_bare_majority_with_different_data_waits_for_the_third_replica(sta
     group, load = await start_group()
     value, path = await store_value(group, load, "b")
     group.kill(*group.names)
-    corrupt_value(path, value)
+    forge_value(path, value)
     group.start("a", "b")
     assert await group.wait_for_vote_or_reason("b", "data differ") is Phase.STARTING
     with pytest.raises(StoreUnavailableError):
-        await load.store.transact(Transaction(reads=[b"key"]))
+        await load.store.transact(Transaction(reads=[b"KEY"]))
     group.start("c")
     await assert_recovered(group, load)
-    assert await group.read_replica("b", b"key") == {b"key": value}
+    assert await group.read_replica("b", b"KEY") == {b"KEY": value}
 
 
 async def test_log_that_loses_commits_of_its_data_comparison_does_not_vote(start_group):
     group, load = await start_group()
     value, path = await store_value(group, load, "b")
     group.kill(*group.names)
-    corrupt_value(path, value)
+    forge_value(path, value)
     group.start("a", "b")
     await group.wait_for_phase("a", Phase.STARTING, "data differ")
     group.back_up_disk("a")
@@ -97,7 +92,7 @@ async def test_database_that_is_damaged_while_it_serves_is_replaced(tmp_path):
         stack.push_async_callback(load.close)
         value, path = await store_value(group, load, "b")
 
-        corrupt_value(path, value)
+        forge_value(path, value)
         await wait_for_result(lambda: any((tmp_path / "b").glob("archived/*")))
         await assert_recovered(group, load)
 
@@ -111,7 +106,7 @@ async def test_damaged_leader_is_the_source_of_no_rejoin_and_no_backup(start_gro
     group.erase_disk(empty)
 
     async def is_inconsistent():
-        corrupt_value(path, value)
+        forge_value(path, value)
         return (await operations.describe_group(group.config)).inconsistency
 
     await wait_for_result(is_inconsistent)

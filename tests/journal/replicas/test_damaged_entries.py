@@ -2,15 +2,14 @@
 
 import asyncio
 import contextlib
-import sys
+import signal
 
 import pytest
 
 from hearthline.config import ConfigError
 from hearthline.replica import operations
 from hearthline.replica.group import Group
-from hearthline.store.etcd.maintenance import call_method
-from hearthline.store.etcd.store import MAX_TRY_TIMEOUT_S, EtcdStore
+from hearthline.store.etcd.maintenance import call_method, commit_barrier
 from hearthline.store.interface import StoreUnavailableError, Transaction
 from hearthline.store.values import CorruptValueError, decode_value
 from hearthline.store.witness.messages import Phase
@@ -18,28 +17,23 @@ from tests.support.journal import assert_recovered, corrupt_value
 from tests.support.replica_damage import (
     FREQUENT_CHECKS_COMMAND,
     NO_PERIODIC_CHECKS_COMMAND,
+    corrupt_revision,
+    forge_value,
+    remove_entry,
     start_lagging_group,  # noqa: F401
     store_value,
     wait_for_durable_index,
 )
 from tests.support.waiting import wait_for_result
 
-READ = Transaction(reads=[b"key"])
-NO_SCAN_REQUESTS_COMMAND = (
-    sys.executable,
-    "-c",
-    "import asyncio, runpy, hearthline.replica.supervisor as supervisor;"
-    "supervisor.request_peer_scans = lambda *_: asyncio.sleep(0);"
-    "runpy.run_module('hearthline', run_name='__main__')",
-)
-"""As if the other replica's etcd was restarting, or was damaged just after the scan."""
+READ = Transaction(reads=[b"KEY"])
 
 
 async def restart_a_as_leader(group):
     """After a restart, etcd has no entries from before its last snapshot."""
     group.kill("a")
     group.start("a")
-    await group.wait_for_voters()
+    await group.wait_for_phase("a", Phase.VOTER)
     await move_leader(group, "a")
 
 
@@ -56,8 +50,8 @@ async def move_leader(group, target_name):
         await wait_for_result(transfer_leadership)
 
 
-def has_found_damage(group, name):
-    return "differs from its checksum" in (group.directory / f"{name}.log").read_text()
+def has_refused_snapshot(group, name):
+    return "refused the leader's database" in (group.directory / f"{name}.log").read_text()
 
 
 async def list_archive_flags(group):
@@ -66,25 +60,23 @@ async def list_archive_flags(group):
 
 async def test_one_damaged_database_does_not_overwrite_the_intact_replicas(start_lagging_group):
     """There is no race: only `a` can be elected, and its log starts after the end of `c`'s."""
-    group, load, value, path = await start_lagging_group(has_checksum=True)
+    group, load, value, path = await start_lagging_group()
     group.kill("a", "b")
     corrupt_value(path, value)
     group.start("a", "c")
-    assert await group.wait_for_vote_or_reason("a", "differ") is Phase.WAITING
+    assert await group.wait_for_vote_or_reason("a", "damaged") is Phase.WAITING
     group.start("b")
     await assert_recovered(group, load)
     for name in group.names:
-        assert await group.read_replica(name, b"key") == {b"key": value}
+        assert await group.read_replica(name, b"KEY") == {b"KEY": value}
     assert await list_archive_flags(group) == [True, False, False]
 
 
 async def test_snapshot_and_its_source_do_not_outvote_the_third_replica(start_lagging_group):
-    group, load, value, path = await start_lagging_group(
-        has_checksum=False, does_c_have_value=False
-    )
+    group, load, value, path = await start_lagging_group(does_c_have_value=False)
     await load.close()
     group.kill("a", "b")
-    corrupt_value(path, value)
+    forge_value(path, value)
     witness = await group.open_store(router_id="router")
     group.start("a", "c")
     await group.wait_for_voters()
@@ -98,110 +90,91 @@ async def test_snapshot_and_its_source_do_not_outvote_the_third_replica(start_la
     group.start("a", "c")
     load.resume(await group.open_store(router_id="router"))
     await assert_recovered(group, load)
-    assert await group.read_replica("a", b"key") == {b"key": value}
+    assert await group.read_replica("a", b"KEY") == {b"KEY": value}
 
 
-async def test_copied_damage_without_checksum_is_not_served(start_lagging_group):
-    group, load, value, path = await start_lagging_group(has_checksum=False)
-    group.kill("a", "b")
-    corrupt_value(path, value)
-    group.start("a", "c")
-    assert await group.wait_for_vote_or_reason("c", "differ") is not Phase.VOTER
-    assert (await group.fetch_status("a")).phase is not Phase.VOTER
-    group.start("b")
-    assert await group.wait_for_vote_or_reason("b", "no independent majority") is Phase.STARTING
-    assert (await group.run_command("a", "status")).returncode == 1
-
-    group.kill("a", "c")
-    await operations.force_recovery(group.get_config("b"))
-    group.start("a", "c")
-    await assert_recovered(group, load)
-    assert await group.read_replica("a", b"key") == {b"key": value}
-
-
-@pytest.mark.parametrize("is_b_stopped", [False, True])
-async def test_replica_that_was_damaged_while_serving_sends_no_snapshot_to_a_starting_one(
-    start_lagging_group, is_b_stopped
+@pytest.mark.parametrize("stopped_leader", ["", "a", "b"])
+async def test_replica_that_was_damaged_while_serving_overwrites_no_starting_one(
+    start_lagging_group, stopped_leader
 ):
-    group, load, value, path = await start_lagging_group(has_checksum=True)
+    """Without `b`, `a` is elected even if it was a follower when `c` started."""
+    group, load, value, path = await start_lagging_group()
     await restart_a_as_leader(group)
-    if is_b_stopped:
+    if stopped_leader == "a":
         group.kill("b")
         await group.wait_for_phase("a", Phase.WAITING, "no write has committed")
+    elif stopped_leader == "b":
+        await move_leader(group, "b")
     corrupt_value(path, value)
+    if stopped_leader == "b":
+        group.send_signal("b", signal.SIGSTOP)
     group.start("c")
-    await wait_for_result(lambda: has_found_damage(group, "a") or has_found_damage(group, "c"))
-    assert not has_found_damage(group, "c")
-    if is_b_stopped:
+    await group.wait_for_phase("a", Phase.WAITING, "database is damaged")
+    assert has_refused_snapshot(group, "c")
+    if stopped_leader == "a":
         group.start("b")
+    group.send_signal("b", signal.SIGCONT)
     await assert_recovered(group, load)
     for name in group.names:
-        assert await group.read_replica(name, b"key") == {b"key": value}
+        assert await group.read_replica(name, b"KEY") == {b"KEY": value}
     assert await list_archive_flags(group) == [True, False, False]
 
 
-async def test_damaged_follower_stops_before_a_lagging_replica_starts(start_lagging_group):
-    """It would send its database if the leader died before `c` had caught up."""
-    group, load, value, path = await start_lagging_group(has_checksum=True)
-    await restart_a_as_leader(group)
-    await move_leader(group, "b")
-    corrupt_value(path, value)
-    group.start("c")
-    await group.wait_for_phase("c", Phase.VOTER)
-    assert has_found_damage(group, "a")
+@pytest.mark.parametrize("damage", [corrupt_value, remove_entry])
+async def test_damaged_leader_overwrites_no_replica_that_returns_from_a_pause(
+    start_lagging_group, damage
+):
+    group, load, value, path = await start_lagging_group(False, signal.SIGSTOP)
+    async with Group(group.config) as client:
+
+        async def commit_entries():
+            for _ in range(800):  # In all, more than a leader keeps, or sends to a silent member.
+                await wait_for_result(lambda: commit_barrier(client.get_endpoint("a"), 10))
+
+        await asyncio.gather(*(commit_entries() for _ in range(8)))
+    await move_leader(group, "a")
+    damage(path, value)
+    group.send_signal("c", signal.SIGCONT)
+    await wait_for_result(lambda: any((group.directory / "a").glob("archived/*")))
+    assert has_refused_snapshot(group, "c")
     await assert_recovered(group, load)
     for name in group.names:
-        assert await group.read_replica(name, b"key") == {b"key": value}
-
-
-async def test_restart_in_a_new_peer_epoch_verifies_the_checksums(start_lagging_group):
-    group, load, value, path = await start_lagging_group(has_checksum=True)
-    await restart_a_as_leader(group)
-    group.kill("b")
-    await group.wait_for_phase("a", Phase.WAITING, "no write has committed")
-    corrupt_value(path, value)
-    group.commands["c"] = NO_SCAN_REQUESTS_COMMAND
-    group.start("c")
-    await wait_for_result(lambda: has_found_damage(group, "a") or has_found_damage(group, "c"))
-    await group.wait_for_phase("a", Phase.WAITING, "needs a leader")
-    group.start("b")
-    await assert_recovered(group, load)
-    assert await group.read_replica("a", b"key") == {b"key": value}
+        assert await group.read_replica(name, b"KEY") == {b"KEY": value}
     assert await list_archive_flags(group) == [True, False, False]
 
 
-async def test_snapshot_from_a_leader_that_was_damaged_while_serving_is_refused(
+async def test_leader_that_differs_from_a_follower_overwrites_no_lagging_replica(
     start_lagging_group,
 ):
-    group, load, value, path = await start_lagging_group(has_checksum=True)
+    """No scan shows which of the two is damaged, so the operator chooses."""
+    group, load, value, path = await start_lagging_group()
     await restart_a_as_leader(group)
-    corrupt_value(path, value)
-    group.commands["c"] = NO_SCAN_REQUESTS_COMMAND
+    forge_value(path, value)
     group.start("c")
-    assert await group.wait_for_vote_or_reason("c", "differ from their checksums") is Phase.WAITING
-    await group.wait_for_phase("a", Phase.WAITING, "differ from their checksums")
-
-    group.kill("a", "c")
-    await operations.force_recovery(group.get_config("b"))
-    group.start("a", "c")
+    await wait_for_result(lambda: has_refused_snapshot(group, "c"))
+    assert "data differ" in (await group.run_command("b", "status")).stderr
+    group.kill("a")
+    group.erase_disk("a")
+    group.start("a")
     await assert_recovered(group, load)
-    assert await group.read_replica("a", b"key") == {b"key": value}
+    for name in group.names:
+        assert await group.read_replica(name, b"KEY") == {b"KEY": value}
 
 
-@pytest.mark.parametrize("has_checksum", [False, True])
-async def test_two_equal_damaged_databases_of_five_are_replaced(start_group, has_checksum):
+@pytest.mark.parametrize("damage", [forge_value, corrupt_value])
+async def test_two_equal_damaged_databases_of_five_are_replaced(start_group, damage):
     group, load = await start_group(5)
-    value, _ = await store_value(group, load, "d", has_checksum)
+    value, _ = await store_value(group, load, "d")
     group.kill(*group.names)
     for name in "de":
-        corrupt_value(group.directory / name / "etcd/member/snap/db", value)
+        damage(group.directory / name / "etcd/member/snap/db", value)
     group.start("c", "d", "e")
     for name in "de":
-        assert await group.wait_for_vote_or_reason(name, "differ") is not Phase.VOTER
+        assert await group.wait_for_vote_or_reason(name, "differ", "damaged") is not Phase.VOTER
     group.start("a", "b")
     await assert_recovered(group, load)
     for name in group.names:
-        assert await group.read_replica(name, b"key") == {b"key": value}
+        assert await group.read_replica(name, b"KEY") == {b"KEY": value}
     assert await list_archive_flags(group) == [False, False, False, True, True]
 
 
@@ -219,7 +192,7 @@ async def test_entry_that_is_damaged_on_a_serving_replica_is_read_elsewhere(
     async def is_read_refused():
         with pytest.raises(StoreUnavailableError) as error:
             await store.transact(read)
-        return "differs from its checksum" in str(error.value)
+        return "no second journal replica confirms" in str(error.value)
 
     async with contextlib.AsyncExitStack() as stack:
         stack.push_async_callback((store := await group.open_store(names="b")).close)
@@ -229,22 +202,18 @@ async def test_entry_that_is_damaged_on_a_serving_replica_is_read_elsewhere(
     assert [(each.key, each.value) for each in result.entries] == [(key, value)]
 
 
-async def test_damaged_value_without_checksum_is_read_elsewhere(start_group, monkeypatch):
-    monkeypatch.setattr(EtcdStore, "_choose_member", lambda *_: asyncio.sleep(0))
-    monkeypatch.setattr("hearthline.store.etcd.store.MIN_TRY_TIMEOUT_S", MAX_TRY_TIMEOUT_S)
+async def test_damaged_revision_is_not_read_without_a_majority(start_group):
     group, load = await start_group(commands=dict.fromkeys("abc", NO_PERIODIC_CHECKS_COMMAND))
     value, path = await store_value(group, load, "b")
-    corrupt_value(path, value)
+    corrupt_revision(path, value)
     async with contextlib.AsyncExitStack() as stack:
-        stack.push_async_callback((store := await group.open_store(names="bca")).close)
-        assert (await wait_for_result(lambda: store.transact(READ))).entries[0].value == value
         group.kill("c")
         stack.push_async_callback((store := await group.open_store(names="ba")).close)
 
         async def is_read_refused():
             with pytest.raises(StoreUnavailableError) as error:
                 await store.transact(READ)
-            return "differs from another member's" in str(error.value)
+            return "no second journal replica confirms" in str(error.value)
 
         await wait_for_result(is_read_refused)
 
@@ -253,7 +222,7 @@ async def test_damaged_value_without_checksum_is_read_elsewhere(start_group, mon
 async def test_entry_without_an_intact_copy_becomes_undecodable(start_group, replica_count):
     commands = {"a": FREQUENT_CHECKS_COMMAND}
     group, load = await start_group(replica_count, commands=commands)
-    value, _ = await store_value(group, load, "a", has_checksum=True)
+    value, _ = await store_value(group, load, "a")
     if replica_count > 1:
         await load.close()  # The forced recovery can keep only the writes on the chosen disk.
         assert await load.count_lost_writes(group) == {}
@@ -265,7 +234,7 @@ async def test_entry_without_an_intact_copy_becomes_undecodable(start_group, rep
     group.start(*group.names)
     if replica_count > 1:
         for name in group.names:
-            await group.wait_for_phase(name, Phase.WAITING, "differ from their checksums")
+            await group.wait_for_phase(name, Phase.WAITING, "database is damaged")
         positions = {n: (await group.fetch_status(n)).damaged_position for n in group.names}
         best_name = max(positions, key=lambda name: positions[name][1])
         warning = await operations.force_recovery(group.get_config(best_name))
@@ -276,15 +245,31 @@ async def test_entry_without_an_intact_copy_becomes_undecodable(start_group, rep
 
     async def has_valid_checksum():
         """A router also returns shared damage as undecodable, so only the stored value shows it."""
-        return (await group.read_replica("a", b"key"))[b"key"] is not None
+        return (await group.read_replica("a", b"KEY"))[b"KEY"] is not None
 
     await wait_for_result(has_valid_checksum)
     await assert_recovered(group, load)
 
 
+@pytest.mark.parametrize("damage", [corrupt_revision, remove_entry])
+async def test_forced_recovery_from_a_damaged_structure_can_be_copied(start_group, damage):
+    group, load = await start_group()
+    value, path = await store_value(group, load, "a")
+    group.kill(*group.names)
+    damage(path, value)
+    group.start("a")
+    await group.wait_for_phase("a", Phase.WAITING, "database is damaged")
+    warning = await operations.force_recovery(group.get_config("a"))
+    assert warning.startswith("entries may be missing") if damage is remove_entry else not warning
+    group.start("b", "c")
+    await group.wait_for_voters()
+    entries = (await wait_for_result(lambda: load.store.transact(READ))).entries
+    assert [each.value for each in entries] == ([] if damage is remove_entry else [value])
+
+
 async def test_forced_recovery_refuses_a_lagging_replica_if_all_are_damaged(start_group):
     group, load = await start_group()
-    value, _ = await store_value(group, load, "c", has_checksum=True)
+    value, _ = await store_value(group, load, "c")
     await wait_for_durable_index(group, "c")
     group.kill("c")
     await load.wait_for_writes(100)  # Both others have each of these.
@@ -294,7 +279,7 @@ async def test_forced_recovery_refuses_a_lagging_replica_if_all_are_damaged(star
         corrupt_value(group.directory / name / "etcd/member/snap/db", value)
     group.start(*group.names)
     for name in group.names:
-        await group.wait_for_phase(name, Phase.WAITING, "differ from their checksums")
+        await group.wait_for_phase(name, Phase.WAITING, "database is damaged")
     with pytest.raises(ConfigError, match=r"[ab] has a more advanced log") as error:
         await operations.force_recovery(group.get_config("c"))
     assert (await group.run_command("a", "status")).stdout.count(", index ") == 3

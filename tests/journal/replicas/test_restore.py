@@ -14,9 +14,9 @@ from hearthline.replica import operations
 from hearthline.store import keys
 from hearthline.store.interface import StoreUnavailableError, Transaction
 from hearthline.store.witness.messages import Phase
-from tests.support.journal import WITNESS_DELAY_S, assert_recovered, corrupt_value
+from tests.support.journal import WITNESS_DELAY_S, assert_recovered
 from tests.support.records import RECORD, build_id, build_work, create_journal, list_keys
-from tests.support.replica_damage import NO_PERIODIC_CHECKS_COMMAND, store_value
+from tests.support.replica_damage import NO_PERIODIC_CHECKS_COMMAND, forge_value, store_value
 from tests.support.replica_states import SESSIONS, is_adopted
 from tests.support.waiting import wait_for_result
 
@@ -121,7 +121,7 @@ async def test_status_fails_if_one_value_differs_between_voters(start_group):
     group, load = await start_group(commands=dict.fromkeys("abc", NO_PERIODIC_CHECKS_COMMAND))
     value, path = await store_value(group, load, "b")
     assert (await group.run_command("a", "status")).returncode == 0
-    corrupt_value(path, value)
+    forge_value(path, value)
     status = await group.run_command("a", "status")
     assert (status.returncode, "data differ" in status.stderr) == (1, True)
     assert [(await group.fetch_status(name)).phase for name in "abc"] == [Phase.VOTER] * 3
@@ -135,19 +135,19 @@ async def test_sqlite_journal_is_restored_under_a_running_router(tmp_path):
 
     assert "not a usable SQLite journal" in str(run_command("backup", backup_path).exception)
     store = await open_store(JournalConfig(path))
-    before = await store.transact(Transaction(puts=[(b"key", b"old")]))
+    before = await store.transact(Transaction(puts=[(b"KEY", b"old")]))
     assert run_command("backup", backup_path).exit_code == 0
     assert "is the journal itself" in str(run_command("backup", path).exception)
-    await store.transact(Transaction(puts=[(b"key", b"new")]))
+    await store.transact(Transaction(puts=[(b"KEY", b"new")]))
     assert "--accept-data-loss" in str(run_command("restore", backup_path).exception)
     for damaged in (b"", b"text", backup_path.read_bytes()[:-4096]):
         (tmp_path / "damaged").write_bytes(damaged)
         result = run_command("restore", tmp_path / "damaged", "--accept-data-loss")
         assert "damaged is not a usable SQLite journal" in str(result.exception)
-    assert (await store.transact(Transaction(reads=[b"key"]))).entries[0].value == b"new"
+    assert (await store.transact(Transaction(reads=[b"KEY"]))).entries[0].value == b"new"
     result = run_command("restore", backup_path, "--accept-data-loss")
     assert result.exit_code == 0 and "Restart each router of release 0.7.0" in result.stdout
-    after = await store.transact(Transaction(reads=[b"key"]))
+    after = await store.transact(Transaction(reads=[b"KEY"]))
     await store.close()
     assert after.entries[0].value == b"old"
     assert after.cluster_id != before.cluster_id

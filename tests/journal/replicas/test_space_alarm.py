@@ -17,7 +17,7 @@ from hearthline.store.etcd.maintenance import (
 from hearthline.store.interface import StoreFullError, Transaction
 from hearthline.store.witness.messages import Phase
 from tests.support.journal import assert_recovered, corrupt_value
-from tests.support.replica_damage import store_value
+from tests.support.replica_damage import forge_value, store_value
 from tests.support.waiting import WAIT_TIMEOUT_S, wait_for_result
 
 
@@ -45,7 +45,7 @@ async def test_replicas_restart_during_a_space_alarm(start_group, is_damaged):
     await raise_alarm_and_compact(group)
     group.kill(*group.names)
     if is_damaged:
-        corrupt_value(path, value)
+        forge_value(path, value)
     group.start(*group.names)
     await group.wait_for_voters()
     assert not (await operations.describe_group(group.config)).inconsistency
@@ -58,13 +58,13 @@ async def test_replicas_restart_during_a_space_alarm(start_group, is_damaged):
         await wait_for_result(clear_alarm)
     load.resume(await group.open_store(router_id="router"))
     await assert_recovered(group, load)
-    assert await group.read_replica("b", b"key") == {b"key": value}
+    assert await group.read_replica("b", b"KEY") == {b"KEY": value}
     assert (await group.fetch_status("b")).has_archived_data == is_damaged
 
 
 async def test_forced_recovery_repairs_and_marks_a_full_database(start_group):
     group, load = await start_group(backend_quota_bytes=16 << 20)
-    value, path = await store_value(group, load, "a", has_checksum=True)
+    value, path = await store_value(group, load, "a")
     await load.close()
     assert await load.count_lost_writes(group) == {}
     store = await group.open_store(router_id="router")
@@ -81,12 +81,12 @@ async def test_forced_recovery_repairs_and_marks_a_full_database(start_group):
         return await store.transact(Transaction(puts=[(b"filler", b"")], reads=[keys.GENERATION]))
 
     await wait_for_result(fill_file)
-    await group.read_replica("a", b"key")  # It has then applied the alarm.
+    await group.read_replica("a", b"KEY")  # It has then applied the alarm.
     group.kill(*group.names)
     load.resume(store)
     corrupt_value(path, value)
     group.start("a")
-    await group.wait_for_phase("a", Phase.WAITING, "differ from their checksums")
+    await group.wait_for_phase("a", Phase.WAITING, "database is damaged")
     warning = await operations.force_recovery(group.get_config("a"))
     assert warning == "1 of its entries were damaged, and are lost"
     result = await wait_for_result(delete_filler)

@@ -66,8 +66,9 @@ class Compactor:
             await self._store.transact(Transaction(reads=[keys.COMPACTION_DUE_TIME]))
         ).entries
         now = time.time()
-        if entries and now < float(entries[0].value) <= now + 2 * MAX_INTERVAL_S:
-            return False
+        with contextlib.suppress(ValueError):  # The claim replaces a damaged value.
+            if entries and now < float(entries[0].value) <= now + 2 * MAX_INTERVAL_S:
+                return False
         claim = Transaction(
             [(keys.COMPACTION_DUE_TIME, entries[0].revision if entries else ABSENT)],
             [(keys.COMPACTION_DUE_TIME, b"%f" % (now + 2 * self._interval_s))],

@@ -121,6 +121,8 @@ class Endpoint:
         trust: TrustStore | None = None,
     ) -> None:
         self.url = url
+        self.member_id = 0
+        """Of the member that has last answered a batch here."""
         self._trust = trust
         self._parts = urlsplit(url)
         self._ssl_context = ssl_context

@@ -1,4 +1,4 @@
-"""Calls to etcd's status, compaction and alarm methods."""
+"""Calls to etcd's status, membership, compaction and alarm methods."""
 
 import asyncio
 from collections.abc import Mapping, Sequence
@@ -37,6 +37,16 @@ class MemberStatus(msgspec.Struct, rename="camel"):
         return any("NOSPACE" in error for error in self.errors)
 
 
+class Voter(msgspec.Struct):
+    member_id: int = msgspec.field(name="ID")
+    client_urls: Sequence[str] = msgspec.field(name="clientURLs", default=())
+    is_learner: bool = msgspec.field(name="isLearner", default=False)
+
+
+class _Membership(msgspec.Struct):
+    members: Sequence[Voter] = ()
+
+
 class _Response(msgspec.Struct):
     header: Header
 
@@ -63,6 +73,11 @@ async def commit_barrier(endpoint: Endpoint, timeout_s: float) -> Header:
     """Commit an entry that changes nothing. The member has then applied every earlier commit."""
     parameters = msgspec.Raw(encode_batch([]))
     return (await call_method(endpoint, b"kv/txn", parameters, _Response, timeout_s)).header
+
+
+async def list_voters(endpoint: Endpoint, timeout_s: float) -> list[Voter]:
+    membership = await call_method(endpoint, b"cluster/member/list", {}, _Membership, timeout_s)
+    return [member for member in membership.members if not member.is_learner]
 
 
 async def fetch_status(endpoint: Endpoint) -> MemberStatus | None:
@@ -93,10 +108,15 @@ async def compact_history(endpoint: Endpoint, revision: int, timeout_s: float) -
             raise
 
 
+async def defragment_file(endpoint: Endpoint) -> None:
+    """Copy the member's live data to a new file, which has no free pages."""
+    await call_method(endpoint, b"maintenance/defragment", {}, object, REWRITE_TIMEOUT_S)
+
+
 async def clear_space_alarms(endpoints: Sequence[Endpoint]) -> None:
     """Shrink each member's file, one at a time because it blocks the member, and disarm."""
     for endpoint in endpoints:
-        await call_method(endpoint, b"maintenance/defragment", {}, object, REWRITE_TIMEOUT_S)
+        await defragment_file(endpoint)
     await disarm_space_alarms(endpoints[0])
 
 

@@ -1,6 +1,7 @@
 """The store interface on an etcd cluster."""
 
 import asyncio
+import functools
 import math
 import ssl
 from collections.abc import Sequence
@@ -8,17 +9,16 @@ from collections.abc import Sequence
 import msgspec
 
 from hearthline.runtime import Runtime
-from hearthline.store.checksums import has_value_checksum, verify_result
-from hearthline.store.commit_queue import TRANSACTION_TIMEOUT_S
+from hearthline.store.checksums import verify_result
+from hearthline.store.commit_queue import TRANSACTION_TIMEOUT_S, BatchResult
 from hearthline.store.commit_scheduler import CommitScheduler, create_failed_future
 from hearthline.store.etcd import maintenance
 from hearthline.store.etcd.background_loops import restart_on_error
 from hearthline.store.etcd.codec import decode_batch, encode_batch
 from hearthline.store.etcd.compaction import Compactor
-from hearthline.store.etcd.cross_check import find_disputed_entries
+from hearthline.store.etcd.confirmation import BatchCheck, Confirmer, needs_confirmation
 from hearthline.store.etcd.endpoint import Endpoint
 from hearthline.store.interface import (
-    Entry,
     Result,
     StoreFullError,
     StoreStatus,
@@ -42,6 +42,8 @@ _LATENCY_MARGIN = 3
 
 _Tries = dict[asyncio.Future[bytearray], tuple[Endpoint, float]]
 """The endpoint and start time of each unanswered try."""
+_PendingResults = dict[int, asyncio.Future[Result | Exception]]
+"""By the transaction's index in its batch."""
 
 
 class EtcdStore:
@@ -60,8 +62,11 @@ class EtcdStore:
         witness: Witness,
     ) -> None:
         self.witness = witness
-        self._endpoints = [Endpoint(url, ssl_context, trust=witness.trust) for url in urls]
+        create_endpoint = functools.partial(Endpoint, ssl_context=ssl_context, trust=witness.trust)
+        self._endpoints = [create_endpoint(url) for url in urls]
         """In order of preference."""
+        self._confirmer = Confirmer(self._endpoints, create_endpoint)
+        self._confirmations: set[asyncio.Task[None]] = set()
         self._quota_bytes = quota_bytes
         self._loop = asyncio.get_running_loop()
         self._runtime = Runtime()
@@ -97,8 +102,8 @@ class EtcdStore:
     async def close(self) -> None:
         await self._runtime.cancel_tasks()
         await self._scheduler.close()
-        for endpoint in self._endpoints:
-            endpoint.close()
+        await asyncio.gather(*self._confirmations)
+        self._confirmer.close()
 
     def _get_try_timeout_s(self, *, is_urgent: bool = False) -> float:
         """A slow cluster gets one copy of one batch at a time. Only heartbeats probe it sooner."""
@@ -107,7 +112,7 @@ class EtcdStore:
         timeout_s = max(timeout_s, _LATENCY_MARGIN * self._latency_s)
         return min(timeout_s, MAX_TRY_TIMEOUT_S) if is_urgent else timeout_s
 
-    async def _commit_batch(self, batch: list[Transaction]) -> Sequence[Result | Exception]:
+    async def _commit_batch(self, batch: list[Transaction]) -> Sequence[BatchResult]:
         try:
             return await self._send_batch(batch)
         except StoreFullError as error:
@@ -115,49 +120,53 @@ class EtcdStore:
             results = iter(await self._send_batch(remainder) if remainder else ())
             return [error if transaction.puts else next(results) for transaction in batch]
 
-    async def _send_batch(self, batch: list[Transaction]) -> Sequence[Result | Exception]:
-        """A transaction that reads a damaged value is repeated on the next members.
+    async def _send_batch(self, batch: list[Transaction]) -> Sequence[BatchResult]:
+        """Return a future in place of each result that a second member has yet to confirm."""
+        results, responder = await self._send_to_members(batch)
+        futures: _PendingResults = {
+            index: self._loop.create_future()
+            for index, result in enumerate(results)
+            if needs_confirmation(batch[index], result)
+        }
+        if not futures:
+            return results
+        task = self._loop.create_task(self._resolve_results(batch, results, responder, futures))
+        self._confirmations.add(task)
+        task.add_done_callback(self._confirmations.discard)
+        return [futures.get(index, result) for index, result in enumerate(results)]
 
-        A value that has the same damage on every replica is returned as an undecodable one.
-        """
-        results: dict[int, Result | Exception] = {}
-        holders: dict[Entry, set[Endpoint]] = {}
-        """The members that have returned each damaged entry."""
-        indexes = list(range(len(batch)))
-        for _ in range(len(self._endpoints)):
-            try:
-                stored_results, responder = await self._send_to_members([batch[i] for i in indexes])
-            except StoreUnavailableError:
-                if not results:
-                    raise
-                break
-            disputed_entries = await self._find_disputed_entries(stored_results, responder)
-            for index, stored in zip(indexes, stored_results, strict=True):
-                results[index], damaged_entries = verify_result(stored)
-                for entry in damaged_entries:
-                    holders.setdefault(entry, set()).add(responder)
-                if not all(self._is_every_replica(holders[entry]) for entry in damaged_entries):
-                    results[index] = StoreUnavailableError(
-                        f"{responder.url}: a journal entry differs from its checksum"
-                    )
-                elif disputed_entries and not disputed_entries.isdisjoint(stored.entries):
-                    results[index] = StoreUnavailableError(
-                        f"{responder.url}: a journal entry differs from another member's"
-                    )
-            if not (indexes := [i for i in indexes if isinstance(results[i], Exception)]):
-                break
-            self._demote_endpoint(responder)
-        return list(results.values())
-
-    async def _find_disputed_entries(self, results: list[Result], source: Endpoint) -> set[Entry]:
-        entries = [e for each in results for e in each.entries if not has_value_checksum(e.value)]
-        if not entries:
-            return set()
-        endpoints = [endpoint for endpoint in self._endpoints if endpoint is not source]
-        return await find_disputed_entries(entries, endpoints, self._get_try_timeout_s())
-
-    def _is_every_replica(self, endpoints: set[Endpoint]) -> bool:
-        return 0 < self.witness.replica_count <= len(endpoints) == len(self._endpoints)
+    async def _resolve_results(
+        self,
+        batch: list[Transaction],
+        results: list[Result],
+        responder: Endpoint,
+        futures: _PendingResults,
+    ) -> None:
+        """Set each of `futures`. Transactions that are not confirmed run on the next member."""
+        deadline = self._loop.time() + self._scheduler.get_timeout_s(is_urgent=batch[0].is_urgent)
+        failure: Exception = StoreUnavailableError("no second journal replica confirms the result")
+        try:
+            for remaining_count in reversed(range(len(self._endpoints))):
+                verified = {index: verify_result(results[index]) for index in futures}
+                damaged_entries = {entry for _, entries in verified.values() for entry in entries}
+                if await self._confirmer.confirm_batch(
+                    BatchCheck(batch, results, damaged_entries, responder.member_id),
+                    responder,
+                    self._get_try_timeout_s() + batch[0].is_bulk * _BULK_PROCESSING_S,
+                    deadline - self._loop.time(),
+                ):
+                    for index, future in futures.items():
+                        future.set_result(verified[index][0])
+                    return
+                if not remaining_count or self._loop.time() >= deadline:
+                    break
+                self._demote_endpoint(responder)
+                batch, futures = [batch[i] for i in futures], dict(enumerate(futures.values()))
+                results, responder = await self._send_to_members(batch)
+        except Exception as error:
+            failure = error.with_traceback(None)
+        for future in futures.values():
+            future.set_result(failure)
 
     async def _send_to_members(self, batch: list[Transaction]) -> tuple[list[Result], Endpoint]:
         size_bytes = sum(len(value) for transaction in batch for _, value in transaction.puts)
@@ -220,10 +229,11 @@ class EtcdStore:
         earlier_commit: tuple[int, int],
     ) -> list[Result]:
         try:
-            results = decode_batch(response.result())
+            header, results = decode_batch(response.result())
         except msgspec.DecodeError as error:
             raise StoreUnavailableError(f"{endpoint.url}: not an etcd response: {error}") from error
-        self.witness.check_commit(results[0].cluster_id, results[0].revision, earlier_commit)
+        self.witness.check_commit(header.cluster_id, header.revision, earlier_commit)
+        endpoint.member_id = header.member_id
         return results
 
     def _record_latency(self, latency_s: float) -> None:

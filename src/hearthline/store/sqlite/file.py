@@ -14,6 +14,10 @@ from hearthline.store.interface import StoreUnavailableError
 from hearthline.store.sqlite.disk_reserve import DiskReserve
 
 ENTRY_COLUMNS = "(key BLOB PRIMARY KEY, revision INTEGER NOT NULL, value BLOB NOT NULL)"
+CREATE_REVISION_INDEX = "CREATE INDEX IF NOT EXISTS revisions ON entries (key, revision)"
+"""A second copy of what no checksum covers: which keys exist, and their revisions."""
+BY_KEY_INDEX = "entries INDEXED BY sqlite_autoindex_entries_1"
+BY_REVISION_INDEX = "entries INDEXED BY revisions"
 
 _MAX_RESERVED_BYTES = 64 << 20
 _UPDATE_PAGE_COUNT = 32
@@ -24,6 +28,7 @@ PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
 PRAGMA fullfsync = ON;
 CREATE TABLE IF NOT EXISTS entries {ENTRY_COLUMNS};
+{CREATE_REVISION_INDEX};
 CREATE TABLE IF NOT EXISTS counter AS SELECT 1 AS revision;
 CREATE TABLE IF NOT EXISTS identity AS SELECT random() & {(1 << 63) - 1} AS cluster_id;
 PRAGMA busy_timeout = {TRANSACTION_TIMEOUT_S * 1000:.0f};

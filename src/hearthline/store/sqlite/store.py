@@ -13,16 +13,14 @@ import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Self, TypeVar
+from typing import Any, Self, TypeVar
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from hearthline.config import ConfigError
 from hearthline.store.checksums import add_checksum, verify_result
 from hearthline.store.commit_scheduler import CommitScheduler
 from hearthline.store.interface import (
-    ABSENT,
-    PRESENT,
     Entry,
     KeyRange,
     Result,
@@ -30,14 +28,19 @@ from hearthline.store.interface import (
     StoreStatus,
     StoreUnavailableError,
     Transaction,
+    check_condition,
 )
-from hearthline.store.sqlite.file import SqliteFile
-from hearthline.store.sqlite.repair import is_damage, rebuild_entries
+from hearthline.store.sqlite.file import BY_KEY_INDEX, BY_REVISION_INDEX, SqliteFile
+from hearthline.store.sqlite.repair import IndexMismatchError, is_damage, rebuild_entries
 
 _T = TypeVar("_T")
 _STALL_TIMEOUT_S = 0.1
 _MIN_REBUILD_INTERVAL_S = 30.0
 _DELETE_PAGE_COUNT = 16
+_RANGE_CLAUSE = "WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
+_ENTRY_QUERY = f"SELECT key, revision, rowid, value FROM {BY_KEY_INDEX} {_RANGE_CLAUSE}"
+_REVISION_QUERY = f"SELECT key, revision, rowid FROM {BY_KEY_INDEX} {_RANGE_CLAUSE}"
+_CONFIRMATION_QUERY = f"SELECT key, revision, rowid FROM {BY_REVISION_INDEX} {_RANGE_CLAUSE}"
 
 _logger = logging.getLogger(__name__)
 
@@ -175,32 +178,38 @@ class SqliteStore:
             ]
 
     def _apply_transaction(self, transaction: Transaction, revision: int) -> Result:
-        if not all(self._check_condition(*condition) for condition in transaction.conditions):
+        conditions = transaction.conditions
+        if not all(check_condition(each, self._read_revision(key)) for key, each in conditions):
             entries = self._read_entries(transaction.conflict_reads)
             return Result(False, revision, entries, self._cluster_id)
         connection = self._file.connection
         for key in transaction.deletes:  # First, so that the puts can reuse their pages.
-            connection.execute("DELETE FROM entries WHERE key = ?", (key,))
+            if self._read_revision(key):
+                connection.execute("DELETE FROM entries WHERE key = ?", (key,))
         for key, value in transaction.puts:
+            self._read_revision(key)  # A damaged index would leave the key's earlier row.
             connection.execute("REPLACE INTO entries VALUES (?, ?, ?)", (key, revision, value))
         return Result(True, revision, self._read_entries(transaction.reads), self._cluster_id)
 
-    def _check_condition(self, key: bytes, expected_revision: int) -> bool:
-        query = "SELECT revision FROM entries WHERE key = ?"
-        row = self._file.connection.execute(query, (key,)).fetchone()
-        return expected_revision in ((row[0], PRESENT) if row else (ABSENT,))
+    def _read_revision(self, key: bytes) -> int | None:
+        rows = self._read_confirmed_rows(_REVISION_QUERY, key)
+        return rows[0][1] if rows else None
 
     def _read_entries(self, reads: Sequence[bytes | KeyRange]) -> list[Entry]:
-        query = (
-            "SELECT key, value, revision FROM entries"
-            " WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
-        )
-        entries: list[Entry] = []
-        for read in reads:
-            key_range = read if isinstance(read, KeyRange) else KeyRange(read, read + b"\0", 1)
-            parameters = (key_range.start, key_range.end, key_range.limit)
-            entries += (Entry(*row) for row in self._file.connection.execute(query, parameters))
-        return entries
+        return [
+            Entry(key, value, revision)
+            for read in reads
+            for key, revision, _, value in self._read_confirmed_rows(_ENTRY_QUERY, read)
+        ]
+
+    def _read_confirmed_rows(self, query: str, read: bytes | KeyRange) -> list[Any]:
+        """Raises `IndexMismatchError` unless the second index lists the same rows."""
+        key_range = read if isinstance(read, KeyRange) else KeyRange(read, read + b"\0", 1)
+        execute, parameters = self._file.connection.execute, astuple(key_range)
+        rows = execute(query, parameters).fetchall()
+        if [row[:3] for row in rows] != execute(_CONFIRMATION_QUERY, parameters).fetchall():
+            raise IndexMismatchError(f"the indexes differ from the key {key_range.start!r} on")
+        return rows
 
     def _read_used_bytes(self) -> int:
         file = self._file

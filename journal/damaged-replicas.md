@@ -1,0 +1,64 @@
+# Damaged replicas
+
+## Problem
+
+etcd verifies no page of its database. Release 0.8.0 had a checksum on each value, and seven further mechanisms against a damaged leader's snapshot
+([K90](bugs/K90.md), [K282](bugs/K282.md)). Two of them had lost confirmed data themselves ([K489](bugs/K489.md), [K511](bugs/K511.md)).
+Three new tests on etcd 3.4.23 all failed on that release:
+
+- One flipped bit in a stored revision makes a serving replica fail a condition that the others pass. From then on it lacks an entry. A router then got a wrong revision,
+  a wrong failed condition, an absent key, a short range, and won a claim that was taken.
+- A leader whose page has lost an entry, or has a wrong revision, overwrote a lagging replica at a cold start, and both served.
+
+The scan also read every value through the JSON gateway, twice, which took 84 of the 92 s of a cold start with 1.1 GB.
+
+## Two rules
+
+**A result counts once a second replica gives the same.** The second replica reads its own data at the revision before the batch, without values, and the router evaluates
+the batch on those rows (`store/etcd/confirmation.py`). On a difference, the transactions run again on the next member. SQLite follows the same rule with a second index.
+
+**etcd loads only a database that the supervisor has scanned.** The scan reads the file (`replica/database_file.py`). It runs before a start, and on a leader's snapshot
+between its receipt and its installation (`replica/snapshot_gate.py`). A snapshot also needs what a rejoin needs: the source's hash equals a majority's, if other replicas serve.
+
+The first rule needs the second, because a copy of a damaged database would confirm it.
+
+## Options for the results
+
+| Option | Result |
+|---|---|
+| Confirm only an absent key, before a 404 or 410 | Each caller must remember it, and a wrong revision or a claim stays wrong |
+| Repeat the read on a second member, and compare | Keys that change often never agree |
+| Read the second member at the batch's revision | A replica that has missed a write is one revision behind, so the other confirms an older state. Now every batch with writes raises the revision, whatever its conditions. That also keeps such a replica from looking like a journal that has lost commits |
+| Read at the revision before the batch | Chosen. The second member has nearly always applied it, so the read needs no round of Raft |
+| Confirm inside the commit queue | The next batch would wait. The queue takes a future in place of a result instead |
+| Confirm only on the configured endpoints | Five tests lost their service: after a replacement or a forced recovery, a router's file can name one running replica. The router now takes the others' URLs from etcd |
+
+The two commits of a plain stream are not confirmed if they succeed. For a wrong success, the replica must have missed the write that fenced this router,
+through damage to another key of that write, and the router must be alive and use that replica before the next comparison of hashes.
+
+SQLite's `integrity_check` reads the whole file, and leaves the time between two runs. A check of the neighbours of an absent key finds a damaged key, but no lost cell.
+The first version of the second index compared only keys and revisions. A flipped row ID then made a delete remove another key's row.
+
+## Options for the snapshots
+
+| Option | Result |
+|---|---|
+| Have the running replicas scan before one starts (0.8.0) | It guesses who needs a snapshot, and misses a replica that returns from a pause or a partition |
+| Stop an etcd that has been cut off for some seconds | After a pause, the supervisor races with the leader |
+| Give a lagging member an unreachable peer URL | Restoring the URL takes a commit, which may need that member |
+| Make etcd's snapshot directory read-only | etcd writes its own snapshots there, and exits |
+| A proxy on the peer port | Every commit would pass through Python |
+| An inotify watch whose signal is SIGSTOP, and whose owner is etcd | Chosen. The kernel suspends etcd in the rename that precedes the installation. The file that is scanned is the one that is installed, and a late supervisor only delays it |
+
+The signal goes to the process, so another thread can run until the scheduler delivers it. The installation takes further fsyncs and a second rename, which suspends etcd again. A file that arrives there unscanned is scanned in place.
+
+## The scan
+
+Reading bbolt's file ties us to a format that etcd does not promise. It is the same from 3.4 to 3.6, and the scan refuses another version.
+Through etcd's API, neither a lost entry nor a wrong revision shows, because the API hides the redundancy: the revision under which the tree stores an entry, and the offsets in a page.
+In `tests/journal/replicas/test_database_file.py`, each of 600 flipped bits is either found or changes no entry.
+
+A running member's file changes during a scan, so the periodic scan reads a snapshot that `etcdctl` has saved.
+
+What no scan finds is a database that is valid and wrong: a lost write of a page, or a replica that has missed a write and has since deleted the damaged entry.
+The comparison of hashes finds those, and a copy still counts as no independent vote until it has equalled every other replica.

@@ -1,0 +1,207 @@
+"""Verifies the file of an etcd database, which needs neither etcd nor another replica.
+
+The file is a bbolt B+ tree, version 2. Its bucket `key` maps each revision to a protobuf
+`KeyValue`. The format has no checksums, but it states much twice, so that damage shows:
+
+| Damage                | Contradicts                                          |
+|-----------------------|------------------------------------------------------|
+| A key or a value      | The checksum that the router has appended            |
+| A revision            | The revision under which the tree has the entry      |
+| A missing entry       | The offset of its page's data, which follows a table |
+| A misplaced page      | The page's own ID, or the order of the revisions     |
+| The key of a deletion | The keys that exist before it                        |
+"""
+
+import os
+import re
+import struct
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from typing import BinaryIO
+
+from hearthline.store.checksums import remove_checksum
+from hearthline.store.interface import Entry
+
+_PAGE_HEADER = struct.Struct("=QHHI")
+"""The page's ID, type, element count and overflow page count."""
+_BRANCH_ELEMENT = struct.Struct("=IIQ")
+_LEAF_ELEMENT = struct.Struct("=4xIII")
+_META = struct.Struct("=16xIII4xQ8x8xQQQ")
+_BUCKET_HEADER = struct.Struct("=Q8x")
+_MAGIC_AND_VERSION = 0xED0CDAED, 2
+_BRANCH_TYPE, _LEAF_TYPE = 1, 2
+_MAX_TREE_DEPTH = 16
+_REVISION_BYTES = 17
+"""The key of a deletion has one more."""
+_VARINT = rb"[\x80-\xff]*[\0-\x7f]"
+_KEY_HEADER = re.compile(rb"\x0a(%b)" % _VARINT)
+_VALUE_HEADER = re.compile(rb"\x10%b\x18(%b)\x20%b(?:\x2a(%b))?" % ((_VARINT,) * 4))
+_UNMIGRATED_KEY = re.compile(rb"[\0a-z][a-z]")
+"""Values have no checksum until `hearthline.migrations` has moved them from such keys. No single
+flipped bit and no run of zeros turns `keys.PREFIX` into this."""
+
+
+@dataclass(slots=True)
+class Damage:
+    entries: dict[bytes, Entry] = field(default_factory=dict)
+    """By key, the current entries that are damaged, as etcd returns them."""
+    structure_error: str = ""
+    """Why entries may be missing, or have returned after their deletion."""
+
+    def __bool__(self) -> bool:
+        return bool(self.entries or self.structure_error)
+
+    def __str__(self) -> str:
+        return self.structure_error or f"the entry {min(self.entries, default=b'')!r} is damaged"
+
+
+class _StructureError(Exception):
+    pass
+
+
+def find_damage(file: BinaryIO) -> Damage:
+    """Blocks. No process may write `file` meanwhile. A failed read is damage too."""
+    damage = Damage()
+    try:
+        tree = _Tree(file.fileno())
+        buckets = dict(tree.list_items(tree.read_page(tree.root_id)))
+        metadata = dict(tree.list_bucket(buckets[b"meta"]))
+        compacted_revision = metadata.get(b"scheduledCompactRev", b"")
+        _check_entries(tree.list_bucket(buckets[b"key"]), compacted_revision[:8], damage)
+    except (_StructureError, struct.error, KeyError, OSError) as error:
+        damage.structure_error = f"its structure is damaged: {error}"
+    return damage
+
+
+def _check_entries(
+    items: Iterator[tuple[bytes, bytes]], compacted_revision: bytes, output_damage: Damage
+) -> None:
+    """`items` are oldest first, so a later version of a key replaces a damaged one."""
+    damaged_entries, key_hashes = output_damage.entries, set[int]()
+    main_revision = expected_varint = b""
+    for revision, record in items:
+        if not (header := _KEY_HEADER.match(record)):
+            raise _StructureError(f"revision {revision.hex()} has no key")
+        key_end = header.end() + _decode_varint(header[1])
+        key = record[header.end() : key_end]
+        if damaged_entries:
+            damaged_entries.pop(key, None)
+        if len(revision) > _REVISION_BYTES:
+            # An unfinished compaction has removed the versions before a deletion first.
+            is_orphan = hash(key) not in key_hashes and revision[:8] > compacted_revision
+            if is_orphan or key_end != len(record):
+                raise _StructureError(f"revision {revision.hex()} deletes no existing key")
+            key_hashes.discard(hash(key))
+            continue
+        key_hashes.add(hash(key))
+        if not (header := _VALUE_HEADER.match(record, key_end)):
+            raise _StructureError(f"revision {revision.hex()} is not a key and a value")
+        if revision[:8] != main_revision:
+            main_revision = revision[:8]
+            expected_varint = _encode_varint(int.from_bytes(main_revision))
+        value = record[header.end() :]
+        if (
+            header[1] != expected_varint
+            or _decode_varint(header[2] or b"\0") != len(value)
+            or (remove_checksum(key, value) is None and not _UNMIGRATED_KEY.match(key))
+        ):
+            damaged_entries[key] = Entry(key, value, _decode_varint(header[1]))
+
+
+class _Tree:
+    def __init__(self, descriptor: int) -> None:
+        """Like bbolt, use the later of the two meta pages that are valid."""
+        self._descriptor = descriptor
+        first = _parse_meta(os.pread(descriptor, _META.size, 0))
+        offset = first[1] if first else os.sysconf("SC_PAGE_SIZE")
+        second = _parse_meta(os.pread(descriptor, _META.size, offset))
+        if not (metas := [each for each in (first, second) if each]):
+            raise _StructureError("both meta pages are invalid")
+        _, self._page_bytes, self.root_id, self._page_count = max(metas)
+
+    def read_page(self, page_id: int) -> bytes:
+        if not 1 < page_id < self._page_count:
+            raise _StructureError(f"page {page_id} is not among its {self._page_count} pages")
+        offset = page_id * self._page_bytes
+        page = os.pread(self._descriptor, self._page_bytes, offset)
+        stored_id, _, _, overflow_count = _PAGE_HEADER.unpack_from(page)
+        if stored_id != page_id or page_id + overflow_count >= self._page_count:
+            raise _StructureError(f"page {page_id} has an invalid header")
+        if overflow_count:
+            return os.pread(self._descriptor, (1 + overflow_count) * self._page_bytes, offset)
+        return page
+
+    def list_bucket(self, bucket: bytes) -> Iterator[tuple[bytes, bytes]]:
+        """A small bucket has its page in its own value."""
+        (root_id,) = _BUCKET_HEADER.unpack_from(bucket)
+        return self.list_items(
+            self.read_page(root_id) if root_id else bucket[_BUCKET_HEADER.size :]
+        )
+
+    def list_items(self, root_page: bytes) -> Iterator[tuple[bytes, bytes]]:
+        previous_key = b""
+        for page, min_key in self._list_leaves(root_page, b"", depth=0):
+            # A search finds a key only if its page's branch key follows every earlier key.
+            if min_key and min_key <= previous_key:
+                raise _StructureError(f"the branch key {min_key.hex()} is out of order")
+            for start, (_, key_bytes, value_bytes) in _list_elements(page, _LEAF_ELEMENT):
+                key = page[start : start + key_bytes]
+                if key <= previous_key or key < min_key:
+                    raise _StructureError(f"the key {key.hex()} is out of order")
+                yield key, page[start + key_bytes : start + key_bytes + value_bytes]
+                previous_key = key
+
+    def _list_leaves(
+        self, page: bytes, min_key: bytes, depth: int
+    ) -> Iterator[tuple[bytes, bytes]]:
+        """Yield each leaf below `page`, and the key by which a search reaches it."""
+        page_id, page_type, element_count, _ = _PAGE_HEADER.unpack_from(page)
+        if page_type == _LEAF_TYPE and (element_count or not depth):
+            yield page, min_key
+        elif page_type == _BRANCH_TYPE and element_count and depth < _MAX_TREE_DEPTH:
+            for start, (_, key_bytes, child_id) in _list_elements(page, _BRANCH_ELEMENT):
+                key = max(page[start : start + key_bytes], min_key)
+                yield from self._list_leaves(self.read_page(child_id), key, depth + 1)
+        else:
+            raise _StructureError(f"page {page_id} has type {page_type}, {element_count} elements")
+
+
+def _list_elements(page: bytes, layout: struct.Struct) -> list[tuple[int, tuple[int, ...]]]:
+    """Return the offset of each element's data, and its fields. The data have no gaps."""
+    page_id, _, element_count, _ = _PAGE_HEADER.unpack_from(page)
+    offset, elements = _PAGE_HEADER.size, []
+    data_offset = offset + element_count * layout.size
+    for fields in layout.iter_unpack(page[offset:data_offset]):
+        if offset + fields[0] != data_offset:
+            raise _StructureError(f"page {page_id} has a gap among its {element_count} elements")
+        elements.append((data_offset, fields))
+        offset += layout.size
+        data_offset += fields[1] + (fields[2] if layout is _LEAF_ELEMENT else 0)
+    if data_offset > len(page):
+        raise _StructureError(f"the elements of page {page_id} exceed its size")
+    return elements
+
+
+def _parse_meta(data: bytes) -> tuple[int, int, int, int] | None:
+    """Return the transaction ID, the page size, the root's ID and the page count, if valid."""
+    magic, version, page_bytes, root_id, page_count, transaction_id, checksum = _META.unpack(data)
+    fnv_hash = 0xCBF29CE484222325
+    for byte in data[_PAGE_HEADER.size : -8]:
+        fnv_hash = (fnv_hash ^ byte) * 0x100000001B3 % (1 << 64)
+    is_valid = (magic, version) == _MAGIC_AND_VERSION and checksum == fnv_hash
+    return (transaction_id, page_bytes, root_id, page_count) if is_valid else None
+
+
+def _decode_varint(data: bytes) -> int:
+    number = 0
+    for byte in reversed(data):
+        number = number << 7 | byte & 0x7F
+    return number
+
+
+def _encode_varint(number: int) -> bytes:
+    return (
+        bytes([number])
+        if number < 0x80
+        else bytes([number & 0x7F | 0x80]) + _encode_varint(number >> 7)
+    )

@@ -1,0 +1,198 @@
+"""Confirms one member's results with a second member's data.
+
+A checksum covers a value, but neither its revision nor the absence of a key. A member with such
+damage evaluates conditions differently, and then lacks writes too. So a second member reads its
+own data as it was just before the batch, and the batch must have the same results on that data.
+See journal/damaged-replicas.md.
+"""
+
+import asyncio
+import contextlib
+import itertools
+from collections.abc import Callable, Iterator, Mapping, Sequence
+
+import msgspec
+
+from hearthline.store.etcd import codec, maintenance
+from hearthline.store.etcd.endpoint import Endpoint
+from hearthline.store.interface import (
+    MAX_TRANSACTION_OPERATIONS,
+    Entry,
+    KeyRange,
+    Result,
+    StoreUnavailableError,
+    Transaction,
+    check_condition,
+)
+
+
+def needs_confirmation(transaction: Transaction, result: Result) -> bool:
+    if transaction.reads or not result.is_applied:
+        return True
+    return transaction.needs_confirmation and bool(transaction.conditions)
+
+
+class BatchCheck:
+    """The local reads that determine a batch's results, and their comparison with those results."""
+
+    def __init__(
+        self,
+        batch: Sequence[Transaction],
+        results: Sequence[Result],
+        damaged_entries: set[Entry],
+        member_id: int,
+    ) -> None:
+        """Only values that fail their checksums, the `damaged_entries`, are compared."""
+        self.member_id = member_id
+        """Of the member that gave `results`."""
+        self._batch, self._results, self._damaged_entries = batch, results, damaged_entries
+        self._revision = results[0].revision - any(map(codec.has_writes, batch))
+        self._reads: list[bytes | KeyRange] = []
+        for transaction, _, reads, writes in self._list_steps():
+            self._reads += (key for key, _ in transaction.conditions)
+            for read in reads:
+                if isinstance(read, KeyRange):  # The batch can have deleted some of its keys.
+                    limit = read.limit + len(_select_writes(read, writes))
+                    read = KeyRange(read.start, read.end, limit)
+                self._reads.append(read)
+
+    async def compare_with(self, endpoint: Endpoint) -> bool:
+        """Return whether the member's data agree, or raise `StoreUnavailableError`."""
+        stored: list[list[Entry]] = []
+        for start in range(0, len(self._reads), MAX_TRANSACTION_OPERATIONS):
+            reads = self._reads[start : start + MAX_TRANSACTION_OPERATIONS]
+            try:
+                stored += await self._fetch_entries(endpoint, reads, should_wait=False)
+            except StoreUnavailableError as error:
+                if "future revision" not in str(error):
+                    raise
+                stored += await self._fetch_entries(endpoint, reads, should_wait=True)
+        has_damage = not self._damaged_entries or self._damaged_entries.issubset(
+            itertools.chain.from_iterable(stored)
+        )
+        return has_damage and self._has_same_results(iter(stored))
+
+    async def _fetch_entries(
+        self, endpoint: Endpoint, reads: Sequence[bytes | KeyRange], *, should_wait: bool
+    ) -> list[list[Entry]]:
+        body = codec.encode_local_reads(
+            reads, self._revision, has_values=bool(self._damaged_entries), should_wait=should_wait
+        )
+        try:
+            header, entries = codec.decode_local_reads(await endpoint.send(b"kv/txn", body))
+        except msgspec.DecodeError as error:
+            raise StoreUnavailableError(f"{endpoint.url}: not an etcd response: {error}") from error
+        is_peer = (
+            header.cluster_id == self._results[0].cluster_id and header.member_id != self.member_id
+        )
+        if not is_peer or len(entries) != len(reads):
+            raise StoreUnavailableError(f"{endpoint.url}: not another member of the etcd cluster")
+        return entries
+
+    def _has_same_results(self, stored: Iterator[list[Entry]]) -> bool:
+        for transaction, result, reads, writes in self._list_steps():
+            outcomes = [
+                check_condition(expected, entries[0].revision if entries else None)
+                for (_, expected), entries in zip(transaction.conditions, stored, strict=False)
+            ]
+            revisions: list[tuple[bytes, int | None]] = []
+            for read, entries in zip(reads, stored, strict=False):
+                merged = {e.key: e.revision for e in entries} | _select_writes(read, writes)
+                limit = read.limit if isinstance(read, KeyRange) else 1
+                revisions += sorted(item for item in merged.items() if item[1])[:limit]
+            if all(outcomes) != result.is_applied:
+                return False
+            if revisions != [(entry.key, entry.revision) for entry in result.entries]:
+                return False
+        return True
+
+    def _list_steps(
+        self,
+    ) -> Iterator[tuple[Transaction, Result, Sequence[bytes | KeyRange], dict[bytes, int | None]]]:
+        """Yield each transaction to confirm, its result, its reads and the writes that they see."""
+        writes: dict[bytes, int | None] = {}
+        """The new revision of each key, or None for a deleted one."""
+        for transaction, result in zip(self._batch, self._results, strict=True):
+            if result.is_applied:
+                writes.update(dict.fromkeys(transaction.deletes))
+                writes.update((key, result.revision) for key, _ in transaction.puts)
+            if needs_confirmation(transaction, result):
+                reads = transaction.reads if result.is_applied else transaction.conflict_reads
+                yield transaction, result, reads, writes
+
+
+class Confirmer:
+    """Asks the members in turn, and first the one that gave the last confirmation.
+
+    If none confirms, the responder lists the voters. It may be the only one, as after a restore,
+    or the others may have addresses that the router's configuration lacks, as after a replacement.
+    """
+
+    def __init__(
+        self, endpoints: Sequence[Endpoint], create_endpoint: Callable[[str], Endpoint]
+    ) -> None:
+        self._endpoints = list(endpoints)
+        """In order of preference."""
+        self._configured_urls = {endpoint.url for endpoint in endpoints}
+        self._create_endpoint = create_endpoint
+        self._had_sole_voter = False
+
+    async def confirm_batch(
+        self, check: BatchCheck, responder: Endpoint, try_timeout_s: float, timeout_s: float
+    ) -> bool:
+        """Return whether another member agrees with `responder`, or that is the only voter."""
+        tries: dict[asyncio.Task[bool], Endpoint] = {}
+        asked: set[Endpoint] = set()
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + timeout_s
+
+        async def ask_member(endpoint: Endpoint) -> bool:
+            with contextlib.suppress(StoreUnavailableError):
+                if endpoint is not responder:
+                    return await check.compare_with(endpoint)
+                voters = await maintenance.list_voters(responder, timeout_s)
+                self._update_endpoints({url for each in voters for url in each.client_urls})
+                return [each.member_id for each in voters] == [check.member_id]
+            return False
+
+        try:
+            while (remaining_s := deadline - loop.time()) > 0:
+                if candidates := [each for each in self._endpoints if each not in asked]:
+                    endpoint = min(
+                        candidates, key=lambda e: (e is responder) != self._had_sole_voter
+                    )
+                    asked.add(endpoint)
+                    tries[loop.create_task(ask_member(endpoint))] = endpoint
+                elif not tries:
+                    break
+                wait_s = min(try_timeout_s, remaining_s)
+                done, _ = await asyncio.wait(tries, timeout=wait_s, return_when="FIRST_COMPLETED")
+                for task in done:
+                    endpoint = tries.pop(task)
+                    if task.result():
+                        self._had_sole_voter = endpoint is responder
+                        self._endpoints.sort(key=lambda each: each is not endpoint)
+                        return True
+            return False
+        finally:
+            for task in tries:
+                task.cancel()
+
+    def close(self) -> None:
+        for endpoint in self._endpoints:
+            endpoint.close()
+
+    def _update_endpoints(self, voter_urls: set[str]) -> None:
+        endpoints = {endpoint.url: endpoint for endpoint in self._endpoints}
+        for url in endpoints.keys() - voter_urls - self._configured_urls:
+            endpoints.pop(url).close()
+        new_endpoints = map(self._create_endpoint, sorted(voter_urls - endpoints.keys()))
+        self._endpoints = [*endpoints.values(), *new_endpoints]
+
+
+def _select_writes(
+    read: bytes | KeyRange, writes: Mapping[bytes, int | None]
+) -> dict[bytes, int | None]:
+    if isinstance(read, KeyRange):
+        return {key: revision for key, revision in writes.items() if read.start <= key < read.end}
+    return {read: writes[read]} if read in writes else {}

@@ -1,0 +1,79 @@
+"""The scan of a database file that a real etcd has written."""
+
+import os
+import random
+import struct
+
+from hearthline.replica import database_file
+from hearthline.replica.database_file import find_damage
+from hearthline.replica.group import Group
+from hearthline.store.etcd.maintenance import call_method, compact_history
+from hearthline.store.interface import Transaction
+from tests.support.journal import BLOCK_BYTES
+from tests.support.waiting import wait_for_result
+
+
+async def write_random_history(group, store, rng):
+    """Leave a tree of two levels, with overflow pages, deletions and a compaction."""
+    for round_index in range(60):
+        keys = rng.sample([b"KEY/%03d" % index for index in range(200)], 12)
+        puts = [(key, rng.randbytes(rng.choice((0, 20, 20, 200, 5000)))) for key in keys[:8]]
+        write = Transaction(puts=puts, deletes=keys[8:])
+        result = await wait_for_result(lambda write=write: store.transact(write))
+        if round_index == 40:
+            async with Group(group.config) as client:
+                await compact_history(client.get_endpoint("a"), result.revision, 10)
+
+
+def read_current_entries(file):
+    """Return the key, revision and value of what etcd would serve."""
+    tree, entries = database_file._Tree(file.fileno()), {}
+    bucket = dict(tree.list_items(tree.read_page(tree.root_id)))[b"key"]
+    for revision, record in tree.list_bucket(bucket):
+        key = record[2 : 2 + record[1]]
+        header = database_file._VALUE_HEADER.match(record, 2 + record[1])
+        entries[key] = len(revision) == 17 and (header[1], record[header.end() :])
+    return {key: entry for key, entry in entries.items() if entry and key.startswith(b"KEY/")}
+
+
+async def test_flipped_bit_is_found_or_changes_no_entry(start_group, monkeypatch):
+    (group, load), rng = await start_group(1), random.Random(0)
+    await load.close()
+    load.resume(store := await group.open_store())
+    await write_random_history(group, store, rng)
+    await load.wait_for_writes(100)
+    group.kill("a")
+    with (group.directory / "a/etcd/member/snap/db").open("r+b", buffering=0) as file:
+        assert not find_damage(file)
+        read_page, page_ids = database_file._Tree.read_page, set()
+        with monkeypatch.context() as patch:
+            patch.setattr(
+                database_file._Tree, "read_page", lambda t, i: page_ids.add(i) or read_page(t, i)
+            )
+            expected, found_count = read_current_entries(file), 0
+        assert len(expected) > 50
+        for _ in range(600):
+            offset = rng.choice(sorted(page_ids)) * BLOCK_BYTES
+            offset += rng.randrange(rng.choice((16, 100, 500, BLOCK_BYTES)))
+            (byte,) = os.pread(file.fileno(), 1, offset)
+            os.pwrite(file.fileno(), struct.pack("B", byte ^ 1 << rng.randrange(8)), offset)
+            if find_damage(file):
+                found_count += 1
+            else:
+                assert read_current_entries(file) == expected, offset
+            os.pwrite(file.fileno(), struct.pack("B", byte), offset)
+        assert found_count > 200
+        file.truncate(max(page_ids) * BLOCK_BYTES)
+        assert find_damage(file).structure_error
+
+
+async def test_only_keys_of_earlier_formats_need_no_checksum(start_group):
+    group, load = await start_group(1)
+    async with Group(group.config) as client:
+        for key in (b"record/1", b"\0compacted-at", b"3:record/1", b"s:record/1", b"3zrecord/1"):
+            parameters = {"key": key, "value": b"value"}
+            await call_method(client.get_endpoint("a"), b"kv/put", parameters, object)
+    await load.wait_for_writes(200)
+    group.kill("a")
+    with (group.directory / "a/etcd/member/snap/db").open("rb") as file:
+        assert find_damage(file).entries.keys() == {b"3:record/1", b"s:record/1", b"3zrecord/1"}
