@@ -1,21 +1,25 @@
-# K35: Erased text stays in backups and on disk
+# K35: Erased text stays in backups and in etcd's files
 
-**Severity:** security
+**Severity:** limit
 
-**Issue:** Deleted or expired text stays in the journal's files until their space is reused, and in `archived/`. A corrupt expiry batch leaves up to 250 outcomes undeleted
+**Issue:** Deleted or expired text stays in backups, and in etcd's log and free pages until later writes replace them
 
-**Workaround:** Encrypt the disks, and delete `archived/` when it is not needed
+**Workaround:** Encrypt the replicas' disks, and expire backups
 
-**Status:** open. Backups are a [limit](../../README.md#limits) of the design. That the text also stays in the journal's own files is not.
+**Status:** open, as a [limit](../../README.md#limits) of the design. SQLite's files and `archived/` now have [bounds](../../docs/journal.md#erased-text-on-disk).
 
 **Found by:** the project's records
 
+**Fix:** SQLite zeroes deleted rows, and a router truncates its log every 30 s. A replica deletes each copy in `archived/` after 24 hours of voting.
+
 **Why it remains:** A backup is a file that the operator has moved out of the system's reach. Encrypting each text with its own key only moves the problem:
 a backup that can be restored after the loss of every replica must contain the keys.
+etcd has no setting that overwrites a freed page or shortens a log segment, and a consensus log must not be edited.
 
-**What a design could avoid:** A delete removes a key. Its value stays in the store's log and free pages until they are reused, in etcd's history until a compaction, and in `archived/`.
-A corrupt expiry batch also leaves up to 250 outcomes undeleted. A store that overwrites deleted values, and a scan for expired outcomes, would avoid that.
+**Test:** `test_deleted_or_replaced_text_is_in_no_file` in `tests/journal/test_sqlite_faults.py`, and `tests/journal/test_replica_disk.py`.
 
-**Expected failure:** `tests/known_issues/test_design_limits.py::test_deleted_completion_cannot_be_read_from_a_backup`, and `tests/known_issues/test_deleted_bytes.py` for SQLite's log.
+**Expected failure:** `tests/known_issues/test_design_limits.py::test_deleted_completion_cannot_be_read_from_a_backup`.
 
-**Failed attempts:** None was built; this is an argument, not a measurement.
+**Cost:** An operator has one day to copy `archived/`.
+
+**Failed attempts:** None was built. A daily defragmentation would bound the free pages, but stalls each replica in turn, and the log would still hold the text.

@@ -1,12 +1,6 @@
 # K89: Intact replicas left the group, until two of five disks held every write
 
-**Severity:** wrong
-
-**Issue:** Two concurrent rejoins can leave three voters of five if one is a paused replacement with a new name
-
-**Workaround:** Replace one replica at a time
-
-**Status:** partly fixed. A paused replacement with a new name can still change the order of two rejoins.
+**Status:** fixed
 
 **Found by:** an independent model-run test.
 
@@ -18,15 +12,13 @@
 A rejoining replica first takes etcd's only learner slot, which serves as a lock. It removes a voter only if the quorum stays a majority of the configured replicas.
 Otherwise its old member stays as a voter that is down, under an unreachable URL, and the next rejoin removes it. The data moves only after that.
 
-**Test:** `tests/journal/replicas/test_membership.py`, and `tests/journal/test_concurrent_rejoins.py` for every order of two rejoins' calls. The recovery model checks that each write is on a majority of the disks.
-
-**Expected failure:** `tests/known_issues/test_concurrent_rejoins.py`. On a fake etcd, it ends with three voters of five.
+**Test:** `tests/journal/replicas/test_membership.py`, and `tests/journal/test_concurrent_rejoins.py` for every order of two rejoins' calls, with and without new names. The recovery model checks that each write is on a majority of the disks.
 
 **Cost:** An etcd that hangs on its data is no longer replaced without an operator. A supervisor that is paused before its removal can send it after another has taken its slot,
 so each removes the member that was retired first.
 Two that retired at the same moment could disagree on that order, and leave three voters of five. A member now first takes a pending number, as in the bakery algorithm, and no rejoin removes a voter while one is pending.
 A supervisor that dies between the two calls leaves an extra voter that is down, until every replica votes.
-The order can still change if the paused replica is a replacement with a new name, whose predecessor has no number.
+A replacement with a new name first numbers its predecessor, and only a numbered voter is removed.
 
 **Failed attempts:** Promoting the new member before removing the old one has no such race, but three replicas then have a quorum of three for a moment, and a lost disk in that moment needs an operator. We did not build it.
 In 2,000 seeds the model never reached two overlapping rejoins, so only the test on real processes covers the bound.

@@ -1,10 +1,12 @@
 """Two of five replicas rejoin a fake etcd, and their calls interleave in every order."""
 
 import asyncio
+import contextlib
 import itertools
 
 import pytest
 
+from hearthline.store.interface import StoreUnavailableError
 from tests.support.replica_states import (
     MAX_CALL_COUNT,
     FakeEndpoint,
@@ -13,23 +15,33 @@ from tests.support.replica_states import (
 )
 
 
-async def count_voters_after_rejoins(call_order):
+async def count_voters_after_rejoins(call_order, replaced_names):
     members = create_members()
+    for member in members.values():
+        if member["name"] in replaced_names:
+            member |= {"name": f"old-{member['name']}", "peerURLs": [f"https://old:{member['ID']}"]}
     endpoints = {name: FakeEndpoint(members) for name in "de"}
+
+    async def try_rejoin(name):
+        with contextlib.suppress(StoreUnavailableError):  # The other has removed the same voter.
+            await add_learner(endpoints[name], name)
+
     async with asyncio.timeout(10), asyncio.TaskGroup() as tasks:
-        for name, endpoint in endpoints.items():
-            tasks.create_task(add_learner(endpoint, name))
+        for name in endpoints:
+            tasks.create_task(try_rejoin(name))
         for name in call_order:
             endpoints[name].permits.release()
             await asyncio.sleep(0)
     return sum(not each.get("isLearner") for each in members.values())
 
 
-async def test_delayed_removal_leaves_at_least_four_of_five_voters():
+@pytest.mark.parametrize("replaced_names", ["", "e", "de"])
+async def test_delayed_removal_leaves_at_least_four_of_five_voters(replaced_names):
+    """The replicas `replaced_names` have new names, so their predecessors are still voters."""
     indexes = range(2 * MAX_CALL_COUNT)
     for selected in itertools.combinations(indexes, MAX_CALL_COUNT):
         call_order = ["d" if index in selected else "e" for index in indexes]
-        assert await count_voters_after_rejoins(call_order) >= 4, call_order
+        assert await count_voters_after_rejoins(call_order, replaced_names) >= 4, call_order
 
 
 @pytest.mark.parametrize("call_count", [1, 2, 3])

@@ -17,8 +17,9 @@ async def test_learner_is_promoted_at_the_leaders_commit_index(
     own = MemberStatus(Header(), raft_index=100, raft_applied_index=applied_index, is_learner=True)
     monkeypatch.setattr(membership, "fetch_status", mock.AsyncMock(return_value=own))
     monkeypatch.setattr(membership, "call_method", call_method := mock.AsyncMock())
-    monkeypatch.setattr(membership, "REQUEST_TIMEOUT_S", 0.2)
-    group = mock.Mock(find_leader=mock.AsyncMock(return_value=("b", leader)))
+    group = mock.Mock(
+        find_leader=mock.AsyncMock(return_value=("b", leader)), get_write_timeout_s=lambda: 0.2
+    )
 
     await membership.promote_if_caught_up(group, "a")
 

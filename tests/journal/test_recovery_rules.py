@@ -144,28 +144,60 @@ def test_at_most_a_majority_starts_an_election_and_includes_the_most_advanced(se
     rng, epoch = random.Random(seed), create_first_epoch(0, draw_entropy())
     names = "abcde"[: rng.choice([3, 5])]
     states = [ReplicaState(name).start_generation(epoch, draw_entropy()) for name in names]
-    states = [replace(state, position=(1, rng.randrange(4))) for state in states]
+    log_ends = {name: (rng.randrange(2), rng.randrange(4)) for name in names}
     running_names = set(rng.sample(names, rng.randrange(2)))
+    unread_names = set(rng.sample(names, rng.randrange(3)))
 
     def is_started(state, **changes):
         reports = {
             other.name: replace(
                 other.build_report(is_voter=False),
-                candidate_index=other.commit_index,
-                is_etcd_running=other.name in running_names,
+                is_candidate=True,
+                log_end=None
+                if other.name in running_names | unread_names
+                else log_ends[other.name],
             )
             for other in states
             if other is not state
         }
         changes |= {"replica_count": len(names), "check": rules.Check.VERIFIED, "reports": reports}
-        return decide_action(state, [], **changes) == rules.Run()
+        return decide_action(state, [], log_end=log_ends[state.name], **changes) == rules.Run()
 
-    for state in rng.sample(states, len(states)):
+    for state in 2 * rng.sample(states, len(states)):
+        unread_names.discard(state.name)
         assert is_started(state, ready_s=rules.ELECTION_TIMEOUT_S)
         if is_started(state):
             running_names.add(state.name)
     assert len(running_names) == rules.count_majority(len(names))
-    assert max(states, key=lambda state: (state.commit_index, state.name)).name in running_names
+    assert max(names, key=lambda name: (log_ends[name], name)) in running_names
+
+
+@pytest.mark.parametrize(
+    ("replica_count", "present_count", "changes", "expected"),
+    [
+        (3, 2, {}, rules.Wait),
+        (3, 3, {}, rules.Announce),
+        (5, 3, {}, rules.Wait),
+        (5, 4, {}, rules.Announce),
+        (5, 4, {"is_stale": True}, rules.Wait),
+        (3, 2, {"has_voted": True}, rules.Announce),
+    ],
+)
+def test_start_after_a_loss_of_power_needs_more_than_a_bare_majority(
+    replica_count, present_count, changes, expected
+):
+    epoch = create_first_epoch(0, draw_entropy())
+    own, *others = [
+        ReplicaState(name, router_machines=frozenset("x")).start_generation(epoch, draw_entropy())
+        for name in "abcde"[:present_count]
+    ]
+    reports = {other.name: other.build_report(is_voter=False) for other in others}
+    reports["b"] = replace(reports["b"], **changes)
+    view = {"replica_count": replica_count, "reports": reports, "router_machines": {"x"}}
+    assert isinstance(decide_action(own, [], uptime_s=999, **view), rules.Announce)
+    assert isinstance(
+        decide_action(own, [], uptime_s=999, crashed_machines={"x"}, **view), expected
+    )
 
 
 def test_regression_stops_its_own_generation_only():

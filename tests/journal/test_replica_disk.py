@@ -3,7 +3,7 @@
 import pytest
 
 from hearthline.config import ConfigError
-from hearthline.replica.disk import ReplicaDisk
+from hearthline.replica.disk import ARCHIVE_RETENTION_S, ReplicaDisk
 from hearthline.replica.state import ReplicaState
 
 
@@ -23,6 +23,15 @@ def test_voters_data_outlives_failed_rejoins_and_archives_outlive_the_promotion(
     assert (tmp_path / "replaced/data").read_text() == "voter"
     disk.delete_replaced_data()
     assert {path.read_text() for path in tmp_path.rglob("data")} == {"first fork", "second fork"}
+
+
+def test_each_archived_copy_is_deleted_after_its_retention_also_across_restarts(tmp_path):
+    for content in ("first", "second", "third"):
+        move_aside(disk := ReplicaDisk(tmp_path), content, should_archive=True)
+        disk.age_archived_data(ARCHIVE_RETENTION_S // 2 - 1)
+    assert {path.read_text() for path in tmp_path.rglob("data")} == {"second", "third"}
+    disk.age_archived_data(ARCHIVE_RETENTION_S)
+    assert not disk.has_archived_data()
 
 
 def test_unreadable_state_makes_the_disk_stale_for_good(tmp_path):

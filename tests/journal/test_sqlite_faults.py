@@ -210,6 +210,24 @@ async def test_damaged_copy_of_a_key_gives_no_wrong_result(path, copy_index, dam
         assert await read_values(store) == expected
 
 
+@pytest.mark.parametrize("repeat_count", [1, 10_000])
+async def test_deleted_or_replaced_text_is_in_no_file(path, repeat_count):
+    def list_files_with_text():
+        return [each.name for each in path.parent.iterdir() if b"secret" in each.read_bytes()]
+
+    async with open_journal(path) as store, open_journal(path) as other_store:
+        puts = [(key, b"secret" * repeat_count) for key in (b"deleted", b"replaced")]
+        await store.transact(Transaction(puts=puts))
+        await other_store.reclaim_space()
+        assert list_files_with_text() == [path.name]
+        await store.transact(Transaction(puts=[(b"logged", b"secret")]))
+        await store.transact(
+            Transaction(puts=[(b"replaced", b"")], deletes=[b"deleted", b"logged"])
+        )
+        await store.reclaim_space()
+        assert list_files_with_text() == []
+
+
 def run_on_small_disk(tmp_path, python_source):
     """Return the output of `python_source`, whose argument is a directory on a disk of 6 MiB."""
     command = [shutil.which("unshare") or "false", "--map-root-user", "--mount", "sh", "-c"]

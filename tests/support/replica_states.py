@@ -15,7 +15,7 @@ from hearthline.replica.config import SupervisorConfig
 from hearthline.replica.election_timeout import ElectionMonitor
 from hearthline.replica.state import Entropy, ReplicaState, create_first_epoch
 from hearthline.store import keys
-from hearthline.store.interface import Transaction, select_prefix
+from hearthline.store.interface import StoreUnavailableError, Transaction, select_prefix
 from hearthline.store.values import encode_value
 from tests.support.records import (
     create_journal,
@@ -42,6 +42,8 @@ class FakeEndpoint:
         await self.permits.acquire()
         parameters = msgspec.json.decode(body)
         if method.endswith(b"update"):
+            if parameters["ID"] not in self.members:
+                raise StoreUnavailableError("etcdserver: member not found")
             self.members[parameters["ID"]].update(parameters)
         elif method.endswith(b"remove"):
             self.members.pop(parameters["ID"], None)
@@ -60,7 +62,7 @@ def create_members():
 def add_learner(endpoint, name):
     table = {"name": name, "data_directory": "data", "replicas": REPLICAS}
     config = load_config(None, SupervisorConfig, table)
-    return membership.add_learner(endpoint, config, f"https://{config.own_replica.peer_address}")
+    return membership.add_learner(endpoint, config, f"https://{config.own_replica.peer_address}", 1)
 
 
 def list_timeouts_ms(samples, current_ms=200, replica_index=0, is_spare=True):

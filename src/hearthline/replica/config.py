@@ -33,6 +33,13 @@ class SupervisorConfig(Config, frozen=True):
     election_timeout_ms: PositiveInt = 200
     backend_quota_bytes: PositiveInt = 16 << 30
     """etcd's limit on its file. Keep it well above the routers' `journal.quota_bytes`."""
+    trust_disks_after_power_loss: bool = False
+    """Lets a bare majority start although the routers' machines have lost power too.
+
+    It saves the wait for one more replica. It is off because a disk that has dropped its last
+    synced writes then loses them unnoticed. Turn it on, on each present replica, if the absent ones
+    will not return. See journal/cold-start.md.
+    """
     object_store: ObjectStoreConfig | None = None
     """Only for `bootstrap`, which checks it. A replica does not use it."""
 

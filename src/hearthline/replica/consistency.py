@@ -63,12 +63,10 @@ async def find_inconsistency(
         raise ComparisonError(f"cannot compare the replicas' data: {error}") from error
 
 
-async def fetch_digest(
-    config: SupervisorConfig, group: Group, name: str, revision: int, barrier_timeout_s: float
-) -> Digest:
+async def fetch_digest(config: SupervisorConfig, group: Group, name: str, revision: int) -> Digest:
     """Raises `ConfigError` or `StoreUnavailableError`."""
     endpoint = group.get_endpoint(name)
-    header = await commit_barrier(endpoint, barrier_timeout_s)
+    header = await commit_barrier(endpoint, group.get_write_timeout_s())
     if not 0 < revision <= header.revision:
         return Digest(header.cluster_id, header.revision)
     result = await _fetch_hash(config, group, endpoint.url, revision, header.revision)

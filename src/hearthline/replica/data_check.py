@@ -15,7 +15,7 @@ from hearthline.config import ConfigError
 from hearthline.replica import database_scan, membership
 from hearthline.replica.config import SupervisorConfig
 from hearthline.replica.consistency import Digest, fetch_digest, wait_while_responsive
-from hearthline.replica.group import REQUEST_TIMEOUT_S, Group
+from hearthline.replica.group import Group
 from hearthline.replica.rules import count_majority
 from hearthline.replica.state import PeerReport
 from hearthline.store.etcd.maintenance import fetch_status
@@ -42,10 +42,8 @@ class DataCheck:
         config: SupervisorConfig,
         group: Group,
         get_reports: Callable[[], Mapping[str, PeerReport]] = dict,
-        get_write_timeout_s: Callable[[], float] = lambda: REQUEST_TIMEOUT_S,
     ) -> None:
         self._config, self._group, self._get_reports = config, group, get_reports
-        self._get_write_timeout_s = get_write_timeout_s
 
     async def scan_own_data(self) -> Verdict:
         """Damage that every voter shares has no intact copy, so it counts against none of them."""
@@ -185,8 +183,7 @@ class DataCheck:
             endpoint = self._group.get_endpoint(name)
             if not ((status := await fetch_status(endpoint)) and status.leader):
                 raise StoreUnavailableError(f"{name} has no leader")
-            timeout_s = self._get_write_timeout_s()
-            return await fetch_digest(self._config, self._group, name, revision, timeout_s)
+            return await fetch_digest(self._config, self._group, name, revision)
 
         async def is_reporting() -> bool:
             return name in self._get_reports()

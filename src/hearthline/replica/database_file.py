@@ -19,6 +19,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import BinaryIO
 
+from hearthline.replica.varint import VARINT_PATTERN, decode_varint, encode_varint
 from hearthline.store.checksums import remove_checksum
 from hearthline.store.interface import Entry
 
@@ -33,9 +34,8 @@ _BRANCH_TYPE, _LEAF_TYPE = 1, 2
 _MAX_TREE_DEPTH = 16
 _REVISION_BYTES = 17
 """The key of a deletion has one more."""
-_VARINT = rb"[\x80-\xff]*[\0-\x7f]"
-_KEY_HEADER = re.compile(rb"\x0a(%b)" % _VARINT)
-_VALUE_HEADER = re.compile(rb"\x10%b\x18(%b)\x20%b(?:\x2a(%b))?" % ((_VARINT,) * 4))
+_KEY_HEADER = re.compile(rb"\x0a(%b)" % VARINT_PATTERN)
+_VALUE_HEADER = re.compile(rb"\x10%b\x18(%b)\x20%b(?:\x2a(%b))?" % ((VARINT_PATTERN,) * 4))
 _UNMIGRATED_KEY = re.compile(rb"[\0a-z][a-z]")
 """Values have no checksum until `hearthline.migrations` has moved them from such keys. No single
 flipped bit and no run of zeros turns `keys.PREFIX` into this."""
@@ -82,7 +82,7 @@ def _check_entries(
     for revision, record in items:
         if not (header := _KEY_HEADER.match(record)):
             raise _StructureError(f"revision {revision.hex()} has no key")
-        key_end = header.end() + _decode_varint(header[1])
+        key_end = header.end() + decode_varint(header[1])
         key = record[header.end() : key_end]
         if damaged_entries:
             damaged_entries.pop(key, None)
@@ -98,14 +98,14 @@ def _check_entries(
             raise _StructureError(f"revision {revision.hex()} is not a key and a value")
         if revision[:8] != main_revision:
             main_revision = revision[:8]
-            expected_varint = _encode_varint(int.from_bytes(main_revision))
+            expected_varint = encode_varint(int.from_bytes(main_revision))
         value = record[header.end() :]
         if (
             header[1] != expected_varint
-            or _decode_varint(header[2] or b"\0") != len(value)
+            or decode_varint(header[2] or b"\0") != len(value)
             or (remove_checksum(key, value) is None and not _UNMIGRATED_KEY.match(key))
         ):
-            damaged_entries[key] = Entry(key, value, _decode_varint(header[1]))
+            damaged_entries[key] = Entry(key, value, decode_varint(header[1]))
 
 
 class _Tree:
@@ -190,18 +190,3 @@ def _parse_meta(data: bytes) -> tuple[int, int, int, int] | None:
         fnv_hash = (fnv_hash ^ byte) * 0x100000001B3 % (1 << 64)
     is_valid = (magic, version) == _MAGIC_AND_VERSION and checksum == fnv_hash
     return (transaction_id, page_bytes, root_id, page_count) if is_valid else None
-
-
-def _decode_varint(data: bytes) -> int:
-    number = 0
-    for byte in reversed(data):
-        number = number << 7 | byte & 0x7F
-    return number
-
-
-def _encode_varint(number: int) -> bytes:
-    return (
-        bytes([number])
-        if number < 0x80
-        else bytes([number & 0x7F | 0x80]) + _encode_varint(number >> 7)
-    )

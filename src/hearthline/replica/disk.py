@@ -3,7 +3,7 @@
 state.db    the `ReplicaState`
 etcd/       etcd's data
 replaced/   a stale `etcd/`, until the replica votes again
-archived/   each earlier `etcd/` that may hold commits which the group lacks, for the operator
+archived/   each earlier `etcd/` that may hold commits which the group lacks, for one day
 restore/    the input and output of an unfinished restore
 scratch/    a temporary etcd's data, to test a failed start or to verify a copy of the database
 peer-tls/   the credential of the epoch in which etcd last started
@@ -26,6 +26,10 @@ from hearthline.protocol.files import sync_directory
 from hearthline.replica.state import ReplicaState
 from hearthline.store.witness.state_file import CorruptStateError, StateFile
 
+ARCHIVE_RETENTION_S = 24 * 3600
+"""An archived copy holds text that has been erased since. Only time as a voter counts, because
+the copy may be needed until the journal serves."""
+
 
 class ReplicaDisk:
     """Every method blocks."""
@@ -35,6 +39,7 @@ class ReplicaDisk:
         self.etcd_directory = data_directory / "etcd"
         self.database_path = self.etcd_directory / "member/snap/db"
         """etcd's guide to disaster recovery names this file as an input for a restore."""
+        self.log_directory = self.etcd_directory / "member/wal"
         self.restore_directory = data_directory / "restore"
         self.scratch_directory = data_directory / "scratch"
         self.peer_tls_directory = data_directory / "peer-tls"
@@ -84,6 +89,16 @@ class ReplicaDisk:
 
     def has_archived_data(self) -> bool:
         return any(self._archive_directory.glob("*"))
+
+    def age_archived_data(self, elapsed_s: int) -> None:
+        """Add `elapsed_s` to the age of each archived copy, and delete those past the retention."""
+        for directory in self._archive_directory.glob("*/"):
+            age_s, age_path = elapsed_s, directory / "age-s"
+            with contextlib.suppress(FileNotFoundError, ValueError):
+                age_s += int(age_path.read_text())
+            age_path.write_text(str(age_s))
+            if age_s >= ARCHIVE_RETENTION_S:
+                shutil.rmtree(directory)
 
     def move_data_aside(self, should_archive: bool) -> None:
         """Free `etcd/`. The durable state must already be stale."""

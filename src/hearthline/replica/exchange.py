@@ -51,6 +51,8 @@ class StateExchange:
         self._reports: dict[str, tuple[PeerReport, float]] = {}
         self._routers_seen_at: dict[str, float] = {}
         self._remembering_machines: set[str] = set()
+        self._current_machines: set[str] = set()
+        """Those of `_remembering_machines` with a router that knows its last commit."""
         self._routers_reachable_since = self._loop.time()
         self._regression = "", -math.inf
         self._write_durations_s: deque[float] = deque(maxlen=_WRITE_SAMPLE_COUNT)
@@ -69,6 +71,9 @@ class StateExchange:
 
     def get_forgetful_machines(self) -> set[str]:
         return self._routers_seen_at.keys() - self._remembering_machines
+
+    def get_crashed_machines(self) -> set[str]:
+        return self.get_router_machines() - self._current_machines
 
     def get_regression(self) -> str:
         regression, reported_at = self._regression
@@ -105,13 +110,16 @@ class StateExchange:
             seen_at[request.machine] = now
             if not request.has_forgotten:
                 self._remembering_machines.add(request.machine)
+            if not (request.has_forgotten or request.has_lost_power):
+                self._current_machines.add(request.machine)
         machines = set(self.state.router_machines)
-        if (request.is_durable or request.is_router) and request.machine in seen_at:
+        if request.is_router and request.machine in seen_at:
             machines.add(request.machine)
         if self._routers_reachable_since < (oldest := now - ROUTER_RETENTION_S):
             self._routers_seen_at = {name: at for name, at in seen_at.items() if at > oldest}
             machines &= self._routers_seen_at.keys()
             self._remembering_machines &= self._routers_seen_at.keys()
+            self._current_machines &= self._routers_seen_at.keys()
         self._record_commit(*request.last_commit)
         if request.regression:
             self._regression = f"the router on {request.machine} reports: {request.regression}", now

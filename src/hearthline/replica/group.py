@@ -58,6 +58,8 @@ class Group:
     """A method that can return None does so for a process that does not respond."""
 
     def __init__(self, config: SupervisorConfig) -> None:
+        self.get_write_timeout_s: Callable[[], float] = lambda: REQUEST_TIMEOUT_S
+        """For a call that commits. A supervisor replaces it with one that follows the disks."""
         self._config = config
         self._ssl_context = create_client_context(config.credentials_directory)
         self.authority_fingerprints = frozenset(list_authority_fingerprints(self._ssl_context))
@@ -94,9 +96,7 @@ class Group:
             finally:
                 self._endpoints[name] = previous
 
-    async def probe_member(
-        self, name: str, timeout_s: float = REQUEST_TIMEOUT_S
-    ) -> MemberStatus | None:
+    async def probe_member(self, name: str) -> MemberStatus | None:
         """Return the member's status if a write commits through it.
 
         The status alone proves no leader, because a deposed one still claims the role.
@@ -106,7 +106,7 @@ class Group:
         if not status or not status.leader or status.is_learner:
             return None
         try:
-            await commit_barrier(endpoint, timeout_s)
+            await commit_barrier(endpoint, self.get_write_timeout_s())
         except StoreUnavailableError:
             return None
         return status

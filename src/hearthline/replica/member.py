@@ -30,6 +30,7 @@ from hearthline.replica.revocations import Revocations
 from hearthline.replica.snapshot_gate import SnapshotGate, open_snapshot_gate
 from hearthline.replica.state import PeerEpoch
 from hearthline.runtime import Runtime
+from hearthline.store.checksums import add_checksum
 from hearthline.store.etcd.codec import Header
 from hearthline.store.etcd.endpoint import Endpoint
 from hearthline.store.etcd.maintenance import (
@@ -49,6 +50,8 @@ starts it again."""
 DATA_CHECK_INTERVAL_S = 30.0
 """The mean time between comparisons of a serving member's data, if they are quick."""
 
+ARCHIVE_AGE_INTERVAL_S = 60
+
 _logger = logging.getLogger(__name__)
 _DATA_CHECK_INTERVAL_FACTOR = 100
 """The least mean time between two comparisons, as a multiple of their duration."""
@@ -67,12 +70,7 @@ class MemberRunner:
     def __init__(self, replica: Replica, has_command: Callable[[], bool]) -> None:
         self._replica = replica
         self._exchange = replica.exchange
-        self._data_check = DataCheck(
-            replica.config,
-            replica.group,
-            replica.exchange.get_reports,
-            replica.compute_write_timeout_s,
-        )
+        self._data_check = DataCheck(replica.config, replica.group, replica.exchange.get_reports)
         self._has_command = has_command
         self._runtime = Runtime()
         self._start_timeout_s = START_TIMEOUT_S
@@ -139,6 +137,7 @@ class MemberRunner:
                 checks.append(spawn_task(self._follow_status()))
                 checks.append(spawn_task(self._check_data_periodically()))
                 checks.append(spawn_task(self._remove_unlisted_voters()))
+                checks.append(spawn_task(self._age_archived_data()))
             if replica.revocations:
                 checks.append(spawn_task(self._wait_for_revocation(replica.revocations)))
             try:
@@ -265,9 +264,7 @@ class MemberRunner:
                 try:
                     if status.is_learner:
                         await membership.promote_if_caught_up(replica.group, replica.config.name)
-                    elif await replica.group.probe_member(
-                        replica.config.name, replica.compute_write_timeout_s()
-                    ):
+                    elif await replica.group.probe_member(replica.config.name):
                         await self._publish_addresses(status.header.member_id)
                         self._exchange.state = replace(self._exchange.state, is_learner=False)
                         return status
@@ -427,7 +424,19 @@ class MemberRunner:
             is_responsible = config.name == min(names) and replica.is_voting()
             if is_responsible and agreeing_count == len(config.other_replicas) > 0:
                 with contextlib.suppress(StoreUnavailableError):
-                    await membership.remove_unlisted_voter(self._endpoint, config)
+                    timeout_s = replica.compute_write_timeout_s()
+                    await membership.remove_unlisted_voter(self._endpoint, config, timeout_s)
+
+    async def _age_archived_data(self) -> str:
+        while True:
+            await asyncio.sleep(ARCHIVE_AGE_INTERVAL_S)
+            try:
+                if self._replica.is_voting():
+                    await asyncio.to_thread(
+                        self._replica.disk.age_archived_data, ARCHIVE_AGE_INTERVAL_S
+                    )
+            except OSError as error:
+                _logger.warning("cannot expire archived data", extra={"error": str(error)})
 
     async def _wait_for_revocation(self, revocations: Revocations) -> str:
         while self._replica.phase is not Phase.VOTER and not self._replica.is_private:
@@ -462,12 +471,13 @@ class MemberRunner:
     async def _publish_addresses(self, member_id: int) -> None:
         config, is_plain = self._replica.config, self._exchange.state.has_plain_peer_url
         peer_url = format_peer_url(config.own_replica.peer_address, is_plain)
-        await membership.update_peer_url(self._endpoint, member_id, peer_url)
+        timeout_s = self._replica.compute_write_timeout_s()
+        await membership.update_peer_url(self._endpoint, member_id, peer_url, timeout_s)
         if self._replica.is_private:
             return  # A put would raise the revision, which could hide a regression.
-        parameters = {"key": SUPERVISORS_KEY, "value": " ".join(config.supervisor_urls).encode()}
+        value = add_checksum(SUPERVISORS_KEY, " ".join(config.supervisor_urls).encode())
+        parameters = {"key": SUPERVISORS_KEY, "value": value}
         with contextlib.suppress(StoreFullError):
-            timeout_s = self._replica.compute_write_timeout_s()
             await call_method(self._endpoint, b"kv/put", parameters, object, timeout_s)
 
 

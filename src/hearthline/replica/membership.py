@@ -1,7 +1,8 @@
 """Changes to etcd's membership, each made by the replica that it concerns.
 
 etcd has no conditional change, but allows only one learner. So a replica removes a voter only while
-it is that learner, and two cannot both count on the same spare voter.
+it is that learner, and two cannot both count on the same spare voter. A paused learner can lose
+that role before its removal arrives, so every rejoin removes the voter that was retired first.
 """
 
 import asyncio
@@ -49,7 +50,7 @@ class _Membership(msgspec.Struct):
 
 
 async def list_members(voter: Endpoint) -> Sequence[_Member]:
-    return await _call_cluster(voter, b"list")
+    return await _call_cluster(voter, b"list", REQUEST_TIMEOUT_S)
 
 
 def describe_mismatch(members: Sequence[_Member], config: SupervisorConfig) -> str | None:
@@ -75,57 +76,59 @@ def list_pending_replacements(members: Sequence[_Member], config: SupervisorConf
     return names - voter_names
 
 
-async def remove_unlisted_voter(voter: Endpoint, config: SupervisorConfig) -> None:
+async def remove_unlisted_voter(
+    voter: Endpoint, config: SupervisorConfig, timeout_s: float
+) -> None:
     """Remove one voter that `config` does not list, if all that it lists are voters too."""
     members = await list_members(voter)
     names = {member.get_replica_name(config) for member in members if not member.is_learner}
     if names >= {replica.name for replica in config.replicas}:
         for member in _list_unlisted_voters(members, config)[:1]:
-            await _call_cluster(voter, b"remove", ID=member.member_id)
+            await _call_cluster(voter, b"remove", timeout_s, ID=member.member_id)
 
 
 async def prepare_join(
-    voter: Endpoint, config: SupervisorConfig, should_remove_learner: Callable[[str], bool]
+    voter: Endpoint,
+    config: SupervisorConfig,
+    should_remove_learner: Callable[[str], bool],
+    timeout_s: float,
 ) -> None:
     """Free the learner's slot, or raise `StoreUnavailableError` if a replica is using it."""
     for member in await list_members(voter):
         if member.is_learner:
             if not should_remove_learner(name := member.get_replica_name(config)):
                 raise StoreUnavailableError(f"{name} is rejoining, and etcd allows one learner")
-            await _call_cluster(voter, b"remove", ID=member.member_id)
+            await _call_cluster(voter, b"remove", timeout_s, ID=member.member_id)
 
 
 async def has_own_member(voter: Endpoint, config: SupervisorConfig) -> bool:
-    members = await _call_cluster(voter, b"list")
+    members = await list_members(voter)
     return any(member.get_replica_name(config) == config.name for member in members)
 
 
 async def add_learner(
-    voter: Endpoint, config: SupervisorConfig, peer_url: str
+    voter: Endpoint, config: SupervisorConfig, peer_url: str, timeout_s: float
 ) -> tuple[int, list[str]]:
     """Replace this replica's member. Return the join index, and the flags for the first start."""
-    for member in await list_members(voter):
-        is_interrupted = member.retirement_number == _PENDING_NUMBER and member.name == config.name
-        if is_interrupted or member.get_replica_name(config) == config.name:
-            members = await _retire_member(voter, member, _PENDING_NUMBER)
-            numbers = {0, *(each.retirement_number for each in members)} - {_PENDING_NUMBER}
-            await _retire_member(voter, member, min(1 + max(numbers), _PENDING_NUMBER - 1))
-    members = await _call_cluster(voter, b"add", peerURLs=[peer_url], isLearner=True)
-    is_order_final = all(member.retirement_number != _PENDING_NUMBER for member in members)
-    voter_count = sum(not member.is_learner for member in members)
-    if is_order_final and may_remove_voter(voter_count, len(config.replicas)):
-        for member in _list_unlisted_voters(members, config)[:1]:
-            members = await _call_cluster(voter, b"remove", ID=member.member_id)
+    for member in _list_replaced_members(await list_members(voter), config):
+        members = await _retire_member(voter, member, _PENDING_NUMBER, timeout_s)
+        numbers = {0, *(each.retirement_number for each in members)} - {_PENDING_NUMBER}
+        await _retire_member(voter, member, min(1 + max(numbers), _PENDING_NUMBER - 1), timeout_s)
+    members = await _call_cluster(voter, b"add", timeout_s, peerURLs=[peer_url], isLearner=True)
+    if all(member.retirement_number != _PENDING_NUMBER for member in members):
+        for member in _list_removable_voters(members, config)[:1]:
+            if member.retirement_number:
+                members = await _call_cluster(voter, b"remove", timeout_s, ID=member.member_id)
     status = await call_method(voter, b"maintenance/status", {}, MemberStatus)
     peer_urls = {member.get_replica_name(config): member.peer_urls[0] for member in members}
     return status.raft_index, format_membership_flags("existing", peer_urls)
 
 
-async def update_peer_url(voter: Endpoint, member_id: int, peer_url: str) -> None:
+async def update_peer_url(voter: Endpoint, member_id: int, peer_url: str, timeout_s: float) -> None:
     """List the member under `peer_url`, if its disk has moved there from another address."""
-    for member in await _call_cluster(voter, b"list"):
+    for member in await list_members(voter):
         if member.member_id == member_id and peer_url not in member.peer_urls:
-            await _call_cluster(voter, b"update", ID=member_id, peerURLs=[peer_url])
+            await _call_cluster(voter, b"update", timeout_s, ID=member_id, peerURLs=[peer_url])
 
 
 async def promote_if_caught_up(group: Group, name: str) -> None:
@@ -133,20 +136,43 @@ async def promote_if_caught_up(group: Group, name: str) -> None:
     if not (leader := await group.find_leader()):
         return
     leader_name, leader_status = leader
-    deadline = asyncio.get_running_loop().time() + REQUEST_TIMEOUT_S
+    timeout_s = group.get_write_timeout_s()
+    deadline = asyncio.get_running_loop().time() + timeout_s
     while asyncio.get_running_loop().time() < deadline:
         own = await fetch_status(group.get_endpoint(name))
         if own and own.raft_applied_index >= leader_status.raft_index:
             endpoint = group.get_endpoint(leader_name)
-            await _call_cluster(endpoint, b"promote", ID=own.header.member_id)
+            await _call_cluster(endpoint, b"promote", timeout_s, ID=own.header.member_id)
             return
         await asyncio.sleep(_CATCH_UP_DELAY_S)
 
 
-async def _retire_member(voter: Endpoint, member: _Member, number: int) -> Sequence[_Member]:
+async def _retire_member(
+    voter: Endpoint, member: _Member, number: int, timeout_s: float
+) -> Sequence[_Member]:
     host = ipaddress.IPv4Address(127 << 24 | number << 16 | member.member_id & 0xFFFF)
     retired_url = format_peer_url(f"{host}:0")  # Unique, and nothing listens on port 0.
-    return await _call_cluster(voter, b"update", ID=member.member_id, peerURLs=[retired_url])
+    return await _call_cluster(
+        voter, b"update", timeout_s, ID=member.member_id, peerURLs=[retired_url]
+    )
+
+
+def _list_replaced_members(members: Sequence[_Member], config: SupervisorConfig) -> list[_Member]:
+    """Return this replica's members. Under a new name, return the voter that it will remove."""
+    own_members = [
+        member
+        for member in members
+        if member.get_replica_name(config) == config.name
+        or (member.retirement_number == _PENDING_NUMBER and member.name == config.name)
+    ]
+    predecessors = _list_removable_voters(members, config)[:1]
+    return own_members or [member for member in predecessors if not member.retirement_number]
+
+
+def _list_removable_voters(members: Sequence[_Member], config: SupervisorConfig) -> list[_Member]:
+    voter_count = sum(not member.is_learner for member in members)
+    is_spare = may_remove_voter(voter_count, len(config.replicas))
+    return _list_unlisted_voters(members, config) if is_spare else []
 
 
 def _list_unlisted_voters(members: Sequence[_Member], config: SupervisorConfig) -> list[_Member]:
@@ -156,6 +182,8 @@ def _list_unlisted_voters(members: Sequence[_Member], config: SupervisorConfig) 
     return sorted(unlisted, key=lambda each: (each.retirement_number or 0x100, each.member_id))
 
 
-async def _call_cluster(voter: Endpoint, action: bytes, **parameters: object) -> Sequence[_Member]:
+async def _call_cluster(
+    voter: Endpoint, action: bytes, timeout_s: float, **parameters: object
+) -> Sequence[_Member]:
     method = b"cluster/member/" + action
-    return (await call_method(voter, method, parameters, _Membership, REQUEST_TIMEOUT_S)).members
+    return (await call_method(voter, method, parameters, _Membership, timeout_s)).members

@@ -46,6 +46,7 @@ class Replica:
             Revocations(config, directory, disk.crl_path, group) if directory else None
         )
         group.connector.admit_peer = self.admit_peer
+        group.get_write_timeout_s = self.compute_write_timeout_s
         self.phase = Phase.WAITING
         self.etcd_pid: int | None = None
         self.etcd_status: MemberStatus | None = None
@@ -56,6 +57,8 @@ class Replica:
         self.log_check = LogCheck.FIRST_PENDING
         self.readable_index: float | None = math.inf
         """The index at which the last check of the log stopped short. None if etcd exited."""
+        self.log_end = 0, 0
+        """The last term and index in the log, when it last passed its check."""
         self.is_data_checked = False
         """Whether this process has found the database equal to another replica's."""
         self.needs_revision_check = False
@@ -133,6 +136,7 @@ class Replica:
         names = [replica.name for replica in self.config.other_replicas]
         statuses = await self.group.probe_members(names) if should_probe else {}
         trust = self.revocations.trust if self.revocations else None
+        is_trusting = self.config.trust_disks_after_power_loss
         return View(
             replica_count=len(self.config.replicas),
             has_data=bool(self.etcd_pid) or self.disk.has_data(),
@@ -147,9 +151,11 @@ class Replica:
             revoked_serial_numbers=trust.revoked_serial_numbers if trust else frozenset(),
             authority_fingerprints=self.group.authority_fingerprints,
             forgetful_machines=self.exchange.get_forgetful_machines(),
+            crashed_machines=set() if is_trusting else self.exchange.get_crashed_machines(),
             regression=self.exchange.get_regression(),
             peer_address=self.config.own_replica.peer_address,
             log_check=self.log_check,
+            log_end=self.log_end,
             ready_s=asyncio.get_running_loop().time() - self.ready_at,
         )
 
@@ -168,8 +174,10 @@ class Replica:
             has_voted=self.committed_at > -math.inf,
             is_private=self.is_private,
             is_recovering=self.is_recovering,
-            candidate_index=state.commit_index if is_candidate and state.history else None,
-            is_etcd_running=bool(self.etcd_pid),
+            is_candidate=is_candidate and bool(state.history),
+            log_end=self.log_end
+            if self.log_check is LogCheck.PASSED and not self.etcd_pid
+            else None,
             is_revision_checked=self.is_revision_checked,
             write_duration_s=self.exchange.get_write_duration_s(),
             refused_snapshot_count=self.refused_snapshot_count,

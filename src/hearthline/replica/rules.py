@@ -12,6 +12,8 @@ Raft is correct if no disk forgets, so these rules only detect forgetting:
 5. No rejoin lowers etcd's quorum below a majority of the configured replicas.
 6. No history shows a loss of the last moments. So only the most advanced majority holds an
    election, and none serves or overwrites another log if it is behind the routers' revision.
+7. Routers that have lost power do not know that revision. A start of all replicas then needs more
+   than a bare majority, so that it includes two disks of each commit.
 """
 
 import enum
@@ -74,10 +76,13 @@ class View:
     """Of the journal authorities that this process trusts."""
     forgetful_machines: Set[str] = frozenset()
     """The machines from which a router has answered that it has lost its histories."""
+    crashed_machines: Set[str] = frozenset()
+    """Those of `router_machines` whose routers may have forgotten their last commits."""
     regression: str = ""
     """How the serving journal is behind a commit that a router has seen, if it is."""
     peer_address: str = ""
     log_check: LogCheck = LogCheck.PASSED
+    log_end: tuple[int, int] = (0, 0)
     ready_s: float = 0.0
     """The time since this process announced its start, or etcd last stopped."""
 
@@ -257,6 +262,8 @@ def _decide_announcement(state: ReplicaState, view: View, has_leader: bool) -> W
     if any(report.has_voted for report in view.reports.values()):
         # That supervisor still has in memory what it witnessed together with these routers.
         answered |= view.forgetful_machines
+    elif sum(not r.is_stale for r in view.reports.values()) < count_majority(view.replica_count):
+        answered -= view.crashed_machines
     silent = sorted(machines - answered)
     is_replica_silent = present_count + len(view.legacy_names) < view.replica_count
     # A replica of release 0.6.0 never passes a gate, so an election gets the same time.
@@ -269,6 +276,11 @@ def _decide_announcement(state: ReplicaState, view: View, has_leader: bool) -> W
         reason = f"a start needs every replica, or the routers on {', '.join(silent)}"
         if not view.forgetful_machines.isdisjoint(silent):
             reason += " with the histories that were in their witness_directory"
+        if not view.crashed_machines.isdisjoint(silent):
+            reason = (
+                f"the routers on {', '.join(silent)} are silent or have lost power, so a start "
+                "needs one more replica, or `trust_disks_after_power_loss`"
+            )
         return Wait(reason, needs_router=True)
     return Announce(needs_gate)
 
@@ -280,9 +292,9 @@ def _should_await_election(state: ReplicaState, view: View) -> bool:
     if any(report.is_revision_checked for report in view.reports.values()):
         return False
     preceding_count = sum(
-        report.is_etcd_running or (report.candidate_index, name) > (state.commit_index, state.name)
+        not report.log_end or (report.log_end, name) > (view.log_end, state.name)
         for name, report in view.reports.items()
-        if report.candidate_index is not None and not _is_gated(state, report)
+        if report.is_candidate and not _is_gated(state, report)
     )
     return preceding_count >= count_majority(view.replica_count)
 

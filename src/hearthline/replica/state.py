@@ -68,9 +68,10 @@ class PeerReport(msgspec.Struct, frozen=True):
     """Whether an operator is forcing a recovery from the sender's disk."""
     is_unconfirmed_copy: bool = False
     regression: str = ""
-    candidate_index: int | None = None
-    """The sender's last known commit index, if its etcd runs or is about to start."""
-    is_etcd_running: bool = False
+    is_candidate: bool = False
+    """Whether the sender's etcd runs, or is about to start."""
+    log_end: tuple[int, int] | None = None
+    """The last term and index in the sender's log. None while etcd runs, or until it is read."""
     is_revision_checked: bool = False
     """Whether the sender's private etcd has committed, at the routers' revision or a later one."""
     write_duration_s: float = 0.0
@@ -121,10 +122,6 @@ class ReplicaState(msgspec.Struct, frozen=True):
     def generation(self) -> int:
         """That of the data on this disk."""
         return self.history.member.generation if self.history else 0
-
-    @property
-    def commit_index(self) -> int:
-        return self.position[1] if self.position else 0
 
     @property
     def current_regression(self) -> str:

@@ -33,6 +33,7 @@ from hearthline.replica.etcd_process import (
     format_membership_flags,
     format_peer_url,
 )
+from hearthline.replica.log_file import read_log_end
 from hearthline.replica.member import MemberRunner
 from hearthline.replica.replica import Replica
 from hearthline.replica.state import (
@@ -208,6 +209,7 @@ class Supervisor:
             is_exempt = replica.is_data_checked or exchange.state.stale_reason
             if self._config.other_replicas and not is_exempt:
                 await self._scan_stopped_database()
+            replica.log_end = await asyncio.to_thread(read_log_end, self._disk.log_directory)
             replica.log_check, replica.readable_index = rules.LogCheck.PASSED, math.inf
         elif progress := replay.progress:
             replica.log_check = rules.LogCheck.PENDING
@@ -293,7 +295,7 @@ class Supervisor:
             )
         voter = group.get_endpoint(decision.source)
         should_remove = partial(rules.should_remove_learner, state=exchange.state, view=view)
-        await membership.prepare_join(voter, config, should_remove)
+        await membership.prepare_join(voter, config, should_remove, group.get_write_timeout_s())
         # The leader sends its database to a new member.
         if not (leader := await group.find_leader()):
             raise StoreUnavailableError("no replica that serves is the leader")
@@ -303,7 +305,9 @@ class Supervisor:
         has_epoch = source and source.epoch != CREDENTIAL_EPOCH
         is_plain = not (has_epoch or config.credentials_directory)
         peer_url = format_peer_url(config.own_replica.peer_address, is_plain)
-        join_index, flags = await membership.add_learner(voter, config, peer_url)
+        join_index, flags = await membership.add_learner(
+            voter, config, peer_url, group.get_write_timeout_s()
+        )
         state = exchange.state.mark_stale(decision.reason)
         exchange.state = replace(state, has_forked=decision.should_archive)
         await exchange.save_state()

@@ -1,6 +1,7 @@
 """A replica whose log or database is damaged neither decides an election nor answers a router."""
 
 import contextlib
+import sys
 
 import pytest
 
@@ -95,6 +96,19 @@ async def test_database_that_is_damaged_while_it_serves_is_replaced(tmp_path):
         forge_value(path, value)
         await wait_for_result(lambda: any((tmp_path / "b").glob("archived/*")))
         await assert_recovered(group, load)
+
+
+async def test_voter_deletes_its_archived_data_after_the_retention(start_group):
+    command = (
+        sys.executable,
+        "-c",
+        "import runpy, hearthline.replica.member as member, hearthline.replica.disk as disk;"
+        "member.ARCHIVE_AGE_INTERVAL_S = disk.ARCHIVE_RETENTION_S = 1;"
+        "runpy.run_module('hearthline', run_name='__main__')",
+    )
+    group, _ = await start_group(1, commands={"a": command})
+    (archive_path := group.directory / "a/archived/copy").mkdir(parents=True)
+    await wait_for_result(lambda: not archive_path.exists())
 
 
 async def test_damaged_leader_is_the_source_of_no_rejoin_and_no_backup(start_group, tmp_path):

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import shutil
 
 import psutil
 
@@ -31,6 +32,22 @@ async def test_supervisor_that_starts_on_a_slow_disk_allows_time_for_a_vote(tmp_
         flags = dict(each.split("=", 1) for each in arguments if "=" in each)
         assert int(flags["--election-timeout"]) > FSYNC_MS
         assert await group.wait_for_leader()
+
+
+async def test_empty_replica_begins_to_rejoin_voters_with_slow_disks(tmp_path):
+    with contextlib.closing(ReplicaGroup(tmp_path, 3, election_timeout_ms=3000)) as group:
+        group.enable_fsync_delays()
+        await group.bootstrap()
+        group.kill("c")
+        shutil.rmtree(tmp_path / "c")
+        await group.wait_for_leader()
+        group.set_fsync_delay(1.1, "a", "b")
+        group.start("c")
+
+        async def has_joined():
+            return (status := await group.fetch_status("c")) and not status.is_empty
+
+        await wait_for_result(has_joined)
 
 
 async def test_slow_disk_that_no_majority_needs_does_not_raise_the_timeout(tmp_path):

@@ -5,10 +5,15 @@ import contextlib
 import os
 import signal
 
+from msgspec.structs import replace
+
 from hearthline.replica import operations
+from hearthline.replica.disk import ReplicaDisk
+from hearthline.replica.log_file import read_log_end
 from hearthline.store.interface import StoreUnavailableError, Transaction
 from hearthline.store.witness.messages import Phase
-from tests.support.journal import assert_recovered
+from hearthline.store.witness.state_file import StateFile
+from tests.support.journal import WITNESS_DELAY_S, assert_recovered
 from tests.support.replica_damage import (
     roll_back_b,
     roll_back_unwitnessed,
@@ -32,6 +37,61 @@ async def test_disk_that_has_lost_its_last_moments_does_not_vote(start_group):
     assert not await operations.force_recovery(group.get_config("a"))
     group.start("b")
     await assert_recovered(group, load)
+
+
+async def crash_with_the_router(group, load, monkeypatch, has_lost_power):
+    """Kill every process. The router has not saved its state since before the last writes."""
+    record_path = group.directory / "witnesses/witness-router.commit"
+    await asyncio.sleep(WITNESS_DELAY_S)
+    with monkeypatch.context() as patch:
+        patch.setattr(StateFile, "write_value", lambda *_: None)
+        synced_record = record_path.read_bytes()
+        await write_without_c(group, load)
+        group.kill("a", "b")
+        last_record = record_path.read_bytes()
+        await load.close()
+    record_path.write_bytes(b"0" * 36 + synced_record[36:] if has_lost_power else last_record)
+    load.resume(await group.open_store(router_id="router"))
+
+
+async def test_killed_router_remembers_its_last_commit(start_group, monkeypatch):
+    group, load = await start_group()
+    await crash_with_the_router(group, load, monkeypatch, has_lost_power=False)
+    roll_back_b(group)
+    group.start("b", "c")
+    assert await group.wait_for_vote_or_reason("b", "went back") is not Phase.VOTER
+
+
+async def test_bare_majority_waits_after_the_routers_have_lost_power(start_group, monkeypatch):
+    """`a` has recorded the lowest commit index, and is the last to call an election."""
+    group, load = await start_group()
+    await crash_with_the_router(group, load, monkeypatch, has_lost_power=True)
+    roll_back_b(group)
+    with contextlib.closing(ReplicaDisk(group.directory / "a").state_file) as file:
+        file.write_value(replace(file.read_value(), position=(1, 1)))
+    group.start("b", "c")
+    for name in "bc":
+        assert await group.wait_for_vote_or_reason(name, "have lost power") is Phase.WAITING
+    group.wrap_etcd("a", 'set -- "$@" --election-timeout=1000')
+    group.start("a")
+    await assert_recovered(group, load)
+
+
+async def test_operator_can_start_a_bare_majority_after_a_loss_of_power(start_group, monkeypatch):
+    group, load = await start_group(trust_disks_after_power_loss=True)
+    await crash_with_the_router(group, load, monkeypatch, has_lost_power=True)
+    group.start("b", "c")
+    await assert_recovered(group, load)
+
+
+async def test_log_ends_at_or_just_after_its_commit_index(start_group):
+    group, _ = await start_group()
+    group.kill("b", "c")
+    await group.wait_for_phase("a", Phase.WAITING, "no write has committed")
+    term, commit_index = (await group.fetch_status("a")).position
+    group.kill("a")
+    last_term, last_index = read_log_end(ReplicaDisk(group.directory / "a").log_directory)
+    assert last_term == term and commit_index <= last_index < commit_index + 50
 
 
 async def test_intact_replica_that_was_paused_keeps_its_log(start_group):

@@ -81,6 +81,8 @@ class EtcdStore:
         self._runtime.spawn_task(restart_on_error(lambda: witness.run(self, urls, ssl_context)))
 
     def transact(self, transaction: Transaction) -> asyncio.Future[Result]:
+        if self.witness.refusal:
+            return create_failed_future(StoreUnavailableError(self.witness.refusal))
         # etcd's own quota is only a backstop: it limits the file, which needs a rewrite to shrink.
         if transaction.needs_quota and self._used_bytes >= self._quota_bytes:
             error = StoreFullError(f"the quota of {self._quota_bytes} bytes is used up")
@@ -104,6 +106,7 @@ class EtcdStore:
         await self._scheduler.close()
         await asyncio.gather(*self._confirmations)
         self._confirmer.close()
+        await self.witness.close()
 
     def _get_try_timeout_s(self, *, is_urgent: bool = False) -> float:
         """A slow cluster gets one copy of one batch at a time. Only heartbeats probe it sooner."""

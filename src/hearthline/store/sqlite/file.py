@@ -27,6 +27,7 @@ _SETUP_SCRIPT = f"""
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
 PRAGMA fullfsync = ON;
+PRAGMA secure_delete = ON;
 CREATE TABLE IF NOT EXISTS entries {ENTRY_COLUMNS};
 {CREATE_REVISION_INDEX};
 CREATE TABLE IF NOT EXISTS counter AS SELECT 1 AS revision;
@@ -83,6 +84,11 @@ class SqliteFile:
 
     def read_pragma(self, name: str) -> int:
         return int(self.connection.execute(f"PRAGMA {name}").fetchone()[0])
+
+    def truncate_log(self) -> None:
+        """Discard the log, which holds deleted values. A nearly full disk needs its blocks."""
+        if shutil.disk_usage(self.path).free > self._reserved_bytes:
+            self.connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()
 
     def compute_max_pages(self, *, is_small_update: bool = False) -> int:
         """Return the size to which the disk lets the database grow.

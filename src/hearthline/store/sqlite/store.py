@@ -33,6 +33,8 @@ from hearthline.store.interface import (
 from hearthline.store.sqlite.file import BY_KEY_INDEX, BY_REVISION_INDEX, SqliteFile
 from hearthline.store.sqlite.repair import IndexMismatchError, is_damage, rebuild_entries
 
+LOG_TRUNCATION_INTERVAL_S = 30.0
+
 _T = TypeVar("_T")
 _STALL_TIMEOUT_S = 0.1
 _MIN_REBUILD_INTERVAL_S = 30.0
@@ -48,7 +50,7 @@ _logger = logging.getLogger(__name__)
 class SqliteStore:
     def __init__(self, file: SqliteFile, quota_bytes: int) -> None:
         self._file = file
-        self._rebuilt_at = -math.inf
+        self._rebuilt_at = self._truncated_at = -math.inf
         self._quota_bytes = quota_bytes
         self._cluster_id = 0
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
@@ -69,7 +71,10 @@ class SqliteStore:
         return await self._run_in_thread(self._read_status)
 
     async def reclaim_space(self) -> None:
-        """Do nothing: SQLite keeps no history, and reuses the pages of deleted rows at once."""
+        """SQLite zeroes and reuses the pages of deleted rows at once, so only its log remains."""
+        if time.monotonic() - self._truncated_at >= LOG_TRUNCATION_INTERVAL_S:
+            await self._run_in_thread(lambda: self._file.truncate_log())
+            self._truncated_at = time.monotonic()
 
     async def close(self) -> None:
         await self._scheduler.close()
@@ -130,13 +135,22 @@ class SqliteStore:
                     self._file.connection.execute("PRAGMA wal_checkpoint(RESTART)").fetchone()
             else:
                 raise
-        results: list[Result | Exception] = []
-        for transaction in batch:
+        return [self._commit_alone(transaction) for transaction in batch]
+
+    def _commit_alone(self, transaction: Transaction) -> Result | Exception:
+        """Zeroing a deleted value takes its size in the log, so a full disk goes without that."""
+        try:
             try:
-                results += self._commit_batch([transaction])
+                return self._commit_batch([transaction])[0]
             except sqlite3.DatabaseError as error:
-                results.append(_convert_error(error))
-        return results
+                if not (_is_disk_full(error) and transaction.deletes):
+                    raise
+            self._file.connection.execute("PRAGMA secure_delete = FAST")
+            return self._commit_batch([transaction])[0]
+        except sqlite3.DatabaseError as error:
+            return _convert_error(error)
+        finally:
+            self._file.connection.execute("PRAGMA secure_delete = ON")
 
     def _rebuild_database(self) -> None:
         if time.monotonic() - self._rebuilt_at < _MIN_REBUILD_INTERVAL_S:

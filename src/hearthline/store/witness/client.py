@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import os
 import socket
 import ssl
 from collections.abc import Sequence
@@ -15,6 +16,7 @@ from hearthline.protocol.pki.trust import TrustStore
 from hearthline.runtime import Runtime
 from hearthline.store.etcd.endpoint import Endpoint
 from hearthline.store.interface import Store, StoreUnavailableError, Transaction
+from hearthline.store.witness.commit_record import CommitRecord
 from hearthline.store.witness.histories import Histories, get_generation, merge_histories
 from hearthline.store.witness.messages import (
     SUPERVISORS_KEY,
@@ -67,11 +69,16 @@ class Witness:
         self.statuses: dict[str, SupervisorStatus] = {}
         """By URL, of each supervisor that answered its latest request."""
         self.is_durable = False
+        self.refusal = ""
+        """Why the router must commit nothing, if it must not."""
         self._file = StateFile(state_path, _WitnessState) if state_path else None
         state = _read_state(self._file) if self._file else None
         # The generation of another journal could make every disk of this one stale.
         if not state or set(state.journal_ids).isdisjoint(journal_ids):
             state = _WitnessState(has_forgotten=True)
+        self._record = CommitRecord(state_path.with_suffix(".commit")) if state_path else None
+        if self._record and self._record.commit[0] == state.cluster_id:
+            state.revision = max(state.revision, self._record.commit[1])
         self._merge_trust_list(state.trust_list)
         self._state = replace(state, journal_ids=tuple(journal_ids))
         self._replaced_cluster_ids = self._list_replaced_cluster_ids()
@@ -115,6 +122,13 @@ class Witness:
         if state.regression:
             raise StoreUnavailableError(f"{state.regression}; see `hearthline journal status`")
         state.revision = max(state.revision, revision)
+        if self._record:
+            self._record.write_commit(cluster_id, state.revision)
+
+    async def close(self) -> None:
+        """Record that no further commit follows, which a reboot then leaves certain."""
+        if self._record:
+            await asyncio.to_thread(self._record.close)
 
     def has_slow_disk(self, member_id: int) -> bool:
         return any(s.has_slow_disk for s in self.statuses.values() if s.member_id == member_id)
@@ -176,6 +190,7 @@ class Witness:
             state.has_forgotten,
             self.trust.version if self.trust else None,
             self.get_last_commit(),
+            bool(self._record and not self._record.is_current),
         )
         try:
             if not (endpoint := self._endpoints.get(url)):
@@ -226,6 +241,8 @@ class Witness:
                         # A later start must not take the outdated file for all that it knew.
                         with contextlib.suppress(OSError):
                             await asyncio.to_thread(file.delete)
+                    is_outdated = has_failed and await asyncio.to_thread(os.path.exists, file.path)
+                    self.refusal = f"cannot write or delete {file.path}" if is_outdated else ""
                     self.is_durable = not has_failed
                 await asyncio.sleep(TICK_INTERVAL_S)
 

@@ -63,6 +63,8 @@ class WitnessRequest(msgspec.Struct, frozen=True):
     """Of the router's trust list. None if it takes no list from a supervisor."""
     last_commit: tuple[int, int] = (0, 0)
     """The cluster ID and revision of the latest commit that this router has seen."""
+    has_lost_power: bool = False
+    """Whether `last_commit` may be outdated, because the router's machine has crashed since."""
 
 
 class WitnessResponse(msgspec.Struct, frozen=True):

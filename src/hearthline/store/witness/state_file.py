@@ -30,7 +30,7 @@ class StateFile(Generic[_T]):
     """
 
     def __init__(self, path: Path, value_type: type[_T]) -> None:
-        self._path = path
+        self.path = path
         self._value_type = value_type
         self._connection: sqlite3.Connection | None = None
         self._lock = threading.RLock()
@@ -48,7 +48,7 @@ class StateFile(Generic[_T]):
     def delete(self) -> None:
         self.close()
         for suffix in ("-wal", ""):
-            self._path.with_name(self._path.name + suffix).unlink(missing_ok=True)
+            self.path.with_name(self.path.name + suffix).unlink(missing_ok=True)
 
     def close(self) -> None:
         with self._lock:
@@ -60,14 +60,14 @@ class StateFile(Generic[_T]):
     def _connect(self) -> Iterator[sqlite3.Connection]:
         try:
             if not self._connection:
-                self._path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-                self._path.touch(mode=0o600)
+                self.path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+                self.path.touch(mode=0o600)
                 self._connection = sqlite3.connect(
-                    self._path, timeout=0, isolation_level=None, check_same_thread=False
+                    self.path, timeout=0, isolation_level=None, check_same_thread=False
                 )
                 self._connection.executescript(_SETUP_SCRIPT)
             yield self._connection
         except (sqlite3.Error, msgspec.DecodeError) as error:
             self.close()
             error_type = OSError if type(error) is sqlite3.OperationalError else CorruptStateError
-            raise error_type(f"{self._path}: {error}") from error
+            raise error_type(f"{self.path}: {error}") from error
