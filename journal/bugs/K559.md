@@ -1,12 +1,6 @@
 # K559: A handover in a short journal outage restarts generations
 
-**Severity:** availability
-
-**Issue:** A router that hands its requests over, as at SIGINT, restarts their generations if the journal is down for the next 5 s. After a SIGKILL that takes 10 s
-
-**Workaround:** Stop no router during a journal outage
-
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test, from two moves in a load's record
 
@@ -16,9 +10,9 @@ None stopped after a SIGKILL, in a pause of 3 s, or on 0.7.0.
 **Cause:** Inferred from those times and the code: the stopping router releases its attempts ([K245](K245.md)), and a node stops a released attempt after 5 s, not 10 s.
 No router can adopt it without the journal.
 
-**Fix:** None. A handover should leave the attempt its 10 s.
+**Fix:** A stopping router releases no attempt. Its links close, after which a node waits the full 10 s for an adopter.
 
-**Test:** `tests/known_issues/test_interrupted_work.py::test_handover_in_a_journal_outage_of_7_s_restarts_no_attempt`
+**Test:** `tests/simulator/test_adoption.py::test_handover_in_a_journal_outage_of_7_s_restarts_no_attempt`
 
 **Cost:** None.
 

@@ -5,12 +5,13 @@ from unittest.mock import Mock
 
 import pytest
 
-from hearthline.journal.records import Record
+from hearthline.journal.records import Prompt, Record
+from hearthline.protocol.capabilities import PromptFeatures
 from hearthline.protocol.messages import CrashHistory, Grant, Priority, Pull, Stopped, StopReason
 from hearthline.router.failures import ENGINE_CRASHED
 from hearthline.router.placement.demand import Demand
 from hearthline.router.requests.blame import Blame
-from hearthline.router.requests.events import AttemptLost
+from hearthline.router.requests.events import AttemptLost, LossCause
 from hearthline.router.requests.retries import RetryHistory
 from hearthline.testbed.scenario import Metro
 from tests.support.background_requests import create_uniform_metro
@@ -77,16 +78,18 @@ def test_crashing_tenant_is_refused_although_the_second_gpu_of_the_home_is_stopp
     assert submit_crashing_requests(cluster, has_valid_requests=True) == "crash_limit_exceeded"
 
 
-def judge_crashes(body, token_counts):
+def judge_crashes(token_counts):
     """Return the next record or the failure, after a crash on a new home at each token count."""
     blame = Blame(Mock(get_pool=lambda model: None), Mock(get_crash_count=lambda tenant, now: 0))
-    demand = Demand("tenant", "model", Mock(token_count=10), 0, 0, Priority.NEW, False)
+    demand = Demand("tenant", "model", Prompt(b"", 10, []), 0, 0, Priority.NEW, False)
     retries = RetryHistory(Record("session", 1, None))
     for attempt, count in enumerate(token_counts, 1):
-        loss = AttemptLost("engine_crashed", "", StopReason.ENGINE_CRASHED, token_count=count)
-        loss = blame.record_loss(loss, Mock(), Mock(prompt=Mock(body=body)), demand, 0.0)
+        loss = AttemptLost(LossCause.ENGINE_CRASHED, token_count=count)
+        loss = blame.record_loss(
+            loss, Mock(), Mock(prompt=Mock(features=PromptFeatures(has_tools=True))), demand, 0.0
+        )
         record = Record("session", attempt, f"home-{attempt}")
-        result = retries.judge_loss(record, loss, is_adopted=False)
+        result = retries.decide_retry(record, loss, is_adopted=False)
     return result
 
 
@@ -108,7 +111,7 @@ async def test_buffered_call_without_text_survives_crashes_at_two_different_poin
         await asyncio.sleep(1)
         (stopped,) = home.router.get_messages(handle, Stopped)
         token_counts.append(stopped.token_count)
-    assert judge_crashes(b'{"tools":[{}]}', token_counts) is not ENGINE_CRASHED
+    assert judge_crashes(token_counts) is not ENGINE_CRASHED
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K556: its token count stays 0")
@@ -117,9 +120,3 @@ async def test_gpu_takes_new_work_while_a_suspect_buffers_a_long_call(home):
     home.router.start_attempt(is_suspect=True, crashes=CrashHistory(1, 0))
     await buffer_tool_call(home, 20)
     assert isinstance(home.router.reserve(), Pull)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K557: any key `tools` counts")
-def test_schema_property_named_tools_gets_no_third_crash():
-    body = b'{"response_format":{"json_schema":{"schema":{"properties":{"tools":{}}}}}}'
-    assert judge_crashes(body, [60, 60]) is ENGINE_CRASHED

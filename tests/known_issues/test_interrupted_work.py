@@ -3,7 +3,6 @@
 import asyncio
 
 from hearthline.router.admission.control import AdmissionControl
-from tests.support.background_requests import create_uniform_metro, submit_background
 from tests.support.simulation.failover import (
     poll_queued_request_in_partition,
     run_on_slow_journal,
@@ -41,25 +40,3 @@ def test_attempt_is_adopted_while_commits_take_5_s():
 def test_polls_through_a_full_router_keep_a_queued_flex_request(monkeypatch):
     monkeypatch.setattr(AdmissionControl, "can_adopt_flex", lambda _: False)
     assert poll_queued_request_in_partition(wait_s=1).error_code != "request_cancelled"
-
-
-@expect_failure("K559: the home stops a released attempt after 5 s, not 10 s")
-def test_handover_in_a_journal_outage_of_7_s_restarts_no_attempt():
-    cluster = create_uniform_metro(2, 2)
-    owner_id, owner = next(iter(cluster.routers.items()))
-
-    async def stop_owner():
-        await cluster.wait_until_ready()
-        await submit_background(cluster, owner_id, 3000)
-        await asyncio.sleep(10)
-        hosts = [replica.host for replica in cluster.journals[METRO].replicas.values()]
-        for host in hosts:
-            host.is_partitioned = True
-        owner.drain()
-        await asyncio.sleep(7)
-        for host in hosts:
-            host.is_partitioned = False
-        await asyncio.sleep(30)
-
-    cluster.scheduler.run(stop_owner())
-    assert len(cluster.collect_history(0, [], []).engine_runs) == 1

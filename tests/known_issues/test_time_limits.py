@@ -4,7 +4,9 @@ from msgspec.structs import replace
 
 from hearthline.journal.records import Mode
 from hearthline.protocol.errors import Failure
+from hearthline.router.admission.rate_limits import UNLIMITED_PERMIT
 from hearthline.router.placement.prompts import build_prompt
+from hearthline.router.policy import build_policy
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.outcomes import get_ttft_ms
 from hearthline.testbed.scenario import Event, Links, Metro, Tenant
@@ -76,17 +78,23 @@ def test_flood_of_long_prompts_leaves_a_fast_gpu_of_a_small_fleet():
 def test_admitted_prompts_fit_in_1_gib():
     """Only the sizes are submitted, so that the test needs no such memory."""
     cluster, byte_count = create_cluster(), 4 << 20
-    admission = cluster.routers[ROUTER_ID].router.service._admission
+    admission = cluster.routers[ROUTER_ID].router.requests._dependencies.admission
     body = b'{"messages":[{"role":"user","content":"a"}]}'
     prompt = build_prompt("tenant", {"messages": [{"role": "user", "content": "a"}]}, body)
 
     async def admit_requests():
         await cluster.wait_until_ready()
         now = cluster.routers[ROUTER_ID].router.runtime.get_time()
-        options = {"byte_count": byte_count, "deadline_ms": None, "waited_s": 0, "is_flex": True}
+        options = {"byte_count": byte_count, "deadline_ms": None, "waited_s": 0}
+        arguments = (
+            MODEL,
+            prompt,
+            build_policy(Mode.BACKGROUND, is_flex=True),
+            now,
+            UNLIMITED_PERMIT,
+        )
         return [
-            admission.admit_request(f"t{index % 8}", MODEL, prompt, Mode.BACKGROUND, now, **options)
-            for index in range(300)
+            admission.admit_request(f"t{index % 8}", *arguments, **options) for index in range(300)
         ]
 
     results = cluster.scheduler.run(admit_requests())

@@ -51,7 +51,7 @@ def test_tenants_with_one_slot_are_neither_visited_nor_sent():
 def test_greedy_tenants_share_a_budget_equally_and_leave_one_part_free(tenant_count):
     budget = SharedBudget(1000)
     for index in range(5000):
-        if budget.has_room(tenant := f"t{index % tenant_count}", 1):
+        if budget.has_capacity(tenant := f"t{index % tenant_count}", 1):
             budget.add_amount(tenant, 1)
     assert set(budget.amounts.values()) == {budget.free_amount} == {1000 // (tenant_count + 1)}
     for tenant, amount in list(budget.amounts.items()):

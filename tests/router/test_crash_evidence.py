@@ -5,13 +5,14 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from hearthline.journal.records import Record
-from hearthline.protocol.messages import GpuInfo, GpuState, Priority, StopReason
+from hearthline.journal.records import Prompt, Record
+from hearthline.protocol.capabilities import PromptFeatures
+from hearthline.protocol.messages import GpuInfo, GpuState, Priority
 from hearthline.router.failures import ENGINE_CRASHED
 from hearthline.router.fleet.node_link import Gpu
 from hearthline.router.placement.demand import Demand
 from hearthline.router.requests.blame import Blame
-from hearthline.router.requests.events import AttemptLost
+from hearthline.router.requests.events import AttemptLost, LossCause
 from hearthline.router.requests.retries import RetryHistory
 
 
@@ -30,7 +31,7 @@ def test_completion_counts_only_for_its_own_gpu(models, completing_indexes, is_a
     fleet = Mock(nodes={"home": node}, get_pool=lambda model: None, has_unknown_node=lambda: True)
     crash = Mock(node_id="home", cause="engine_crashed", token_count=0, abandoned_at=1010.0)
     record = Mock(abandoned_attempts=(crash, crash), started_count=2)
-    demand = Demand("tenant", "model", Mock(token_count=10), 0, 0, Priority.NEW, False)
+    demand = Demand("tenant", "model", Prompt(b"", 10, []), 0, 0, Priority.NEW, False)
     blame = Blame(fleet, Mock())
     for index in completing_indexes:
         blame.record_completion(Mock(node=node, gpu_index=index, ended_at=11.0), Mock(), Mock(), ())
@@ -39,18 +40,19 @@ def test_completion_counts_only_for_its_own_gpu(models, completing_indexes, is_a
 
 
 @pytest.mark.parametrize(
-    ("body", "token_count", "final_crash_count"),
-    [(b'{"tools":[{}]}', 60, 3), (b'{"tools":[{}]}', 0, 2), (b"{}", 60, 2)],
+    ("has_tools", "token_count", "final_crash_count"),
+    [(True, 60, 3), (True, 0, 2), (False, 60, 2)],
 )
-def test_equal_late_token_counts_are_no_proof_with_tools(body, token_count, final_crash_count):
+def test_equal_late_token_counts_are_no_proof_with_tools(has_tools, token_count, final_crash_count):
     blame = Blame(Mock(get_pool=lambda model: None), Mock(get_crash_count=lambda tenant, now: 0))
-    demand = Demand("tenant", "model", Mock(token_count=10), 0, 0, Priority.NEW, False)
-    loss = AttemptLost("engine_crashed", "", StopReason.ENGINE_CRASHED, token_count=token_count)
-    loss = blame.record_loss(loss, Mock(), Mock(prompt=Mock(body=body)), demand, 0.0)
+    demand = Demand("tenant", "model", Prompt(b"", 10, []), 0, 0, Priority.NEW, False)
+    loss = AttemptLost(LossCause.ENGINE_CRASHED, token_count=token_count)
+    work = Mock(prompt=Mock(features=PromptFeatures(has_tools=has_tools)))
+    loss = blame.record_loss(loss, Mock(), work, demand, 0.0)
     result = Record("session", 1, None)
     retries = RetryHistory(result)
     for index in range(final_crash_count):
         assert isinstance(result, Record)
         record = replace(result, node_id=f"home-{index}")
-        result = retries.judge_loss(record, loss, is_adopted=False)
+        result = retries.decide_retry(record, loss, is_adopted=False)
     assert result is ENGINE_CRASHED

@@ -14,9 +14,9 @@ from hearthline.protocol.messages import (
     Grant,
     Hello,
     Prefix,
-    StopReason,
 )
 from hearthline.router.requests.attempt import Attempt
+from hearthline.router.requests.events import LossCause
 from tests.support.router_parts import (
     MODEL,
     connect_node,
@@ -35,7 +35,7 @@ async def test_output_limit_applies_to_chunks_as_reencoded(fleet):
     chunk = Chunk(b'{"choices":[{"delta":{"tool_calls":[%b{}]}}]}' % calls)
     node.handle_message(Events(1, 0, [chunk]))
     _, loss = listener.handle_attempt_end.call_args.args
-    assert (loss.stop_reason, attempt.has_large_output) == (StopReason.OUTPUT_TOO_LARGE, True)
+    assert (loss.cause, attempt.has_large_output) == (LossCause.OUTPUT_TOO_LARGE, True)
     assert (attempt.events, node.receivers) == ([], {})
 
 

@@ -4,17 +4,18 @@ import random
 
 import pytest
 
-from hearthline.journal.records import Record
+from hearthline.journal.records import Mode, Record
 from hearthline.protocol.events import TokenCounts
 from hearthline.protocol.messages import StopReason
 from hearthline.router import failures
+from hearthline.router.policy import STREAMING, build_policy
 from hearthline.router.requests import events
+from hearthline.router.requests.events import LossCause
 from hearthline.router.requests.retries import MAX_STARTED_ATTEMPTS
 from hearthline.router.requests.state import (
-    LINK_CLOSED,
     READER_TIMEOUT_S,
+    REFUSAL_CONFIRMATION_TIMEOUT_S,
     REQUEST_TIMEOUT_S,
-    SECOND_OPINION_TIMEOUT_S,
     Phase,
     RequestState,
 )
@@ -22,8 +23,14 @@ from hearthline.router.requests.state import (
 COMPLETED = events.Completed([], TokenCounts())
 
 
-def create_state(expires_at_journal_s=REQUEST_TIMEOUT_S, **options):
-    return RequestState(Record("session", 1, None, 0), 0, expires_at_journal_s, **options)
+def create_state(
+    expires_at_journal_s=REQUEST_TIMEOUT_S, is_background=False, needs_confirmation=False, **flags
+):
+    policy = build_policy(Mode.BACKGROUND if is_background else Mode.STREAMING, **flags)
+    record = Record("session", 1, None, 0)
+    return RequestState(
+        record, 0, expires_at_journal_s, policy, needs_confirmation=needs_confirmation
+    )
 
 
 def feed_events(state, *request_events, now=0.0):
@@ -44,7 +51,7 @@ def start_request(**options):
 
 
 def create_loss(reason, **fields):
-    return events.AttemptLost(reason.name.lower(), "the message", reason, **fields)
+    return events.AttemptLost(LossCause[reason.name], "the message", **fields)
 
 
 def move_request(state, loss, node_id):
@@ -83,7 +90,7 @@ def test_moved_request_waits_for_a_node_until_its_total_time_ends():
 
 def test_next_attempt_is_placed_only_after_the_node_has_stopped_the_last():
     state = start_request()
-    effects = feed_events(state, events.AttemptLost("slow"), events.Committed(2))
+    effects = feed_events(state, events.AttemptLost(LossCause.SLOW), events.Committed(2))
     assert effects == ["DropAttempt", "UpdateRecord", "AnnounceMove", "StopAttempt"]
     assert feed_events(state, events.AttemptStopped(is_link_lost=True)) == ["Transfer"]
     assert feed_events(state, events.TransferDeclined()) == ["StartSearch"]
@@ -133,10 +140,42 @@ def test_unconfirmed_request_is_stopped():
     assert "StopAttempt" in feed_events(state, events.Committed(2))
 
 
+def test_keyed_request_waits_for_its_confirmation_and_then_runs_without_one():
+    state = create_state(is_keyed=True, needs_confirmation=True)
+    feed_events(state, events.Offered("a", 1), events.Committed(1), events.GrantSent())
+    assert feed_events(state, COMPLETED, events.Tick(0, False)) == []
+    effects = feed_events(state, events.Tick(0, False), now=READER_TIMEOUT_S + 1)
+    assert (effects, state.failure) == (["StartRelay", "CommitOutcome"], None)
+
+
+def test_adoption_waits_for_the_link_of_its_node_and_then_offers_the_request():
+    state = RequestState(start_request().record, 4, REQUEST_TIMEOUT_S, STREAMING)
+    feed_events(state, events.Adopted(), events.LinkMissing(0))
+    assert feed_events(state, events.Tick(0, True), now=1) == ["SendAdopt", "StartRelay"]
+    assert feed_events(state, events.Tick(0, True), now=1.5) == []
+    assert feed_events(state, events.LinkMissing(0), now=2) == ["Transfer"]
+
+
+def test_search_that_avoids_nodes_starts_again_once():
+    state = start_request()
+    loss = create_loss(StopReason.ENGINE_FAILED)
+    feed_events(state, loss, events.Committed(2), events.SearchNarrowed())
+    effects = [state.handle_event(events.Tick(0, True), now) for now in (9, 11, 30)]
+    assert effects == [[], [events.StartSearch(has_waited=True)], []]
+
+
+def test_only_one_attempt_without_tools_is_replaced_for_slowness():
+    state, overdue = start_request(), events.FirstTokenOverdue(has_tools=False)
+    assert feed_events(state, events.FirstTokenOverdue(has_tools=True), overdue) == ["TakeHedge"]
+    feed_events(state, events.AttemptLost(LossCause.SLOW), events.Committed(2))
+    feed_events(state, events.AttemptStopped(False), events.Offered("b", 1), events.Committed(3))
+    assert (state.phase, feed_events(state, overdue)) == (Phase.RUNNING, [])
+
+
 def test_second_crash_is_final_also_after_an_adoption():
     first_owner = start_request()
     move_request(first_owner, create_loss(StopReason.ENGINE_CRASHED), "b")
-    adopter = RequestState(first_owner.record, 4, REQUEST_TIMEOUT_S)
+    adopter = RequestState(first_owner.record, 4, REQUEST_TIMEOUT_S, STREAMING)
     effects = feed_events(adopter, events.Adopted(), create_loss(StopReason.ENGINE_CRASHED))
     assert effects[-2:] == ["BlameTenant", "CommitOutcome"]
     assert adopter.failure == failures.ENGINE_CRASHED
@@ -162,14 +201,14 @@ def test_refusal_needs_two_trusted_nodes():
 def test_refusal_stands_if_no_second_node_takes_the_request():
     state = start_request()
     feed_events(state, create_loss(StopReason.INVALID_REQUEST), events.Committed(2))
-    feed_events(state, events.Tick(0, True), now=SECOND_OPINION_TIMEOUT_S + 1)
+    feed_events(state, events.Tick(0, True), now=REFUSAL_CONFIRMATION_TIMEOUT_S + 1)
     assert state.failure.code == "invalid_request"
 
 
 def test_two_unrelated_crashes_fail_nothing_after_an_adoption():
     first_owner = start_request()
     move_request(first_owner, create_loss(StopReason.ENGINE_CRASHED, token_count=100), "b")
-    adopter = RequestState(first_owner.record, 4, REQUEST_TIMEOUT_S)
+    adopter = RequestState(first_owner.record, 4, REQUEST_TIMEOUT_S, STREAMING)
     feed_events(adopter, events.Adopted(), create_loss(StopReason.ENGINE_CRASHED, token_count=400))
     assert adopter.phase is Phase.ABANDONING
 
@@ -180,9 +219,9 @@ def test_output_of_another_node_disproves_a_refusal(is_adopted):
     move_request(state, create_loss(StopReason.CONTEXT_OVERFLOW), "b")
     feed_events(state, create_loss(StopReason.RECLAIMED, token_count=90), events.Committed(4))
     if is_adopted:
-        state = RequestState(state.record, 5, REQUEST_TIMEOUT_S)
+        state = RequestState(state.record, 5, REQUEST_TIMEOUT_S, STREAMING)
         feed_events(state, events.Adopted())
-    assert feed_events(state, events.Tick(0, True), now=SECOND_OPINION_TIMEOUT_S + 1) == []
+    assert feed_events(state, events.Tick(0, True), now=REFUSAL_CONFIRMATION_TIMEOUT_S + 1) == []
     feed_events(state, events.Offered("c", 1), events.Committed(6))
     move_request(state, create_loss(StopReason.CONTEXT_OVERFLOW, has_other_node=False), "b")
     assert state.phase is Phase.RUNNING
@@ -229,7 +268,7 @@ class RandomDriver:
 
     def _draw_client_event(self):
         if "write" in self.possible_events and self.rng.random() < 0.3:
-            may_be_overdue = self.state.is_keyed and self.rng.random() < 0.5
+            may_be_overdue = self.state.policy.is_keyed and self.rng.random() < 0.5
             overdue = events.GrantOverdue(self.rng.random() < 0.5)
             return overdue if may_be_overdue else events.WriteStalled(1)
         rare = (events.ClientLeft(), events.Failed(failures.CANCELLED), events.OwnershipLost())
@@ -251,14 +290,21 @@ class RandomDriver:
                     self.outcome = self.written = effect
             case events.SendGrant():
                 assert record.attempt not in self.granted_attempts
-                assert self.committed == record or not (self.committed or self.state.is_keyed)
+                assert self.committed == record or not (
+                    self.committed or self.state.policy.is_keyed
+                )
                 self.granted_attempts.add(record.attempt)
-                losses = [*map(create_loss, StopReason), events.AttemptLost(LINK_CLOSED)]
-                possible["attempt"] = [COMPLETED, COMPLETED, events.AttemptLost("slow"), *losses]
+                losses = [*map(create_loss, StopReason), events.AttemptLost(LossCause.LINK_CLOSED)]
+                possible["attempt"] = [
+                    COMPLETED,
+                    COMPLETED,
+                    events.AttemptLost(LossCause.SLOW),
+                    *losses,
+                ]
                 if effect.has_deadline:
                     possible["grant"] = [events.GrantSent()]
             case events.StartRelay():
-                assert self.committed == record and record.node_id and not self.state.is_flex
+                assert self.committed == record and record.node_id and self.state.policy.is_relayed
             case events.StopAttempt():
                 is_replaced = self.committed is not None and (
                     self.committed is self.outcome or self.committed.attempt > effect.attempt

@@ -75,7 +75,7 @@ def test_commit_lag_counts_only_while_many_writes_are_slow(write_count, expected
 @pytest.mark.parametrize(("last_link_at", "expected_ready_at"), [(1, 2), (3, 3.3), (60, 5)])
 def test_router_refuses_requests_while_its_homes_arrive(last_link_at, expected_ready_at):
     now = 0.0
-    readiness = Readiness(Runtime(get_time=lambda: now), None, None, None)
+    readiness = Readiness(Runtime(get_time=lambda: now), None, None, None, None)
     while readiness.is_starting:
         if now <= last_link_at:
             readiness.record_new_link()

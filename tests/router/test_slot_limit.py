@@ -4,7 +4,7 @@ import pytest
 
 from hearthline.journal.records import Prompt
 from hearthline.protocol.messages import Priority
-from hearthline.router.admission.tickets import Holdings, Ticket
+from hearthline.router.admission.permits import AdmissionPermit, TenantAllocations
 from hearthline.router.fleet.pools import Pool
 from hearthline.router.placement.demand import Demand
 from hearthline.router.placement.shares import SlotShares, compute_slot_limit
@@ -16,14 +16,14 @@ from hearthline.router.placement.shares import SlotShares, compute_slot_limit
     ids=["declines", "timeout", "short deadline"],
 )
 def test_only_declines_lower_the_slot_limit_and_it_recovers(deadline_s, failed_at, is_lowered):
-    holdings, shares, pool = Holdings(lambda: 0.0), SlotShares(), Pool()
+    allocations, shares, pool = TenantAllocations(lambda: 0.0), SlotShares(), Pool()
     pool.local.slot_count, slot_limit = 100, compute_slot_limit(100)
     shares.add_local_slots("large", 82)
     prompt = Prompt(body=b"", token_count=10, prefixes=[])
     demand = Demand("small", "model", prompt, 0.0, deadline_s, Priority.NEW, True)
     for _ in range(10):
-        ticket = Ticket(holdings, shares, pool, demand, 100)
-        ticket.record_offer(None, failed_at)
-        ticket.release()
+        permit = AdmissionPermit(allocations, shares, pool, demand, 100)
+        permit.record_offer(None, failed_at)
+        permit.release()
     assert shares.is_above_share("large", slot_limit, lambda _: 1, 1.0) == is_lowered
     assert not shares.is_above_share("large", slot_limit, lambda _: 1, 60.0)

@@ -50,5 +50,5 @@ def test_one_power_cut_costs_no_rank_and_a_second_soon_after_does(node):
 def test_router_outwaits_the_node_for_a_buffered_tool_call(node, has_tools, expected_timeout_s):
     detector = StallDetector(node, 0, 0.1)
     detector.check_progress(1, 0)
-    statuses = [detector.check_progress(1, now, lambda: has_tools) for now in range(400)]
+    statuses = [detector.check_progress(1, now, has_tools) for now in range(400)]
     assert statuses.index(ProgressStatus.STALLED) == expected_timeout_s + 1

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.protocol.messages import StopReason
-from hearthline.router.requests import driver, events
+from hearthline.router.requests import context, driver, events
 from hearthline.router.requests.blame import Blame
 from hearthline.router.requests.outcomes import was_refused
 from hearthline.testbed.outcomes import get_status
@@ -67,13 +67,13 @@ def test_exception_in_an_effect_strands_no_request(monkeypatch, effect_type, fai
         return call_function
 
     if effect_type:
-        handler = driver._EFFECT_HANDLERS[effect_type]
-        faulty = inject_failure(handler, lambda request, *_: request.info.tenant == "faulty")
-        monkeypatch.setitem(driver._EFFECT_HANDLERS, effect_type, faulty)
+        get_target, handler = driver._EFFECT_HANDLERS[effect_type]
+        faulty = inject_failure(handler, lambda part, *_: part.context.work.info.tenant == "faulty")
+        monkeypatch.setitem(driver._EFFECT_HANDLERS, effect_type, (get_target, faulty))
     else:
         faulty = inject_failure(Blame.record_completion, lambda *a: a[2].info.tenant == "faulty")
         monkeypatch.setattr(Blame, "record_completion", faulty)
-    monkeypatch.setattr(driver._logger, "exception", logging.getLogger(__name__).debug)
+    monkeypatch.setattr(context._logger, "exception", logging.getLogger(__name__).debug)
     cluster = create_cluster()
 
     def fail_first_run(engine, label, connection):

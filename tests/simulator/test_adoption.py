@@ -10,7 +10,7 @@ from hearthline.journal.sessions import Membership
 from hearthline.node.agent import Agent
 from hearthline.node.links import LinkManager
 from hearthline.protocol.messages import Report
-from hearthline.router.admission import tickets
+from hearthline.router.admission import permits
 from hearthline.store import keys
 from hearthline.testbed.simulator import engine
 from hearthline.testbed.simulator.journal import SimulatedStore
@@ -268,7 +268,7 @@ def test_claim_is_adopted_although_its_caller_is_cancelled():
 
 
 def test_adopted_flex_backlog_is_bounded_and_leaves_memory_for_other_tenants(monkeypatch):
-    monkeypatch.setattr(tickets, "MAX_MEMORY_BYTES", 200 * tickets.MIN_REQUEST_MEMORY_BYTES)
+    monkeypatch.setattr(permits, "MAX_MEMORY_BYTES", 200 * permits.MIN_REQUEST_MEMORY_BYTES)
     cluster = create_uniform_metro(1, 4)
     (node_id,), (survivor_id, *stopped_ids) = cluster.homes, cluster.routers
 
@@ -291,3 +291,24 @@ def test_adopted_flex_backlog_is_bounded_and_leaves_memory_for_other_tenants(mon
 
     cluster.scheduler.run(stop_routers())
     assert_one_complete_run_each(cluster, 401)
+
+
+def test_handover_in_a_journal_outage_of_7_s_restarts_no_attempt():
+    cluster = create_uniform_metro(2, 2)
+    owner_id, owner = next(iter(cluster.routers.items()))
+
+    async def stop_owner():
+        await cluster.wait_until_ready()
+        await submit_background(cluster, owner_id, 3000)
+        await asyncio.sleep(10)
+        hosts = [replica.host for replica in cluster.journals[METRO].replicas.values()]
+        for host in hosts:
+            host.is_partitioned = True
+        owner.drain()
+        await asyncio.sleep(7)
+        for host in hosts:
+            host.is_partitioned = False
+        await asyncio.sleep(30)
+
+    cluster.scheduler.run(stop_owner())
+    assert len(cluster.collect_history(0, [], []).engine_runs) == 1

@@ -178,14 +178,14 @@ def test_repeat_whose_reply_fails_is_free():
     async def run_script():
         await submit(cluster, OWNER_ROUTER, timeout_s=1, is_streaming=False, idempotency_key="key")
         await asyncio.sleep(20)
-        service = cluster.routers[OWNER_ROUTER].router.service
-        open_repeat = service.open_repeat
+        repeats = cluster.routers[OWNER_ROUTER].router.local_submitter.repeats
+        open_repeat = repeats.open_repeat
 
         async def open_repeat_and_stall(*arguments):
             await open_repeat(*arguments)
             await asyncio.Future()
 
-        service.open_repeat = open_repeat_and_stall
+        repeats.open_repeat = open_repeat_and_stall
         await submit(cluster, OWNER_ROUTER, timeout_s=3, is_streaming=False, idempotency_key="key")
 
     assert list(run_and_read_bills(cluster, run_script)[0].values()) == [(0, 0)]

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.protocol.messages import StopReason
-from hearthline.router.requests.state import SECOND_OPINION_TIMEOUT_S
+from hearthline.router.requests.state import REFUSAL_CONFIRMATION_TIMEOUT_S
 from hearthline.testbed.scenario import Metro
 from tests.support.simulation.blame import intercept_runs, report_crash, submit_labelled_request
 from tests.support.simulator import METRO, create_cluster, create_request, make_call, submit_request
@@ -86,7 +86,7 @@ def test_one_refusal_is_not_final_at_a_router_that_starts_in_the_others_outage(
         await asyncio.sleep(5)
         return await fetch_result(60), await fetch_result(2)
 
-    expected = "completed" if downtime_s < SECOND_OPINION_TIMEOUT_S else "invalid_request"
+    expected = "completed" if downtime_s < REFUSAL_CONFIRMATION_TIMEOUT_S else "invalid_request"
     assert cluster.scheduler.run(run_script()) == (expected, expected)
 
 
@@ -179,7 +179,7 @@ def test_refusal_does_not_stand_because_the_busy_home_restarts_at_its_timeout(mo
     async def run_script():
         await occupy_home(cluster, router_id, refusing_id, busy_id, 7000)
         record = await submit_request(cluster, router_id, 10, is_background=True)
-        await asyncio.sleep(SECOND_OPINION_TIMEOUT_S - 2)
+        await asyncio.sleep(REFUSAL_CONFIRMATION_TIMEOUT_S - 2)
         cluster.agents[busy_id].kill()
         await asyncio.sleep(4)
         cluster.agents[busy_id].start()
@@ -195,7 +195,7 @@ def test_refusal_is_final_at_once_after_the_other_home_has_left(monkeypatch):
     async def run_script():
         await cluster.wait_until_ready()
         cluster.agents[absent_id].kill()
-        await asyncio.sleep(SECOND_OPINION_TIMEOUT_S + 1)
+        await asyncio.sleep(REFUSAL_CONFIRMATION_TIMEOUT_S + 1)
         record = await submit_request(cluster, router_id, 10, is_background=True)
         return await make_call(cluster, record, "fetch", router_id, 1)
 

@@ -9,10 +9,10 @@ from hearthline.journal.requests import RequestJournal
 from hearthline.router.failures import FLEET_BUSY, ROUTER_STALLED
 from hearthline.router.fleet.loop_lag import LoopLag
 from hearthline.router.fleet.node_link import NodeLink
-from hearthline.router.requests.driver import OwnedRequest
+from hearthline.router.requests.context import RequestContext
 from hearthline.router.requests.events import Offered
 from hearthline.router.requests.table import RequestTable
-from hearthline.router.service import RouterService
+from hearthline.router.submitter import Submitter
 from hearthline.store import keys
 from hearthline.testbed.scenario import Journal, Metro
 from hearthline.testbed.simulator.scheduler import Process
@@ -42,7 +42,7 @@ def create_stalling_cluster(monkeypatch, step, stall_s, **scenario_fields):
     cluster = create_cluster(**scenario_fields)
     scheduler = cluster.scheduler
     handle_event, create, send_grant = (
-        OwnedRequest.handle_event,
+        RequestContext.handle_event,
         RequestJournal.create_request,
         NodeLink.send_grant,
     )
@@ -74,7 +74,7 @@ def create_stalling_cluster(monkeypatch, step, stall_s, **scenario_fields):
             send_grant(*arguments)
             try_stall("after_send")
 
-    monkeypatch.setattr(OwnedRequest, "handle_event", handle_event_with_stall)
+    monkeypatch.setattr(RequestContext, "handle_event", handle_event_with_stall)
     monkeypatch.setattr(RequestJournal, "create_request", create_with_stall)
     monkeypatch.setattr(NodeLink, "send_grant", send_grant_with_stall)
     return cluster
@@ -201,9 +201,9 @@ def test_keyed_request_is_not_refused_for_a_commit_within_its_deadline(monkeypat
 
 
 def add_backlog_wait(monkeypatch, waited_s):
-    submit = RouterService.submit
+    submit = Submitter.submit
     monkeypatch.setattr(
-        RouterService,
+        Submitter,
         "submit",
         lambda handler, submission: submit(handler, replace(submission, waited_s=waited_s)),
     )

@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
+from hearthline.protocol import capabilities
 from hearthline.registry.models import Model
-from hearthline.router import capabilities
 from hearthline.router.requests.idempotency import LookupBudget
 from tests.support.simulation.forwarding import (
     ENTRY_ROUTER,
@@ -23,7 +23,8 @@ from tests.support.simulation.forwarding import (
 def test_owner_refuses_a_new_request_and_attaches_a_repeat(
     monkeypatch, model, expected_status, has_lookup_budget
 ):
-    monkeypatch.setattr(capabilities, "_list_required_capabilities", lambda _: [("tools", "tools")])
+    required = [(capabilities.Capability.TOOLS, "tools")]
+    monkeypatch.setattr(capabilities, "list_required_capabilities", lambda _: required)
     monkeypatch.setattr(LookupBudget, "take_budget", lambda _: has_lookup_budget)
     cluster, requests = create_fleet(), create_requests(2, output_tokens=2)
 

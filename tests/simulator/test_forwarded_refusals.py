@@ -39,8 +39,8 @@ def test_local_stall_does_not_hide_that_another_metro_may_run_the_request(remote
 
     async def submit_requests():
         await cluster.wait_until_ready()
-        cluster.routers["east-router-0"].router.service.submit_locally = refuse_locally
-        cluster.routers["west-router-0"].router.service.submit_locally = fail_remotely
+        cluster.routers["east-router-0"].router.local_submitter.submit = refuse_locally
+        cluster.routers["west-router-0"].router.local_submitter.submit = fail_remotely
         codes = set()
         for request in create_requests(8):
             await asyncio.sleep(3)  # A poll makes the other metro's router ready again.

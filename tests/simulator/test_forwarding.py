@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from hearthline.protocol.framing import encode_frame
 from hearthline.protocol.peer_messages import Call
 from hearthline.protocol.request_ids import parse_metro
+from hearthline.router.admission.readiness import RouterPhase
 from hearthline.router.failures import ROUTER_BUSY
 from hearthline.testbed.scenario import Event, Links, Metro
 from hearthline.testbed.workload.bodies import Request
@@ -163,7 +164,7 @@ def test_draining_entry_names_itself_and_not_the_metro():
 
     async def submit_while_draining():
         await cluster.wait_until_ready()
-        cluster.routers[ENTRY_ROUTER].router.readiness.is_draining = True
+        cluster.routers[ENTRY_ROUTER].router.readiness.enter_phase(RouterPhase.DRAINING)
         return await submit_once(cluster, create_requests(1)[0])
 
     assert cluster.scheduler.run(submit_while_draining()).calls[0].error_code == "router_draining"

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.journal.space import ADMISSION_QUOTA_FRACTION
-from hearthline.router.service import RouterService
+from hearthline.router.submitter import Submitter
 from hearthline.store import keys
 from hearthline.store.interface import Transaction
 from hearthline.testbed.history import Call, RequestRecord
@@ -208,13 +208,13 @@ def test_flex_submissions_are_refused_while_a_full_journal_blocks_every_commit_t
 
 def create_backlog_cluster(monkeypatch):
     """Each flex request stores 20 KB, as a prompt and in its outcome."""
-    submit, rng = RouterService.submit, random.Random(0)
+    submit, rng = Submitter.submit, random.Random(0)
 
     def submit_with_history(service, submission):
         history = rng.randbytes(20_000 * submission.is_flex)
         return submit(service, replace(submission, history=history))
 
-    monkeypatch.setattr(RouterService, "submit", submit_with_history)
+    monkeypatch.setattr(Submitter, "submit", submit_with_history)
     return create_cluster(
         metros=(Metro(METRO, nodes=2, routers=3),), journal=Journal(quota_bytes=QUOTA_BYTES)
     )

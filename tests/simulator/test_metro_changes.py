@@ -198,7 +198,7 @@ def test_idle_router_without_homes_is_ready_if_it_can_forward():
                 await cluster.kill("node", node_id)
         await asyncio.sleep(20)
         service = cluster.routers["west-router-0"].router.service
-        assert not service.is_locally_ready
+        assert not cluster.routers["west-router-0"].router.readiness.is_ready
         assert service.is_ready
 
     cluster.scheduler.run(run_script())

@@ -15,7 +15,7 @@ from hearthline.node.watchdog.enforcer import Enforcer
 from hearthline.router.billing.receipts import ReceiptSender
 from hearthline.router.failover.recovery import Recovery
 from hearthline.router.placement.placer import Placer
-from hearthline.router.requests import driver, events, state
+from hearthline.router.requests import driver, events, journal_effects, state
 from hearthline.store import keys
 from hearthline.store.interface import ABSENT, PRESENT, Transaction
 from hearthline.testbed.scenario import Event
@@ -61,14 +61,14 @@ def ignore_session_end(monkeypatch):
 
 
 def bill_without_a_client(monkeypatch):
-    settle_request = driver.settle_request
+    settle_request = journal_effects.settle_request
 
     def settle_with_reader(*arguments, **fields):
         settlement = settle_request(*arguments, **fields)
         summary = replace(settlement.summary, condition=BillingCondition.NONE)
         return replace(settlement, summary=replace(summary, ordered_tokens=summary.max_tokens))
 
-    monkeypatch.setattr(driver, "settle_request", settle_with_reader)
+    monkeypatch.setattr(journal_effects, "settle_request", settle_with_reader)
 
 
 def skip_deferred_billing(monkeypatch):

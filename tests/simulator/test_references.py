@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from hearthline.protocol.errors import RequestError
 from hearthline.router.api.responses.conversations import Conversation
-from hearthline.router.service import RouterService
+from hearthline.router.submitter import Submitter
 from hearthline.store import keys
 from hearthline.testbed.scenario import Links
 from tests.support.simulation.bills import count_received_tokens
@@ -20,12 +20,12 @@ WAITS_S = {"running": 3, "completed": 120}
 
 def store_responses(monkeypatch):
     """Give each request a `history`, as the Responses API does."""
-    submit = RouterService.submit
+    submit = Submitter.submit
 
     def submit_with_history(service, submission):
         return submit(service, replace(submission, history=b'{"input":[]}'))
 
-    monkeypatch.setattr(RouterService, "submit", submit_with_history)
+    monkeypatch.setattr(Submitter, "submit", submit_with_history)
 
 
 async def stream_until_fault(cluster, owner, inject_fault, output_tokens=900):

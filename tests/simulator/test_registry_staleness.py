@@ -9,7 +9,7 @@ from hearthline.protocol.errors import RequestError
 from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.registry.changes import AddKey, RevokeHome, RevokeKey
 from hearthline.router.config import TenantConfig
-from hearthline.router.service import RouterService
+from hearthline.router.submitter import Submitter
 from hearthline.testbed.scenario import Metro
 from tests.support.journal_simulation import call_router, replace_machine, run_script
 from tests.support.simulation.forwarding import (
@@ -128,9 +128,9 @@ def test_router_without_a_registry_is_not_ready():
 
 
 def test_owner_that_missed_a_new_key_lets_the_next_metro_serve(monkeypatch):
-    cluster, submit = create_fleet(), RouterService.submit
+    cluster, submit = create_fleet(), Submitter.submit
     monkeypatch.setattr(
-        RouterService,
+        Submitter,
         "submit",
         lambda self, each: submit(self, replace(each, key_hash=KEY_HASH)),
     )

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from hearthline.journal.records import Mode
 from hearthline.journal.requests import RequestJournal
 from hearthline.protocol.messages import Finish
-from hearthline.router.service import RouterService
+from hearthline.router.submitter import Submitter
 from hearthline.store import keys
 from hearthline.store.interface import QueueTimeoutError
 from hearthline.testbed.scenario import Event, Links, Metro
@@ -94,13 +94,13 @@ def test_request_that_waited_in_its_socket_past_its_deadline_is_not_started(
     monkeypatch, mode, deadline_ms, waited_s, arrival_s, expected_code
 ):
     """At 8 s the stalls are over, so the wait is that of a pipelined request."""
-    submit = RouterService.submit
+    submit = Submitter.submit
 
     def submit_after_wait(handler, submission):
         changes = {"mode": mode, "deadline_ms": deadline_ms, "waited_s": waited_s}
         return submit(handler, replace(submission, **changes))
 
-    monkeypatch.setattr(RouterService, "submit", submit_after_wait)
+    monkeypatch.setattr(Submitter, "submit", submit_after_wait)
     cluster = create_cluster()
     request = create_request(0, 1000 * arrival_s, output_tokens=5, prompt_tokens=50)
     run = run_requests(cluster, [request], lambda: starve_routers(cluster, 0.11))
@@ -111,9 +111,9 @@ def test_request_that_waited_in_its_socket_past_its_deadline_is_not_started(
 @pytest.mark.parametrize("waited_s", [0.25, 0.5])
 def test_wait_behind_a_stall_counts_toward_the_time_of_a_busy_reply(monkeypatch, waited_s):
     """No home answers, so the search ends only at its time limit."""
-    submit = RouterService.submit
+    submit = Submitter.submit
     monkeypatch.setattr(
-        RouterService, "submit", lambda self, each: submit(self, replace(each, waited_s=waited_s))
+        Submitter, "submit", lambda self, each: submit(self, replace(each, waited_s=waited_s))
     )
     event = Event(1.4, "degrade_link", share=1, for_s=3, rtt_ms=2000, loss=0)
     cluster = create_cluster(metros=(Metro(METRO, nodes=4, routers=1),), events=(event,))

@@ -35,7 +35,8 @@ MODEL = "model"
 
 
 class RecordingLink:
-    peer = Identity(Role.NODE, "home", "denver")
+    def __init__(self, node_id):
+        self.peer = Identity(Role.NODE, node_id, "denver")
 
     def send(self, message):
         self.last_message = message
@@ -46,8 +47,8 @@ def fleet():
     return Fleet("denver", Runtime(), prefix_affinity=True)
 
 
-def connect_node(fleet, gpu_count=1, **fields):
-    node = fleet.accept_link(RecordingLink())
+def connect_node(fleet, gpu_count=1, node_id="home", **fields):
+    node = fleet.accept_link(RecordingLink(node_id))
     gpus = [GpuInfo(MODEL, 32_768, 8)] * gpu_count
     states = IDLE_STATES * gpu_count
     node.handle_message(Hello(PROTOCOL_VERSION, PROTOCOL_VERSION, gpus, states, **fields))

@@ -7,10 +7,11 @@ import pytest
 
 from hearthline.protocol.errors import RequestError
 from hearthline.router import failures
+from hearthline.router.lookup.reader import RequestReader
 from hearthline.router.requests.driver import OwnedRequest
 from hearthline.router.requests.interfaces import Cursor
 from hearthline.router.requests.readers import Stream
-from hearthline.router.service import RouterService
+from hearthline.router.submitter import Submitter
 from hearthline.testbed.simulator.configs import SimulationSettings
 from hearthline.testbed.simulator.panel import PanelClient
 from hearthline.testbed.simulator.runner import simulate_scenario
@@ -32,7 +33,7 @@ def plant_lossy_journal(monkeypatch):
     async def fetch(service, tenant, request_id, wait_s):
         raise RequestError(failures.NOT_FOUND)
 
-    monkeypatch.setattr(RouterService, "fetch", fetch)
+    monkeypatch.setattr(RequestReader, "fetch", fetch)
 
 
 def plant_transparent_restart(monkeypatch):
@@ -58,7 +59,7 @@ def plant_stale_budget(monkeypatch):
 
 
 def plant_admission_queue(monkeypatch):
-    original_submit = RouterService.submit
+    original_submit = Submitter.submit
 
     async def submit(service, submission):
         while True:
@@ -69,7 +70,7 @@ def plant_admission_queue(monkeypatch):
                 now = asyncio.get_running_loop().time()
                 submission = msgspec.structs.replace(submission, received_at=now)
 
-    monkeypatch.setattr(RouterService, "submit", submit)
+    monkeypatch.setattr(Submitter, "submit", submit)
 
 
 def test_system_without_a_planted_bug_has_no_violation():

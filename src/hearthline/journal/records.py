@@ -8,6 +8,7 @@ import enum
 import msgspec
 
 from hearthline.billing.usage import UNKNOWN_ATTEMPT, Delivery
+from hearthline.protocol.capabilities import PromptFeatures
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.events import Event
 from hearthline.protocol.messages import Prefix
@@ -58,6 +59,7 @@ class Prompt(Stored, frozen=True):
     token_count: int
     """Estimated."""
     prefixes: list[Prefix]
+    features: PromptFeatures = PromptFeatures()
 
 
 class Work(Stored, frozen=True):

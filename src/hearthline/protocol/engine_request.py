@@ -325,22 +325,6 @@ def estimate_logprob_token_bytes(top_count: int) -> int:
     return _LOGPROB_CHUNK_BYTES + _TOP_LOGPROB_BYTES * max(top_count, 1)
 
 
-class OutputLimits(msgspec.Struct, gc=False):
-    """The fields of a validated request that bound the size of its output."""
-
-    max_tokens: int | None = None
-    max_completion_tokens: int | None = None
-    logprobs: bool | None = None
-    top_logprobs: int | None = None
-
-    def limit_tokens(self, token_count: int) -> int:
-        max_tokens = max(self.max_tokens or 0, self.max_completion_tokens or 0)
-        return min(token_count, max_tokens) if max_tokens > 0 else token_count
-
-
-decode_output_limits = msgspec.json.Decoder(OutputLimits).decode
-
-
 def _check_extra_field(name: str, allowed_patterns: Sequence[str]) -> None:
     param = name[:100]
     if name in FORBIDDEN_FIELDS:

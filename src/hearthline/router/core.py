@@ -16,11 +16,11 @@ from hearthline.registry.changes import GRANT_KINDS
 from hearthline.registry.revocation_log import RevocationLog
 from hearthline.router.admission.control import AdmissionControl
 from hearthline.router.admission.counters import MetroCounters
+from hearthline.router.admission.permits import TenantAllocations
 from hearthline.router.admission.rate_limits import HedgeBudget, RateLimits
-from hearthline.router.admission.readiness import Readiness
+from hearthline.router.admission.readiness import Readiness, RouterPhase
 from hearthline.router.admission.saturation import CommitLag
 from hearthline.router.admission.tenants import Tenants
-from hearthline.router.admission.tickets import Holdings
 from hearthline.router.audit.auditor import Auditor
 from hearthline.router.audit.examiner import Examiner
 from hearthline.router.audit.quarantines import Quarantines
@@ -32,6 +32,9 @@ from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.homes import Homes
 from hearthline.router.fleet.node_link import TICK_INTERVAL_S
 from hearthline.router.fleet.session_reports import SessionReports
+from hearthline.router.forwarding.forwarder import Forwarder
+from hearthline.router.limits import TenantLimits
+from hearthline.router.lookup.reader import RequestReader
 from hearthline.router.lookup.resolver import Resolver
 from hearthline.router.maintenance import JournalMaintenance
 from hearthline.router.metrics import Metrics
@@ -52,8 +55,9 @@ from hearthline.router.requests.table import RequestTable
 from hearthline.router.rpc.load_exchange import send_counters
 from hearthline.router.rpc.peers import Peers
 from hearthline.router.rpc.queries import serve_queries
-from hearthline.router.rpc.rate_grants import RateGrants
 from hearthline.router.service import RouterService
+from hearthline.router.submission.local import LocalSubmitter
+from hearthline.router.submitter import Submitter
 from hearthline.runtime import Runtime
 from hearthline.store.interface import Store
 
@@ -110,14 +114,12 @@ class Router:
             fleet, self.placer.shares_by_model, rate_limits, self._journal.space
         )
         commit_lag = CommitLag()
-        self.readiness = Readiness(
-            runtime, membership, commit_lag, fleet.loop_lag.has_stalled_since
-        )
-        holdings = Holdings(runtime.get_time)
+        self.readiness = Readiness(runtime, membership, commit_lag, fleet, self.tenants)
+        allocations = TenantAllocations(runtime.get_time)
         admission = AdmissionControl(
             fleet,
             self._counters,
-            holdings,
+            allocations,
             commit_lag,
             self.tenants.get_weight,
             self._has_fixed_metro,
@@ -147,7 +149,7 @@ class Router:
         self.placer.is_tenant_blocked = lambda tenant, now: (
             dependencies.blame.is_tenant_blocked(tenant, now)
             or not self._journal.space.has_outcome_space(
-                tenant, holdings.output_bytes.get(tenant, 0)
+                tenant, allocations.output_bytes.get(tenant, 0)
             )
         )
         dependencies.blame.completion_observers.append(self.auditor.sample_completion)
@@ -176,26 +178,21 @@ class Router:
             recovery,
             config.journal.retention_s,
         )
-        rate_grants = RateGrants(
-            member.link_address,
-            membership,
-            self.peers,
-            rate_limits,
-            self.tenants.get_rate_limit,
-            runtime.get_time,
+        limits = TenantLimits(
+            member.link_address, membership, self.peers, rate_limits, self.tenants, runtime
         )
+        reader = RequestReader(config.metro, dependencies, self.tenants, self._resolver)
+        self.local_submitter = local = LocalSubmitter(
+            dependencies, requests, reader, self.catalogue
+        )
+        forwarder = Forwarder(
+            config.metro, dependencies, self.tenants, self.forwarding, self._metros, reader, local
+        )
+        submitter = Submitter(dependencies, limits, forwarder, local)
         self.service = RouterService(
-            config.metro,
-            dependencies,
-            self.tenants,
-            requests,
-            self._resolver,
-            self.forwarding,
-            self._metros,
-            rate_grants,
-            self.catalogue,
+            dependencies, self.tenants, limits, submitter, forwarder, reader
         )
-        self._metros.needs_forwarding = self.service.needs_forwarding
+        self._metros.needs_forwarding = self.readiness.needs_forwarding
         self._replication = RegistryReplication(
             self.registry, self.forwarding, membership, self.peers, self._metros, runtime
         )
@@ -203,8 +200,8 @@ class Router:
             config, store, self.registry, self._replication, membership, fleet, runtime.get_time
         )
         self.verification.listeners += [self.homes.check_early_links, self.forwarding.enable_seed]
-        self.peers.register_handler(FORWARD, self.service.forwarder.owner.answer_invocation)
-        serve_queries(self.peers, self.service.answer_peer)
+        self.peers.register_handler(FORWARD, forwarder.owner.answer_invocation)
+        serve_queries(self.peers, reader.answer_peer)
         self._loops: list[asyncio.Task[None]] = []
         self.apply_config(config)
 
@@ -283,12 +280,12 @@ class Router:
         get_time, timeout_s = self.runtime.get_time, self.config.drain_timeout_s
         timeout_at = get_time() + timeout_s
         refuse_at = get_time() + min(_DRAIN_NOTICE_S, timeout_s / 2)
-        self.readiness.is_withdrawn = True
+        self.readiness.enter_phase(RouterPhase.WITHDRAWN)
         while get_time() < refuse_at and (
-            self._has_clients() or get_time() < self.service.submitted_at + _DRAIN_NOTICE_S
+            self._has_clients() or get_time() < self.readiness.submitted_at + _DRAIN_NOTICE_S
         ):
             await asyncio.sleep(TICK_INTERVAL_S / 4)
-        self.readiness.is_draining = True
+        self.readiness.enter_phase(RouterPhase.DRAINING)
         while (
             close_idle_connections()
             or self._has_clients()
@@ -301,9 +298,9 @@ class Router:
 
     async def stop(self) -> None:
         """Hand the remaining requests to the other routers, and end their clients' calls."""
-        self.readiness.is_withdrawn = True
+        self.readiness.enter_phase(RouterPhase.WITHDRAWN)
         await self._resolver.receipts.wait_for_receipts(_RECEIPT_WAIT_S)
-        self.readiness.is_draining = self.readiness.is_stopping = True
+        self.readiness.enter_phase(RouterPhase.STOPPING)
         for loop in self._loops:
             loop.cancel()
         self.peers.close_links("the router is stopping")

@@ -75,7 +75,7 @@ def submit_to_busy_metros(rtt_ms, request_count=1):
     async def submit_over_slow_links():
         await cluster.wait_until_ready()
         for router_id in sorted(cluster.routers.keys() - {ENTRY_ROUTER}):
-            cluster.routers[router_id].router.service.submit_locally = refuse
+            cluster.routers[router_id].router.local_submitter.submit = refuse
             await cluster.set_link(router_id, LinkState(rtt_ms=rtt_ms))
         requests = enumerate(create_requests(request_count))
         return await asyncio.gather(*(submit_later(*each) for each in requests))

@@ -7,7 +7,8 @@ import msgspec
 from msgspec.structs import replace
 
 from hearthline.router.admission.tenants import Tenants
-from hearthline.router.service import RouterService
+from hearthline.router.placement.prompts import build_prompt
+from hearthline.router.submitter import Submitter
 from hearthline.testbed.scenario import (
     GpuClass,
     Journal,
@@ -47,15 +48,15 @@ QUOTA_BYTES = 2_400_000
 
 def run_logprob_batch(monkeypatch, max_tokens, has_earlier_completion=False):
     """Return the results of those of 48 flex requests of 2 s that an idle fleet accepts."""
-    submit = RouterService.submit
+    submit = Submitter.submit
 
     def submit_with_logprobs(self, submission):
-        fields = {"logprobs": True, "max_tokens": max_tokens}
-        body = msgspec.json.encode(msgspec.json.decode(submission.prompt.body) | fields)
-        prompt = replace(submission.prompt, body=body)
+        fields = msgspec.json.decode(submission.prompt.body)
+        fields |= {"logprobs": True, "max_tokens": max_tokens}
+        prompt = build_prompt(submission.tenant, fields, msgspec.json.encode(fields))
         return submit(self, replace(submission, prompt=prompt, deadline_ms=30_000))
 
-    monkeypatch.setattr(RouterService, "submit", submit_with_logprobs)
+    monkeypatch.setattr(Submitter, "submit", submit_with_logprobs)
     cluster = create_cluster(
         gpu_classes=(GpuClass("slow", 1, 32, 8000, 30, 0.0, 50, 4),),
         metros=(Metro(METRO, nodes=2, routers=1),),

@@ -17,7 +17,7 @@ class SharedBudget:
         self.amounts: dict[str, int] = {}
         self._adopted_amounts: dict[str, int] = {}
 
-    def has_room(self, tenant: str, amount: int) -> bool:
+    def has_capacity(self, tenant: str, amount: int) -> bool:
         free_amount = self.free_amount - self._adopted_amounts.get(tenant, 0)
         return self.amounts.get(tenant, 0) + amount <= free_amount
 

@@ -6,31 +6,34 @@ from collections.abc import Callable, Iterator
 
 from msgspec.structs import replace
 
-from hearthline.journal.records import Mode, Prompt
+from hearthline.journal.records import Prompt
 from hearthline.protocol import parameters
+from hearthline.protocol.capabilities import PromptFeatures
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.messages import Priority
 from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.router import failures
 from hearthline.router.admission.counters import MetroCounters
+from hearthline.router.admission.permits import (
+    MIN_REQUEST_MEMORY_BYTES,
+    AdmissionPermit,
+    TenantAllocations,
+    compute_work,
+)
+from hearthline.router.admission.rate_limits import TenantPermit
 from hearthline.router.admission.refusals import (
     MAX_FAILURE_COUNT,
     MAX_RETRY_AFTER_S,
     MIN_RETRY_AFTER_S,
 )
 from hearthline.router.admission.saturation import CommitLag, WorkLimiter
-from hearthline.router.admission.tickets import (
-    MIN_REQUEST_MEMORY_BYTES,
-    Holdings,
-    Ticket,
-    compute_work,
-)
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.pools import Pool
 from hearthline.router.placement.cost import SPILL_RESERVE_FACTOR
-from hearthline.router.placement.demand import Demand, compute_deadline_s, get_flex_deadline_s
+from hearthline.router.placement.demand import Demand, compute_deadline_s
 from hearthline.router.placement.shares import compute_slot_limit
 from hearthline.router.placement.token_bounds import count_min_tokens
+from hearthline.router.policy import RequestPolicy
 
 _SUSPECTED_OVERFLOW_RATIO = 2
 """Only a prompt that is estimated at this many contexts is decoded again for its lower bound."""
@@ -48,11 +51,13 @@ def check_context(prompt: Prompt, context_tokens: int) -> Failure | None:
 
 
 class AdmissionControl:
+    """Decides whether the load of the router and of the fleet allows a tenant's new request."""
+
     def __init__(
         self,
         fleet: Fleet,
         counters: MetroCounters,
-        holdings: Holdings,
+        allocations: TenantAllocations,
         commit_lag: CommitLag,
         get_weight: Callable[[str], float],
         has_fixed_metro: Callable[[str], bool],
@@ -62,10 +67,9 @@ class AdmissionControl:
     ) -> None:
         self.record_crash = counters.record_crash
         self.get_crash_count = counters.get_crash_count
-        self.get_rate_limit_headers = counters.rate_limits.build_headers
         self._fleet = fleet
         self._counters = counters
-        self._holdings = holdings
+        self._allocations = allocations
         self._commit_lag = commit_lag
         self._get_weight = get_weight
         self._has_fixed_metro = has_fixed_metro
@@ -81,13 +85,13 @@ class AdmissionControl:
     ) -> Failure | None:
         """Return a refusal that needs no body."""
         if wait_s := self._counters.rate_limits.get_wait_s(tenant, now):
-            return self.describe_rate_limit(wait_s)
-        holdings = self._holdings
-        if tenant in holdings.flex_memory.amounts and not (
-            self._limiter.is_lagging and holdings.refusals.is_overloaded(tenant, now)
+            return self._describe_rate_limit(wait_s)
+        allocations = self._allocations
+        if tenant in allocations.flex_memory.amounts and not (
+            self._limiter.is_lagging and allocations.refusals.is_overloaded(tenant, now)
         ):
             return None  # Only the body shows whether this is more flex work, which waits instead.
-        if is_retry and not self._has_room_for_retry(tenant, now):
+        if is_retry and not self._has_capacity_for_retry(tenant, now):
             return self._add_retry_delay(failures.RETRY_REFUSED, tenant, now)
         # A lagging router does not parse what it would probably refuse as it did a moment ago.
         is_paused = self._limiter.is_lagging and now < self._paused_until.get(tenant, 0.0)
@@ -101,25 +105,24 @@ class AdmissionControl:
         tenant: str,
         model: str,
         prompt: Prompt,
-        mode: Mode,
+        policy: RequestPolicy,
         received_at: float,
+        permit: TenantPermit,
         *,
         byte_count: int,
         deadline_ms: int | None,
         waited_s: float,
-        is_rate_counted: bool = False,
         is_retry: bool = False,
-        is_flex: bool,
-    ) -> Ticket | Failure:
+    ) -> AdmissionPermit | Failure:
+        """Return what the request holds until its end, or its refusal."""
         # The bodies whose headers one iteration of the event loop has read are parsed together.
         self._limiter.unparsed_work = 0
-        pool, loop_lag = self._find_pool(model, prompt), self._fleet.loop_lag
+        may_spill = not self._has_fixed_metro(tenant)
+        pool, loop_lag = self._find_pool(model, prompt, may_spill), self._fleet.loop_lag
         if isinstance(pool, Failure):
             return pool
-        deadline_s = (deadline_ms or 0) / 1000 or (
-            get_flex_deadline_s(mode)
-            if is_flex
-            else compute_deadline_s(pool, prompt.token_count, mode)
+        deadline_s = (deadline_ms or 0) / 1000 or compute_deadline_s(
+            pool, prompt.token_count, policy
         )
         # A pipelined request also waits in its socket, for the previous response.
         backlog_wait_s = min(waited_s, loop_lag.get_backlog_age_s(received_at))
@@ -127,122 +130,135 @@ class AdmissionControl:
         stall_s = loop_lag.get_stall_s(received_at)
         if max(backlog_wait_s, stall_s) > max(deadline_s, TARGET_FIRST_TOKEN_S):
             return failures.ROUTER_STALLED
-        now, rate_limits = self._holdings.get_time(), self._counters.rate_limits
-        if not is_rate_counted and (wait_s := rate_limits.get_wait_s(tenant, now)):
-            return self.describe_rate_limit(wait_s)
+        now, is_flex = self._allocations.get_time(), policy.is_flex
+        if wait_s := permit.get_wait_s(now):
+            return self._describe_rate_limit(wait_s)
         demand = Demand(
             tenant,
             model,
             prompt,
             received_at,
             received_at + deadline_s,
-            Priority.FLEX if is_flex else Priority.NEW,
-            is_interactive=mode is Mode.STREAMING,
-            is_tenant_overloaded=self._holdings.refusals.is_overloaded(tenant, now),
+            policy.priority,
+            is_interactive=policy.has_first_token_target,
+            is_tenant_overloaded=self._allocations.refusals.is_overloaded(tenant, now),
             waited_s=waited_s,
             backlog_wait_s=backlog_wait_s,
-            may_spill=not self._has_fixed_metro(tenant),
+            may_spill=may_spill,
         )
         if is_flex:
             if failure := self._check_flex_load(pool, demand, byte_count, now):
                 return replace(failure, retry_after_ms=self._draw_delay_ms(MAX_RETRY_AFTER_S))
-        elif is_retry and not self._has_room_for_retry(tenant, now):
+        elif is_retry and not self._has_capacity_for_retry(tenant, now):
             # A forwarded or a keyed retry has not been refused from its headers.
             return self._add_retry_delay(failures.RETRY_REFUSED, tenant, now)
         elif failure := self._check_interactive_load(pool, demand, byte_count, now):
             self._paused_until[tenant] = now + parameters.TARGET_LOOP_LAG_S
             return self._refuse_request(failure, tenant, now)
-        if not is_rate_counted:
-            rate_limits.record_request(tenant, now)
+        permit.count_request(now)
         if not is_flex:
             self._limiter.record_work(
                 tenant, compute_work(byte_count), self._get_weight(tenant), now
             )
         shares = self._counters.get_shares(model, is_flex)
-        return Ticket(self._holdings, shares, pool, demand, byte_count)
+        return AdmissionPermit(self._allocations, shares, pool, demand, byte_count)
 
     @contextlib.contextmanager
     def hold_forwarded(
-        self, tenant: str, byte_count: int, *, is_flex: bool, is_rate_counted: bool
+        self, tenant: str, byte_count: int, policy: RequestPolicy, permit: TenantPermit
     ) -> Iterator[None]:
         """Admit a request while it waits for another metro's answer, or raise `RequestError`."""
-        holdings, rate_limits = self._holdings, self._counters.rate_limits
+        allocations, is_flex = self._allocations, policy.is_flex
         self._limiter.unparsed_work = 0
         work = 0 if is_flex else compute_work(byte_count)
-        now, byte_count = holdings.get_time(), max(byte_count, MIN_REQUEST_MEMORY_BYTES)
-        memory = holdings.flex_memory if is_flex else holdings.memory
-        if not memory.has_room(tenant, byte_count):
+        now, byte_count = allocations.get_time(), max(byte_count, MIN_REQUEST_MEMORY_BYTES)
+        memory = allocations.flex_memory if is_flex else allocations.memory
+        if not memory.has_capacity(tenant, byte_count):
             raise RequestError(self._refuse_request(failures.ROUTER_BUSY, tenant, now))
-        if not is_rate_counted:
-            if wait_s := rate_limits.get_wait_s(tenant, now):
-                raise RequestError(self.describe_rate_limit(wait_s))
-            rate_limits.record_request(tenant, now)
+        if wait_s := permit.get_wait_s(now):
+            raise RequestError(self._describe_rate_limit(wait_s))
+        permit.count_request(now)
         if work:
             self._limiter.record_work(tenant, work, self._get_weight(tenant), now)
         memory.add_amount(tenant, byte_count)
-        holdings.starting_work.add_amount(tenant, work)
+        allocations.starting_work.add_amount(tenant, work)
         try:
             yield
         finally:
             memory.add_amount(tenant, -byte_count)
-            holdings.starting_work.add_amount(tenant, -work)
+            allocations.starting_work.add_amount(tenant, -work)
 
     def adopt_request(
         self,
         tenant: str,
         model: str,
         prompt: Prompt,
-        mode: Mode,
+        policy: RequestPolicy,
         started_at: float,
         *,
         deadline_at: float,
         byte_count: int,
-        is_flex: bool,
-    ) -> Ticket:
-        priority = Priority.FLEX if is_flex else Priority.ACCEPTED
+    ) -> AdmissionPermit:
+        """Return what an adopted request holds. No limit refuses accepted work."""
+        priority = Priority.FLEX if policy.is_flex else Priority.ACCEPTED
         demand = Demand(
-            tenant, model, prompt, started_at, deadline_at, priority, mode is Mode.STREAMING
+            tenant, model, prompt, started_at, deadline_at, priority, policy.has_first_token_target
         )
         demand.may_spill = not self._has_fixed_metro(tenant)
         pool, shares = (
             self._fleet.get_pool(model) or Pool(),
-            self._counters.get_shares(model, is_flex),
+            self._counters.get_shares(model, policy.is_flex),
         )
-        return Ticket(self._holdings, shares, pool, demand, byte_count, is_adopted=True)
-
-    def refund_request(self, tenant: str) -> None:
-        """Take a request that this router has counted out of its tenant's rate."""
-        self._counters.rate_limits.record_request(tenant, self._holdings.get_time(), -1)
+        return AdmissionPermit(self._allocations, shares, pool, demand, byte_count, is_adopted=True)
 
     def can_adopt_flex(self) -> bool:
         """Return whether the memory for flex prompts allows adopting queued ones."""
-        return self._holdings.flex_memory.adoptable_amount > 0
+        return self._allocations.flex_memory.adoptable_amount > 0
 
-    def _find_pool(self, model: str, prompt: Prompt) -> Pool | Failure:
+    def _find_pool(self, model: str, prompt: Prompt, may_spill: bool) -> Pool | Failure:
         if not (pool := self._fleet.get_pool(model)):
             models = self._fleet.list_models()
             if models and model not in models:
                 return failures.describe_unknown_model(model, models)
             return failures.FLEET_BUSY
+        if required := prompt.features.capabilities:
+            if not (context_tokens := pool.get_max_context_tokens(required, may_spill)):
+                return self._explain_missing_capabilities(model, prompt.features, may_spill)
+            return check_context(prompt, context_tokens) or pool
         return check_context(prompt, pool.max_context_tokens) or pool
 
+    def _explain_missing_capabilities(
+        self, model: str, features: PromptFeatures, may_spill: bool
+    ) -> Failure:
+        """Return a final refusal only if no home that is absent or starting may be capable."""
+        required = features.capabilities
+        kinds = [k for k in self._fleet.list_known_kinds(model) if may_spill or k.is_local]
+        is_possible = not kinds or any(kind.may_serve(required) for kind in kinds)
+        if is_possible or self._fleet.has_unknown_node():
+            return failures.FLEET_BUSY
+        unserved = [each for each in required if not any(k.can_serve((each,)) for k in kinds)]
+        missing = unserved[:1] or list(required)
+        return failures.describe_missing_capabilities(
+            model, missing, features.get_field(missing[0])
+        )
+
     def _can_start_work(self, tenant: str, work: int, now: float) -> bool:
-        budget = self._holdings.starting_work
+        budget = self._allocations.starting_work
         total_work = parameters.MAX_STARTING_WORK - budget.free_amount
         is_limited = self._limiter.is_limited(tenant, self._get_weight(tenant), total_work, now)
-        return not is_limited and budget.has_room(tenant, work)
+        return not is_limited and budget.has_capacity(tenant, work)
 
     def _check_interactive_load(
         self, pool: Pool, demand: Demand, byte_count: int, now: float
     ) -> Failure | None:
-        tenant, holdings = demand.tenant, self._holdings
-        if not holdings.memory.has_room(tenant, max(byte_count, MIN_REQUEST_MEMORY_BYTES)):
+        tenant, allocations = demand.tenant, self._allocations
+        if not allocations.memory.has_capacity(tenant, max(byte_count, MIN_REQUEST_MEMORY_BYTES)):
             return failures.ROUTER_BUSY
         if not self._sheds_load:
             return None
         if not self._can_start_work(tenant, compute_work(byte_count), now):
             return failures.ROUTER_BUSY
-        failure_count = holdings.search_throttle.count_failures(demand, now)
+        failure_count = allocations.search_throttle.count_failures(demand, now)
         if failure_count > MAX_FAILURE_COUNT:
             return failures.FLEET_BUSY
         demand.is_tenant_overloaded |= failure_count > MAX_FAILURE_COUNT / 2
@@ -259,9 +275,9 @@ class AdmissionControl:
         shares = self._counters.shares_by_model[model]
         return shares.is_above_share(tenant, slot_limit, self._get_weight, now)
 
-    def _has_room_for_retry(self, tenant: str, now: float) -> bool:
+    def _has_capacity_for_retry(self, tenant: str, now: float) -> bool:
         """A retry has missed the target, and must not take the slot of a request that has not."""
-        if self._holdings.refusals.is_overloaded(tenant, now):
+        if self._allocations.refusals.is_overloaded(tenant, now):
             return False
         pool = self._fleet.get_pool(model := self._full_models.get(tenant, ""))
         factor = 1 - parameters.MAX_RESERVE_FRACTION
@@ -274,11 +290,11 @@ class AdmissionControl:
     def _check_flex_load(
         self, pool: Pool, demand: Demand, byte_count: int, now: float
     ) -> Failure | None:
-        holdings, deadline_s = self._holdings, demand.deadline_at - demand.started_at
+        allocations, deadline_s = self._allocations, demand.deadline_at - demand.started_at
         memory_bytes = max(byte_count, MIN_REQUEST_MEMORY_BYTES)
-        if not holdings.flex_memory.has_room(demand.tenant, memory_bytes):
+        if not allocations.flex_memory.has_capacity(demand.tenant, memory_bytes):
             return failures.FLEX_QUEUE_FULL
-        if not (backlog := holdings.flex_backlogs.get((demand.tenant, demand.model))):
+        if not (backlog := allocations.flex_backlogs.get((demand.tenant, demand.model))):
             return None
         metro_count = self._counters.flex_shares_by_model[demand.model].get_count(demand.tenant)
         wait_s = backlog.estimate_wait_s(pool, metro_count, deadline_s, now)
@@ -293,18 +309,18 @@ class AdmissionControl:
         )
 
     def _refuse_request(self, failure: Failure, tenant: str, now: float) -> Failure:
-        self._holdings.refusals.record_refusal(tenant, now)
+        self._allocations.refusals.record_refusal(tenant, now)
         return self._add_retry_delay(failure, tenant, now)
 
     def _add_retry_delay(self, failure: Failure, tenant: str, now: float) -> Failure:
-        delay_s = self._holdings.refusals.get_retry_after_s(tenant, now)
+        delay_s = self._allocations.refusals.get_retry_after_s(tenant, now)
         return replace(failure, retry_after_ms=self._draw_delay_ms(delay_s))
 
     def _draw_delay_ms(self, mean_s: float) -> int:
         """SDKs obey the delay exactly, so it carries the jitter."""
         return round(1000 * mean_s * (0.5 + self._rng.random()))
 
-    def describe_rate_limit(self, wait_s: float) -> Failure:
+    def _describe_rate_limit(self, wait_s: float) -> Failure:
         delay_s = max(wait_s, MIN_RETRY_AFTER_S / 2) + MIN_RETRY_AFTER_S * self._rng.random()
         return replace(failures.RATE_LIMITED, retry_after_ms=round(1000 * delay_s))
 

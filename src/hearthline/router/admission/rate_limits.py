@@ -89,6 +89,47 @@ class RateLimits:
         return self._buckets[tenant].add_debt(amount, limit, 2 + _MAX_DEBT_S * limit, now)
 
 
+class TenantPermit:
+    """One submission's use of its tenant's rate limit, however many metros it is tried in.
+
+    `TenantLimits` issues it, and then commits or releases it, once.
+    """
+
+    __slots__ = ("_denied_wait_s", "_rate_limits", "grantor_address", "is_counted", "tenant")
+
+    def __init__(
+        self,
+        rate_limits: RateLimits | None,
+        tenant: str,
+        grantor_address: str | None = None,
+        denied_wait_s: float = 0.0,
+    ) -> None:
+        """`rate_limits` is None if this router need not count the submission."""
+        self.tenant = tenant
+        self.grantor_address = grantor_address
+        """Of the router that has counted it for the whole metro, if any."""
+        self.is_counted = False
+        """Whether this router's own bucket has it."""
+        self._rate_limits = rate_limits
+        self._denied_wait_s = denied_wait_s
+
+    def get_wait_s(self, now: float) -> float:
+        """Return 0 if the request may start. Otherwise it can only repeat an accepted one."""
+        if self.is_counted or not self._rate_limits:
+            return 0.0
+        return self._denied_wait_s or self._rate_limits.get_wait_s(self.tenant, now)
+
+    def count_request(self, now: float) -> None:
+        """Take a token from this router's bucket, unless an earlier try has."""
+        if self._rate_limits and not self.is_counted:
+            self.is_counted = True
+            self._rate_limits.record_request(self.tenant, now)
+
+
+UNLIMITED_PERMIT = TenantPermit(None, "")
+"""Has no state, so it need not be committed or released."""
+
+
 class HedgeBudget:
     """Limits attempts that are replaced on mere suspicion to a share of accepted requests."""
 

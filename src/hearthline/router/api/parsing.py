@@ -6,6 +6,7 @@ import msgspec
 from msgspec import Meta
 
 from hearthline.journal.records import Mode
+from hearthline.protocol.capabilities import extract_features
 from hearthline.protocol.engine_request import (
     ModelName,
     compute_logprob_token_limit,
@@ -75,7 +76,8 @@ class ParsedRequest(msgspec.Struct, gc=False):
 def build_engine_request(chat_fields: dict[str, Any], model: Model) -> dict[str, Any]:
     """Return the request for the engine, or raise a 400 that names what no home could serve."""
     request = rebuild_request(chat_fields, model.allowed_fields, model.sampling)
-    check_capabilities(request, model)
+    if model.capabilities is not None:
+        check_capabilities(extract_features(request), request["model"], model)
     add_prompt_notes(request, validate_fields(chat_fields, _PromptOptions).verbosity)
     if request.get("logprobs"):
         is_renamed = chat_fields.get("max_completion_tokens") is not None

@@ -6,10 +6,10 @@ import dataclasses
 
 import msgspec
 
-from hearthline.journal.records import Mode, Prompt
+from hearthline.journal.records import Prompt
 from hearthline.protocol.engine_request import rebuild_request
 from hearthline.protocol.events import TokenCounts
-from hearthline.protocol.messages import Cancel, Confirm, Grant, Priority, StopReason
+from hearthline.protocol.messages import Cancel, Confirm, Grant, Priority
 from hearthline.protocol.request_ids import SECRET_BYTES, format_request_id
 from hearthline.registry.models import Canary, Model
 from hearthline.router.audit import evidence
@@ -20,8 +20,9 @@ from hearthline.router.placement.demand import Demand, compute_deadline_s
 from hearthline.router.placement.placer import Placer
 from hearthline.router.placement.prompts import build_prompt
 from hearthline.router.placement.reservations import Reservation
+from hearthline.router.policy import BACKGROUND, STREAMING
 from hearthline.router.requests.attempt import Attempt
-from hearthline.router.requests.events import AttemptLost, Completed
+from hearthline.router.requests.events import AttemptLost, Completed, LossCause
 from hearthline.runtime import Runtime
 
 _CANARY_TIMEOUT_S = 60.0
@@ -33,10 +34,10 @@ _MAX_WAITING_CANARIES = 4
 """They share the placer's `MAX_REPEATED_SEARCH_COUNT` with moved requests."""
 _TOKEN_LIMITS = (evidence.CANARY_TOKENS, 40, 48, 50)
 _REFUSALS = (
-    StopReason.INVALID_REQUEST,
-    StopReason.CONTEXT_OVERFLOW,
-    StopReason.OUTPUT_TOO_LARGE,
-    StopReason.INVALID_OUTPUT,
+    LossCause.INVALID_REQUEST,
+    LossCause.CONTEXT_OVERFLOW,
+    LossCause.OUTPUT_TOO_LARGE,
+    LossCause.INVALID_OUTPUT,
 )
 _QUOTE_LENGTH = 80
 
@@ -113,7 +114,7 @@ class Examiner:
         offer = await self._reserve_slot(gpu, tenant, prompt, should_wait=should_wait)
         result, duration_s = await self._run_attempt(offer, tenant, prompt, canary)
         if isinstance(result, AttemptLost):
-            if result.stop_reason not in _REFUSALS:
+            if result.cause not in _REFUSALS:
                 raise InconclusiveError
             return -1, f"was refused with {result.message[:_QUOTE_LENGTH]!a}"
         answer = Answer(request, evidence.extract_text(result.events), result.counts, duration_s)
@@ -130,9 +131,9 @@ class Examiner:
         self, gpu: Gpu, tenant: str, prompt: Prompt, *, should_wait: bool
     ) -> Reservation:
         """A GPU that is too slow or busy for a stream's deadline gets a background request's."""
-        for mode in (Mode.STREAMING, Mode.BACKGROUND):
+        for policy in (STREAMING, BACKGROUND):
             now = self._runtime.get_time()
-            deadline_at = now + compute_deadline_s(None, prompt.token_count, mode)
+            deadline_at = now + compute_deadline_s(None, prompt.token_count, policy)
             demand = Demand(
                 tenant,
                 gpu.info.model,
@@ -140,7 +141,7 @@ class Examiner:
                 now,
                 deadline_at,
                 Priority.NEW,
-                is_interactive=mode is Mode.STREAMING,
+                is_interactive=policy.has_first_token_target,
                 required_gpu=gpu,
             )
             results = asyncio.Queue[Reservation | None]()

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from hearthline.protocol.messages import UNCLAIMED_TIMEOUT_S, Fields
 from hearthline.router.failover.recovery import Recovery
+from hearthline.router.fleet.node_link import GpuKind
 from hearthline.router.requests import events
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.driver import OwnedRequest
@@ -32,9 +33,7 @@ _logger = logging.getLogger(__name__)
 
 class _FreeGpu(Fields, frozen=True):
     node_id: str
-    model: str
-    context_tokens: int
-    is_local: bool
+    kind: GpuKind
     free_slots: int
     is_idle: bool
     """Whether it would pull flex work."""
@@ -146,9 +145,7 @@ class Transfers:
         return [
             _FreeGpu(
                 node.node_id,
-                gpu.info.model,
-                gpu.info.context_tokens,
-                node.is_local,
+                gpu.kind,
                 gpu.state.allowed_slots - gpu.state.used_slots,
                 is_idle=not gpu.state.used_slots + gpu.state.flex_slots,
             )
@@ -229,9 +226,9 @@ def _rank_request(request: OwnedRequest) -> tuple[bool, float]:
 def _is_suitable(gpu: _FreeGpu, request: OwnedRequest) -> bool:
     demand = request.build_demand()
     return (
-        gpu.model == demand.model
-        and gpu.context_tokens >= max(demand.prompt.token_count, demand.min_context_tokens)
-        and gpu.node_id not in demand.excluded_node_ids
-        and (gpu.is_local or demand.may_spill)
+        gpu.kind.model == demand.model
+        and gpu.kind.can_serve(demand.prompt.features.capabilities)
+        and gpu.kind.context_tokens >= max(demand.prompt.token_count, demand.min_context_tokens)
+        and demand.allows_node(gpu.node_id, gpu.kind.is_local)
         and (gpu.is_idle or not request.info.is_flex)
     )

@@ -7,10 +7,10 @@ from typing import NamedTuple
 
 from hearthline.protocol import parameters
 from hearthline.protocol.link import Link
-from hearthline.protocol.messages import Directory, GpuInfo, Prefix
+from hearthline.protocol.messages import Directory, Prefix
 from hearthline.router.decay import DecayingSum
 from hearthline.router.fleet.loop_lag import LoopLag
-from hearthline.router.fleet.node_link import Gpu, NodeLink
+from hearthline.router.fleet.node_link import Gpu, GpuKind, NodeLink
 from hearthline.router.fleet.pools import Pool
 from hearthline.router.fleet.prefixes import PrefixIndex
 from hearthline.router.fleet.reputation import Reputation
@@ -22,20 +22,24 @@ HEALED_LOG_MESSAGE = "link healed"
 
 _CHECKED_LINK_COUNT = 8
 _REDIAL_TIMEOUT_S = 30.0
+"""For this long after its link has closed, a node may be merely restarting."""
+_ABSENCE_TIMEOUT_S = 3600.0
+"""For this long after that, its capabilities make a refusal temporary."""
 
 _logger = logging.getLogger(__name__)
 
 
 class UnlinkedNode(NamedTuple):
-    """A node whose link has closed within `_REDIAL_TIMEOUT_S`, so that it may be restarting."""
+    """A node whose link has closed within `_ABSENCE_TIMEOUT_S`."""
 
     node_id: str
-    is_local: bool
-    gpus: list[GpuInfo]
-    expires_at: float
+    kinds: list[GpuKind]
+    unlinked_at: float
 
 
 class Fleet:
+    """The links of homes, and their GPUs in one `Pool` for each model."""
+
     def __init__(self, metro: str, runtime: Runtime, *, prefix_affinity: bool) -> None:
         self.nodes: dict[str, NodeLink] = {}
         """The newest link of each node that has sent `Hello`."""
@@ -94,10 +98,7 @@ class Fleet:
         if self.nodes.get(node.node_id) is node:
             del self.nodes[node.node_id]
             self._unlinked_nodes[node.node_id] = UnlinkedNode(
-                node.node_id,
-                node.is_local,
-                [gpu.info for gpu in node.gpus],
-                self._runtime.get_time() + _REDIAL_TIMEOUT_S,
+                node.node_id, [gpu.kind for gpu in node.gpus], self._runtime.get_time()
             )
             self.update_node(node)
 
@@ -164,10 +165,20 @@ class Fleet:
             pool.reference.refresh_statistics(now)
         return pool
 
-    def iterate_unlinked_nodes(self) -> Iterator[UnlinkedNode]:
-        """Yield those that are not withheld."""
-        nodes = self._unlinked_nodes.values()
-        return (node for node in nodes if node.node_id not in self.withholding_reasons)
+    def iterate_restarting_nodes(self) -> Iterator[UnlinkedNode]:
+        """Yield the nodes that may be about to link again, and are not withheld."""
+        unlinked_after = self._runtime.get_time() - _REDIAL_TIMEOUT_S
+        for node in reversed(self._unlinked_nodes.values()):
+            if node.unlinked_at <= unlinked_after:
+                return
+            if node.node_id not in self.withholding_reasons:
+                yield node
+
+    def list_known_kinds(self, model: str) -> set[GpuKind]:
+        """Return the kinds of the GPUs of `model`, also of those that are withheld or unlinked."""
+        kinds = {gpu.kind for node in self.nodes.values() for gpu in node.gpus}
+        kinds.update(*(node.kinds for node in self._unlinked_nodes.values()))
+        return {kind for kind in kinds if kind.model == model}
 
     def has_unknown_node(self) -> bool:
         """Return whether an enrolled node may have been restarting since this router's start."""
@@ -178,7 +189,11 @@ class Fleet:
 
     def handle_tick(self, now: float) -> None:
         unlinked_nodes = self._unlinked_nodes
-        while unlinked_nodes and (oldest := next(iter(unlinked_nodes.values()))).expires_at <= now:
+        while unlinked_nodes:
+            if (
+                oldest := next(iter(unlinked_nodes.values()))
+            ).unlinked_at > now - _ABSENCE_TIMEOUT_S:
+                break
             del unlinked_nodes[oldest.node_id]
         for node in self._links:
             if now >= node.tick_at or node.receivers:

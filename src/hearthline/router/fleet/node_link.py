@@ -3,8 +3,9 @@
 import hashlib
 import math
 from collections.abc import Callable, Sequence
-from typing import Protocol, TypeAlias
+from typing import NamedTuple, Protocol, TypeAlias
 
+from hearthline.protocol.capabilities import CAPABILITIES_OF_0_8_0, Capability
 from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.grants import compress_grant
 from hearthline.protocol.link import Link, Message
@@ -16,6 +17,7 @@ from hearthline.protocol.messages import (
     Decline,
     Events,
     Finish,
+    GpuCapabilities,
     GpuInfo,
     GpuState,
     Grant,
@@ -71,6 +73,24 @@ class FleetListener(Protocol):
     def report_unclaimed(self, node: "NodeLink", request_ids: Sequence[str]) -> None: ...
 
 
+class GpuKind(NamedTuple):
+    """What decides which requests a GPU can serve at all. A pool has few distinct values."""
+
+    model: str
+    context_tokens: int
+    is_local: bool
+    capabilities: frozenset[Capability] | None
+    """None until its agent has identified the engine."""
+    is_assumed: bool
+    """Its agent is of release 0.8.0, and has not reported `capabilities`."""
+
+    def can_serve(self, required: Sequence[Capability]) -> bool:
+        return (self.capabilities or frozenset()).issuperset(required)
+
+    def may_serve(self, required: Sequence[Capability]) -> bool:
+        return self.capabilities is None or self.capabilities.issuperset(required)
+
+
 class Gpu:
     """The latest, and always stale, view of one GPU."""
 
@@ -80,6 +100,7 @@ class Gpu:
         "index",
         "info",
         "is_withheld",
+        "kind",
         "node",
         "reserve_rank",
         "state",
@@ -90,6 +111,10 @@ class Gpu:
         self.node = node
         self.index = index
         self.info = info
+        self.kind = GpuKind(
+            info.model, info.context_tokens, node.is_local, CAPABILITIES_OF_0_8_0, is_assumed=True
+        )
+        """Call `Fleet.update_node` after a change."""
         self.state = state
         self.state_at = 0.0
         self.completed_at = -math.inf
@@ -236,6 +261,9 @@ class NodeLink:
                 raise ProtocolError(f"{type(message).__name__} before Hello")
             self._handle_hello(message)
         elif type(message) is Report:
+            if message.capabilities:
+                self._record_capabilities(message.capabilities)
+                self._fleet.update_node(self)
             self._record_states(message.ping_id, message.states)
             if message.unclaimed_ids:
                 self._fleet.report_unclaimed(self, message.unclaimed_ids)
@@ -264,9 +292,20 @@ class NodeLink:
             raise ProtocolError("Hello needs at least one GPU, and one state for each")
         self.gpus = [Gpu(self, i, info, hello.states[i]) for i, info in enumerate(hello.gpus)]
         self.hello = hello
+        if hello.capabilities:
+            self._record_capabilities(hello.capabilities)
         self.link.send(Welcome(PROTOCOL_VERSION))
         self._fleet.add_node(self)
         self.send_ping(self._get_time())
+
+    def _record_capabilities(self, capabilities: GpuCapabilities) -> None:
+        if len(capabilities) != len(self.gpus):
+            raise ProtocolError(
+                f"got the capabilities of {len(capabilities)} GPUs, expected {len(self.gpus)}"
+            )
+        for gpu, names in zip(self.gpus, capabilities, strict=True):
+            known = None if names is None else frozenset(c for c in Capability if c in names)
+            gpu.kind = gpu.kind._replace(capabilities=known, is_assumed=False)
 
     def _record_states(self, handle: int, states: list[GpuState]) -> None:
         if len(states) != len(self.gpus):

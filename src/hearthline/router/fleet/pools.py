@@ -1,5 +1,6 @@
 """The GPUs that serve one model, arranged so that a search's work does not grow with the fleet."""
 
+import collections
 import itertools
 import math
 import operator
@@ -7,8 +8,9 @@ import random
 import statistics
 from collections.abc import Iterator, Sequence
 
+from hearthline.protocol.capabilities import Capability
 from hearthline.protocol.messages import GpuState
-from hearthline.router.fleet.node_link import Gpu
+from hearthline.router.fleet.node_link import Gpu, GpuKind
 
 _REFRESH_INTERVAL_S = 1.0
 _REFRESH_CHANGE_FRACTION = 0.1
@@ -18,6 +20,9 @@ _BEST_RATE_QUANTILE = 0.98
 _FAST_RATE_RATIO = 1.25
 """Of the mean prefill rate. It is beyond the variation among GPUs of one model."""
 _OUTPUT_SAMPLE_COUNT = 100
+_INEXACT_WHEN_ASSUMED = frozenset({Capability.TOOLS, Capability.STRUCTURED_OUTPUT})
+"""An agent of release 0.8.0 can change such an answer without an error."""
+_MAX_CACHED_SELECTIONS = 256
 
 
 class GpuSet:
@@ -38,6 +43,7 @@ class GpuSet:
         self._change_count = 0
         self._sampled_gpus: list[Gpu] = []
         self._cumulative_weights: list[float] = []
+        self._gpus_by_kinds: dict[frozenset[GpuKind], list[Gpu]] = {}
 
     def set_slots(self, gpu: Gpu, slot_count: int) -> None:
         """Add or update `gpu`, or remove it if `slot_count` is 0."""
@@ -52,6 +58,7 @@ class GpuSet:
     def refresh_statistics(self, now: float) -> None:
         self.refresh_at, self._change_count = now + _REFRESH_INTERVAL_S, 0
         self._sampled_gpus = gpus = sorted(self.slots_by_gpu, key=operator.attrgetter("id_hash"))
+        self._gpus_by_kinds = {}
         if not gpus:
             return
         states = sorted(
@@ -76,6 +83,22 @@ class GpuSet:
             return self._sampled_gpus
         return rng.choices(self._sampled_gpus, cum_weights=self._cumulative_weights, k=count)
 
+    def clear_kind_samples(self) -> None:
+        """Call this when a GPU's kind has changed."""
+        self._gpus_by_kinds = {}
+
+    def sample_kinds(
+        self, kinds: frozenset[GpuKind], count: int, now: float, rng: random.Random
+    ) -> Sequence[Gpu]:
+        """Draw only GPUs of `kinds`, which may be too rare for `sample_gpus` to find."""
+        if now >= self.refresh_at:
+            self.refresh_statistics(now)
+        if (gpus := self._gpus_by_kinds.get(kinds)) is None:
+            gpus = self._gpus_by_kinds[kinds] = [g for g in self.slots_by_gpu if g.kind in kinds]
+        if 2 * len(gpus) > (total_count := len(self.slots_by_gpu)):
+            return self.sample_gpus(count * total_count // len(gpus), now, rng)
+        return rng.sample(gpus, min(count, len(gpus)))
+
     def get_occupancy(self, now: float) -> float:
         """Return the fraction of the slots that the last reports show in use, or 1 without any."""
         if now >= self.refresh_at:
@@ -93,6 +116,9 @@ class Pool:
         """The set whose speeds set deadlines and prices: `local`, unless that is empty."""
         self.min_context_tokens = self.max_context_tokens = 0
         self._gpus_by_context: dict[int, dict[Gpu, None]] = {}
+        self._kinds: dict[Gpu, GpuKind] = {}
+        self._kind_counts = collections.Counter[GpuKind]()
+        self._capable_kinds: dict[tuple[Capability, ...], frozenset[GpuKind]] = {}
         self._outputs_by_size: dict[int, tuple[float, int]] = {}
         """Mean output tokens and sample count, by the bit length of the prompt's token count."""
         self._free_slots_by_context: dict[int, int] = {}
@@ -107,6 +133,35 @@ class Pool:
 
     def is_usable(self, gpu: Gpu) -> bool:
         return gpu in (self.local if gpu.node.is_local else self.neighbours).slots_by_gpu
+
+    def select_capable_kinds(self, required: tuple[Capability, ...]) -> frozenset[GpuKind]:
+        """Return the kinds of GPU that may be given a request that needs `required`.
+
+        Agents of release 0.8.0 get tools and schemas only while they outnumber those that have
+        reported the capability, among the local GPUs or among the neighbours'.
+        """
+        if (selection := self._capable_kinds.get(required)) is None:
+            kinds = [kind for kind in self._kind_counts if kind.can_serve(required)]
+            if not _INEXACT_WHEN_ASSUMED.isdisjoint(required):
+                margins = {True: 0, False: 0}
+                for kind in kinds:
+                    margins[kind.is_local] += self._kind_counts[kind] * (
+                        1 if kind.is_assumed else -1
+                    )
+                kinds = [
+                    kind for kind in kinds if not kind.is_assumed or margins[kind.is_local] > 0
+                ]
+            if len(self._capable_kinds) >= _MAX_CACHED_SELECTIONS:
+                self._capable_kinds.clear()
+            selection = self._capable_kinds[required] = frozenset(kinds)
+        return selection
+
+    def get_max_context_tokens(self, required: tuple[Capability, ...], may_spill: bool) -> int:
+        """Return the largest context of a GPU that has `required`, or 0 if there is none."""
+        if not required:
+            return self.max_context_tokens
+        kinds = self.select_capable_kinds(required)
+        return max((k.context_tokens for k in kinds if may_spill or k.is_local), default=0)
 
     def count_free_slots_below(self, context_tokens: int, now: float) -> int:
         """Return the free slots of the local GPUs whose context is under `context_tokens`."""
@@ -132,9 +187,25 @@ class Pool:
         self.max_context_tokens = max(self._gpus_by_context, default=0)
         is_usable = is_member and not node.health.is_unresponsive
         gpus = self.local if node.is_local else self.neighbours
+        if self._set_kind(gpu, gpu.kind if is_member else None):
+            gpus.clear_kind_samples()
         gpus.set_slots(gpu, min(gpu.state.allowed_slots, gpu.info.slots) if is_usable else 0)
         is_remote = self.neighbours.slot_count and not self.local.slot_count
         self.reference = self.neighbours if is_remote else self.local
+
+    def _set_kind(self, gpu: Gpu, kind: GpuKind | None) -> bool:
+        """Return whether the kind under which `gpu` is counted has changed."""
+        if kind == self._kinds.get(gpu):
+            return False
+        if previous := self._kinds.pop(gpu, None):
+            self._kind_counts[previous] -= 1
+            if not self._kind_counts[previous]:
+                del self._kind_counts[previous]
+        if kind:
+            self._kinds[gpu] = kind
+            self._kind_counts[kind] += 1
+        self._capable_kinds.clear()
+        return True
 
     def record_output(self, prompt_tokens: int, output_tokens: int) -> None:
         mean, count = self._outputs_by_size.get(size := prompt_tokens.bit_length(), (0.0, 0))

@@ -11,15 +11,14 @@ from hearthline.journal.records import Mode, Outcome, Receipt, RequestInfo
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.registry.routing import Route
 from hearthline.router import failures
+from hearthline.router.admission.rate_limits import TenantPermit
 from hearthline.router.admission.tenants import Tenants
 from hearthline.router.forwarding.owner import (
     ANSWER_TIMEOUT_S,
     MAX_CALL_COUNT,
-    CountedRefusalError,
-    LocalService,
     Owner,
 )
-from hearthline.router.lookup.resolver import Resolver
+from hearthline.router.lookup.reader import RequestReader
 from hearthline.router.metros.load import ForwardingThrottle, is_router_busy
 from hearthline.router.metros.metros import RemoteMetros, RemoteRouter
 from hearthline.router.metros.table import TableReplica
@@ -29,6 +28,7 @@ from hearthline.router.requests.interfaces import Cursor, RequestHandle, Sink, S
 from hearthline.router.requests.outcomes import was_refused
 from hearthline.router.rpc.methods import PeerReplyLostError, PeerUnavailableError
 from hearthline.router.rpc.queries import Answer, Operation, Query
+from hearthline.router.submission.local import LocalSubmitter
 from hearthline.runtime import Runtime
 
 _MAX_METRO_COUNT = 2
@@ -69,10 +69,10 @@ class Forwarder:
         tenants: Tenants,
         replica: TableReplica,
         metros: RemoteMetros,
-        resolver: Resolver,
-        service: LocalService,
+        reader: RequestReader,
+        local: LocalSubmitter,
     ) -> None:
-        self.owner = Owner(metro, dependencies, tenants, replica, metros, service)
+        self.owner = Owner(metro, dependencies, tenants, replica, metros, local)
         self._metro = metro
         self._runtime = dependencies.runtime
         self._admission = dependencies.admission
@@ -81,8 +81,7 @@ class Forwarder:
         self._metrics = dependencies.metrics
         self._replica = replica
         self._metros = metros
-        self._resolver = resolver
-        self._service = service
+        self._reader = reader
         self._throttle = ForwardingThrottle()
 
     @property
@@ -122,13 +121,14 @@ class Forwarder:
             return not self._fleet.get_pool(model)
         return self._metros.lacks_model(metro, model)
 
-    async def submit(self, submission: Submission) -> RequestHandle:
+    async def submit(self, submission: Submission, permit: TenantPermit) -> RequestHandle:
         """Try the ranked metros in order. A request with an idempotency key has only its owner."""
         self._metros.used_at = self._runtime.get_time()
         if submission.idempotency_key and (repeat := await self.owner.find_own_repeat(submission)):
             return repeat
         failure: Failure | None = None
         unavailability: Failure | None = None
+        busy_failure: Failure | None = None
         refusing_metros: list[str] = []
         tried: list[RemoteRouter] = []
         metro, router = self._select_target(submission, refusing_metros, tried)
@@ -140,15 +140,10 @@ class Forwarder:
                 break
             try:
                 if router:
-                    handle = await self._submit_remotely(router, submission)
-                else:
-                    handle = await self.owner.submit_request(submission)
-                if handle.is_repeat and (router or submission.is_rate_counted):
-                    self._admission.refund_request(submission.tenant)
-                return handle
+                    return await self._submit_remotely(router, submission, permit)
+                return await self.owner.submit_request(submission, permit)
             except RequestError as error:
                 failure = error.failure
-                is_counted = bool(router) or isinstance(error, CountedRefusalError)
                 if isinstance(error, _MayBeRunningError) and submission.idempotency_key is None:
                     unavailability = failure
                     break  # Another owner would compute it at the same time.
@@ -160,10 +155,10 @@ class Forwarder:
                 unavailability = unavailability or failure  # It says that nothing ran.
             elif failure.status == HTTPStatus.SERVICE_UNAVAILABLE:
                 unavailability = failure
+            elif failure.status == HTTPStatus.TOO_MANY_REQUESTS:
+                busy_failure = failure
             if not self._may_try_again(submission, failure):
                 break
-            if is_counted:
-                submission = replace(submission, is_rate_counted=True)
             if router and failure.code in _ROUTER_FAILURE_CODES:
                 tried.append(router)
             elif (
@@ -182,12 +177,13 @@ class Forwarder:
         assert failure
         may_be_repeat = router and submission.idempotency_key is not None
         is_limited = may_be_repeat and failure.code == failures.RATE_LIMITED.code
-        if is_limited and (repeat := await self._service.find_refused_repeat(submission)):
+        if is_limited and (repeat := await self.owner.find_refused_repeat(submission)):
             return repeat
         # A busy reply promises that nothing ran, and a try that ended with 503 may have.
         if unavailability and failure.status in _REFUSAL_STATUSES:
             failure = unavailability
-        self._metrics.record_reply(failure)
+        elif failure.code == failures.UNSUPPORTED_CODE:
+            failure = unavailability or busy_failure or failure
         raise failures.create_client_error(failure, self._runtime.add_jitter)
 
     def _select_target(
@@ -207,7 +203,7 @@ class Forwarder:
             if metro in refusing_metros:
                 continue
             if metro == self._metro:
-                if not (self._service.is_locally_ready and self._fleet.get_pool(model)):
+                if not (self._readiness.is_ready and self._fleet.get_pool(model)):
                     continue
                 router = None
             elif not (router := self._metros.select_router(metro, model, tried)):
@@ -228,7 +224,8 @@ class Forwarder:
 
     def _may_try_again(self, submission: Submission, failure: Failure) -> bool:
         """A refusal is due by the first-token target, whatever the deadline."""
-        if failure.status not in _REFUSAL_STATUSES:
+        # Another metro may have a home with the capability.
+        if failure.status not in _REFUSAL_STATUSES and failure.code != failures.UNSUPPORTED_CODE:
             return False
         if replace(failure, retry_after_ms=None) == failures.CREATION_UNCONFIRMED:
             return False
@@ -246,20 +243,17 @@ class Forwarder:
         is_late = answer_at > submission.received_at + MAX_SEARCH_S
         return is_late and failure.status == HTTPStatus.TOO_MANY_REQUESTS
 
-    async def _submit_remotely(self, router: RemoteRouter, submission: Submission) -> RequestHandle:
+    async def _submit_remotely(
+        self, router: RemoteRouter, submission: Submission, permit: TenantPermit
+    ) -> RequestHandle:
         if self._readiness.is_draining and not submission.is_drain_exempt:
             raise RequestError(failures.DRAINING)
         submission = replace(submission, is_drain_exempt=False)
         get_time = self._runtime.get_time
         time_left_s = submission.received_at + ANSWER_TIMEOUT_S - get_time()
-        if submission.rate_wait_s:
-            raise RequestError(self._admission.describe_rate_limit(submission.rate_wait_s))
         try:
             with self._admission.hold_forwarded(
-                submission.tenant,
-                len(submission.prompt.body) + len(submission.api_context) + len(submission.history),
-                is_flex=submission.is_flex,
-                is_rate_counted=submission.is_rate_counted,
+                submission.tenant, submission.byte_count, submission.policy, permit
             ):
                 if self._throttle.is_throttled(router.metro, submission, get_time()):
                     raise RequestError(failures.FLEET_BUSY)
@@ -278,15 +272,14 @@ class Forwarder:
         self._metrics.forwarded.labels(router.metro).inc()
         handle = _RemoteHandle(
             self._runtime,
-            self._resolver,
-            self._service,
+            self._reader,
             router.address,
             response.info,
             is_keyed=submission.idempotency_key is not None,
         )
         handle.is_repeat = response.is_repeat
         if response.has_outcome and response.info.mode is Mode.BACKGROUND:
-            handle.state = await self._service.describe(submission.tenant, response.info.request_id)
+            handle.state = await self._reader.describe(submission.tenant, response.info.request_id)
         # A keyed request needs no confirmation, and a blocking call has no acknowledgement.
         if submission.idempotency_key is None and submission.mode is not Mode.BLOCKING:
             time_left_s = submission.received_at + _CONFIRMATION_TIMEOUT_S - get_time()
@@ -304,9 +297,8 @@ class _RemoteHandle:
     __slots__ = (
         "_address",
         "_is_keyed",
-        "_resolver",
+        "_reader",
         "_runtime",
-        "_service",
         "info",
         "is_repeat",
         "state",
@@ -315,8 +307,7 @@ class _RemoteHandle:
     def __init__(
         self,
         runtime: Runtime,
-        resolver: Resolver,
-        service: LocalService,
+        reader: RequestReader,
         address: str,
         info: RequestInfo,
         *,
@@ -326,8 +317,7 @@ class _RemoteHandle:
         self.state: RequestInfo | Outcome = info
         self.is_repeat = False
         self._runtime = runtime
-        self._resolver = resolver
-        self._service = service
+        self._reader = reader
         self._address = address
         self._is_keyed = is_keyed
 
@@ -338,7 +328,7 @@ class _RemoteHandle:
             async with asyncio.timeout(timeout_s):
                 if not await self._query_owner(Operation.DESCRIBE):
                     info = self.info
-                    self.state = await self._service.describe(info.tenant, info.request_id)
+                    self.state = await self._reader.describe(info.tenant, info.request_id)
             is_confirmed = not (isinstance(self.state, Outcome) and was_refused(self.state))
         except (RequestError, TimeoutError):
             pass
@@ -353,19 +343,19 @@ class _RemoteHandle:
     async def stream_events(self, cursor: Cursor, sink: Sink) -> Outcome:
         if (answer := await self._query_owner(Operation.FOLLOW, cursor, sink)) and answer.outcome:
             return answer.outcome
-        return await self._service.follow(self.info.tenant, self.info.request_id, cursor, sink)
+        return await self._reader.follow(self.info.tenant, self.info.request_id, cursor, sink)
 
     async def wait_for_outcome(self) -> Outcome:
         try:
             if (answer := await self._query_owner(Operation.FETCH)) and answer.outcome:
                 return answer.outcome
         except asyncio.CancelledError:
-            self._service.report_delivery(self.info, Receipt())
+            self._reader.report_delivery(self.info, Receipt())
             self.abandon()
             raise
         if not self._is_keyed:
-            return await self._service.fetch_for_submitter(self.info)
-        return await self._service.fetch(self.info.tenant, self.info.request_id, None)
+            return await self._reader.fetch_for_submitter(self.info)
+        return await self._reader.fetch(self.info.tenant, self.info.request_id, None)
 
     def _query_owner(
         self,
@@ -374,4 +364,4 @@ class _RemoteHandle:
         sink: Sink | None = None,
     ) -> Coroutine[Any, Any, Answer | None]:
         query = Query(operation, self.info.tenant, self.info.request_id, cursor)
-        return self._resolver.query_accepting_router(self._address, query, sink)
+        return self._reader.query_accepting_router(self._address, query, sink)

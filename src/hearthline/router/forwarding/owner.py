@@ -6,17 +6,17 @@ committed the table too, and has then denied holding the key.
 """
 
 import asyncio
-from collections.abc import Sequence
-from typing import Protocol
+import contextlib
 
 from msgspec.structs import replace
 
-from hearthline.journal.records import IdempotencyClaim, Outcome, RequestInfo
+from hearthline.journal.records import IdempotencyClaim, Outcome
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.registry.changes import RegistryError
 from hearthline.registry.routing import ForwardingTable
 from hearthline.router import failures
+from hearthline.router.admission.rate_limits import UNLIMITED_PERMIT, TenantPermit
 from hearthline.router.admission.tenants import Tenants
 from hearthline.router.metros.calls import (
     FindClaim,
@@ -29,40 +29,19 @@ from hearthline.router.metros.calls import (
 from hearthline.router.metros.load import LoadMeter
 from hearthline.router.metros.metros import RemoteMetros, RemoteRouter
 from hearthline.router.metros.table import TableReplica
+from hearthline.router.placement.demand import MAX_SEARCH_S
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.idempotency import hash_idempotency_key
-from hearthline.router.requests.interfaces import RequestHandle, RequestService, Submission
+from hearthline.router.requests.interfaces import RequestHandle, Submission
 from hearthline.router.rpc.methods import PeerUnavailableError
+from hearthline.router.submission.local import LocalSubmitter
+from hearthline.router.submission.repeats import is_same_body
 from hearthline.store.interface import StoreUnavailableError
 
 ANSWER_TIMEOUT_S = TARGET_FIRST_TOKEN_S - 0.01
 """From the arrival of an interactive request until another metro must have answered it."""
 MAX_CALL_COUNT = 3
 """Limit on the routers that one submission, or one lookup in one metro, is sent to."""
-
-
-class CountedRefusalError(RequestError):
-    """A refusal after admission has counted the request against its tenant's rate limit."""
-
-
-class LocalService(RequestService, Protocol):
-    @property
-    def is_locally_ready(self) -> bool: ...
-
-    def list_served_models(self) -> list[str]: ...
-
-    async def submit_locally(
-        self, submission: Submission, conditions: Sequence[tuple[bytes, int]] = ()
-    ) -> RequestHandle: ...
-
-    async def open_repeat(self, submission: Submission, claim: IdempotencyClaim) -> RequestHandle:
-        """Return a handle of the request that holds the submission's idempotency key."""
-
-    async def find_refused_repeat(self, submission: Submission) -> RequestHandle | None:
-        """Act as `find_repeat`, within the lookup budget and the time for a refusal."""
-
-    async def fetch_for_submitter(self, info: RequestInfo) -> Outcome:
-        """Wait for the outcome by ID. If this is cancelled, abandon the request."""
 
 
 class Owner:
@@ -73,14 +52,15 @@ class Owner:
         tenants: Tenants,
         replica: TableReplica,
         metros: RemoteMetros,
-        service: LocalService,
+        local: LocalSubmitter,
     ) -> None:
         self._metro = metro
         self._dependencies = dependencies
         self._tenants = tenants
         self._replica = replica
         self._metros = metros
-        self._service = service
+        self._local = local
+        self._repeats = local.repeats
         self._clock_id = int.from_bytes(dependencies.runtime.generate_secret(7))
         self.load_meter = LoadMeter()
 
@@ -112,16 +92,16 @@ class Owner:
             load=self.load_meter.compute_load(now),
         )
 
-    async def submit_request(self, submission: Submission) -> RequestHandle:
+    async def submit_request(self, submission: Submission, permit: TenantPermit) -> RequestHandle:
         """Run a request in this metro."""
         is_keyed = submission.idempotency_key is not None
-        submit = self._submit_keyed if is_keyed else self._service.submit_locally
+        submit = self._submit_keyed if is_keyed else self._local.submit
         if submission.is_flex:
-            return await submit(submission)
+            return await submit(submission, permit)
         meter, get_time = self.load_meter, self._dependencies.runtime.get_time
         started_at = get_time()
         try:
-            handle = await submit(submission)
+            handle = await submit(submission, permit)
         except RequestError as error:
             meter.record_refusal(submission.model, error.failure, get_time())
             raise
@@ -131,7 +111,27 @@ class Owner:
         meter.record_acceptance(submission.model, (now := get_time()) - started_at, now)
         return handle
 
-    async def find_claim(self, submission: Submission) -> IdempotencyClaim | None:
+    async def find_repeat(self, submission: Submission) -> RequestHandle | None:
+        """Return a handle of the request with this idempotency key and body hash, or None."""
+        try:
+            claim = await self._find_claim(submission)
+        except RequestError as error:
+            raise self._repeats.create_refusal(error.failure, submission.tenant) from None
+        if not claim or not is_same_body(claim, submission):
+            return None
+        return await self._repeats.open_repeat(submission, claim)
+
+    async def find_refused_repeat(self, submission: Submission) -> RequestHandle | None:
+        """Act as `find_repeat`, within the lookup budget and the time for a refusal."""
+        now = self._dependencies.runtime.get_time()
+        claim, timeout_s = None, submission.received_at + MAX_SEARCH_S - now
+        if timeout_s > 0 and self._repeats.lookup_budget.take_budget():
+            with contextlib.suppress(RequestError, TimeoutError):
+                async with asyncio.timeout(timeout_s):
+                    claim = await self._find_claim(submission)
+        return await self._repeats.open_repeat(submission, claim) if claim else None
+
+    async def _find_claim(self, submission: Submission) -> IdempotencyClaim | None:
         """Look for the submission's idempotency key in every metro that may hold it."""
         tenant, route, metros = submission.tenant, submission.route, [self._metro]
         if table := self._replica.table:
@@ -154,14 +154,14 @@ class Owner:
         if self._replica.settled_ids.get(self._metro, "") >= min(table.routings):
             return None
         claim = await self._find_earlier_claim(submission, [self._metro])
-        return await self._service.open_repeat(submission, claim) if claim else None
+        return await self._repeats.open_repeat(submission, claim) if claim else None
 
     def _list_earlier_owners(self, table: ForwardingTable, submission: Submission) -> list[str]:
         settled_ids = self._replica.settled_ids
         owners = table.list_earlier_owners(submission.tenant, submission.route, settled_ids)
         return sorted({*owners, *self._metros.list_ready_joining_metros()})
 
-    async def _submit_keyed(self, submission: Submission) -> RequestHandle:
+    async def _submit_keyed(self, submission: Submission, permit: TenantPermit) -> RequestHandle:
         """Create or repeat a request with an idempotency key, or raise `TABLE_CHANGED`."""
         condition = await self._commit_table()
         tenant, route, table = submission.tenant, submission.route, self._replica.table
@@ -170,8 +170,8 @@ class Owner:
                 raise RequestError(failures.TABLE_CHANGED)
             owners = self._list_earlier_owners(table, submission)
             if owners and (claim := await self._find_earlier_claim(submission, owners)):
-                return await self._service.open_repeat(submission, claim)
-        return await self._service.submit_locally(submission, [condition])
+                return await self._repeats.open_repeat(submission, claim)
+        return await self._local.submit(submission, permit, [condition])
 
     async def _accept_submission(self, submission: Submission) -> Response:
         """A forwarded submission is never forwarded again."""
@@ -183,7 +183,9 @@ class Owner:
             and not submission.is_flex
         ):
             raise RequestError(failures.ROUTER_STALLED)
-        handle = await self.submit_request(replace(submission, needs_confirmation=True))
+        # A keyed request never changes metro, so its forwarder has no other to choose.
+        submission = replace(submission, needs_confirmation=submission.idempotency_key is None)
+        handle = await self.submit_request(submission, UNLIMITED_PERMIT)
         return Response(
             info=handle.info,
             has_outcome=isinstance(handle.state, Outcome),
@@ -247,8 +249,8 @@ class Owner:
     def _get_status(self) -> RouterStatus:
         members = self._dependencies.membership.members.values()
         return RouterStatus(
-            self._service.is_locally_ready,
-            self._service.list_served_models(),
+            self._dependencies.readiness.is_ready,
+            self._local.list_served_models(),
             sorted({member.link_address for member in members}),
             self._replica.settled_ids.get(self._metro, ""),
         )

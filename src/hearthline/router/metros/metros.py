@@ -191,7 +191,7 @@ class RemoteMetros:
         forwarded = replace(
             submission,
             received_at=received_at,
-            is_rate_counted=True,
+            is_forwarded=True,
             reply_delay_s=router.reply_delay_s,
         )
         return await self.invoke(router, Submit(forwarded, router.clock_id or 0))

@@ -132,7 +132,7 @@ class CostModel:
         )
         return not state.used_slots or (is_half_free and not state.backlog_ms)
 
-    def has_ample_room(self, gpu: Gpu, now: float) -> bool:
+    def has_spare_capacity(self, gpu: Gpu, now: float) -> bool:
         """Return whether the granted work that `gpu` reports cannot explain a decline."""
         state, (kept_slots, is_reserved) = self.demand.get_gpu_state(gpu), self.compute_reserve(gpu)
         engine_s = state.backlog_ms / 1000 + predict_prefill_s(
@@ -201,10 +201,16 @@ class CostModel:
                     + self._metro_risk
                 )
                 sample_size = max(parameters.PROBE_COUNT, int(sample_size * min(1.0, difficulty)))
-            for gpu in (*self.cached_tokens, *gpus.sample_gpus(sample_size, now, rng)):
+            if required := demand.prompt.features.capabilities:
+                drawn = gpus.sample_kinds(
+                    pool.select_capable_kinds(required), sample_size, now, rng
+                )
+            else:
+                drawn = gpus.sample_gpus(sample_size, now, rng)
+            for gpu in (*self.cached_tokens, *drawn):
                 if (
                     gpu in gpus.slots_by_gpu
-                    and demand.is_eligible(gpu, context_tokens)
+                    and demand.is_eligible(gpu, pool, context_tokens)
                     and not (gpu.reserve_rank < min_rank and self._is_long(gpu))
                 ):
                     sample[gpu] = None

@@ -6,12 +6,13 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from hearthline.journal.records import Mode, Prompt
+from hearthline.journal.records import Prompt
 from hearthline.protocol import parameters
 from hearthline.protocol.messages import CrashHistory, GpuState, Priority
 from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.router.fleet.node_link import Gpu
 from hearthline.router.fleet.pools import Pool, predict_prefill_s
+from hearthline.router.policy import RequestPolicy
 
 MAX_SEARCH_S = TARGET_FIRST_TOKEN_S - 0.05
 """From a request's arrival. The remainder is for a late timer, and for writing the refusal."""
@@ -20,9 +21,6 @@ MAX_SEARCH_S = TARGET_FIRST_TOKEN_S - 0.05
 _DEADLINE_OVERHEAD_S = 0.2
 _DEADLINE_TOKENS_PER_S = 3500
 _MIN_DEADLINE_PREFILL_RATIO = 1.5
-_BACKGROUND_DEADLINE_S = 10.0
-_FLEX_DEADLINE_S = 600.0
-_BACKGROUND_FLEX_DEADLINE_S = 3600.0
 
 
 @dataclass(slots=True)
@@ -66,13 +64,19 @@ class Demand:
 
     def get_context_tokens(self, pool: Pool) -> int:
         """Return the least context to try. The estimate may be too high, so the largest will do."""
-        return max(min(self.prompt.token_count, pool.max_context_tokens), self.min_context_tokens)
+        largest_tokens = pool.get_max_context_tokens(
+            self.prompt.features.capabilities, self.may_spill
+        )
+        return max(min(self.prompt.token_count, largest_tokens), self.min_context_tokens)
 
-    def is_eligible(self, gpu: Gpu, context_tokens: int) -> bool:
-        """`context_tokens` is the result of `get_context_tokens`."""
-        node = gpu.node
-        is_allowed = self.allows_node(node.node_id, node.is_local)
-        return is_allowed and gpu.info.context_tokens >= context_tokens
+    def is_eligible(self, gpu: Gpu, pool: Pool, context_tokens: int) -> bool:
+        """Return whether `gpu` may get the request. `get_context_tokens` gives `context_tokens`."""
+        node, required = gpu.node, self.prompt.features.capabilities
+        return (
+            self.allows_node(node.node_id, node.is_local)
+            and gpu.info.context_tokens >= context_tokens
+            and (not required or gpu.kind in pool.select_capable_kinds(required))
+        )
 
     def allows_node(self, node_id: str, is_local: bool) -> bool:
         return node_id not in self.excluded_node_ids and (self.may_spill or is_local)
@@ -95,8 +99,10 @@ def compute_tenant_key(tenant: str) -> int:
     return int.from_bytes(hashlib.sha256(tenant.encode()).digest()[:4]) or 1
 
 
-def compute_deadline_s(pool: Pool | None, prompt_tokens: int, mode: Mode) -> float:
+def compute_deadline_s(pool: Pool | None, prompt_tokens: int, policy: RequestPolicy) -> float:
     """Return the default first-token deadline. It follows hardware and links, never load."""
+    if policy.is_flex:
+        return policy.deadline_s
     fastest_s = link_delay_s = 0.0
     if pool and (fastest_state := pool.reference.fastest_state):
         fastest_s = predict_prefill_s(fastest_state, prompt_tokens)
@@ -105,11 +111,7 @@ def compute_deadline_s(pool: Pool | None, prompt_tokens: int, mode: Mode) -> flo
     # A prompt that misses the target anyway may use slower GPUs, and so their caches.
     is_long = _DEADLINE_OVERHEAD_S / 2 + fastest_s > TARGET_FIRST_TOKEN_S
     return link_delay_s + max(
-        _BACKGROUND_DEADLINE_S if mode is Mode.BACKGROUND else TARGET_FIRST_TOKEN_S,
+        policy.deadline_s,
         _DEADLINE_OVERHEAD_S + prefill_s,
         prompt_tokens / parameters.DEADLINE_TOKENS_PER_S if is_long else 0.0,
     )
-
-
-def get_flex_deadline_s(mode: Mode) -> float:
-    return _BACKGROUND_FLEX_DEADLINE_S if mode is Mode.BACKGROUND else _FLEX_DEADLINE_S

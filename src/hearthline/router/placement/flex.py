@@ -118,15 +118,12 @@ class FlexQueue:
         """Return what `_is_suitable` depends on, apart from the tenant."""
         token_count = max(demand.prompt.token_count, demand.min_context_tokens)
         size_index = bisect.bisect_left(self._context_sizes, token_count)
-        return size_index, demand.excluded_node_ids, demand.may_spill
+        required = demand.prompt.features.capabilities
+        return size_index, demand.excluded_node_ids, demand.may_spill, required
 
     def _is_suitable(self, pool: Pool, gpu: Gpu, now: float, demand: Demand) -> bool:
-        return (
-            gpu.info.context_tokens >= demand.get_context_tokens(pool)
-            and gpu.node.node_id not in demand.excluded_node_ids
-            and (gpu.node.is_local or demand.may_spill)
-            and not self._is_tenant_blocked(demand.tenant, now)
-        )
+        is_eligible = demand.is_eligible(gpu, pool, demand.get_context_tokens(pool))
+        return is_eligible and not self._is_tenant_blocked(demand.tenant, now)
 
     def _compute_service(self, demand: Demand) -> float:
         if demand.deadline_at < self._environment.get_time():

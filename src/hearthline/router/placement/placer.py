@@ -6,7 +6,6 @@ import functools
 from collections import defaultdict
 from collections.abc import Callable
 
-from hearthline.journal.records import Mode
 from hearthline.protocol import parameters
 from hearthline.protocol.messages import Priority
 from hearthline.router.decay import DecayingSums
@@ -19,6 +18,7 @@ from hearthline.router.placement.flex import FlexQueue
 from hearthline.router.placement.reservations import Reservation
 from hearthline.router.placement.search import Cancellable, ResultHandler, Search
 from hearthline.router.placement.shares import SlotShares
+from hearthline.router.policy import STREAMING
 from hearthline.runtime import Runtime
 
 MAX_REPEATED_SEARCH_COUNT = 32
@@ -117,7 +117,7 @@ class Placer:
         pool = self._fleet.get_pool(demand.model)
         waiter.search_count += 1
         factor = min(waiter.search_count**2, _MAX_MOVE_DEADLINE_FACTOR)
-        deadline_s = factor * compute_deadline_s(pool, demand.prompt.token_count, Mode.STREAMING)
+        deadline_s = factor * compute_deadline_s(pool, demand.prompt.token_count, STREAMING)
         demand = dataclasses.replace(
             demand,
             started_at=now,

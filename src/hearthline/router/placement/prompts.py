@@ -12,6 +12,7 @@ from typing import Any
 import msgspec
 
 from hearthline.journal.records import Prompt
+from hearthline.protocol.capabilities import extract_features
 from hearthline.protocol.messages import BYTES_PER_TOKEN, MIN_PREFIX_TOKENS, Prefix
 
 MEDIA_TOKENS = 600
@@ -74,7 +75,8 @@ def build_prompt(tenant: str, request: dict[str, Any], body: bytes) -> Prompt:
         text_tokens = max(1, byte_count // BYTES_PER_TOKEN, weight // 100)
         fingerprint = int.from_bytes(digest.digest()[:8]) >> 1
         prefixes.append(Prefix(fingerprint, text_tokens + MEDIA_TOKENS * media_count))
-    return Prompt(_add_cache_salt(tenant, request, body), prefixes[-1].token_count, prefixes)
+    salted_body = _add_cache_salt(tenant, request, body)
+    return Prompt(salted_body, prefixes[-1].token_count, prefixes, extract_features(request))
 
 
 def _add_cache_salt(tenant: str, request: dict[str, Any], body: bytes) -> bytes:

@@ -121,7 +121,7 @@ class Search:
             if reservation is self._offer and not is_queued:
                 self._offer = None
             now = self._environment.get_time()
-            self._contention += 1 if self._costs.has_ample_room(reservation.gpu, now) else -1
+            self._contention += 1 if self._costs.has_spare_capacity(reservation.gpu, now) else -1
 
     def _compute_refusal_time(self) -> float:
         """Slow links or GPUs stretch a deadline, but never delay a refusal."""

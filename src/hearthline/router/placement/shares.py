@@ -1,7 +1,7 @@
 """The slots of one model that each tenant holds through all routers of the metro.
 
 A request counts from its admission until its end, also while it searches or waits to move.
-`Ticket.record_wait` has the exception.
+`AdmissionPermit.record_wait` has the exception.
 """
 
 import heapq

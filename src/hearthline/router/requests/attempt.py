@@ -1,6 +1,7 @@
 """The router's side of one attempt: it validates, collects and relays what the node sends."""
 
 import asyncio
+import contextlib
 import math
 from collections.abc import Callable, Collection
 from typing import Protocol
@@ -15,6 +16,7 @@ from hearthline.protocol.events import (
     sanitize_usage,
 )
 from hearthline.protocol.messages import (
+    UNCLAIMED_TIMEOUT_S,
     Cancel,
     Events,
     Finish,
@@ -22,17 +24,19 @@ from hearthline.protocol.messages import (
     Stopped,
     StopReason,
 )
+from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.node_link import NodeLink, NodeReply
-from hearthline.router.requests.events import AttemptLost, AttemptStopped, Completed
+from hearthline.router.requests.events import AttemptLost, AttemptStopped, Completed, LossCause
 from hearthline.router.requests.outcomes import Progress
 from hearthline.router.requests.output_tokens import estimate_output_tokens
 from hearthline.router.requests.readers import Stream, write_new_events
 from hearthline.router.requests.stalls import StallDetector
-from hearthline.router.requests.state import LINK_CLOSED
 
 _CANCEL_TIMEOUT_S = 3.4
 """An honest node reports a stop within 3 s. Time in which its link does not answer is extra."""
 _CANCEL_POLL_INTERVAL_S = 0.2
+_STOP_TIMEOUT_S = UNCLAIMED_TIMEOUT_S + 1.5
+"""The node checks its timeouts once a second, and its engine needs time to drop the call."""
 _MAX_REPLAY_S = 1.0
 _TOO_LARGE_MESSAGE = f"the attempt's output exceeds {MAX_OUTPUT_BYTES} bytes"
 
@@ -165,11 +169,9 @@ class Attempt:
             reason = StopReason.SHARED_CRASH if reply.is_shared_crash else reply.reason
             if reply.is_invalid_output:
                 reason = StopReason.INVALID_OUTPUT
-            cause = reason.name.lower()
             loss = AttemptLost(
-                cause,
+                LossCause[reason.name],
                 reply.message,
-                reason,
                 token_count=reply.token_count,
                 is_known_empty=self._is_known_empty(reply),
             )
@@ -178,7 +180,7 @@ class Attempt:
             raise ProtocolError(f"{type(reply).__name__} for an attempt that was already granted")
 
     def handle_link_close(self, reason: str) -> None:
-        self.end(AttemptLost(LINK_CLOSED, reason))
+        self.end(AttemptLost(LossCause.LINK_CLOSED, reason))
 
     def _is_known_empty(self, stop: Stopped) -> bool:
         """Return whether the attempt had no output. `SUPERSEDED` comes without a token count."""
@@ -224,8 +226,7 @@ class Attempt:
         self._output_bytes += size_bytes
         if self._output_bytes <= MAX_OUTPUT_BYTES:
             return event
-        reason = StopReason.OUTPUT_TOO_LARGE
-        self.end(AttemptLost(reason.name.lower(), _TOO_LARGE_MESSAGE, reason))
+        self.end(AttemptLost(LossCause.OUTPUT_TOO_LARGE, _TOO_LARGE_MESSAGE))
         return None
 
 
@@ -264,3 +265,19 @@ class Cancellation:
             time_left_s -= _CANCEL_POLL_INTERVAL_S
         loop = asyncio.get_running_loop()
         loop.call_later(_CANCEL_POLL_INTERVAL_S, self._check_timeout, time_left_s)
+
+
+async def wait_for_stop(
+    fleet: Fleet, node_id: str, request_id: str, attempt: int, revision: int
+) -> AttemptStopped:
+    """Repeat the `Cancel` on each new link, until the node answers or has stopped by itself."""
+    replies = asyncio.Queue[AttemptStopped]()
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(_STOP_TIMEOUT_S):
+            while True:
+                await asyncio.sleep(_CANCEL_POLL_INTERVAL_S)
+                if node := fleet.nodes.get(node_id):
+                    Cancellation(node, request_id, attempt, revision, replies.put_nowait)
+                    if not (stop := await replies.get()).is_link_lost:
+                        return stop
+    return AttemptStopped(is_link_lost=True)

@@ -6,14 +6,14 @@ from collections.abc import Callable, Sequence
 from msgspec.structs import replace
 
 from hearthline.journal.records import Record, Work
-from hearthline.protocol.messages import CRASH_START_TOKENS, Priority, StopReason
+from hearthline.protocol.messages import CRASH_START_TOKENS, Priority
 from hearthline.router.admission.control import AdmissionControl
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.node_link import Gpu, NodeLink
 from hearthline.router.fleet.pools import Pool
 from hearthline.router.placement.demand import Demand
 from hearthline.router.requests.attempt import Attempt
-from hearthline.router.requests.events import AttemptLost, Completed
+from hearthline.router.requests.events import AttemptLost, Completed, LossCause
 from hearthline.router.requests.retries import (
     CRASH_CAUSES,
     MAX_STARTED_ATTEMPTS,
@@ -30,11 +30,15 @@ _MAX_COUNTED_CRASHES = 4096
 _MAX_RESERVED_NODE_COUNT = 16
 _LATE_CRASH_WEIGHT = 0.25
 """A client has reason to cancel a stream that a crash has cut, so that shows even less."""
-_NODE_FAULTS = frozenset({"engine_failed", *CRASH_CAUSES, "stalled", "slow", "cancelled"})
-_AVOIDED_CAUSES = _NODE_FAULTS | {"link_closed", "superseded", "unknown"}
+_NODE_FAULTS = frozenset(
+    {LossCause.ENGINE_FAILED, *CRASH_CAUSES, LossCause.STALLED, LossCause.SLOW, LossCause.CANCELLED}
+)
+_AVOIDED_CAUSES = _NODE_FAULTS | {LossCause.LINK_CLOSED, LossCause.SUPERSEDED, LossCause.UNKNOWN}
 
 
 class Blame:
+    """Keeps the reputations of homes and the crash counts of tenants, and steers retries."""
+
     def __init__(self, fleet: Fleet, admission: AdmissionControl) -> None:
         self.completion_observers: list[Callable[[Attempt, Work, Completed], None]] = []
         """They get each completed attempt, with the counts that its node claimed."""
@@ -69,21 +73,23 @@ class Blame:
     ) -> AttemptLost:
         """Update the node's reputation, and return `loss` with the evidence for judging it."""
         node, reputation, info = attempt.node, attempt.node.reputation, work.info
-        if loss.stop_reason is StopReason.INVALID_OUTPUT and not _may_violate_schema(attempt, work):
-            loss = replace(loss, cause="invalid_request", stop_reason=StopReason.INVALID_REQUEST)
+        if loss.cause is LossCause.INVALID_OUTPUT and not _may_violate_schema(attempt, work):
+            loss = replace(loss, cause=LossCause.INVALID_REQUEST)
         if is_refusal(loss):
             return self._record_refusal(loss, node, work, demand, now)
-        if loss.stop_reason is StopReason.PREEMPTED and not info.is_flex:
-            loss = replace(loss, cause="engine_failed", stop_reason=StopReason.ENGINE_FAILED)
+        if loss.cause is LossCause.PREEMPTED and demand.priority is not Priority.FLEX:
+            loss = replace(loss, cause=LossCause.ENGINE_FAILED)
         if loss.cause in CRASH_CAUSES:
             has_other_node = self.has_other_node(demand, (node.node_id,), must_be_usable=False)
-            loss = replace(loss, has_other_node=has_other_node, has_tools=_has_tools(work))
+            loss = replace(
+                loss, has_other_node=has_other_node, has_tools=work.prompt.features.has_tools
+            )
         if loss.cause in _NODE_FAULTS:
             reputation.record_fault(now)
-        elif loss.stop_reason in (StopReason.REJECTED, StopReason.OUTPUT_TOO_LARGE):
+        elif loss.cause in (LossCause.REJECTED, LossCause.OUTPUT_TOO_LARGE):
             if not attempt.is_grant_late:
                 reputation.record_rejection(now)
-        elif loss.stop_reason is not StopReason.PREEMPTED:
+        elif loss.cause is not LossCause.PREEMPTED:
             reputation.record_loss(attempt.started_at, now)
         return replace(loss, is_tenant_blocked=self.is_tenant_blocked(info.tenant, now))
 
@@ -159,17 +165,20 @@ class Blame:
         )
         context_tokens = demand.get_context_tokens(pool)
         if any(
-            demand.is_eligible(gpu, context_tokens) and (not must_be_usable or pool.is_usable(gpu))
+            demand.is_eligible(gpu, pool, context_tokens)
+            and (not must_be_usable or pool.is_usable(gpu))
             for gpu in pool.iterate_gpus()
         ):
             return True
         if must_be_usable:
             return False
         return self._fleet.has_unknown_node() or any(
-            info.model == demand.model and info.context_tokens >= context_tokens
-            for node in self._fleet.iterate_unlinked_nodes()
-            if demand.allows_node(node.node_id, node.is_local)
-            for info in node.gpus
+            kind.model == demand.model
+            and kind.context_tokens >= context_tokens
+            and kind.may_serve(demand.prompt.features.capabilities)
+            and demand.allows_node(node.node_id, kind.is_local)
+            for node in self._fleet.iterate_restarting_nodes()
+            for kind in node.kinds
         )
 
     def _has_working_engine(
@@ -216,15 +225,17 @@ class Blame:
         self, loss: AttemptLost, node: NodeLink, work: Work, demand: Demand, now: float
     ) -> AttemptLost:
         """A trusted node loses no rank, or invalid requests could push the best nodes away."""
-        is_random = loss.stop_reason is StopReason.INVALID_OUTPUT
+        is_random = loss.cause is LossCause.INVALID_OUTPUT
         if is_distrusted := not is_random and node.node_id in self._distrusted_node_ids:
             node.reputation.record_fault(now)
         has_other_node = self.has_other_node(demand, (node.node_id,), must_be_usable=False)
         loss = replace(loss, is_node_distrusted=is_distrusted, has_other_node=has_other_node)
         context_tokens = max(gpu.info.context_tokens for gpu in node.gpus)
         pool = self._fleet.get_pool(demand.model)
-        is_overflow = loss.stop_reason is StopReason.CONTEXT_OVERFLOW
-        max_context_tokens = max(work.context_tokens, pool.max_context_tokens if pool else 0)
+        is_overflow = loss.cause is LossCause.CONTEXT_OVERFLOW
+        required = work.prompt.features.capabilities
+        pool_context_tokens = pool.get_max_context_tokens(required, demand.may_spill) if pool else 0
+        max_context_tokens = max(work.context_tokens, pool_context_tokens)
         if is_overflow and context_tokens < max_context_tokens:
             return replace(loss, larger_context_tokens=context_tokens + 1)
         return loss
@@ -248,11 +259,7 @@ def _is_isolating(gpu: Gpu) -> bool:
     return bool(gpu.state.anomalies and gpu.state.anomalies.is_isolating)
 
 
-def _has_tools(work: Work) -> bool:
-    return b'"tools":' in work.prompt.body
-
-
 def _may_violate_schema(attempt: Attempt, work: Work) -> bool:
     """Otherwise a node could refuse any request at no cost. A tool call may have no prior event."""
-    body = work.prompt.body
-    return _has_tools(work) or (b'"response_format":' in body and bool(attempt.events))
+    features = work.prompt.features
+    return features.has_tools or (features.has_response_format and bool(attempt.events))

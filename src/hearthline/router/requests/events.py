@@ -1,5 +1,7 @@
 """The inputs and outputs of a request's state machine."""
 
+import enum
+import math
 from typing import TypeAlias
 
 import msgspec
@@ -7,6 +9,35 @@ import msgspec
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.events import Event, TokenCounts
 from hearthline.protocol.messages import StopReason
+
+
+class LossCause(enum.StrEnum):
+    """Why an attempt did not complete. The journal, the metrics and the logs have these values."""
+
+    CANCELLED = enum.auto()
+    REJECTED = enum.auto()
+    RECLAIMED = enum.auto()
+    ENGINE_FAILED = enum.auto()
+    INVALID_REQUEST = enum.auto()
+    CONTEXT_OVERFLOW = enum.auto()
+    OUTPUT_TOO_LARGE = enum.auto()
+    UNKNOWN = enum.auto()
+    SUPERSEDED = enum.auto()
+    PREEMPTED = enum.auto()
+    ENGINE_CRASHED = enum.auto()
+    SHARED_CRASH = enum.auto()
+    INVALID_OUTPUT = enum.auto()
+    """This and the above are the node's `StopReason` of the same name."""
+    LINK_CLOSED = enum.auto()
+    STALLED = enum.auto()
+    """The node sent no event within `STALL_TIMEOUT_S`."""
+    SLOW = enum.auto()
+    """The router replaced it, because its first token was long overdue."""
+
+    @property
+    def has_ended(self) -> bool:
+        """Whether the node no longer runs the attempt, so that the router need not stop it."""
+        return self.name in StopReason.__members__ and self is not LossCause.SUPERSEDED
 
 
 class _Value(msgspec.Struct, frozen=True, gc=False):
@@ -28,6 +59,24 @@ class Offered(_Value, frozen=True):
     send_by: float
     """After this time a first grant would miss the deadline."""
     journal_time_s: float | None = None
+    refuse_at: float = -math.inf
+    """When a refusal is due. Until then a first grant may wait for a commit."""
+
+
+class SearchNarrowed(_Value, frozen=True):
+    """The search avoids nodes that could take the request."""
+
+
+class LinkMissing(_Value, frozen=True):
+    """`SendAdopt` has found no link to the record's node."""
+
+    wall_time: float
+
+
+class FirstTokenOverdue(_Value, frozen=True):
+    """The attempt is far behind its prediction, although its node answers."""
+
+    has_tools: bool
 
 
 class GrantSent(_Value, frozen=True):
@@ -44,11 +93,8 @@ class Completed(_Value, frozen=True):
 class AttemptLost(_Value, frozen=True):
     """The attempt will not complete at this router."""
 
-    cause: str
-    """A short label for metrics and logs."""
+    cause: LossCause
     message: str = ""
-    stop_reason: StopReason | None = None
-    """Set if the node itself reported the end."""
     was_relayed: bool = False
     """Whether this router has written one of its events to a client."""
     wall_time: float = 0.0
@@ -145,6 +191,9 @@ RequestEvent: TypeAlias = (
     Submitted
     | Adopted
     | Offered
+    | SearchNarrowed
+    | LinkMissing
+    | FirstTokenOverdue
     | GrantSent
     | Completed
     | AttemptLost
@@ -165,7 +214,22 @@ RequestEvent: TypeAlias = (
 
 
 class StartSearch(_Value, frozen=True):
-    """Answered by `Offered` or `Failed`."""
+    """Replaces any running search. Answered by `Offered` or `Failed`."""
+
+    has_waited: bool = False
+    """An earlier search has avoided nodes, and found no other."""
+
+
+class CheckOtherNodes(_Value, frozen=True):
+    """Answered by `OtherNodeSeen`, if a usable node has not refused the request."""
+
+
+class CheckJournal(_Value, frozen=True):
+    """Answered by `Failed`, if the journal is unavailable or has no space for the tenant."""
+
+
+class TakeHedge(_Value, frozen=True):
+    """Answered by `AttemptLost`, if another node exists and the router's budget allows."""
 
 
 class SendGrant(_Value, frozen=True):
@@ -174,7 +238,7 @@ class SendGrant(_Value, frozen=True):
 
 
 class SendAdopt(_Value, frozen=True):
-    """Have the record's node replay its attempt."""
+    """Have the record's node replay its attempt. `LinkMissing` may follow."""
 
 
 class StartRelay(_Value, frozen=True):
@@ -199,9 +263,13 @@ class Transfer(_Value, frozen=True):
 class CreateRecord(_Value, frozen=True):
     """Write `RequestState.record`. Like the next two, answered by `Committed`."""
 
+    grant_due_at: float = math.inf
+    """`GrantOverdue` precedes a commit after this time."""
+
 
 class UpdateRecord(_Value, frozen=True):
-    pass
+    is_move: bool = False
+    """The commit also stores what readers have seen of the abandoned attempts."""
 
 
 class CommitOutcome(_Value, frozen=True):
@@ -240,6 +308,9 @@ class Close(_Value, frozen=True):
 
 Effect: TypeAlias = (
     StartSearch
+    | CheckOtherNodes
+    | CheckJournal
+    | TakeHedge
     | SendGrant
     | SendAdopt
     | StartRelay

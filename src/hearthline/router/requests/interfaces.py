@@ -13,6 +13,7 @@ from hearthline.journal.records import AttemptOutput, Mode, Outcome, Prompt, Rec
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.events import Event
 from hearthline.registry.routing import Route
+from hearthline.router.policy import RequestPolicy, get_policy
 
 
 class Submission(msgspec.Struct, frozen=True):
@@ -37,10 +38,10 @@ class Submission(msgspec.Struct, frozen=True):
     is_flex: bool = False
     is_stored: bool = True
     """False after an explicit `store: false`."""
+    is_forwarded: bool = False
+    """Another router has received it, and has applied the tenant's limits."""
     needs_confirmation: bool = False
-    """Another router forwarded it, and may have given up before the acknowledgement arrives."""
-    is_rate_counted: bool = False
-    """The forwarding router has applied the tenant's rate limit."""
+    """Nothing is relayed until its handle is confirmed or read. Its submitter may reject it."""
     route: Route = msgspec.field(default_factory=Route)
     history: bytes = b""
     """For `Outcome.history`."""
@@ -51,10 +52,17 @@ class Submission(msgspec.Struct, frozen=True):
     canonical_hash: bytes = b""
     """`body_hash` with `1.0` written as `1`, if that differs."""
     is_streamed_background: bool = False
-    rate_wait_s: float = 0.0
-    """Above 0 if its rate grant was denied. It can then only repeat an accepted request."""
     reply_delay_s: float = 0.0
     """If it was forwarded: how much longer a reply now travels than `received_at` allows for."""
+
+    @property
+    def policy(self) -> RequestPolicy:
+        return get_policy(self, is_keyed=self.idempotency_key is not None)
+
+    @property
+    def byte_count(self) -> int:
+        """The size of what a router holds, and the journal stores, until the outcome."""
+        return len(self.prompt.body) + len(self.api_context) + len(self.history)
 
 
 class Cursor(msgspec.Struct):

@@ -13,7 +13,6 @@ from hearthline.journal.records import (
     Record,
     Work,
 )
-from hearthline.protocol.engine_request import decode_output_limits
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.events import MAX_OUTPUT_BYTES, Event, TokenCounts, encode_usage
 from hearthline.router import failures
@@ -107,14 +106,14 @@ def settle_request(
         total = msgspec.structs.replace(
             usage,
             prompt_tokens=estimate_billed_tokens(work.prompt),
-            completion_tokens=_limit_output(progress.token_count, work.prompt),
+            completion_tokens=work.prompt.features.limit_tokens(progress.token_count),
             is_estimated=True,
             gpu_ms=progress.gpu_ms,
         )
         ordered_tokens = total.completion_tokens if info.mode is Mode.BACKGROUND else 0
         # An adopter does not know how much its predecessor relayed.
         relayed_count = MAX_OUTPUT_BYTES if is_adopted else progress.relayed_token_count
-        max_tokens = _limit_output(max(ordered_tokens, relayed_count), work.prompt)
+        max_tokens = work.prompt.features.limit_tokens(max(ordered_tokens, relayed_count))
         summary = OutcomeSummary(total, record.attempt, condition, ordered_tokens, max_tokens)
         return Settlement(outcome, summary)
     counts = _correct_counts(result.counts, work.prompt, progress)
@@ -162,22 +161,13 @@ def _correct_counts(claimed: TokenCounts, prompt: Prompt, progress: Progress) ->
     """Return `claimed` itself if it is possible. A token of text stands for at least one byte."""
     prompt_tokens, completion_tokens = claimed.prompt_tokens, claimed.completion_tokens
     excess_tokens = prompt_tokens - len(prompt.body) - _TEMPLATE_TOKENS
-    if excess_tokens > 0 and excess_tokens > _MEDIA_TOKENS * _count_media(prompt.body):
+    if excess_tokens > 0 and excess_tokens > _MEDIA_TOKENS * prompt.features.media_count:
         prompt_tokens = estimate_billed_tokens(prompt)
     max_unsent_tokens = _MAX_REASONING_TOKENS_PER_S * (1 + progress.gpu_ms // 1000)
     unsent_tokens = _SPECIAL_TOKENS + min(claimed.reasoning_tokens, max_unsent_tokens)
     if completion_tokens > progress.output_bytes + unsent_tokens:
         completion_tokens = progress.token_count
-    completion_tokens = _limit_output(completion_tokens, prompt)
+    completion_tokens = prompt.features.limit_tokens(completion_tokens)
     if (prompt_tokens, completion_tokens) == (claimed.prompt_tokens, claimed.completion_tokens):
         return claimed
     return TokenCounts(prompt_tokens, completion_tokens, min(claimed.cached_tokens, prompt_tokens))
-
-
-def _limit_output(token_count: int, prompt: Prompt) -> int:
-    return decode_output_limits(prompt.body).limit_tokens(token_count)
-
-
-def _count_media(body: bytes) -> int:
-    """Inside a JSON string the quotes would be escaped, so text cannot match."""
-    return body.count(b'"image_url":') + body.count(b'"input_audio":')

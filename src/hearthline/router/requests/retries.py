@@ -15,10 +15,9 @@ from hearthline.protocol.messages import (
     LEASE_EXPIRED_MESSAGE,
     MAX_COUNT,
     CrashHistory,
-    StopReason,
 )
 from hearthline.router import failures
-from hearthline.router.requests.events import AttemptLost
+from hearthline.router.requests.events import AttemptLost, LossCause
 
 MAX_STARTED_ATTEMPTS = 5
 MAX_CRASH_COUNT = 3
@@ -27,29 +26,27 @@ _MAX_ISOLATED_PREEMPTIONS = 3
 _UNISOLATED_SUSPECT = CrashHistory(1, MAX_COUNT)
 """A node runs no other suspect beside such a request, but any other work."""
 
-_REFUSAL_REASONS = (
-    StopReason.INVALID_REQUEST,
-    StopReason.CONTEXT_OVERFLOW,
-    StopReason.OUTPUT_TOO_LARGE,
-    StopReason.INVALID_OUTPUT,
+_REFUSAL_CAUSES = (
+    LossCause.INVALID_REQUEST,
+    LossCause.CONTEXT_OVERFLOW,
+    LossCause.OUTPUT_TOO_LARGE,
+    LossCause.INVALID_OUTPUT,
 )
-_REFUSAL_CAUSES = tuple(reason.name.lower() for reason in _REFUSAL_REASONS)
-_CRASH_CAUSE = StopReason.ENGINE_CRASHED.name.lower()
-CRASH_CAUSES = (_CRASH_CAUSE, StopReason.SHARED_CRASH.name.lower())
+CRASH_CAUSES = (LossCause.ENGINE_CRASHED, LossCause.SHARED_CRASH)
 
 
 def is_refusal(loss: AttemptLost) -> bool:
     """Return whether only the node's word shows that the request is at fault."""
-    return loss.stop_reason in _REFUSAL_REASONS and not _is_confirmed_overflow(loss)
+    return loss.cause in _REFUSAL_CAUSES and not _is_confirmed_overflow(loss)
 
 
 def list_crashes(record: Record) -> list[AbandonedAttempt]:
     """Return those that did not happen during another request's prefill."""
-    return [lost for lost in record.abandoned_attempts if lost.cause == _CRASH_CAUSE]
+    return [lost for lost in record.abandoned_attempts if lost.cause == LossCause.ENGINE_CRASHED]
 
 
 def _is_confirmed_overflow(loss: AttemptLost) -> bool:
-    return loss.stop_reason is StopReason.OUTPUT_TOO_LARGE and loss.has_large_output
+    return loss.cause is LossCause.OUTPUT_TOO_LARGE and loss.has_large_output
 
 
 def _disproves_refusals(cause: str, token_count: int | None) -> bool:
@@ -58,7 +55,7 @@ def _disproves_refusals(cause: str, token_count: int | None) -> bool:
 
 def has_run(record: Record) -> bool:
     """Return whether a node has accepted the grant of an abandoned attempt."""
-    return any(lost.cause != "rejected" for lost in record.abandoned_attempts)
+    return any(lost.cause != LossCause.REJECTED for lost in record.abandoned_attempts)
 
 
 def _drop_refusals(record: Record) -> Record:
@@ -93,7 +90,7 @@ class RetryHistory:
         self.crash_count = len(crashes)
         self._crash_token_count = crashes[-1].token_count if crashes else None
         self._crash_node_id = crashes[-1].node_id if crashes else None
-        self._is_crash_shared = bool(crashes) and crashes[-1].cause != _CRASH_CAUSE
+        self._is_crash_shared = bool(crashes) and crashes[-1].cause != LossCause.ENGINE_CRASHED
         self._has_generated = any(
             _disproves_refusals(lost.cause, lost.token_count) for lost in record.abandoned_attempts
         )
@@ -114,13 +111,13 @@ class RetryHistory:
         count = self.crash_count
         return CrashHistory(count, self._crash_token_count or 0) if count else None
 
-    def judge_loss(
+    def decide_retry(
         self, record: Record, loss: AttemptLost, *, is_adopted: bool
     ) -> Record | Failure:
         """Return the record of the next attempt, which has no node yet, or the outcome."""
         if _disproves_refusals(loss.cause, loss.token_count):
             self._has_generated, self.refusal = True, None
-        if loss.stop_reason is StopReason.PREEMPTED and self.crash_count > 1:
+        if loss.cause is LossCause.PREEMPTED and self.crash_count > 1:
             self._isolated_preemption_count += 1
         is_repeated = is_refusal(loss) and record.node_id in self.refusing_node_ids
         if failure := self._find_request_fault(record, loss):
@@ -147,18 +144,18 @@ class RetryHistory:
 
     def _is_exempt(self, record: Record, loss: AttemptLost) -> bool:
         """Return whether `loss` does not count toward `MAX_STARTED_ATTEMPTS`."""
-        if loss.stop_reason is StopReason.RECLAIMED:
+        if loss.cause is LossCause.RECLAIMED:
             is_first_cut = record.node_id not in self._reclaimed_node_ids
             self._reclaimed_node_ids.add(record.node_id)
             return is_first_cut
-        if loss.stop_reason is StopReason.UNKNOWN:
+        if loss.cause is LossCause.UNKNOWN:
             return loss.message == LEASE_EXPIRED_MESSAGE
-        return loss.stop_reason in (StopReason.REJECTED, StopReason.PREEMPTED)
+        return loss.cause in (LossCause.REJECTED, LossCause.PREEMPTED)
 
     def _record_crash(self, node_id: str | None, loss: AttemptLost) -> bool:
         """Return whether the request is to blame."""
         count, previous = loss.token_count, self._crash_token_count
-        is_shared = loss.cause != _CRASH_CAUSE
+        is_shared = loss.cause != LossCause.ENGINE_CRASHED
         has_other_cause = is_shared or self._is_crash_shared
         is_reproduced = previous is not None and (
             (count == previous and not has_other_cause and not loss.has_tools)
@@ -168,7 +165,7 @@ class RetryHistory:
             is_reproduced = False  # The engine may be broken, and another can show that.
         self._crash_node_id, self._is_crash_shared = node_id, is_shared
         self.crash_count, self._crash_token_count = self.crash_count + 1, loss.token_count
-        is_presumed = loss.is_tenant_blocked and loss.cause == _CRASH_CAUSE
+        is_presumed = loss.is_tenant_blocked and loss.cause == LossCause.ENGINE_CRASHED
         return is_reproduced or self.crash_count >= MAX_CRASH_COUNT or is_presumed
 
     def _find_request_fault(self, record: Record, loss: AttemptLost) -> Failure | None:
@@ -183,7 +180,7 @@ class RetryHistory:
             return None
         if (node_id := record.node_id or "") not in self.refusing_node_ids:
             self.refusing_node_ids += (node_id,)
-        is_invalid_output = loss.stop_reason is StopReason.INVALID_OUTPUT
+        is_invalid_output = loss.cause is LossCause.INVALID_OUTPUT
         if not is_invalid_output:
             if node_id not in self.blamed_node_ids:
                 self.blamed_node_ids += (node_id,)
@@ -191,9 +188,9 @@ class RetryHistory:
                 return None
         if is_invalid_output:
             failure = failures.describe_invalid_output(loss.message)
-        elif loss.stop_reason is StopReason.OUTPUT_TOO_LARGE:
+        elif loss.cause is LossCause.OUTPUT_TOO_LARGE:
             failure = failures.OUTPUT_TOO_LARGE
-        elif loss.stop_reason is StopReason.CONTEXT_OVERFLOW:
+        elif loss.cause is LossCause.CONTEXT_OVERFLOW:
             failure = failures.describe_context_overflow(f"The prompt is too long: {loss.message}")
         else:
             failure = Failure(400, "invalid_request", f"The engine refused it: {loss.message}")

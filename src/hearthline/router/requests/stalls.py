@@ -2,7 +2,6 @@
 
 import enum
 import math
-from collections.abc import Callable
 
 from hearthline.protocol.messages import MAX_TOOL_SILENCE_S
 from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
@@ -62,9 +61,8 @@ class StallDetector:
             self._node.reputation.record_first_token(lateness_s, now)
 
     def check_progress(
-        self, event_count: int, now: float, has_tools: Callable[[], bool] = lambda: False
+        self, event_count: int, now: float, has_tools: bool = False
     ) -> ProgressStatus:
-        """`has_tools` searches the prompt, so it is called only after a long silence."""
         if now > self._window_end_at:
             # A link that does not answer is avoided anyway, and must be free to return.
             is_slow = event_count - self._window_start_count < _MIN_WINDOW_EVENT_COUNT
@@ -74,7 +72,7 @@ class StallDetector:
         if event_count > self._event_count:
             self._event_count, self._progress_at = event_count, now
         elif now - self._progress_at > STALL_TIMEOUT_S:
-            if now - self._progress_at > TOOL_STALL_TIMEOUT_S or not has_tools():
+            if now - self._progress_at > TOOL_STALL_TIMEOUT_S or not has_tools:
                 return ProgressStatus.STALLED
         elif not event_count and now - self._due_at > _PROBE_LATENESS_S:
             self._node.send_ping(now)

@@ -1,9 +1,13 @@
 """The state machine of a request at the router that owns it: an event and `now` in, effects out.
 
-`TRANSITIONS`, at the end, lists what each phase does with each event. The common path is
-PLACING, GRANTING, CREATING, RUNNING, FINALIZING, DONE, so the commit overlaps the prefill. With an
-idempotency key, CREATING precedes GRANTING, so that a repeat cannot start the work twice. Flex work
-is created without a node, and starts like moved work.
+`TRANSITIONS`, at the end, lists what each phase does with each event. Every timeout of a request is
+decided here, on a `Tick`. The `CommitOrder` of its policy sets the order of the first phases:
+
+| `CommitOrder`   | Phases until RUNNING, which FINALIZING and DONE follow |
+|-----------------|--------------------------------------------------------|
+| `WITH_GRANT`    | PLACING, GRANTING, CREATING                            |
+| `BEFORE_GRANT`  | PLACING, CREATING, GRANTING                            |
+| `BEFORE_SEARCH` | PLACING, CREATING, WAITING, ASSIGNING                  |
 
 Invariants:
 - At most one write is in progress, and it writes `record`.
@@ -25,21 +29,25 @@ from msgspec.structs import replace
 
 from hearthline.journal.records import Record
 from hearthline.protocol.errors import Failure
-from hearthline.protocol.messages import StopReason
 from hearthline.router import failures
+from hearthline.router.policy import CommitOrder, RequestPolicy
 from hearthline.router.requests import events
-from hearthline.router.requests.events import Effect, RequestEvent
+from hearthline.router.requests.events import Effect, LossCause, RequestEvent
 from hearthline.router.requests.retries import RetryHistory, has_run
 
 REQUEST_TIMEOUT_S = 3600.0
 """In journal time. For flex work it counts from the deadline."""
 READER_TIMEOUT_S = 30.0
 """How long a request outlives its client, and how long a client waits for a stalled commit."""
-SECOND_OPINION_TIMEOUT_S = 30.0
+REFUSAL_CONFIRMATION_TIMEOUT_S = 30.0
 """A refusal stands if no other node is usable for this long."""
-LINK_CLOSED = "link_closed"
 
-_SUPERSEDED = StopReason.SUPERSEDED.name.lower()
+_CREATION_TIMEOUT_S = 1.5
+"""From a request's arrival. The next tick refuses it, since its write may need two timeouts."""
+_ADOPTION_LINK_TIMEOUT_S = 2.0
+"""A router that has just started or woken may claim a request before its home redials."""
+_AVOIDANCE_TIMEOUT_S = 10.0
+"""A search that avoids nodes starts again after this time, since the others may stay full."""
 _REJECTION_TIMEOUT_S = 0.5
 """How long a router that stalled during a grant waits for the node to reject it."""
 
@@ -53,7 +61,7 @@ class Phase(enum.IntEnum):
     """Making sure that the first grant was in time."""
     CREATING = enum.auto()
     CONFIRMING = enum.auto()
-    """Acknowledged to a forwarder, which may have chosen another metro meanwhile."""
+    """Acknowledged to a submitter that may yet reject it, such as a forwarder that gave up."""
     RUNNING = enum.auto()
     TRANSFERRING = enum.auto()
     """The link to the node is lost, and another router may still have one."""
@@ -71,7 +79,7 @@ class Phase(enum.IntEnum):
 
 
 class RequestState:
-    """Only `handle_event` changes the fields."""
+    """What the owner knows about one request. Only `handle_event` changes the fields."""
 
     __slots__ = (
         "early_result",
@@ -79,15 +87,18 @@ class RequestState:
         "failure",
         "is_adopted",
         "is_answered",
-        "is_flex",
-        "is_keyed",
+        "is_link_missing",
+        "link_timeout_at",
         "needs_confirmation",
         "needs_reader",
         "phase",
+        "policy",
         "reader_seen_at",
         "record",
         "retries",
         "revision",
+        "search_timeout_at",
+        "submitted_at",
         "timeout_at",
     )
 
@@ -96,10 +107,9 @@ class RequestState:
         record: Record,
         revision: int,
         expires_at_journal_s: float,
+        policy: RequestPolicy,
+        submitted_at: float = 0.0,
         *,
-        is_keyed: bool = False,
-        is_background: bool = False,
-        is_flex: bool = False,
         needs_confirmation: bool = False,
     ) -> None:
         """`revision` is 0 for a new request, whose `record` has no node."""
@@ -108,11 +118,10 @@ class RequestState:
         """The committed record, or the one that is being written."""
         self.revision = revision
         self.expires_at_journal_s = expires_at_journal_s
-        self.is_keyed = is_keyed
-        self.is_flex = is_flex
-        self.needs_reader = not (is_keyed or is_background)
-        # A keyed request never changes metro, so its forwarder has no other to choose.
-        self.needs_confirmation = needs_confirmation and not is_keyed
+        self.policy = policy
+        self.submitted_at = submitted_at
+        self.needs_reader = policy.needs_reader
+        self.needs_confirmation = needs_confirmation
         self.is_answered = bool(revision)
         """Whether the submitter has its acknowledgement or refusal."""
         self.is_adopted = False
@@ -125,6 +134,37 @@ class RequestState:
         self.timeout_at = math.inf
         """Of the first grant, or else of the phase."""
         self.reader_seen_at = math.inf
+        self.search_timeout_at = math.inf
+        """When a search that avoids nodes starts again."""
+        self.is_link_missing = False
+        """The adoption of the record's attempt waits for its node, until `link_timeout_at`."""
+        self.link_timeout_at = math.inf
+
+    @property
+    def is_done(self) -> bool:
+        return self.phase is Phase.DONE
+
+    @property
+    def accepts_clients(self) -> bool:
+        """False while the request can still be refused, and so lose its idempotency key."""
+        return self.phase >= Phase.CONFIRMING and self.failure is not failures.NEVER_ACKNOWLEDGED
+
+    @property
+    def is_unconfirmed(self) -> bool:
+        return self.phase is Phase.CONFIRMING
+
+    @property
+    def may_get_replay(self) -> bool:
+        """Whether the node may yet send events that an earlier owner has relayed."""
+        is_running = self.phase in (Phase.RUNNING, Phase.TRANSFERRING)
+        return is_running and self.is_adopted and self.policy.is_id_disclosed
+
+    def get_readable_attempt(self, cursor_attempt: int | None) -> int | None:
+        """Return the attempt that a cursor must be on, or None if it has to wait for a commit."""
+        if self.phase is not Phase.ABANDONING:
+            return self.record.attempt
+        # Until the abandonment commits, an adopter may yet continue the attempt.
+        return None if cursor_attempt in (None, self.record.attempt) else self.record.attempt - 1
 
     def handle_event(self, event: RequestEvent, now: float) -> Effects:
         """An event that `TRANSITIONS` does not list for the phase is obsolete."""
@@ -133,30 +173,52 @@ class RequestState:
 
 
 def _start_request(state: RequestState, event: events.Submitted, now: float) -> Effects:
-    if not state.is_flex:
+    if state.policy.commit_order is not CommitOrder.BEFORE_SEARCH:
         return [events.StartSearch()]
     state.phase = Phase.CREATING
     return [events.CreateRecord()]
 
 
+def _check_commit_turn(state: RequestState, tick: events.Tick, now: float) -> Effects:
+    """Queued work waits for a commit turn, which no write ends in an outage or a full journal."""
+    is_queued = state.policy.commit_order is CommitOrder.BEFORE_SEARCH
+    is_overdue = now - state.submitted_at > _CREATION_TIMEOUT_S
+    return [events.CheckJournal()] if is_queued and is_overdue else ()
+
+
 def _resume_request(state: RequestState, event: events.Adopted, now: float) -> Effects:
     state.reader_seen_at, state.retries = now, RetryHistory(state.record)
     if state.record.node_id is None:
-        if state.is_flex:  # No node tells a previous owner, where its client may still wait.
+        if state.policy.is_flex:  # No node tells a previous owner, where its client may still wait.
             state.needs_reader = False
         return _stop_previous_attempt(state, now)
-    state.is_adopted = not state.is_flex
+    state.is_adopted, state.link_timeout_at = (
+        state.policy.is_relayed,
+        now + _ADOPTION_LINK_TIMEOUT_S,
+    )
     return [events.SendAdopt(), *_run_attempt(state, now)]
 
 
+def _wait_for_link(state: RequestState, event: events.LinkMissing, now: float) -> Effects:
+    if now < state.link_timeout_at:
+        state.is_link_missing = True
+        return ()
+    loss = events.AttemptLost(
+        LossCause.LINK_CLOSED, "no link to the node", wall_time=event.wall_time
+    )
+    return _handle_loss(state, loss, now)
+
+
 def _accept_offer(state: RequestState, offer: events.Offered, now: float) -> Effects:
-    if now > offer.send_by:
+    is_commit_first = state.policy.commit_order is CommitOrder.BEFORE_GRANT
+    send_by = max(offer.send_by, offer.refuse_at) if is_commit_first else offer.send_by
+    if now > send_by:
         return _withdraw_request(state, failures.ROUTER_STALLED)
     state.record = replace(state.record, node_id=offer.node_id, started_count=1)
-    state.timeout_at = offer.send_by
-    if state.is_keyed:
+    state.timeout_at = send_by
+    if is_commit_first:
         state.phase = Phase.CREATING
-        return [events.CreateRecord()]
+        return [events.CreateRecord(grant_due_at=send_by)]
     state.phase = Phase.GRANTING
     return [events.SendGrant(has_deadline=True)]
 
@@ -171,9 +233,9 @@ def _check_grant(state: RequestState, event: events.GrantSent, now: float) -> Ef
 
 def _settle_grant(state: RequestState, event: RequestEvent, now: float) -> Effects:
     if isinstance(event, events.AttemptLost):
-        if event.stop_reason is not StopReason.REJECTED:
+        if event.cause is not LossCause.REJECTED:
             return _withdraw_request(state, failures.NOT_READY)
-        late_failure = failures.KEY_RELEASED if state.is_keyed else failures.ROUTER_STALLED
+        late_failure = failures.KEY_RELEASED if state.policy.is_keyed else failures.ROUTER_STALLED
         return _withdraw_request(state, late_failure)
     if isinstance(event, events.Completed):
         state.early_result = event
@@ -191,7 +253,7 @@ def _accept_grant(state: RequestState, now: float) -> Effects:
 
 def _finish_creation(state: RequestState, commit: events.Committed, now: float) -> Effects:
     state.revision = commit.revision
-    if not state.is_keyed or state.is_flex or state.failure:
+    if state.policy.commit_order is not CommitOrder.BEFORE_GRANT or state.failure:
         return _acknowledge_request(state, now)
     if state.is_answered:
         # It runs for its repeat, whose own creation would wait for the same slow journal.
@@ -200,18 +262,26 @@ def _finish_creation(state: RequestState, commit: events.Committed, now: float) 
     return [events.SendGrant(has_deadline=True)]
 
 
+def _check_creation(state: RequestState, tick: events.Tick, now: float) -> Effects:
+    has_timeout = state.policy.commit_order is not CommitOrder.BEFORE_SEARCH
+    is_overdue = has_timeout and now - state.submitted_at > _CREATION_TIMEOUT_S
+    return _refuse_stalled_creation(state, tick, now) if is_overdue else ()
+
+
 def _refuse_stalled_creation(state: RequestState, event: RequestEvent, now: float) -> Effects:
     """The write is still settled. A keyed request then runs for its repeat, and any other fails."""
     if state.is_answered:
         return ()
-    if not state.is_keyed:
+    if not state.policy.is_keyed:
         state.failure = failures.NEVER_ACKNOWLEDGED
     return _refuse_unconfirmed_creation(state)
 
 
 def _refuse_unconfirmed_creation(state: RequestState) -> Effects:
     """Only a request without a key could also run in another metro."""
-    failure = failures.JOURNAL_UNAVAILABLE if state.is_keyed else failures.CREATION_UNCONFIRMED
+    failure = (
+        failures.JOURNAL_UNAVAILABLE if state.policy.is_keyed else failures.CREATION_UNCONFIRMED
+    )
     return _refuse_request(state, failure)
 
 
@@ -237,7 +307,7 @@ def _refuse_request(state: RequestState, failure: Failure) -> Effects:
     if state.is_answered:
         return ()
     state.is_answered = True
-    if state.is_keyed or not (node_id := state.record.node_id):
+    if state.policy.is_keyed or not (node_id := state.record.node_id):
         return [events.AnswerSubmitter(failure)]
     return [events.AnswerSubmitter(failure), events.DropAttempt(), events.StopAttempt(node_id, 1)]
 
@@ -257,22 +327,43 @@ def _drop_request(
     return _withdraw_request(state, event.failure)
 
 
-def _confirm_request(state: RequestState, event: events.ClientSeen, now: float) -> Effects:
+def _confirm_request(state: RequestState, event: RequestEvent, now: float) -> Effects:
     state.needs_confirmation = False
     return _run_attempt(state, now)
+
+
+def _check_confirmation(state: RequestState, tick: events.Tick, now: float) -> Effects:
+    """A keyed request runs without a confirmation, because its repeat must find it."""
+    if effects := _check_timeouts(state, tick, now):
+        return effects
+    if now - state.reader_seen_at <= READER_TIMEOUT_S:
+        return ()
+    return _confirm_request(state, tick, now)
 
 
 def _run_attempt(state: RequestState, now: float) -> Effects:
     if not state.record.node_id:
         return _wait_for_node(state, now)
     state.phase, state.timeout_at = Phase.RUNNING, math.inf
-    # A flex attempt may be preempted, which its client must not notice.
-    relay = [] if state.is_flex else [events.StartRelay()]
+    relay = [events.StartRelay()] if state.policy.is_relayed else []
     if result := state.early_result:
         state.early_result = None
         effects = state.handle_event(result, now)
         return [*relay, *effects] if isinstance(result, events.Completed) else effects
     return relay
+
+
+def _check_running_request(state: RequestState, tick: events.Tick, now: float) -> Effects:
+    if (effects := _check_timeouts(state, tick, now)) or not state.is_link_missing:
+        return effects
+    state.is_link_missing = False
+    return [events.SendAdopt(), *_run_attempt(state, now)]
+
+
+def _decide_hedge(state: RequestState, event: events.FirstTokenOverdue, now: float) -> Effects:
+    """Flex work may wait at its node, and an engine may buffer a tool call."""
+    was_hedged = any(lost.cause == LossCause.SLOW for lost in state.record.abandoned_attempts)
+    return () if was_hedged or state.policy.is_flex or event.has_tools else [events.TakeHedge()]
 
 
 def _keep_result(
@@ -288,7 +379,7 @@ def _complete_request(state: RequestState, completion: events.Completed, now: fl
 
 
 def _handle_loss(state: RequestState, loss: events.AttemptLost, now: float) -> Effects:
-    if loss.cause != LINK_CLOSED:
+    if loss.cause is not LossCause.LINK_CLOSED:
         return _abandon_attempt(state, loss)
     state.phase, state.early_result = Phase.TRANSFERRING, loss
     return [events.Transfer()]
@@ -303,13 +394,13 @@ def _continue_without_node(state: RequestState, event: RequestEvent, now: float)
 
 def _abandon_attempt(state: RequestState, loss: events.AttemptLost) -> Effects:
     retries = state.retries = state.retries or RetryHistory(state.record)
-    successor = retries.judge_loss(state.record, loss, is_adopted=state.is_adopted)
+    successor = retries.decide_retry(state.record, loss, is_adopted=state.is_adopted)
     if isinstance(successor, Failure):
         return _finalize_request(state, successor)
-    if loss.stop_reason not in (None, StopReason.SUPERSEDED):
-        successor = replace(successor, previous_node_id=None)  # The node has reported the end.
+    if loss.cause.has_ended:
+        successor = replace(successor, previous_node_id=None)
     state.phase, state.record, state.is_adopted = Phase.ABANDONING, successor, False
-    return [events.DropAttempt(), events.UpdateRecord()]
+    return [events.DropAttempt(), events.UpdateRecord(is_move=True)]
 
 
 def _finish_abandonment(state: RequestState, commit: events.Committed, now: float) -> Effects:
@@ -328,7 +419,7 @@ def _stop_previous_attempt(state: RequestState, now: float) -> Effects:
 
 def _finish_stop(state: RequestState, stop: events.AttemptStopped, now: float) -> Effects:
     history = state.record.abandoned_attempts
-    was_transfer_declined = history and history[-1].cause == LINK_CLOSED
+    was_transfer_declined = history and history[-1].cause == LossCause.LINK_CLOSED
     if not stop.is_link_lost or was_transfer_declined:
         return _wait_for_node(state, now)
     state.phase = Phase.TRANSFERRING
@@ -336,15 +427,30 @@ def _finish_stop(state: RequestState, stop: events.AttemptStopped, now: float) -
 
 
 def _wait_for_node(state: RequestState, now: float) -> Effects:
-    state.phase = Phase.WAITING
+    state.phase, state.search_timeout_at = Phase.WAITING, math.inf
     return [*_restart_refusal_timeout(state, None, now), events.StartSearch()]
+
+
+def _limit_avoidance(state: RequestState, event: events.SearchNarrowed, now: float) -> Effects:
+    state.search_timeout_at = now + _AVOIDANCE_TIMEOUT_S
+    return ()
+
+
+def _check_waiting_request(state: RequestState, tick: events.Tick, now: float) -> Effects:
+    if timeout_effects := _check_timeouts(state, tick, now):
+        return timeout_effects
+    effects: list[Effect] = [events.CheckOtherNodes()] if state.timeout_at < math.inf else []
+    if now > state.search_timeout_at:
+        state.search_timeout_at = math.inf
+        effects.append(events.StartSearch(has_waited=True))
+    return effects
 
 
 def _restart_refusal_timeout(
     state: RequestState, event: events.OtherNodeSeen | None, now: float
 ) -> Effects:
     has_refusal = state.retries and state.retries.refusal
-    state.timeout_at = now + SECOND_OPINION_TIMEOUT_S if has_refusal else math.inf
+    state.timeout_at = now + REFUSAL_CONFIRMATION_TIMEOUT_S if has_refusal else math.inf
     return ()
 
 
@@ -378,7 +484,7 @@ def _keep_failure(state: RequestState, event: events.Failed, now: float) -> Effe
 
 
 def _handle_departure(state: RequestState, event: events.ClientLeft, now: float) -> Effects:
-    if state.is_keyed and state.phase is not Phase.PLACING:
+    if state.policy.is_keyed and state.phase is not Phase.PLACING:
         return ()  # A repeat can still find the request.
     return state.handle_event(events.Failed(failures.CLIENT_GONE), now)
 
@@ -399,14 +505,15 @@ def _check_timeouts(state: RequestState, tick: events.Tick, now: float) -> Effec
     if now > state.timeout_at:
         refusal = state.retries.refusal if state.retries else None
         return _finalize_request(state, refusal or failures.NEVER_ACKNOWLEDGED)
-    if state.phase is Phase.CONFIRMING and now - state.reader_seen_at > READER_TIMEOUT_S:
+    is_unread = now - state.reader_seen_at > READER_TIMEOUT_S
+    if is_unread and state.phase is Phase.CONFIRMING and not state.policy.is_keyed:
         return _finalize_request(state, failures.NEVER_ACKNOWLEDGED)
-    is_overdue = state.is_flex and not record.node_id and time_left_s < REQUEST_TIMEOUT_S
+    is_overdue = state.policy.is_flex and not record.node_id and time_left_s < REQUEST_TIMEOUT_S
     if is_overdue and not has_run(record):
         return _finalize_request(state, failures.NO_CAPACITY)
     if record.attempt > 1:
         return ()
-    if state.needs_reader and now - state.reader_seen_at > READER_TIMEOUT_S:
+    if state.needs_reader and is_unread:
         return _finalize_request(state, failures.CLIENT_GONE)
     return ()
 
@@ -416,7 +523,8 @@ def _limit_reader_wait(state: RequestState, stall: events.WriteStalled, now: flo
         return [events.FailReaders(is_limited_to_started_streams=False)]
     if state.phase is Phase.ABANDONING:  # A stream of the lost attempt can never continue.
         # A later owner cancels the request unless its other readers go there too.
-        may_be_adopted = state.record.abandoned_attempts[-1].cause in (_SUPERSEDED, LINK_CLOSED)
+        cause = state.record.abandoned_attempts[-1].cause
+        may_be_adopted = cause in (LossCause.SUPERSEDED, LossCause.LINK_CLOSED)
         is_due = may_be_adopted and state.needs_reader and stall.duration_s > READER_TIMEOUT_S / 2
         return [events.FailReaders(is_limited_to_started_streams=not is_due)]
     return ()
@@ -462,6 +570,7 @@ _Row: TypeAlias = dict[type[RequestEvent], Callable[[RequestState, Any, float], 
 _ANY_PHASE: _Row = {
     events.ClientSeen: _record_client,
     events.ClientLeft: _handle_departure,
+    events.FirstTokenOverdue: _decide_hedge,
     events.OwnershipLost: _disown_request,
     events.EffectFailed: _handle_failed_effect,
 }
@@ -479,6 +588,7 @@ TRANSITIONS: dict[Phase, _Row] = {
         events.Adopted: _resume_request,
         events.Offered: _accept_offer,
         events.Failed: _drop_request,
+        events.Tick: _check_commit_turn,
     },
     Phase.GRANTING: {
         **_ANY_PHASE,
@@ -492,6 +602,7 @@ TRANSITIONS: dict[Phase, _Row] = {
         **_DURING_WRITE,
         events.Committed: _finish_creation,
         events.WriteStalled: _refuse_stalled_creation,
+        events.Tick: _check_creation,
         events.GrantOverdue: _refuse_overdue_grant,
         events.CreationDropped: _drop_request,
         events.Completed: _keep_result,
@@ -500,6 +611,7 @@ TRANSITIONS: dict[Phase, _Row] = {
     Phase.CONFIRMING: {
         **_BETWEEN_WRITES,
         events.ClientSeen: _confirm_request,
+        events.Tick: _check_confirmation,
         events.Completed: _keep_result,
         events.AttemptLost: _keep_result,
     },
@@ -507,6 +619,8 @@ TRANSITIONS: dict[Phase, _Row] = {
         **_BETWEEN_WRITES,
         events.Completed: _complete_request,
         events.AttemptLost: _handle_loss,
+        events.LinkMissing: _wait_for_link,
+        events.Tick: _check_running_request,
     },
     Phase.TRANSFERRING: {**_BETWEEN_WRITES, events.TransferDeclined: _continue_without_node},
     Phase.ABANDONING: {**_DURING_WRITE, events.Committed: _finish_abandonment},
@@ -515,6 +629,8 @@ TRANSITIONS: dict[Phase, _Row] = {
         **_BETWEEN_WRITES,
         events.Offered: _assign_node,
         events.OtherNodeSeen: _restart_refusal_timeout,
+        events.SearchNarrowed: _limit_avoidance,
+        events.Tick: _check_waiting_request,
     },
     Phase.ASSIGNING: {**_DURING_WRITE, events.Committed: _finish_assignment},
     Phase.FINALIZING: {

@@ -3,22 +3,27 @@
 import math
 from collections.abc import Sequence
 
-from hearthline.journal.records import LARGE_WORK_BYTES, Mode, Record, RequestInfo, Work
+from hearthline.journal.records import LARGE_WORK_BYTES, Record, RequestInfo, Work
 from hearthline.journal.requests import VersionedRecord
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.request_ids import SECRET_BYTES, format_request_id
 from hearthline.registry.changes import KEY_ID_LENGTH
 from hearthline.router import failures
+from hearthline.router.admission.rate_limits import TenantPermit
+from hearthline.router.policy import CommitOrder, RequestPolicy, get_policy
 from hearthline.router.requests import events
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.driver import OwnedRequest
 from hearthline.router.requests.interfaces import Submission
+from hearthline.router.requests.journal_effects import UNKEYED_CREATION, KeyedCreation
 from hearthline.router.requests.state import REQUEST_TIMEOUT_S, RequestState
 
 _MAX_CLOCK_DIFFERENCE_S = 5.0
 
 
 class RequestTable:
+    """Creates an `OwnedRequest` for each admitted or adopted request, and ticks them."""
+
     def __init__(self, metro: str, dependencies: Dependencies) -> None:
         self.by_id: dict[str, OwnedRequest] = {}
         """Each request adds and removes itself."""
@@ -43,6 +48,7 @@ class RequestTable:
     def submit_request(
         self,
         submission: Submission,
+        tenant_permit: TenantPermit,
         idempotency_hash: bytes,
         conditions: Sequence[tuple[bytes, int]] = (),
     ) -> OwnedRequest | Failure:
@@ -58,31 +64,29 @@ class RequestTable:
             return failures.JOURNAL_FULL
         if dependencies.blame.is_tenant_blocked(tenant, now):
             return failures.CRASH_LIMIT_EXCEEDED
-        history = submission.history
-        byte_count = len(submission.prompt.body) + len(submission.api_context) + len(history)
-        ticket = admission.admit_request(
+        policy, byte_count = submission.policy, submission.byte_count
+        permit = admission.admit_request(
             tenant,
             submission.model,
             submission.prompt,
-            submission.mode,
+            policy,
             submission.received_at,
+            tenant_permit,
             byte_count=byte_count,
             deadline_ms=submission.deadline_ms,
             waited_s=submission.waited_s,
-            is_rate_counted=submission.is_rate_counted,
             is_retry=submission.is_retry,
-            is_flex=submission.is_flex,
         )
-        if isinstance(ticket, Failure):
-            return ticket
-        ticket.demand.reply_delay_s = submission.reply_delay_s
+        if isinstance(permit, Failure):
+            return permit
+        permit.demand.reply_delay_s = submission.reply_delay_s
         created_at, secret = runtime.get_wall_time(), runtime.generate_secret(SECRET_BYTES)
         info = RequestInfo(
             format_request_id(self._metro, created_at, secret, tenant),
             tenant,
             submission.model,
             created_at,
-            round(1000 * (ticket.demand.deadline_at - ticket.demand.started_at)),
+            round(1000 * (permit.demand.deadline_at - permit.demand.started_at)),
             submission.mode,
             submission.include_usage,
             submission.api_context,
@@ -100,25 +104,26 @@ class RequestTable:
             started_count=0,
             large_work_bytes=byte_count if byte_count > LARGE_WORK_BYTES else 0,
         )
-        state = self._create_state(
-            info, record, 0, needs_confirmation=submission.needs_confirmation
+        state = RequestState(
+            record,
+            0,
+            self._compute_expiry(info, policy),
+            policy,
+            submission.received_at,
+            needs_confirmation=submission.needs_confirmation,
         )
         pool = dependencies.fleet.get_pool(submission.model)
-        work = Work(info, submission.prompt, history, pool.max_context_tokens if pool else 0)
-        request = OwnedRequest(
-            dependencies,
-            self.by_id,
-            work,
-            state,
-            ticket,
-            submission.body_hash,
-            conditions,
-            canonical_hash=submission.canonical_hash,
-        )
-        if submission.is_flex:
-            ticket.wait_for_commit_turn(lambda: self._start_flex_request(request))
+        required, may_spill = submission.prompt.features.capabilities, permit.demand.may_spill
+        context_tokens = pool.get_max_context_tokens(required, may_spill) if pool else 0
+        work = Work(info, submission.prompt, submission.history, context_tokens)
+        creation = UNKEYED_CREATION
+        if policy.is_keyed:
+            creation = KeyedCreation(submission.body_hash, submission.canonical_hash, conditions)
+        request = OwnedRequest(dependencies, self.by_id, work, state, permit, creation)
+        if policy.commit_order is CommitOrder.BEFORE_SEARCH:
+            permit.wait_for_commit_turn(lambda: self._start_queued_request(request))
         else:
-            request.handle_event(events.Submitted())
+            request.start()
         return request
 
     def adopt_request(self, work: Work, current: VersionedRecord) -> None:
@@ -129,23 +134,22 @@ class RequestTable:
                 return
             earlier.handle_event(events.OwnershipLost())
         started_at, deadline_at = dependencies.runtime.get_time(), math.inf
-        if info.is_flex:
+        policy = get_policy(info, is_keyed=bool(info.idempotency_hash))
+        if policy.is_flex:
             started_at -= self._estimate_age_s(info)
             deadline_at = started_at + info.deadline_ms / 1000
-        ticket = dependencies.admission.adopt_request(
+        permit = dependencies.admission.adopt_request(
             info.tenant,
             info.model,
             work.prompt,
-            info.mode,
+            policy,
             started_at,
             deadline_at=deadline_at,
             byte_count=len(work.prompt.body) + len(info.api_context) + len(work.history),
-            is_flex=info.is_flex,
         )
-        state = self._create_state(info, current.record, current.revision, needs_confirmation=False)
-        request = OwnedRequest(dependencies, self.by_id, work, state, ticket)
-        request.load_claim(current)
-        request.handle_event(events.Adopted())
+        expires_at_journal_s = self._compute_expiry(info, policy)
+        state = RequestState(current.record, current.revision, expires_at_journal_s, policy)
+        OwnedRequest(dependencies, self.by_id, work, state, permit).resume(current)
 
     def disown_requests(self) -> None:
         """Call this when the session has ended."""
@@ -158,7 +162,7 @@ class RequestTable:
         is_isolated = not self._dependencies.membership.is_session_certain
         without_reader = events.Tick(journal_time_s, may_have_reader=is_isolated)
         for request in list(self.by_id.values()):
-            if now >= request.tick_at:
+            if now >= request.context.tick_at:
                 request.handle_tick(now, with_reader if request.readers.waiters else without_reader)
 
     def _estimate_age_s(self, info: RequestInfo) -> float:
@@ -170,24 +174,15 @@ class RequestTable:
         is_plausible = abs(wall_age_s - journal_age_s) < _MAX_CLOCK_DIFFERENCE_S
         return max(0.0, wall_age_s if is_plausible else journal_age_s)
 
-    def _start_flex_request(self, request: OwnedRequest) -> None:
+    def _start_queued_request(self, request: OwnedRequest) -> None:
         """The requests that waited ahead of it may have used up the share that admitted it."""
-        has_space = self._dependencies.journal.space.has_space(request.info.tenant)
-        request.handle_event(
-            events.Submitted() if has_space else events.Failed(failures.JOURNAL_FULL)
-        )
+        if self._dependencies.journal.space.has_space(request.info.tenant):
+            request.start()
+        else:
+            request.handle_event(events.Failed(failures.JOURNAL_FULL))
 
-    def _create_state(
-        self, info: RequestInfo, record: Record, revision: int, *, needs_confirmation: bool
-    ) -> RequestState:
+    def _compute_expiry(self, info: RequestInfo, policy: RequestPolicy) -> float:
+        """Return the journal time at which the request times out."""
         if (created_s := info.created_journal_s) is None:
             created_s = self._dependencies.journal.state.time_s
-        return RequestState(
-            record,
-            revision,
-            created_s + REQUEST_TIMEOUT_S + (info.deadline_ms / 1000 if info.is_flex else 0.0),
-            is_keyed=bool(info.idempotency_hash),
-            is_background=info.mode is Mode.BACKGROUND,
-            is_flex=info.is_flex,
-            needs_confirmation=needs_confirmation,
-        )
+        return created_s + REQUEST_TIMEOUT_S + (info.deadline_ms / 1000 if policy.is_flex else 0.0)

@@ -3,11 +3,8 @@
 from collections.abc import Callable
 
 from hearthline.protocol import parameters
-from hearthline.protocol.engine_request import (
-    OutputLimits,
-    decode_output_limits,
-    estimate_logprob_token_bytes,
-)
+from hearthline.protocol.capabilities import Capability, PromptFeatures
+from hearthline.protocol.engine_request import estimate_logprob_token_bytes
 from hearthline.protocol.events import MAX_OUTPUT_BYTES
 from hearthline.protocol.messages import Priority
 from hearthline.router.admission.budget import SharedBudget
@@ -18,6 +15,7 @@ from hearthline.router.placement.demand import Demand
 from hearthline.router.placement.flex import estimate_gpu_s
 from hearthline.router.placement.reservations import Reservation
 from hearthline.router.placement.shares import SlotShares, compute_slot_limit
+from hearthline.router.policy import CommitOrder, RequestPolicy
 
 # One tenant can take half of each limit.
 MAX_MEMORY_BYTES = 1000 << 20
@@ -43,23 +41,25 @@ def _indicates_full_metro(demand: Demand, now: float) -> bool:
     )
 
 
-def _estimate_max_output_bytes(limits: OutputLimits, context_tokens: int) -> int:
+def _estimate_max_output_bytes(features: PromptFeatures, context_tokens: int) -> int:
     token_bytes = _OUTPUT_BYTES_PER_TOKEN
-    if limits.logprobs:
-        token_bytes = estimate_logprob_token_bytes(limits.top_logprobs or 0)
-    return min(MAX_OUTPUT_BYTES, token_bytes * limits.limit_tokens(context_tokens))
+    if Capability.LOGPROBS in features.capabilities:
+        token_bytes = estimate_logprob_token_bytes(features.top_logprobs)
+    return min(MAX_OUTPUT_BYTES, token_bytes * features.limit_tokens(context_tokens))
 
 
 def _estimate_reservation(pool: Pool, demand: Demand) -> tuple[int, float]:
     """Return low estimates of the bytes that a flex request will reserve, and for how long."""
     gpus, prompt_tokens = pool.reference, demand.prompt.token_count
-    limits = decode_output_limits(demand.prompt.body)
-    output_tokens = limits.limit_tokens(round(pool.estimate_output_tokens(prompt_tokens)))
+    features = demand.prompt.features
+    output_tokens = features.limit_tokens(round(pool.estimate_output_tokens(prompt_tokens)))
     duration_s = prompt_tokens / gpus.mean_prefill_rate + output_tokens / gpus.typical_decode_rate
-    return _estimate_max_output_bytes(limits, pool.min_context_tokens), duration_s
+    return _estimate_max_output_bytes(features, pool.min_context_tokens), duration_s
 
 
-class Holdings:
+class TenantAllocations:
+    """The router's memory and work budgets, and how much of each the tenants hold."""
+
     def __init__(self, get_time: Callable[[], float]) -> None:
         self.get_time = get_time
         self.memory = SharedBudget(MAX_MEMORY_BYTES)
@@ -76,15 +76,15 @@ class Holdings:
         self.search_throttle = SearchThrottle()
 
 
-class Ticket:
-    """One request's part of `Holdings` and `SlotShares`, from its admission until `release`."""
+class AdmissionPermit:
+    """One admitted request's part of `TenantAllocations` and `SlotShares`, until `release`."""
 
     __slots__ = (
+        "_allocations",
         "_byte_count",
         "_flex_gpu_s",
         "_flex_reservation",
         "_has_slot",
-        "_holdings",
         "_is_adopted",
         "_is_uncounted",
         "_is_waiting",
@@ -98,7 +98,7 @@ class Ticket:
 
     def __init__(
         self,
-        holdings: Holdings,
+        allocations: TenantAllocations,
         shares: SlotShares,
         pool: Pool,
         demand: Demand,
@@ -108,7 +108,7 @@ class Ticket:
     ) -> None:
         self.demand = demand
         """For the request's first search."""
-        self._holdings = holdings
+        self._allocations = allocations
         self._shares = shares
         self._pool = pool
         self._byte_count = byte_count
@@ -121,37 +121,38 @@ class Ticket:
         self._offered_at: float | None = None
         if demand.priority is Priority.NEW:
             self._starting_work = compute_work(byte_count)
-            holdings.starting_work.add_amount(demand.tenant, self._starting_work)
+            allocations.starting_work.add_amount(demand.tenant, self._starting_work)
         elif demand.priority is Priority.FLEX and pool.reference.slot_count:
             self._flex_gpu_s = estimate_gpu_s(pool, demand.prompt.token_count)
             if not is_adopted:
                 self._flex_reservation = _estimate_reservation(pool, demand)
         shares.add_local_slots(demand.tenant, 1)
-        self._add_holdings(1)
+        self._add_allocations(1)
 
     def wait_for_commit_turn(self, callback: Callable[[], None]) -> None:
         """Call `callback` when a flex request may commit its creation, which may be at once."""
-        self._holdings.commit_turns.request_turn(self.demand.tenant, self, callback)
-
-    def expect_commit_before_grant(self) -> None:
-        self.demand.grant_delay_s = self._holdings.commit_delay_s
+        self._allocations.commit_turns.request_turn(self.demand.tenant, self, callback)
 
     def record_offer(self, offer: Reservation | None, now: float) -> None:
         """Note the result of a search. A slot in another metro is not part of this one's share."""
-        self._holdings.search_throttle.record_search(self.demand, now, is_placed=bool(offer))
+        self._allocations.search_throttle.record_search(self.demand, now, is_placed=bool(offer))
         self._offered_at = now if offer else None
         if not offer and _indicates_full_metro(self.demand, now):
             self._shares.record_failed_search(compute_slot_limit(self._pool.local.slot_count), now)
         is_flex = self.demand.priority is Priority.FLEX
         if offer and is_flex:
-            limits = decode_output_limits(self.demand.prompt.body)
-            self._reserve_output(_estimate_max_output_bytes(limits, offer.gpu.info.context_tokens))
+            features = self.demand.prompt.features
+            self._reserve_output(
+                _estimate_max_output_bytes(features, offer.gpu.info.context_tokens)
+            )
         if offer and not is_flex:
             self._is_uncounted = False
             self._set_slot(has_slot=offer.gpu.node.is_local)
         elif offer and is_flex and self._is_waiting:
             self._is_waiting = False
-            self._holdings.flex_backlogs[self.demand.tenant, self.demand.model].waiting_count -= 1
+            self._allocations.flex_backlogs[
+                self.demand.tenant, self.demand.model
+            ].waiting_count -= 1
 
     def record_wait(self, pool: Pool, context_tokens: int, now: float) -> None:
         """Count a request that waits to move, unless the only slots left are too small for it."""
@@ -166,13 +167,15 @@ class Ticket:
             self._has_slot = has_slot
             self._shares.add_local_slots(self.demand.tenant, 1 if has_slot else -1)
 
-    def record_search_start(self) -> None:
-        """A request that waits again must not block itself with its own reservation."""
-        self._reserve_output(0)
+    def record_search_start(self, policy: RequestPolicy) -> None:
+        if self._output_bytes:  # A request that waits again must not block itself.
+            self._reserve_output(0)
+        if self._starting_work and policy.commit_order is CommitOrder.BEFORE_GRANT:
+            self.demand.grant_delay_s = self._allocations.commit_delay_s
 
     def _reserve_output(self, size_bytes: int) -> None:
         if size_bytes != self._output_bytes:
-            amounts, tenant = self._holdings.output_bytes, self.demand.tenant
+            amounts, tenant = self._allocations.output_bytes, self.demand.tenant
             if total_bytes := amounts.pop(tenant, 0) + size_bytes - self._output_bytes:
                 amounts[tenant] = total_bytes
             self._output_bytes = size_bytes
@@ -181,41 +184,45 @@ class Ticket:
         """Note that the request's creation is committed."""
         if self._starting_work:
             if self._offered_at is not None:
-                holdings = self._holdings
+                allocations = self._allocations
                 delay_s = min(
-                    holdings.get_time() - self._offered_at, parameters.TARGET_COMMIT_LAG_S
+                    allocations.get_time() - self._offered_at, parameters.TARGET_COMMIT_LAG_S
                 )
-                holdings.commit_delay_s += parameters.LEARNING_RATE * (
-                    delay_s - holdings.commit_delay_s
+                allocations.commit_delay_s += parameters.LEARNING_RATE * (
+                    delay_s - allocations.commit_delay_s
                 )
-            self._holdings.starting_work.add_amount(self.demand.tenant, -self._starting_work)
+            self._allocations.starting_work.add_amount(self.demand.tenant, -self._starting_work)
             self._starting_work = 0
         elif self.demand.priority is Priority.FLEX:
-            self._holdings.commit_turns.finish_turn(self.demand.tenant, self)
+            self._allocations.commit_turns.finish_turn(self.demand.tenant, self)
 
     def release(self, output_tokens: int = 0) -> None:
         """Call once, when the request is refused, disowned or final."""
-        holdings, tenant = self._holdings, self.demand.tenant
+        allocations, tenant = self._allocations, self.demand.tenant
         if self._has_slot:
             self._shares.add_local_slots(tenant, -1)
         if output_tokens:
             self._pool.record_output(self.demand.prompt.token_count, output_tokens)
             if self._flex_gpu_s:
-                holdings.flex_backlogs[tenant, self.demand.model].finished_gpu_s += self._flex_gpu_s
-        self._add_holdings(-1)
+                allocations.flex_backlogs[
+                    tenant, self.demand.model
+                ].finished_gpu_s += self._flex_gpu_s
+        self._add_allocations(-1)
         if self._output_bytes:
             self._reserve_output(0)
         self.record_commit()
 
-    def _add_holdings(self, sign: int) -> None:
-        holdings, demand = self._holdings, self.demand
+    def _add_allocations(self, sign: int) -> None:
+        allocations, demand = self._allocations, self.demand
         is_flex = demand.priority is Priority.FLEX
-        memory = holdings.flex_memory if is_flex else holdings.memory
+        memory = allocations.flex_memory if is_flex else allocations.memory
         byte_count = max(self._byte_count, MIN_REQUEST_MEMORY_BYTES)
         memory.add_amount(demand.tenant, sign * byte_count, is_adopted=self._is_adopted)
         if is_flex:
             key = demand.tenant, demand.model
-            backlog = holdings.flex_backlogs.pop(key, None) or FlexBacklog(holdings.get_time())
+            backlog = allocations.flex_backlogs.pop(key, None) or FlexBacklog(
+                allocations.get_time()
+            )
             backlog.request_count += sign
             backlog.waiting_count += sign * self._is_waiting
             backlog.unfinished_gpu_s += sign * self._flex_gpu_s
@@ -223,4 +230,4 @@ class Ticket:
             backlog.serial_duration_s += sign * duration_s
             backlog.reservation_byte_s += sign * reserved_bytes * duration_s
             if backlog.request_count:
-                holdings.flex_backlogs[key] = backlog
+                allocations.flex_backlogs[key] = backlog

@@ -1,4 +1,4 @@
-"""One router of the metro grants each request of a tenant with a rate limit.
+"""The limits of tenants. One router of the metro grants each request of a tenant that has one.
 
 Routers hear of each other's requests only a tick later, so each alone would admit a whole burst.
 Their own buckets still apply first, and alone while neither that router nor its standby answers.
@@ -7,13 +7,17 @@ Their own buckets still apply first, and alone while neither that router nor its
 import asyncio
 import contextlib
 import hashlib
-from collections.abc import Callable
+from collections.abc import Awaitable
 
 from hearthline.journal.sessions import Membership
-from hearthline.router.admission.rate_limits import RateLimits
+from hearthline.protocol.errors import RequestError
+from hearthline.router.admission.rate_limits import RateLimits, TenantPermit
+from hearthline.router.admission.tenants import Tenants
 from hearthline.router.fleet.node_link import TICK_INTERVAL_S
+from hearthline.router.requests.interfaces import RequestHandle
 from hearthline.router.rpc.methods import Method, PeerUnavailableError
 from hearthline.router.rpc.peers import Peers
+from hearthline.runtime import Runtime
 
 _TIMEOUT_S = 0.1
 """The wait counts against the request's deadline."""
@@ -24,27 +28,64 @@ _GRANT = Method[str, float]("rate_grant", str, float)
 _REFUND = Method[str, None]("rate_refund", str, None)
 
 
-class RateGrants:
+class TenantLimits:
+    """Issues a `TenantPermit` for each submission, and commits or releases it."""
+
     def __init__(
         self,
         link_address: str,
         membership: Membership,
         peers: Peers,
         rate_limits: RateLimits,
-        get_limit: Callable[[str], float],
-        get_time: Callable[[], float],
+        tenants: Tenants,
+        runtime: Runtime,
     ) -> None:
         self._link_address = link_address
         self._membership = membership
         self._peers = peers
         self._rate_limits = rate_limits
-        self._granted = RateLimits(get_limit)
+        self._granted = RateLimits(tenants.get_rate_limit)
         """Counts only the grants of this router."""
-        self._get_time = get_time
+        self._tenants = tenants
+        self._runtime = runtime
+        self._get_time = runtime.get_time
         peers.register_handler(_GRANT, self._grant_request)
         peers.register_handler(_REFUND, self._refund_request)
 
-    async def acquire_grant(self, tenant: str) -> tuple[str | None, float]:
+    def is_limited(self, tenant: str) -> bool:
+        """Return False if the tenant's submissions can use `UNLIMITED_PERMIT`."""
+        return bool(self._tenants.get_rate_limit(tenant))
+
+    def build_headers(self, tenant: str) -> dict[str, str]:
+        return self._rate_limits.build_headers(tenant, self._get_time())
+
+    async def acquire_permit(self, tenant: str) -> TenantPermit:
+        """Return a permit for `settle_permit`. A denied one still allows a repeat of a key."""
+        return TenantPermit(self._rate_limits, tenant, *await self._acquire_grant(tenant))
+
+    async def settle_permit(
+        self, permit: TenantPermit, submit: Awaitable[RequestHandle]
+    ) -> RequestHandle:
+        """Await the submission that uses `permit`, and release that unless a request started.
+
+        A refusal that has cost this router a search stays in its own bucket.
+        """
+        try:
+            handle = await submit
+        except RequestError:
+            self._release_grant(permit)
+            raise
+        if handle.is_repeat:
+            self._release_grant(permit)
+            if permit.is_counted:
+                self._rate_limits.record_request(permit.tenant, self._get_time(), -1)
+        return handle
+
+    def _release_grant(self, permit: TenantPermit) -> None:
+        if permit.grantor_address:
+            self._runtime.spawn_task(self._refund_grant(permit.grantor_address, permit.tenant))
+
+    async def _acquire_grant(self, tenant: str) -> tuple[str | None, float]:
         """Return the granting router's address, if any, and after a denial the time to wait."""
         if not (addresses := self._rank_addresses(tenant)):
             return None, 0.0
@@ -61,7 +102,7 @@ class RateGrants:
             self._rate_limits.block_tenant(tenant, self._get_time() + block_s)
         return None if wait_s else address, wait_s
 
-    async def refund_grant(self, address: str, tenant: str) -> None:
+    async def _refund_grant(self, address: str, tenant: str) -> None:
         if address == self._link_address:
             await self._refund_request(tenant)
             return

@@ -1,0 +1,140 @@
+"""Calls on an acknowledged request by its ID, whichever router or metro has it."""
+
+import asyncio
+import contextlib
+
+from msgspec.structs import replace
+
+from hearthline.journal.records import Outcome, Receipt, RequestInfo
+from hearthline.protocol.errors import RequestError
+from hearthline.router import failures
+from hearthline.router.admission.tenants import Tenants
+from hearthline.router.lookup.resolver import Resolver
+from hearthline.router.requests.dependencies import Dependencies
+from hearthline.router.requests.interfaces import Cursor, PartialOutput, Sink
+from hearthline.router.requests.readers import find_cursor_conflict
+from hearthline.router.rpc.queries import Answer, Operation, Query
+
+
+class RequestReader:
+    """Turns each call into a `Query` for the `Resolver`. `RequestService` documents the calls."""
+
+    def __init__(
+        self, metro: str, dependencies: Dependencies, tenants: Tenants, resolver: Resolver
+    ) -> None:
+        self.get_retention_s = resolver.get_retention_s
+        self.query_accepting_router = resolver.query_accepting_router
+        self._metro = metro
+        self._runtime = dependencies.runtime
+        self._membership = dependencies.membership
+        self._tenants = tenants
+        self._resolver = resolver
+
+    def get_journal_time_s(self, metro: str | None) -> float | None:
+        return self._membership.journal_state.time_s if metro == self._metro else None
+
+    async def answer_peer(self, query: Query, sink: Sink, peer_metro: str) -> Answer:
+        """The registry of the caller's metro may lack a revocation."""
+        if query.key_hash and peer_metro != self._metro:
+            try:
+                self._tenants.check_forwarded_key(query.key_hash, query.tenant)
+                if not self._membership.is_registry_current:
+                    raise RequestError(failures.JOURNAL_UNAVAILABLE)
+            except RequestError as error:
+                raise failures.create_client_error(
+                    error.failure, self._runtime.add_jitter
+                ) from None
+        return await self._resolver.answer_peer(query, sink, peer_metro)
+
+    def list_pending_receipts(self) -> list[str]:
+        """Return the request IDs of the receipts that an exit of this process would lose."""
+        return self._resolver.receipts.list_pending_ids()
+
+    def report_delivery(self, info: RequestInfo, receipt: Receipt) -> None:
+        self._resolver.receipts.send_receipt(info, receipt)
+
+    async def describe(
+        self,
+        tenant: str,
+        request_id: str,
+        cursor: Cursor | None = None,
+        key_hash: str = "",
+        *,
+        is_poll: bool = False,
+    ) -> RequestInfo | Outcome:
+        operation = Operation.POLL if is_poll else Operation.DESCRIBE
+        query = Query(operation, tenant, request_id, cursor, key_hash=key_hash)
+        answer = await self._resolver.resolve_query(query)
+        if cursor and answer.outcome:
+            if answer.outcome.failure:
+                raise RequestError(answer.outcome.failure)
+            _check_cursor(cursor, answer.outcome)
+        return answer.outcome or answer.info
+
+    async def read_output(
+        self, tenant: str, request_id: str, key_hash: str = ""
+    ) -> PartialOutput | Outcome:
+        query = Query(Operation.READ_OUTPUT, tenant, request_id, key_hash=key_hash)
+        answer = await self._resolver.resolve_query(query)
+        return answer.outcome or answer.output or PartialOutput(answer.info, 0, [])
+
+    async def follow(self, tenant: str, request_id: str, cursor: Cursor, sink: Sink) -> Outcome:
+        try:
+            outcome = await self._resolve_outcome(
+                Query(Operation.FOLLOW, tenant, request_id, cursor), sink, is_new_call=False
+            )
+            if not outcome.failure:
+                _check_cursor(cursor, outcome)
+        except RequestError as error:
+            failure = replace(error.failure, request_id=request_id, attempt=cursor.attempt)
+            raise RequestError(failure) from None
+        return outcome
+
+    async def fetch(
+        self, tenant: str, request_id: str, wait_s: float | None, key_hash: str = ""
+    ) -> Outcome:
+        return await self._resolve_outcome(
+            Query(Operation.FETCH, tenant, request_id, wait_s=wait_s, key_hash=key_hash)
+        )
+
+    async def cancel(self, tenant: str, request_id: str, key_hash: str = "") -> Outcome:
+        return await self._resolve_outcome(
+            Query(Operation.CANCEL, tenant, request_id, key_hash=key_hash)
+        )
+
+    async def delete(self, tenant: str, request_id: str, key_hash: str = "") -> None:
+        await self._resolver.resolve_query(
+            Query(Operation.DELETE, tenant, request_id, key_hash=key_hash)
+        )
+
+    async def fetch_for_submitter(self, info: RequestInfo) -> Outcome:
+        """Wait for the outcome. If this is cancelled, abandon a request that has no key."""
+        query = Query(Operation.FETCH, info.tenant, info.request_id)
+        try:
+            return await self._resolve_outcome(query, is_new_call=False)
+        except asyncio.CancelledError:
+            if not info.idempotency_hash:
+                self.report_delivery(info, Receipt())
+                self._runtime.spawn_task(self._abandon_request(info))
+            raise
+
+    async def _abandon_request(self, info: RequestInfo) -> None:
+        """If this fails, the owner cancels the request after `READER_TIMEOUT_S`."""
+        query = Query(Operation.ABANDON, info.tenant, info.request_id)
+        with contextlib.suppress(RequestError):
+            await self._resolver.resolve_query(query, is_new_call=False)
+
+    async def _resolve_outcome(
+        self, query: Query, sink: Sink | None = None, *, is_new_call: bool = True
+    ) -> Outcome:
+        answer = await self._resolver.resolve_query(query, sink, is_new_call=is_new_call)
+        assert answer.outcome, f"{query.operation.name} was answered without an outcome"
+        return answer.outcome
+
+
+def _check_cursor(cursor: Cursor, outcome: Outcome) -> None:
+    request_id, was_restarted = outcome.info.request_id, outcome.was_restarted
+    if failure := find_cursor_conflict(
+        cursor, request_id, outcome.attempt, was_restarted=was_restarted
+    ):
+        raise RequestError(failure)

@@ -1,0 +1,224 @@
+"""The effects of a request on the journal: its record, and then its outcome."""
+
+import asyncio
+import functools
+import math
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Any, NamedTuple, TypeVar
+
+from msgspec.structs import replace
+
+from hearthline.billing.usage import UsageRecord
+from hearthline.journal.records import Outcome
+from hearthline.journal.requests import VersionedRecord
+from hearthline.router import failures
+from hearthline.router.requests import events
+from hearthline.router.requests.abandoned_outputs import select_abandoned_outputs, set_claim_size
+from hearthline.router.requests.attempt_effects import AttemptEffects
+from hearthline.router.requests.context import RequestContext, contain_errors
+from hearthline.router.requests.outcomes import (
+    Progress,
+    measure_first_token,
+    settle_request,
+    was_refused,
+)
+from hearthline.router.requests.readers import Readers
+from hearthline.router.requests.writer import Write
+from hearthline.store.interface import BATCH_DELAY_S, MAX_BATCH_DELAY_FACTOR, Result
+
+_T = TypeVar("_T")
+_NO_PROGRESS = Progress()
+
+
+class KeyedCreation(NamedTuple):
+    """What the creation of a request with an idempotency key stores and checks."""
+
+    body_hash: bytes = b""
+    canonical_hash: bytes = b""
+    conditions: Sequence[tuple[bytes, int]] = ()
+
+
+UNKEYED_CREATION = KeyedCreation()
+
+
+class JournalEffects:
+    """Runs one `Write` at a time, and counts the stored prompt in its tenant's share."""
+
+    __slots__ = (
+        "_attempts",
+        "_bucket_read",
+        "_creation",
+        "_grant_due_at",
+        "_grant_timer",
+        "_readers",
+        "_was_claimed",
+        "_work_bytes",
+        "_write",
+        "acknowledged_at",
+        "context",
+        "outcome",
+        "progress",
+        "usage",
+    )
+
+    def __init__(
+        self,
+        context: RequestContext,
+        attempts: AttemptEffects,
+        readers: Readers,
+        creation: KeyedCreation,
+    ) -> None:
+        self.context = context
+        self.outcome: Outcome | None = None
+        """Set once it is committed."""
+        self.usage: UsageRecord | None = None
+        self.progress = _NO_PROGRESS
+        """Of the last attempt, once the outcome is decided."""
+        self.acknowledged_at: float | None = None
+        self._attempts = attempts
+        self._readers = readers
+        self._creation = creation
+        self._work_bytes = 0
+        self._was_claimed = bool(context.state.revision)
+        self._write: Write[Any] | None = None
+        self._grant_timer: asyncio.TimerHandle | None = None
+        self._grant_due_at = math.inf
+        self._bucket_read: asyncio.Future[Result] | None = None
+
+    def prefetch_claims(self) -> None:
+        """Start the read that a keyed creation needs, so that it overlaps the search."""
+        journal, info = self.context.dependencies.journal, self.context.work.info
+        self._bucket_read = journal.prefetch_bucket(info.idempotency_hash)
+
+    def set_work_bytes(self, size_bytes: int) -> None:
+        space, tenant = self.context.dependencies.journal.space, self.context.work.info.tenant
+        space.add_prompt_bytes(tenant, size_bytes - self._work_bytes, is_adopted=self._was_claimed)
+        self._work_bytes = size_bytes
+
+    def check_journal(self, effect: events.CheckJournal, now: float) -> None:
+        context, dependencies = self.context, self.context.dependencies
+        if dependencies.readiness.find_refusal(now) is failures.JOURNAL_UNAVAILABLE:
+            context.handle_event(events.Failed(failures.JOURNAL_UNAVAILABLE))
+        elif not dependencies.journal.space.has_space(context.work.info.tenant):
+            context.handle_event(events.Failed(failures.JOURNAL_FULL))
+
+    def create_record(self, effect: events.CreateRecord, now: float) -> None:
+        context, creation, delay_s = self.context, self._creation, 0.0
+        if attempt := self._attempts.current:
+            delay_s = min(MAX_BATCH_DELAY_FACTOR * BATCH_DELAY_S, (attempt.predicted_at - now) / 4)
+        elif effect.grant_due_at < math.inf:
+            loop, self._grant_due_at = asyncio.get_running_loop(), effect.grant_due_at
+            self._grant_timer = loop.call_later(
+                self._grant_due_at - now, self._report_overdue_grant
+            )
+        send = functools.partial(
+            context.dependencies.journal.create_request,
+            context.work,
+            context.state.record,
+            creation.body_hash,
+            delay_s,
+            creation.conditions,
+            self._bucket_read,
+            creation.canonical_hash,
+        )
+        self._start_write(send, self._handle_creation)
+
+    def update_record(self, effect: events.UpdateRecord, now: float) -> None:
+        state, info = self.context.state, self.context.work.info
+        journal, outputs = self.context.dependencies.journal, self._attempts.abandoned_outputs
+        record = (
+            set_claim_size(state.record, self._work_bytes, outputs) if outputs else state.record
+        )
+        current = VersionedRecord(info.request_id, record, state.revision)
+        send = functools.partial(journal.update_record, current, record)
+        if outputs and effect.is_move:
+            send = functools.partial(journal.commit_move, current, info.tenant, outputs)
+        self._start_write(send, self._handle_update)
+
+    def commit_outcome(self, effect: events.CommitOutcome, now: float) -> None:
+        context, attempts = self.context, self._attempts
+        dependencies, state, demand = context.dependencies, context.state, context.permit.demand
+        attempts.release_capacity()
+        if attempts.current:
+            self.progress = attempts.current.measure_progress()
+        settlement = settle_request(
+            context.work,
+            state.record,
+            effect.result,
+            self.progress,
+            dependencies.runtime.get_wall_time(),
+            has_reader=bool(self._readers.waiters),
+            is_adopted=state.is_adopted,
+            timing=measure_first_token(demand, attempts.first_event, self.acknowledged_at),
+        )
+        outcome = settlement.outcome
+        if attempts.abandoned_outputs:
+            outputs = select_abandoned_outputs(attempts.abandoned_outputs, outcome.events)
+            outcome = replace(outcome, abandoned_outputs=outputs)
+        self.usage = settlement.summary.total
+        send = functools.partial(
+            dependencies.journal.finalize_request,
+            VersionedRecord(
+                outcome.info.request_id,
+                state.record,
+                state.revision,
+                self._work_bytes,
+                is_adopted=self._was_claimed,
+            ),
+            outcome,
+            settlement.summary,
+            should_release_key=was_refused(outcome),
+        )
+        self._start_write(send, functools.partial(self._handle_outcome, outcome))
+
+    def close(self) -> None:
+        """Make no more tries, and give the prompt's share back."""
+        self.set_work_bytes(0)
+        if self._write:
+            self._write.stop()
+        if self._bucket_read:
+            self._bucket_read.cancel()
+        self._write = None
+
+    def _start_write(
+        self, send: Callable[[], Awaitable[_T]], handle_commit: Callable[[_T], None]
+    ) -> None:
+        context = self.context
+        self._write = Write(
+            context.dependencies,
+            context.work.info.request_id,
+            send,
+            handle_commit,
+            context.handle_event,
+            is_creation=not context.state.revision,
+        )
+        context.has_write = True
+
+    def _handle_creation(self, current: VersionedRecord) -> None:
+        self._record_creation(current)
+        self.context.handle_event(events.Committed(current.revision))
+
+    @contain_errors
+    def _record_creation(self, current: VersionedRecord) -> None:
+        if self._grant_timer:
+            self._grant_timer.cancel()
+            self._grant_timer = None
+            if self.context.dependencies.runtime.get_time() > self._grant_due_at:
+                self._report_overdue_grant()
+        self.set_work_bytes(current.work_bytes)
+        self.context.permit.record_commit()
+
+    def _handle_update(self, current: VersionedRecord) -> None:
+        self.context.handle_event(events.Committed(current.revision))
+
+    def _handle_outcome(self, outcome: Outcome, revision: int) -> None:
+        self.outcome = outcome
+        self.context.handle_event(events.Committed(revision))
+
+    def _report_overdue_grant(self) -> None:
+        dependencies, demand = self.context.dependencies, self.context.permit.demand
+        sent_at, now = demand.started_at - demand.backlog_wait_s, dependencies.runtime.get_time()
+        # `router_stalled` promises that nothing runs, but an adopter would run the request.
+        is_owner = dependencies.membership.is_session_certain
+        has_stalled = is_owner and dependencies.fleet.loop_lag.has_stalled_since(sent_at, now)
+        self.context.handle_event(events.GrantOverdue(has_stalled))

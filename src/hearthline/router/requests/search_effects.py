@@ -1,0 +1,125 @@
+"""The effects of a request that find it a GPU."""
+
+import dataclasses
+import math
+
+from hearthline.protocol.messages import Priority
+from hearthline.router import failures
+from hearthline.router.placement.demand import Demand
+from hearthline.router.placement.reservations import Reservation
+from hearthline.router.placement.search import Cancellable
+from hearthline.router.requests import events
+from hearthline.router.requests.context import RequestContext, contain_errors
+from hearthline.router.requests.first_grant import (
+    explain_missing_offer,
+    get_refusal_time,
+    plan_first_grant,
+)
+from hearthline.router.requests.retries import RetryHistory, has_run
+
+
+class SearchEffects:
+    """Runs one search at a time, and keeps its offer until the grant."""
+
+    __slots__ = ("_offer", "_search", "context", "max_overrun_ms")
+
+    def __init__(self, context: RequestContext) -> None:
+        self.context = context
+        self._search: Cancellable | None = None
+        self._offer: Reservation | None = None
+        self.max_overrun_ms: int | None = None
+        """For the first grant."""
+
+    def build_demand(self) -> Demand:
+        """Return the request's demand, with what the refusals of nodes have shown."""
+        demand = self.context.permit.demand
+        if not (retries := self.context.state.retries):
+            return demand
+        return dataclasses.replace(
+            demand,
+            min_context_tokens=retries.min_context_tokens,
+            excluded_node_ids=retries.refusing_node_ids,
+        )
+
+    def start_search(self, effect: events.StartSearch, now: float) -> None:
+        context = self.context
+        if self._search:
+            self._search.cancel()
+        context.permit.record_search_start(context.state.policy)
+        demand = context.permit.demand
+        if context.state.retries:
+            demand = self._build_retry_demand(context.state.retries, effect.has_waited, now)
+        self._search = context.dependencies.placer.start_search(demand, self._handle_offer)
+
+    def check_other_nodes(self, effect: events.CheckOtherNodes, now: float) -> None:
+        blame = self.context.dependencies.blame
+        if blame.has_other_node(self.build_demand(), must_be_usable=True):
+            self.context.handle_event(events.OtherNodeSeen())
+
+    def record_wait(self, now: float) -> None:
+        """Update the tenant's share for a moved request that waits. Call this on each tick."""
+        context = self.context
+        if self._search and context.state.retries and not context.state.policy.is_flex:
+            demand = self.build_demand()
+            if pool := context.dependencies.fleet.get_pool(demand.model):
+                context.permit.record_wait(pool, demand.get_context_tokens(pool), now)
+
+    def take_offer(self) -> Reservation:
+        offer, self._offer = self._offer, None
+        assert offer, "SendGrant without an offer"
+        return offer
+
+    def release_capacity(self) -> None:
+        if self._search:
+            self._search.cancel()
+        if self._offer:
+            self._offer.release()
+        self._search = self._offer = None
+
+    def _build_retry_demand(self, retries: RetryHistory, has_waited: bool, now: float) -> Demand:
+        dependencies, state = self.context.dependencies, self.context.state
+        demand, is_flex = self.build_demand(), state.policy.is_flex
+        if has_waited and not retries.refusal:  # No timeout would end a wait for another node.
+            demand = dataclasses.replace(demand, excluded_node_ids=())
+        wall_offset_s = dependencies.runtime.get_wall_time() - now
+        avoided_ids = dependencies.blame.list_avoided_nodes(
+            demand, state.record, wall_offset_s, has_waited=has_waited
+        )
+        if avoided_ids or (demand.excluded_node_ids and not retries.refusal):
+            self.context.handle_event(events.SearchNarrowed())
+        return dataclasses.replace(
+            demand,
+            deadline_at=math.inf if has_run(state.record) else demand.deadline_at,
+            started_at=demand.started_at if is_flex else now,
+            priority=Priority.FLEX if is_flex else Priority.ACCEPTED,
+            excluded_node_ids=demand.excluded_node_ids + avoided_ids,
+            is_suspect=bool(retries.crash_count),
+            crashes=retries.get_crash_history(),
+        )
+
+    @contain_errors
+    def _handle_offer(self, offer: Reservation | None) -> None:
+        context = self.context
+        dependencies, state, demand = context.dependencies, context.state, context.permit.demand
+        now, self._search = dependencies.runtime.get_time(), None
+        if offer and state.retries:
+            node_id = offer.gpu.node.node_id
+            if dependencies.blame.should_decline_offer(node_id, self.build_demand(), state.record):
+                offer.release()
+                self.start_search(events.StartSearch(has_waited=True), now)  # It excludes the node.
+                return
+        self._offer, is_first = offer, not state.revision
+        context.permit.record_offer(offer, now)
+        if not offer:
+            failure = explain_missing_offer(demand, now) if is_first else failures.NO_CAPACITY
+            context.handle_event(events.Failed(failure))
+        elif is_first and (refusal := dependencies.readiness.find_refusal(now)):
+            context.handle_event(events.Failed(refusal))
+        else:
+            send_by, offer.offered_at = math.inf, now
+            if is_first and dependencies.placer.sheds_load:
+                send_by, self.max_overrun_ms = plan_first_grant(offer, demand, now)
+            node_id, journal_time_s = offer.gpu.node.node_id, dependencies.journal.state.time_s
+            context.handle_event(
+                events.Offered(node_id, send_by, journal_time_s, get_refusal_time(demand))
+            )

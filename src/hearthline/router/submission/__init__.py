@@ -1,0 +1,1 @@
+"""Starts a submitted request at this router, or finds the earlier one that it repeats."""

@@ -1,0 +1,66 @@
+"""The `RequestHandle` of a request that this router has accepted, or has found for a repeat."""
+
+import asyncio
+
+from hearthline.journal.records import Outcome, Receipt, RequestInfo
+from hearthline.journal.requests import OwnershipLostError
+from hearthline.router import failures
+from hearthline.router.lookup.reader import RequestReader
+from hearthline.router.requests import events
+from hearthline.router.requests.driver import OwnedRequest
+from hearthline.router.requests.interfaces import Cursor, Sink
+from hearthline.router.requests.readers import Stream
+
+
+class LocalHandle:
+    """Reads from memory for as long as this router owns the request, and by ID afterwards."""
+
+    __slots__ = ("_reader", "_request", "info", "is_repeat", "state")
+
+    def __init__(
+        self,
+        reader: RequestReader,
+        info: RequestInfo,
+        state: RequestInfo | Outcome,
+        request: OwnedRequest | None,
+    ) -> None:
+        """`request` is None for a repeat of an idempotency key."""
+        self.info = info
+        self.state = state
+        self._reader = reader
+        self._request = request
+        self.is_repeat = request is None
+
+    def confirm(self) -> None:
+        """Let a request with `Submission.needs_confirmation` run. So does any read of it."""
+        if self._request:
+            self._request.handle_event(events.ClientSeen())
+
+    def reject(self) -> None:
+        """End an unconfirmed request, unbilled."""
+        if self._request:
+            self._request.handle_event(events.Failed(failures.NEVER_ACKNOWLEDGED))
+
+    def abandon(self) -> None:
+        if self._request:
+            self._request.abandon()
+
+    async def stream_events(self, cursor: Cursor, sink: Sink) -> Outcome:
+        if self._request:
+            try:
+                return await self._request.wait_for_outcome(Stream(cursor, sink))
+            except OwnershipLostError:
+                self._request = None
+        return await self._reader.follow(self.info.tenant, self.info.request_id, cursor, sink)
+
+    async def wait_for_outcome(self) -> Outcome:
+        if self._request:
+            try:
+                return await self._request.wait_for_outcome(None)
+            except OwnershipLostError:
+                self._request = None
+            except asyncio.CancelledError:
+                self._reader.report_delivery(self.info, Receipt())
+                self.abandon()
+                raise
+        return await self._reader.fetch_for_submitter(self.info)

@@ -1,0 +1,73 @@
+"""The way of a client's new request through a router. Each step calls only later ones.
+
+| Step                                      | Class              |
+|-------------------------------------------|--------------------|
+| Refuse it from its headers, if possible   | `Submitter`        |
+| Take a permit within its tenant's limits  | `TenantLimits`     |
+| Choose its metro, and forward it there    | `Forwarder`        |
+| Find an earlier request with the same key | `Owner`, `Repeats` |
+| Admit it, and wait for its commit         | `LocalSubmitter`   |
+| Search, grant and commit                  | `OwnedRequest`     |
+"""
+
+from hearthline.protocol.errors import Failure, RequestError
+from hearthline.router.admission.rate_limits import UNLIMITED_PERMIT
+from hearthline.router.forwarding.forwarder import Forwarder
+from hearthline.router.limits import TenantLimits
+from hearthline.router.requests.dependencies import Dependencies
+from hearthline.router.requests.interfaces import RequestHandle, Submission
+from hearthline.router.submission.local import LocalSubmitter
+
+
+class Submitter:
+    """Takes the submissions of this router's own clients, and counts their refusals."""
+
+    def __init__(
+        self,
+        dependencies: Dependencies,
+        limits: TenantLimits,
+        forwarder: Forwarder,
+        local: LocalSubmitter,
+    ) -> None:
+        self._get_time = dependencies.runtime.get_time
+        self._admission = dependencies.admission
+        self._readiness = dependencies.readiness
+        self._metrics = dependencies.metrics
+        self._limits = limits
+        self._forwarder = forwarder
+        self._local = local
+
+    def check_headers(
+        self, tenant: str, byte_count: int, *, is_retry: bool = False, is_keyed: bool = False
+    ) -> Failure | None:
+        """Return the refusal of a submission whose body need not be read, if there is one."""
+        now = self._get_time()
+        if not (
+            failure := self._admission.check_headers(tenant, byte_count, now, is_retry=is_retry)
+        ):
+            return None
+        budget = self._local.repeats.lookup_budget
+        if is_keyed and budget.take_reading_budget(tenant, byte_count, is_retry=is_retry):
+            return None  # It may repeat an accepted request, which only its body can show.
+        self._metrics.record_refusal(failure, tenant)
+        self._metrics.record_reply(failure)
+        return failure
+
+    def count_refusal(self, failure: Failure) -> None:
+        """Add a refusal that the API itself decided to the metrics."""
+        self._metrics.record_refusal(failure)
+        self._metrics.record_reply(failure)
+
+    async def submit(self, submission: Submission) -> RequestHandle:
+        """Return a handle of the acknowledged request, or of the one that it repeats."""
+        self._readiness.submitted_at = submission.received_at
+        is_routed = self._forwarder.is_active or submission.idempotency_key is not None
+        submit = self._forwarder.submit if is_routed else self._local.submit
+        try:
+            if not self._limits.is_limited(submission.tenant):
+                return await submit(submission, UNLIMITED_PERMIT)
+            permit = await self._limits.acquire_permit(submission.tenant)
+            return await self._limits.settle_permit(permit, submit(submission, permit))
+        except RequestError as error:
+            self._metrics.record_reply(error.failure)
+            raise
