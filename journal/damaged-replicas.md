@@ -18,7 +18,7 @@ The scan also read every value through the JSON gateway, twice, which took 84 of
 the batch on those rows (`store/etcd/confirmation.py`). On a difference, the transactions run again on the next member. SQLite follows the same rule with a second index.
 
 **etcd loads only a database that the supervisor has scanned.** The scan reads the file (`replica/database_file.py`). It runs before a start, and on a leader's snapshot
-between its receipt and its installation (`replica/snapshot_gate.py`). A snapshot also needs what a rejoin needs: the source's hash equals a majority's, if other replicas serve.
+between its receipt and its installation (`replica/snapshot_gate.py`). A snapshot also needs the source's hash to equal a majority's, if other replicas serve. That replaces the rejoin's own check.
 
 The first rule needs the second, because a copy of a damaged database would confirm it.
 

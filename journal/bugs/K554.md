@@ -17,7 +17,8 @@ Each blocked replica voted within 2 s of the disks' recovery, and no write was l
 
 **Cause:** `Group.find_leader`, the comparison in `Supervisor._rejoin` and the changes in `membership.py` need consecutive writes. Each had a fixed timeout of 2 s, but waits for several fsyncs, and one timeout repeated the rejoin.
 
-**Fix:** Every write of a supervisor gets ten times the slowest replica's fsync, from 2 to 30 s.
+**Fix:** Every write of a supervisor gets ten times the slowest replica's fsync, from 2 to 30 s. With that alone the rejoin still failed, because a leader silently drops a change of membership
+until it has finished with the previous one. A commit now separates the changes. The source is compared only when it sends a snapshot.
 
 **Test:** `tests/journal/replicas/test_slow_start.py::test_empty_replica_begins_to_rejoin_voters_with_slow_disks`
 

@@ -39,7 +39,8 @@ class FakeEndpoint:
         self.members, self.permits = members, asyncio.Semaphore(0)
 
     async def call(self, method, body, timeout_s):
-        await self.permits.acquire()
+        if method != b"kv/txn":
+            await self.permits.acquire()
         parameters = msgspec.json.decode(body)
         if method.endswith(b"update"):
             if parameters["ID"] not in self.members:

@@ -347,7 +347,7 @@ class MemberRunner:
     async def _check_received_databases(
         self, gate: SnapshotGate, report_tick: Callable[[], None]
     ) -> str:
-        """Let etcd install only a database that has passed the checks of a rejoin's source."""
+        """Let etcd install only a database that has passed a scan, from an undisputed source."""
         replica, accepted_inode = self._replica, 0
         while True:
             for path in await gate.wait_for_files():
@@ -374,8 +374,7 @@ class MemberRunner:
         if is_installed:
             return
         names = [each.name for each in replica.config.other_replicas]
-        # A rejoin has just compared its source.
-        if not exchange.state.is_learner and (leader := await replica.group.find_leader(names)):
+        if leader := await replica.group.find_leader(names):
             await self._data_check.check_source(leader[0], names)
         self._snapshot_count += 1
         exchange.state = replace(exchange.state, is_unconfirmed_copy=True)

@@ -17,7 +17,12 @@ from hearthline.replica.etcd_process import format_membership_flags, format_peer
 from hearthline.replica.group import REQUEST_TIMEOUT_S, Group
 from hearthline.replica.rules import may_remove_voter
 from hearthline.store.etcd.endpoint import Endpoint
-from hearthline.store.etcd.maintenance import MemberStatus, call_method, fetch_status
+from hearthline.store.etcd.maintenance import (
+    MemberStatus,
+    call_method,
+    commit_barrier,
+    fetch_status,
+)
 from hearthline.store.interface import StoreUnavailableError
 
 _CATCH_UP_DELAY_S = 0.05
@@ -109,15 +114,22 @@ async def has_own_member(voter: Endpoint, config: SupervisorConfig) -> bool:
 async def add_learner(
     voter: Endpoint, config: SupervisorConfig, peer_url: str, timeout_s: float
 ) -> tuple[int, list[str]]:
-    """Replace this replica's member. Return the join index, and the flags for the first start."""
+    """Replace this replica's member. Return the join index, and the flags for the first start.
+
+    A leader silently drops a change until it has finished with the previous one, which can be after
+    that one's response. A commit in between waits for that.
+    """
     for member in _list_replaced_members(await list_members(voter), config):
         members = await _retire_member(voter, member, _PENDING_NUMBER, timeout_s)
         numbers = {0, *(each.retirement_number for each in members)} - {_PENDING_NUMBER}
+        await commit_barrier(voter, timeout_s)
         await _retire_member(voter, member, min(1 + max(numbers), _PENDING_NUMBER - 1), timeout_s)
+        await commit_barrier(voter, timeout_s)
     members = await _call_cluster(voter, b"add", timeout_s, peerURLs=[peer_url], isLearner=True)
     if all(member.retirement_number != _PENDING_NUMBER for member in members):
         for member in _list_removable_voters(members, config)[:1]:
             if member.retirement_number:
+                await commit_barrier(voter, timeout_s)
                 members = await _call_cluster(voter, b"remove", timeout_s, ID=member.member_id)
     status = await call_method(voter, b"maintenance/status", {}, MemberStatus)
     peer_urls = {member.get_replica_name(config): member.peer_urls[0] for member in members}

@@ -27,7 +27,6 @@ from hearthline.replica import (
     snapshots,
     temporary_quorum,
 )
-from hearthline.replica.data_check import DataCheck
 from hearthline.replica.etcd_process import (
     RESTART_FLAGS,
     format_membership_flags,
@@ -296,11 +295,6 @@ class Supervisor:
         voter = group.get_endpoint(decision.source)
         should_remove = partial(rules.should_remove_learner, state=exchange.state, view=view)
         await membership.prepare_join(voter, config, should_remove, group.get_write_timeout_s())
-        # The leader sends its database to a new member.
-        if not (leader := await group.find_leader()):
-            raise StoreUnavailableError("no replica that serves is the leader")
-        other_names = (replica.name for replica in config.other_replicas)
-        await DataCheck(config, group).check_source(leader[0], other_names)
         source = view.reports.get(decision.source)
         has_epoch = source and source.epoch != CREDENTIAL_EPOCH
         is_plain = not (has_epoch or config.credentials_directory)

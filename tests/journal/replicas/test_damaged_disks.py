@@ -111,7 +111,8 @@ async def test_voter_deletes_its_archived_data_after_the_retention(start_group):
     await wait_for_result(lambda: not archive_path.exists())
 
 
-async def test_damaged_leader_is_the_source_of_no_rejoin_and_no_backup(start_group, tmp_path):
+async def test_damaged_leader_is_the_source_of_no_backup(start_group, tmp_path):
+    """An empty replica gets its log, which is intact."""
     group, load = await start_group()
     leader = await group.wait_for_leader()
     empty, _ = (name for name in group.names if name != leader)
@@ -124,12 +125,7 @@ async def test_damaged_leader_is_the_source_of_no_rejoin_and_no_backup(start_gro
         return (await operations.describe_group(group.config)).inconsistency
 
     await wait_for_result(is_inconsistent)
-    group.start(empty)
-
-    async def fetch_decided_status():
-        status = await group.fetch_status(empty)
-        return status if status and ("differ" in status.reason or not status.is_empty) else None
-
-    assert (await wait_for_result(fetch_decided_status)).is_empty
     backup = await group.run_command(leader, "backup", str(tmp_path / "backup"))
     assert (backup.returncode != 0, "differ" in backup.stderr) == (True, True)
+    group.start(empty)
+    assert await group.read_replica(empty, b"KEY") == {b"KEY": value}

@@ -120,7 +120,7 @@ async def test_replica_that_was_damaged_while_serving_overwrites_no_starting_one
     assert await list_archive_flags(group) == [True, False, False]
 
 
-@pytest.mark.parametrize("damage", [corrupt_value, remove_entry])
+@pytest.mark.parametrize("damage", [corrupt_value, corrupt_revision])
 async def test_damaged_leader_overwrites_no_replica_that_returns_from_a_pause(
     start_lagging_group, damage
 ):
@@ -143,17 +143,22 @@ async def test_damaged_leader_overwrites_no_replica_that_returns_from_a_pause(
     assert await list_archive_flags(group) == [True, False, False]
 
 
-async def test_leader_that_differs_from_a_follower_overwrites_no_lagging_replica(
-    start_lagging_group,
+@pytest.mark.parametrize("is_c_empty", [False, True])
+async def test_leader_that_differs_from_a_follower_is_copied_by_no_replica(
+    start_lagging_group, is_c_empty
 ):
     """No scan shows which of the two is damaged, so the operator chooses."""
     group, load, value, path = await start_lagging_group()
     await restart_a_as_leader(group)
     forge_value(path, value)
+    if is_c_empty:
+        group.erase_disk("c")
     group.start("c")
     await wait_for_result(lambda: has_refused_snapshot(group, "c"))
     assert "data differ" in (await group.run_command("b", "status")).stderr
     group.kill("a")
+    if is_c_empty:
+        await operations.force_recovery(group.get_config("b"))
     group.erase_disk("a")
     group.start("a")
     await assert_recovered(group, load)
