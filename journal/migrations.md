@@ -1,0 +1,41 @@
+# Migrating the journal
+
+## Problem
+
+Three releases stored data in two journal formats, and the code to share a journal with them was in 84 files. Format 3 changes every value's checksum,
+the outcome, the bill and the registry. All old data must open whole, and only one package may know the old formats.
+
+## Decision
+
+`hearthline.migrations` converts the journal in place, in the first upgraded router. A wrapper around the router's `Store` withholds every result until the format
+of that cluster ID is current, so no other code has a format check, and a restored old backup needs nothing extra.
+
+- **Format 3 has its own key prefix, and a step moves entries.** A transaction puts the new keys and deletes the old ones, on condition of their revisions.
+  So the remaining old keys are the progress, and a crashed migration simply runs every step again. A first draft stored a step number and a cursor; both became unnecessary.
+- **One migrator at a time.** Each write is conditional on the revision of the `FORMAT` key, which a takeover rewrites.
+- **The target is what a commit writes.** A migrated outcome gets a bill and a queue entry, and the archiver moves it like any other.
+- **The tests' oracle is the release itself.** `scripts/record-release` saves a killed state directory, restarts the release on a copy, and records its answers and bills.
+
+## Stopping old routers
+
+0.7.0 and 0.8.0 have no check for a later format. They treat an undecodable value as damage and repair it.
+
+| Option | Result |
+|---|---|
+| Keep the key names, and rely on the new checksums | Rejected on reading the code: an old router would fail every running request as corrupt, and rewrite the clock |
+| An undecodable `registry` key | Stops 0.6.0. A starting 0.7.0 or 0.8.0 refuses keys, but a running one writes its cache back and serves |
+| A `generation` key that names another metro | Only 0.8.0 reads it, and only after a change of the cluster ID |
+| A `registry-head` whose `entry_count` is -1 | Both divide by zero within a heartbeat, and exit. Chosen, with the `registry` key for 0.6.0 |
+
+The exit's message is poor, but nothing else reaches a running router of those releases. The separate prefix makes it safe that they run for some milliseconds first.
+Routers of format 3 read `FORMAT` every 5 s, so the next format needs no such trick.
+
+## Alternatives
+
+| Option | Why not |
+|---|---|
+| A command that copies to the object store and bootstraps an empty journal | Loses unfinished requests, needs an operator for each restore, and repeats the archiver |
+| Convert each value when it is read | The old formats would stay in the live paths |
+| Only 0.8.0 as a source | A user of 0.6.0 would have to run two releases. The other formats cost about 40 lines |
+
+The wrapper costs one future and two callbacks for each transaction.

@@ -1,0 +1,1 @@
+"""Conversions of the data that earlier releases stored. No other package knows those formats."""

@@ -1,0 +1,47 @@
+"""Stops the routers of releases 0.6.0 to 0.8.0, whether they are running or start later.
+
+They know nothing of later formats, and rewrite most values that they cannot decode. So the fence
+consists of two values that end their processes. The tests run each release against it.
+"""
+
+import asyncio
+
+import msgspec
+
+from hearthline.migrations.migration import Change, Migration
+from hearthline.store.interface import Entry, Transaction, select_prefix
+
+FORMAT_1_REGISTRY = b"registry-format-1"
+"""Where the fence leaves the value of `registry`, which is the whole registry in format 1."""
+
+_REGISTRY = b"registry"
+_FENCE_VALUES = {
+    # Release 0.6.0 exits with "journal value has format version 3, expected 1".
+    _REGISTRY: b"\x03",
+    # Releases 0.7.0 and 0.8.0 divide by `entry_count + 1`. The value ends with the type byte of a
+    # 32-bit integer, so that they decode the store's checksum as an unknown field.
+    b"registry-head": b"\x02"
+    + msgspec.msgpack.encode({"sequence": 0, "nonce": b"", "entry_count": -1, "crc": 1 << 31})[:-4],
+}
+FENCE_KEYS = tuple(_FENCE_VALUES)
+
+_FORMAT_2_REGISTRY_VALUE = b"\x02"
+_SESSIONS = select_prefix(b"session/", 1000)
+_EXIT_DELAY_S = 2.0
+"""A running router reads the fence with its next heartbeat."""
+
+
+def plan_fence(entries: dict[bytes, Entry]) -> Transaction:
+    """Return the writes of the fence. `entries` are the old entries among `FENCE_KEYS`."""
+    registry, puts = entries.get(_REGISTRY), [*_FENCE_VALUES.items()]
+    if registry and registry.value not in (_FORMAT_2_REGISTRY_VALUE, _FENCE_VALUES[_REGISTRY]):
+        puts.append((FORMAT_1_REGISTRY, registry.value))
+    return Transaction([(_REGISTRY, registry.revision)] if registry else [], puts)
+
+
+async def end_old_sessions(migration: Migration) -> None:
+    """Let running routers exit, and then end the sessions that fence their writes to records."""
+    if await migration.read_entries([_SESSIONS]):
+        await asyncio.sleep(_EXIT_DELAY_S)
+        sessions = await migration.read_entries([_SESSIONS])
+        await migration.apply_changes([Change(old_entries=[*sessions.values()])])

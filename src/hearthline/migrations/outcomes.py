@@ -1,0 +1,166 @@
+"""Gives each finished request the keys that its commit would write now, for the archiver to move.
+
+An old outcome is under `text/` if it has `store: false`, under `outcome/`, or in a pack of all
+small outcomes of 125 ms. The first that exists applies.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from hearthline.billing.bills import Bill
+from hearthline.billing.usage import UsageRecord
+from hearthline.journal.expiry import encode_expiry
+from hearthline.journal.outcomes import (
+    TEXT_RETENTION_S,
+    build_corrupt_outcome,
+    build_tombstone,
+    build_unknown_info,
+)
+from hearthline.journal.queue import NewOutcome, Put, StoredBill, encode_outcome_entry
+from hearthline.journal.records import Outcome
+from hearthline.migrations import origin
+from hearthline.migrations.bills import (
+    DeferredUsage,
+    PendingUsage,
+    UnbilledUsage,
+    build_closed_bill,
+    convert_bill,
+)
+from hearthline.migrations.migration import Change, Migration
+from hearthline.migrations.old_values import decode_old, remove_old_checksum
+from hearthline.migrations.router_files import read_erased_ids
+from hearthline.store import keys
+from hearthline.store.interface import ABSENT, Entry
+from hearthline.store.scans import PAGE_SIZE
+from hearthline.store.values import encode_value
+
+_TEXT, _OUTCOME, _PACK = b"text/", b"outcome/", b"pack/"
+_PENDING, _DEFERRED = b"receipt/", b"deferred-usage/"
+_PENDING_SUFFIXES = (b"", b"/late", b"/delivery")
+
+
+async def migrate_outcomes(migration: Migration) -> None:
+    converter = _Converter(
+        migration,
+        await origin.read_journal_time(migration),
+        await origin.read_restored_revision(migration),
+        frozenset(read_erased_ids(migration)),
+    )
+    for prefix in (_TEXT, _OUTCOME):
+        async for entries in migration.read_pages(prefix):
+            await migration.apply_changes(await converter.convert_outcomes(entries))
+    async for packs in migration.read_pages(_PACK):
+        entries = [entry for pack in packs for entry in _unpack_outcomes(pack)]
+        for index in range(0, len(entries), PAGE_SIZE):
+            page = entries[index : index + PAGE_SIZE]
+            await migration.apply_changes(await converter.convert_outcomes(page))
+        await migration.apply_changes([Change(old_entries=packs)])
+    await converter.convert_remaining_usage()
+
+
+def _unpack_outcomes(pack: Entry) -> list[Entry]:
+    """Return entries that are `ABSENT` under their keys.
+
+    Release 0.7.0 packed an outcome together with the checksum that 0.8.0 had given it.
+    """
+    values = decode_old(pack, dict[str, bytes]) or {}
+    keyed_values = ((_OUTCOME + request_id.encode(), value) for request_id, value in values.items())
+    return [Entry(k, remove_old_checksum(k, value), ABSENT) for k, value in keyed_values]
+
+
+def _get_name(key: bytes) -> bytes:
+    return key.split(b"/")[1]
+
+
+def _list_usage_keys(name: bytes) -> list[bytes]:
+    return [_DEFERRED + name, *(_PENDING + name + suffix for suffix in _PENDING_SUFFIXES)]
+
+
+@dataclass(frozen=True, slots=True)
+class _Converter:
+    migration: Migration
+    time_s: float
+    restored_revision: int
+    erased_ids: frozenset[str]
+    """Release 0.8.0 repeated these deletes after a restore, and may not have finished."""
+
+    async def convert_outcomes(self, holders: Sequence[Entry]) -> list[Change]:
+        """Skip a packed outcome that has its bill, from its text or from an interrupted run."""
+        reads: list[bytes] = []
+        for name in (_get_name(each.key) for each in holders):
+            reads += keys.BILL + name, *_list_usage_keys(name)
+        reads += (_OUTCOME + _get_name(e.key) for e in holders if e.key.startswith(_TEXT))
+        entries = await self.migration.read_entries(reads)
+        return [
+            self._convert_outcome(each, entries)
+            for each in holders
+            if keys.BILL + _get_name(each.key) not in entries
+        ]
+
+    async def convert_remaining_usage(self) -> None:
+        """Bill the usage whose outcome has expired, or was in a corrupt pack."""
+        async for page in self.migration.read_pages(_PENDING):
+            names = dict.fromkeys(_get_name(each.key) for each in page)
+            reads = [key for name in names for key in (keys.BILL + name, *_list_usage_keys(name))]
+            entries, changes = await self.migration.read_entries(reads), []
+            for name in names:
+                pending = _decode_pending_usage(name, entries)
+                if pending and keys.BILL + name not in entries:
+                    bill = build_closed_bill([*pending.values()], self.time_s)
+                    puts = [
+                        (keys.BILL + name, encode_value(StoredBill(bill))),
+                        encode_outcome_entry(name.decode(), self.time_s),
+                    ]
+                    changes.append(Change(puts, [*pending]))
+            await self.migration.apply_changes(changes)
+
+    def _convert_outcome(self, holder: Entry, entries: dict[bytes, Entry]) -> Change:
+        name = _get_name(holder.key)
+        request_id, tombstone = name.decode(errors="replace"), entries.get(_OUTCOME + name)
+        pending = _decode_pending_usage(name, entries)
+        old_entries = [*pending, *filter(None, [tombstone]), *([holder] if holder.revision else [])]
+        outcome, unbilled = decode_old(holder, Outcome), decode_old(holder, UnbilledUsage)
+        if not (outcome and unbilled):
+            outcome = build_corrupt_outcome(build_unknown_info(request_id, ""))
+            unbilled = UnbilledUsage()
+        if not unbilled.open_bill and (copy := decode_old(tombstone, UnbilledUsage)):
+            unbilled = replace(unbilled, open_bill=copy.open_bill_copy)
+        if deferred := decode_old(entries.get(_DEFERRED + name), DeferredUsage):
+            old_entries.append(entries[_DEFERRED + name])
+        retention_s, time_s = self.migration.retention_s, self.time_s
+        bill = convert_bill(outcome, unbilled, [*pending.values()], deferred, time_s, retention_s)
+        outcome = replace(outcome, info=origin.convert_info(self.migration, outcome.info, time_s))
+        is_restored_text = (
+            holder.key.startswith(_TEXT) and holder.revision <= self.restored_revision
+        )
+        if is_restored_text or request_id in self.erased_ids:
+            outcome = build_tombstone(outcome)
+        puts = _encode_outcome(outcome, bill, time_s)
+        is_delivered = deferred.is_billed if deferred else not unbilled.adjustment
+        if is_delivered and not outcome.info.is_stored:
+            puts.append(encode_expiry([keys.TEXT + name], time_s + TEXT_RETENTION_S, request_id))
+        return Change(puts, old_entries)
+
+
+def _decode_pending_usage(name: bytes, entries: dict[bytes, Entry]) -> dict[Entry, UsageRecord]:
+    """A corrupt value is left out, so that it stays for the operator."""
+    return {
+        entry: pending.usage
+        for suffix in _PENDING_SUFFIXES
+        if (entry := entries.get(_PENDING + name + suffix))
+        and (pending := decode_old(entry, PendingUsage))
+    }
+
+
+def _encode_outcome(outcome: Outcome, bill: Bill, time_s: float) -> list[Put]:
+    info, value = outcome.info, encode_value(outcome)
+    name, has_text_key = info.request_id.encode(), not (info.is_stored or outcome.is_deleted)
+    new_outcome = NewOutcome(has_text_key, bool(outcome.history), info.idempotency_hash)
+    return [
+        (keys.OUTCOME + name, encode_value(build_tombstone(outcome)) if has_text_key else value),
+        *([(keys.TEXT + name, value)] if has_text_key else []),
+        (keys.BILL + name, encode_value(StoredBill(bill, new_outcome))),
+        encode_outcome_entry(info.request_id, time_s),
+    ]
