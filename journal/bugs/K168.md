@@ -1,12 +1,6 @@
 # K168: A restored backup of the authority undid a revocation
 
-**Severity:** security
-
-**Issue:** Without a fleet file, a trust list from an authority directory that was restored on another machine lacks the revocations since its backup. Operators' commands and new replicas then accept those machines
-
-**Workaround:** First copy a router's and a replica's `trust.json` into it
-
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
@@ -23,22 +17,17 @@ Without a fleet file, `credentials revoke` and `rotate-authority` merge and upda
 (`deployment/published_lists.py`). If that is lost too, the fleet still accumulates: routers and homes save the union of their revocations
 (`protocol/pki/trust_cache.py`), an older signed list adds those that the newest lacks, and routers keep up to 16 such lists and send them on every link.
 
-What remains: on another machine, the new list itself lacks them, so the operator's commands and a replica that never applied the
-earlier list accept the revoked machine. Saved revocations are matched to roots by subject name. That is no defect: each name has 32 random bits.
+The [registry log](../registry-log.md) keeps every list with a revocation. A directory notes that it has copies, so on another machine the commands refuse to publish a list
+until they have fetched the routers' lists, those of the journal too, or the operator passes `--offline`. A backup of release 0.8.0 has no such note.
 
 **Test:** `tests/operations/test_fleet_file.py::test_backup_of_the_authority_loses_no_revocation_and_no_certificate`,
 `test_backup_from_before_a_rotation_is_refused` and `test_machine_refuses_files_from_before_a_revocation`. Also `tests/protocol/test_revocation_cache.py` and
-`tests/operations/test_authority_restores.py`. The open case is in
-`tests/known_issues/test_credentials.py`.
+`tests/operations/test_authority_restores.py`. On another machine: `tests/operations/test_generated_fleet.py::test_backup_of_the_authority_on_another_machine_gets_the_revocations`.
 
 **Cost:** Two small files for each router, one for each home, and one for each root on the operator's machine.
 
 **Failed attempts:** Letting routers refuse a list that drops a revocation was rejected: they would also miss its new ones, and a restarted router has
-nothing to compare with. Keeping the lists in the journal was not tried.
+nothing to compare with.
 
-For new replicas, a prototype sent the earlier lists in a new field of the supervisors' `RevocationStatus`. With three real replicas, a replaced one then had the
-missing revocation, unless the other supervisors had restarted. With the lists also saved in a new file of the data directory, it had it in both cases (one run each).
-It works, and was left out only because it changes the supervisors' protocol and stored data just before a release. Mixed releases and root rotations were not run.
-
-It does not help the operator's commands, and the expected failure remained. By reasoning, `credentials revoke` cannot be fixed while it works offline: on another machine
-its inputs are the same whether or not anything was revoked after the backup.
+A prototype that sent earlier lists between supervisors helped new replicas, but not the operator's commands. No offline fix exists: on another machine the command's inputs are the same
+whether or not anything was revoked after the backup.

@@ -1,20 +1,20 @@
-# K38: A stolen router can change every metro's registry
+# K38: A stolen router could change every metro's registry
 
 **Severity:** security
 
-**Issue:** Until its revocation, a stolen router can change the registry of every metro, such as its API keys. It also has the API's TLS key, and sees admin tokens
+**Issue:** A stolen router has the API's TLS key
 
 **Workaround:** Follow [the steps after a theft](../../docs/credentials.md#revoke-a-machine)
 
-**Status:** open. That it shows the requests that it held is a [limit](../../README.md#limits) of the design. Its other powers are not.
+**Status:** partly fixed. That it shows the requests that it held is a [limit](../../README.md#limits) of the design. The shared TLS key is not.
 
 **Found by:** the project's records
 
-**Why it remains:** A router must read a prompt to validate and place it, so a stolen one shows what it held. A revocation ends its access to new data.
+**Fix:** Every entry of the [registry log](../registry-log.md) is signed, and a router's signature covers only its own metro's homes. Commands sign on the operator's machine, so no router sees their token.
+A fleet without a fleet file has this once its operator has run `credentials sign-tokens`.
 
-**What a design could avoid:** Until then it can write the registry, whose changes replicate and whose revocations are permanent. It also has the API's TLS key, and sees admin tokens.
-If operators signed each change and command, and each router had its own API certificate, it could forge or reuse none. That changes the registry's format and the admin protocol.
+**Test:** `tests/registry/test_log.py::test_stolen_router_changes_nothing_and_cannot_stop_the_log` and `tests/simulator/test_registry_staleness.py::test_key_that_a_router_adds_without_an_operator_is_refused_in_every_metro`
 
-**Expected failure:** `tests/known_issues/test_access_control.py`, for the registry.
+**What remains:** A router must read a prompt to validate and place it, so a stolen one shows what it held. With an API certificate for each router, it could not pose as another.
 
-**Failed attempts:** None was built; this is an argument, not a measurement.
+**Failed attempts:** See the design's rejected options.

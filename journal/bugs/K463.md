@@ -1,12 +1,6 @@
 # K463: A metro did not apply its catalogue to forwarded requests
 
-**Severity:** security
-
-**Issue:** A forwarded request is checked against the entering router's `allowed_fields`, not its owner's
-
-**Workaround:** Give every router's file the same `allowed_fields`
-
-**Status:** partly fixed. `allowed_fields` is still the entering router's.
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
@@ -14,12 +8,8 @@
 
 **Cause:** Only the entering router read its catalogue, and a metro advertised every model that its homes claimed.
 
-**Fix:** The owner checks the model, its capabilities and its context, and advertises only the models that it serves. `allowed_fields` is still that of the entering router.
+**Fix:** The fleet has one catalogue, in the [registry log](../registry-log.md). Routers' files are only imported into it. The owner also checks the model, its capabilities, its context and `allowed_fields`, because the entry may be cut off from the object store.
 
 **Test:** `tests/simulator/test_forwarded_catalogue.py`
-
-**Expected failure:** `tests/known_issues/test_metro_settings.py`
-
-**Cost:** If a model has `capabilities`, the owner decodes each forwarded body once more.
 
 **Failed attempts:** None.

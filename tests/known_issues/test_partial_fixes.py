@@ -6,30 +6,11 @@ import sqlite3
 
 from msgspec.structs import replace
 
-from hearthline.registry import changes
-from hearthline.registry.changes import ApiKey
-from hearthline.registry.entries import INITIAL_VERSION, RegistryEntry
 from hearthline.replica.backups import back_up_sqlite, restore_sqlite
 from hearthline.testbed.scenario import GpuClass, Journal, Metro
-from tests.support.journal_simulation import replace_machine
-from tests.support.registry_merges import (
-    FIRST_HASH,
-    OLD_HASH,
-    apply_change,
-    create_caches,
-    list_valid_keys,
-    replicate_caches,
-)
 from tests.support.router_parts import estimate_request
 from tests.support.simulation.limits import run_logprob_batch
 from tests.support.simulation.requests import expect_failure, submit_background
-from tests.support.simulation.restores import (
-    KEY_HASH,
-    check_key,
-    commit_change,
-    replace_entries,
-    sample_values,
-)
 from tests.support.simulator import METRO, create_cluster, create_request, submit_request
 from tests.support.sqlite_journal import open_journal
 
@@ -46,34 +27,6 @@ async def test_connection_that_is_never_reopened_reads_a_restored_sqlite_journal
         with contextlib.suppress(sqlite3.Error):
             rows = connection.execute(query).fetchall()
     assert rows
-
-
-@expect_failure("K166: nothing that the router can reach has the revocation")
-def test_key_stays_revoked_on_a_new_machine_while_the_router_that_knows_is_partitioned():
-    cluster = create_cluster(metros=(Metro(METRO, nodes=4, routers=2),))
-    (restarted_id, running_id), database = cluster.routers, cluster.journals[METRO].database
-
-    async def restore_and_sample():
-        await cluster.wait_until_ready()
-        await commit_change(cluster, restarted_id, changes.AddKey("tenant", KEY_HASH))
-        backup = list(database.entries.values())
-        await commit_change(cluster, restarted_id, changes.RevokeKey(KEY_HASH))
-        await asyncio.sleep(1)
-        cluster.hosts[running_id].is_partitioned = True
-        replace_entries(database, backup)
-        replace_machine(cluster.routers[restarted_id])
-        return await sample_values(lambda: check_key(cluster, restarted_id), 10)
-
-    assert 200 not in cluster.scheduler.run(restore_and_sample())
-
-
-@expect_failure("K167: release 0.7.0 and format 1 store no time for a key from a router's file")
-def test_rotation_revokes_a_configured_key_that_its_metro_missed():
-    austin, boston = caches = create_caches()
-    austin.set_entry(RegistryEntry.create("api_keys", OLD_HASH, INITIAL_VERSION, ApiKey("a")))
-    apply_change(boston, changes.AddKey("a", FIRST_HASH, revokes_others=True), 20.0)
-    replicate_caches(caches)
-    assert list_valid_keys(austin) == {FIRST_HASH}
 
 
 @expect_failure("K183: the outputs of interactive requests are not reserved in the journal")

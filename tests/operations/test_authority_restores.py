@@ -37,6 +37,15 @@ def test_revocation_outlasts_a_restore_of_the_authority_without_a_fleet_file(tmp
     assert Authority.load(backup).is_revoked(read_certificate(tmp_path / "j1"))
 
 
+def test_backup_on_another_machine_publishes_no_list_without_the_routers(tmp_path, monkeypatch):
+    directory, backup = create_authority_with_backup(tmp_path)
+    revoke_router("j1", directory)
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path / "other-machine"))
+    assert "--admin-config" in revoke_router("j2", backup, exit_code=2).stderr
+    assert not (backup / TRUST_FILE).exists()
+    revoke_router("j2", backup, "--offline")
+
+
 def test_backup_from_before_a_rotation_publishes_no_list(tmp_path):
     directory, backup = create_authority_with_backup(tmp_path)
     invoke_command("credentials", "rotate-authority", "add", directory)
@@ -45,9 +54,9 @@ def test_backup_from_before_a_rotation_publishes_no_list(tmp_path):
 
 
 def test_user_without_a_configuration_directory_can_revoke(tmp_path, monkeypatch):
-    directory, _ = create_authority_with_backup(tmp_path)
     (tmp_path / "file").touch()
     monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path / "file"))
+    directory, _ = create_authority_with_backup(tmp_path)
     revoke_router("j1", directory)
     assert Authority.load(directory).is_revoked(read_certificate(tmp_path / "j1"))
 

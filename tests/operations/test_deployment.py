@@ -77,7 +77,7 @@ def test_unit_runs_an_existing_command(path):
 @pytest.mark.parametrize("command", ["create-authority", "create-admin-token"])
 def test_secret_is_private_and_never_overwritten(tmp_path, command):
     output = invoke_command("credentials", command, tmp_path / "secret").stdout
-    (path,) = [path for path in tmp_path.rglob("*") if path.is_file()]
+    (path,) = [path for path in tmp_path.rglob("*") if path.is_file() and path.stat().st_size]
     content = path.read_text()
     assert path.stat().st_mode & 0o077 == 0
     assert command == "create-authority" or output.strip() == hash_secret(content.strip())

@@ -179,7 +179,9 @@ def test_drained_home_has_no_allowed_slots(cluster):
 def test_homes_come_from_enrolment_and_name_their_reason(cluster):
     nodes, west_router = cluster.description.nodes, cluster.description.routers[WEST_INDEX]
     administer_cluster(cluster, "home", "token", "cabin", "--metro", "west")
-    wait_until(lambda: nodes[3].id in fetch_view(cluster, "/registry", WEST_INDEX).get("homes", {}))
+    wait_until(
+        lambda: nodes[3].id in fetch_view(cluster, "/registry/tables/homes", WEST_INDEX)["rows"]
+    )
     cluster.kill_member("node", nodes[3].id)
     cluster.kill_member("router", west_router.id)
     assert list_problems(cluster) == ["west: no router answers"]

@@ -5,6 +5,7 @@ The authority is of release 0.6.0, and one home of 0.8.0. The tests share the fl
 
 import asyncio
 import contextlib
+import dataclasses
 import json
 import os
 import re
@@ -24,18 +25,22 @@ from click.testing import CliRunner
 from cryptography import x509
 
 from hearthline.cli import main
+from hearthline.cli._admin import AdminError, load_deployment
 from hearthline.config import load_config
+from hearthline.deployment.published_lists import record_custody
 from hearthline.node.config import NodeConfig
 from hearthline.node.enrolment import EnrolmentError, Renewal
 from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.pki.authority import Authority, generate_key, write_credentials
 from hearthline.protocol.pki.credentials import create_client_context
 from hearthline.protocol.tls_network import TlsNetwork
+from hearthline.registry.changes import CreateTenant
 from hearthline.runtime import Runtime
 from hearthline.testbed.fake_engine.config import MODEL
 from tests.support.commands import HEARTHLINE
 from tests.support.generated_fleet import HOST, GeneratedFleet
 from tests.support.operations import call_url, invoke_command
+from tests.support.operator_commands import revoke_router
 from tests.support.releases import extract_release
 from tests.support.sdk import assert_single_run, build_chat_request, join_text
 from tests.support.waiting import wait_until
@@ -99,6 +104,7 @@ def fleet(tmp_path_factory):
         machines["e1"] = fleet.build_machine("e1", router_count=1, is_replica=True)
         fleet.table["entries"] = [{"name": "east", "machines": [machines["e1"]]}]
         fleet.table["admin_tokens"] = {"admin": "all", "support": "read", "installers": "homes"}
+        fleet.table["object_store"] = {"sqlite_path": str(fleet.directory / "objects.sqlite")}
         fleet.add_hardware("garage")
         fleet.add_hardware("attic")
         assert fleet.processes["authority"].wait() == 0
@@ -124,7 +130,7 @@ def start_servers(fleet):
     for machine_id in ("denver/j1", "east/e1"):
         path = fleet.get_bundle_directory(machine_id) / "journal.toml"
         wait_until(lambda path=path: has_succeeded("journal", "--config", path, "bootstrap"))
-    wait_until(lambda: has_succeeded("tenant", "list", *fleet.get_admin_options()))
+    wait_until(lambda: has_succeeded("model", "list", *fleet.get_admin_options()))
     fleet.wait_for_log("denver/r1/router@0", "forwarding table changed")
 
 
@@ -321,6 +327,35 @@ def test_previous_releases_home_renews_at_the_remaining_issuer(fleet):
     assert "CN=r2" in str(read_issuer(path).subject)
     fleet.start_process("attic", *program, "node", "--config", path)
     wait_until(lambda: count_serving_homes(fleet) == 2)
+
+
+@pytest.mark.usefixtures("revoked_router")
+def test_backup_of_the_authority_on_another_machine_gets_the_revocations(
+    fleet, tmp_path, monkeypatch
+):
+    backup = shutil.copytree(fleet.directory / "authority", tmp_path / "backup")
+    record_custody(backup, tmp_path / "first-machine")
+    directories = backup, backup / "journal-denver"
+    for directory in directories:
+        (directory / "trust.json").unlink()
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path / "other-machine"))
+    revoke_router("r2", backup, *fleet.get_admin_options())
+    for authority in map(Authority.load, directories):
+        assert {*map(authority.is_revoked, authority.list_issued("denver", "r1"))} == {True}
+
+
+def test_command_signs_by_itself_and_routers_see_only_a_stand_in(fleet):
+    metros = load_deployment(fleet.get_admin_options()[1])
+    (denver, east), change = metros, CreateTenant("forged")
+    token = denver.config.token_path.read_text().strip()
+    assert token not in (denver.token, east.token)
+    with pytest.raises(AdminError, match="not in the signer list"):
+        denver.call_any_router("/registry", object, change)
+    with pytest.raises(AdminError, match="the admin token is missing"):
+        dataclasses.replace(east, token=denver.token).call_any_router("/registry", object)
+    assert "forged" not in fleet.run_admin_command("tenant", "list").stdout
+    dataclasses.replace(denver, token=token).call_any_router("/registry", object, change)
+    assert "forged" in fleet.run_admin_command("tenant", "list", "--metro", "denver").stdout
 
 
 @pytest.mark.usefixtures("revoked_router")

@@ -230,13 +230,7 @@ def test_expired_home_renews_itself_and_its_copy_is_refused(cluster, tmp_path):
         wait_until(lambda: list_home_states(cluster, "cabin") == {"idle"})
         token = create_token(cluster, "cabin")
         assert "a machine is linked as cabin" in enrol_home(copy_path, token, exit_code=2)
-        registry_url = f"{cluster.description.routers[0].admin_url}/registry"
-
-        def read_generation():
-            registry = json.loads(call_url(registry_url, cluster.description.admin_token)[1])
-            return registry["homes"]["cabin"]["generation"]
-
-        wait_until(read_generation)
+        wait_until(lambda: read_home(cluster, "cabin").get("used_serial_number"))
     assert "a later certificate" in asyncio.run(attempt_renewal(copy_path))
 
 
@@ -287,7 +281,7 @@ async def test_home_with_a_slow_clock_installs_the_only_certificate_that_it_requ
     times.append(times[0] + 7200)
     assert await renewal.renew_if_due()
     serial_number = read_certificate(config.credentials_directory).serial_number
-    assert read_registry(cluster)["issued_serial_numbers"]["loft"] == f"{serial_number:x}"
+    assert read_home(cluster, "loft")["issued_serial_number"] == f"{serial_number:x}"
 
 
 async def test_renewal_that_is_not_installed_leaves_the_recorded_expiry(cluster, tmp_path):
@@ -300,9 +294,10 @@ async def test_renewal_that_is_not_installed_leaves_the_recorded_expiry(cluster,
             with pytest.raises(OSError, match="full"):
                 await renewal.renew_if_due()
     expires_at = read_certificate(config.credentials_directory).not_valid_after_utc.timestamp()
-    assert read_registry(cluster)["homes"]["vault"]["expires_at"] == expires_at
+    assert read_home(cluster, "vault")["expires_at"] == expires_at
 
 
-def read_registry(cluster):
-    url = f"{cluster.description.routers[0].admin_url}/registry"
-    return json.loads(call_url(url, cluster.description.admin_token)[1])
+def read_home(cluster, node_id):
+    url = f"{cluster.description.routers[0].admin_url}/registry/tables/homes"
+    rows = json.loads(call_url(url, cluster.description.admin_token)[1])["rows"]
+    return rows.get(node_id, {})

@@ -5,8 +5,6 @@ import json
 import os
 import re
 import signal
-import time
-from unittest import mock
 
 import openai
 import pytest
@@ -30,10 +28,14 @@ def wait_for_key_status(cluster, api_key, status):
         wait_until(lambda url=router.url: call_url(f"{url}/v1/models", api_key)[0] == status)
 
 
+def list_key_statuses(cluster, api_key):
+    return {call_url(f"{each.url}/v1/models", api_key)[0] for each in cluster.description.routers}
+
+
 def create_key(cluster, tenant, *options):
     administer_cluster(cluster, "tenant", "create", tenant, *options)
     api_key = administer_cluster(cluster, "key", "create", tenant).stdout.strip()
-    wait_for_key_status(cluster, api_key, 200)
+    assert list_key_statuses(cluster, api_key) == {200}
     return api_key
 
 
@@ -47,9 +49,10 @@ def test_one_key_works_in_every_metro_until_it_is_rotated_or_revoked(cluster):
         assert fetch_text(west, completion.id) == completion.choices[0].message.content
 
     listing = administer_cluster(cluster, "tenant", "list").stdout
-    (key_id,) = set(re.findall(r"acme +1 +unlimited +(\w+)$", listing, re.MULTILINE))
-    administer_cluster(cluster, "key", "revoke", key_id)
-    wait_for_key_status(cluster, west.api_key, 401)
+    (key_id,) = set(re.findall(r"acme +1 +unlimited +default +(\w+)$", listing, re.MULTILINE))
+    report = administer_cluster(cluster, "key", "revoke", key_id).stderr
+    assert list_key_statuses(cluster, west.api_key) == {401}
+    assert report.splitlines() == ["east: applied", "west: applied"]
 
 
 def test_rate_limit_applies_and_is_lifted_without_a_restart(cluster):
@@ -68,7 +71,7 @@ def test_rate_limit_applies_and_is_lifted_without_a_restart(cluster):
         wait_until(lambda: get_error_code() is None)
     administer_cluster(cluster, "tenant", "set", "limited", "--weight", 2.5)
     listing = administer_cluster(cluster, "tenant", "list", "--metro", "west").stdout
-    assert re.search(r"west +limited +2.5 +unlimited", listing)
+    assert re.search(r"limited +2.5 +unlimited", listing)
 
 
 def test_metro_gets_by_itself_the_keys_and_revocations_that_it_lacks(cluster):
@@ -114,7 +117,7 @@ def test_partial_failure_is_reported_and_a_revoked_seed_key_stays_revoked(cluste
         cluster.kill_member("router", router.id)
     result = administer_cluster(cluster, "key", "rotate", "tenant-2", exit_code=1)
     assert "east: applied" in result.stderr
-    assert "the change failed in west" in result.stderr
+    assert "not confirmed in west" in result.stderr
     new_key = result.stdout.strip()
     assert f"--key-hash {hash_secret(new_key)}" in result.stderr
     assert "no answer" in administer_cluster(cluster, "status", exit_code=1).stdout
@@ -130,16 +133,42 @@ def test_partial_failure_is_reported_and_a_revoked_seed_key_stays_revoked(cluste
     assert {call_url(f"{router.url}/v1/models", seed_key)[0] for router in routers} == {401}
 
 
-@pytest.mark.parametrize("skew_s", [-90, 90])
-def test_rotation_has_one_time_in_every_metro_whatever_the_commands_clock_says(cluster, skew_s):
-    create_key(cluster, tenant := f"skewed{skew_s}")
-    started_at = time.time()
-    with mock.patch("hearthline.cli.key.time") as clock:
-        clock.time.return_value = started_at + skew_s
-        administer_cluster(cluster, "key", "rotate", tenant)
-    token, rotation_times = cluster.description.admin_token, set()
-    for router in cluster.description.routers:
-        registry = json.loads(call_url(f"{router.admin_url}/registry", token)[1])
-        rotation_times.add(registry["key_rotations"][tenant]["rotated_at"])
-    assert len(rotation_times) == 1
-    assert started_at <= rotation_times.pop() <= time.time()
+def test_repeated_rotation_spares_a_key_that_was_created_since(cluster):
+    earlier_key, rotated_hash = create_key(cluster, "repeated"), hash_secret("rotated")
+    rotation = "key", "rotate", "repeated", "--key-hash", rotated_hash, "--issued-at", 2000
+    administer_cluster(cluster, *rotation, "--metro", "east")
+    later_key = create_key(cluster, "repeated")
+    administer_cluster(cluster, *rotation, "--metro", "west")
+    statuses = [list_key_statuses(cluster, each) for each in (earlier_key, "rotated", later_key)]
+    assert statuses == [{401}, {200}, {200}]
+
+
+def test_deleted_tenant_loses_its_keys_and_its_name(cluster):
+    api_key = create_key(cluster, "departed")
+    for _ in range(2):
+        administer_cluster(cluster, "tenant", "delete", "departed")
+    assert list_key_statuses(cluster, api_key) == {401}
+    assert "departed" not in administer_cluster(cluster, "tenant", "list").stdout
+    result = administer_cluster(cluster, "tenant", "create", "departed", exit_code=1)
+    assert "never reused" in result.stderr
+
+
+def test_admin_port_takes_many_changes_at_once_and_the_list_pages_through_them(cluster):
+    names = [f"paged-{index:04}" for index in range(1500)]
+    url, token = cluster.description.routers[0].admin_url, cluster.description.admin_token
+    for part in (names[:1000], names[1000:]):
+        body = [{"type": "CreateTenant", "name": name} for name in part]
+        assert call_url(f"{url}/registry", token, body)[0] == 200
+    assert len(json.loads(call_url(f"{url}/registry", token)[1])["tenants"]) == 1000
+    options = "--after", names[99], "--limit", 1200
+    rows = administer_cluster(cluster, "tenant", "list", *options).stdout.splitlines()
+    assert [row.split()[0] for row in rows[1:]] == names[100:1300]
+
+
+def test_forwarding_commands_through_different_metros_both_take_effect(cluster):
+    administer_cluster(cluster, "forwarding", "set", "east=1", "west=1")
+    for tenant, metro in (("first", "east"), ("second", "west")):
+        options = "--tenant", f"{tenant}=east", "--metro", metro
+        administer_cluster(cluster, "forwarding", "set", *options)
+    output = administer_cluster(cluster, "forwarding", "show", "--metro", "west").stdout
+    assert {"first", "second"} <= set(output.split())

@@ -8,7 +8,7 @@ from aiohttp.test_utils import make_mocked_request
 
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.pki.credentials import hash_secret
-from hearthline.registry.changes import ApiKey, Registry
+from hearthline.registry.state import ApiKey, Registry
 from hearthline.router.admin.access import create_access_middleware
 from hearthline.router.admission.tenants import Tenants
 
@@ -23,8 +23,8 @@ async def test_admin_port_refuses_an_empty_token():
 
 
 def test_api_refuses_an_empty_key():
-    tenants = Tenants(lambda: True, lambda: True)
-    tenants.apply_registry(Registry(api_keys={hash_secret(""): ApiKey("acme")}))
+    (registry := Registry()).add_key(hash_secret(""), ApiKey("acme"))
+    tenants = Tenants(mock.Mock(current=registry), lambda: True)
     with pytest.raises(RequestError) as refusal:
         tenants.authenticate("")
     assert refusal.value.failure.status == 401

@@ -1,4 +1,4 @@
-"""A metro's catalogue applies to the requests that an entry without one forwards."""
+"""A metro's catalogue applies to the requests that an entry with an older one forwards."""
 
 import asyncio
 
@@ -18,7 +18,13 @@ from tests.support.simulation.forwarding import (
 @pytest.mark.parametrize("has_lookup_budget", [False, True])
 @pytest.mark.parametrize(
     ("model", "expected_status"),
-    [(Model(is_removed=True), 404), (Model(capabilities=()), 400), (Model(context_tokens=8), 400)],
+    [
+        (Model(is_removed=True), 404),
+        (Model(capabilities=(), allowed_fields=("fake_*",)), 400),
+        (Model(context_tokens=8, allowed_fields=("fake_*",)), 400),
+        (Model(allowed_fields=("other_*",)), 400),
+        (Model(allowed_fields=("fake_*",)), 200),
+    ],
 )
 def test_owner_refuses_a_new_request_and_attaches_a_repeat(
     monkeypatch, model, expected_status, has_lookup_budget
@@ -28,7 +34,7 @@ def test_owner_refuses_a_new_request_and_attaches_a_repeat(
     monkeypatch.setattr(LookupBudget, "take_budget", lambda _: has_lookup_budget)
     cluster, requests = create_fleet(), create_requests(2, output_tokens=2)
 
-    async def change_files():
+    async def change_catalogues():
         await cluster.wait_until_ready()
         (first,) = await submit_keyed(cluster, requests[:1])
         entry_catalogue = cluster.routers[ENTRY_ROUTER].router.catalogue
@@ -39,6 +45,6 @@ def test_owner_refuses_a_new_request_and_attaches_a_repeat(
         assert list(entry_catalogue.list_remote_models()) == [name] * (not model.is_removed)
         return first, *await submit_keyed(cluster, requests)
 
-    first, repeat, new = cluster.scheduler.run(change_files())
+    first, repeat, new = cluster.scheduler.run(change_catalogues())
     assert repeat.request_id == first.request_id is not None
     assert new.calls[0].http_status == expected_status

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import re
 from collections import Counter
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -219,7 +220,8 @@ def test_earlier_owner_is_fenced():
 
 def test_audit_finds_a_key_that_ran_twice_without_the_fence(monkeypatch):
     monkeypatch.setattr(
-        "hearthline.registry.client.RegistryClient.get_condition", lambda *_: (b"none", 0)
+        "hearthline.router.metros.table.TableReplica.commit_table",
+        AsyncMock(return_value=(b"none", 0)),
     )
     assert any("key_used_twice" in str(race_two_owners(delay_s)) for delay_s in RACE_DELAYS_S)
 

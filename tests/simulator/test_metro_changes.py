@@ -3,7 +3,7 @@
 import asyncio
 import inspect
 from types import SimpleNamespace
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock
 
 import click
 import pytest
@@ -11,9 +11,7 @@ import pytest
 from hearthline.cli import forwarding
 from hearthline.cli._admin import AdminError
 from hearthline.journal.requests import RequestJournal
-from hearthline.registry.changes import Registry
 from hearthline.registry.routing import ForwardingTable, Route, Routing
-from hearthline.router.metros.table import TableReplica
 from hearthline.testbed.scenario import Journal, Metro
 from tests.support.journal_simulation import restore_database
 from tests.support.simulation.forwarding import (
@@ -111,20 +109,6 @@ def test_metro_settles_soon_after_its_last_key_has_expired():
         assert replica.is_unused("west")
 
     cluster.scheduler.run(run_script())
-
-
-@pytest.mark.parametrize("has_fleet_table", [False, True])
-def test_seed_waits_for_the_table_of_the_other_metros(has_fleet_table):
-    registry = Mock(current=Registry())
-    seed_weights = {"east": 1.0, "north": 0.0, "south": 0.0}
-    replica = TableReplica("north", registry, Mock(), Mock(), 3600, seed_weights)
-    (apply_registry,) = registry.add_listener.call_args.args
-    apply_registry(set())
-    if has_fleet_table:
-        registry.current.merge_forwarding_table(ForwardingTable.from_seed({"east": 1.0}))
-        apply_registry({"forwarding"})
-    replica.enable_seed()
-    assert replica.table.list_metros() == (["east"] if has_fleet_table else list(seed_weights))
 
 
 @pytest.mark.parametrize("is_pruned", [False, True])

@@ -1,21 +1,34 @@
 """Routers whose registry is new, restored or behind that of another metro."""
 
 import asyncio
+import contextlib
+import random
 
 import pytest
 from msgspec.structs import replace
 
+from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.pki.credentials import hash_secret
-from hearthline.registry.changes import AddKey, RevokeHome, RevokeKey
-from hearthline.router.config import TenantConfig
+from hearthline.registry.changes import AddKey, CreateTenant, RevokeHome, RevokeKey, SetRouting
+from hearthline.registry.entries import encode_entry
+from hearthline.registry.imports import ImportEntries
+from hearthline.registry.routing import Routing
+from hearthline.registry.segments import get_entry_path
+from hearthline.registry.state import ApiKey
 from hearthline.router.submitter import Submitter
+from hearthline.store import keys
+from hearthline.store.interface import StoreUnavailableError
 from hearthline.testbed.scenario import Metro
-from tests.support.journal_simulation import call_router, replace_machine, run_script
+from hearthline.testbed.simulator.network import cut_routes
+from hearthline.testbed.simulator.scheduler import ProcessState
+from tests.support.journal_simulation import call_router, run_script
+from tests.support.registry import create_signer_list, create_trust_list
 from tests.support.simulation.forwarding import (
     ENTRY_ROUTER,
     create_fleet,
     create_requests,
+    submit_keyed,
     submit_once,
 )
 from tests.support.simulation.restores import (
@@ -25,17 +38,26 @@ from tests.support.simulation.restores import (
     replace_entries,
     sample_values,
 )
-from tests.support.simulator import METRO, create_cluster
+from tests.support.simulator import METRO, create_cluster, submit_request
 
 
-def stop_replication(cluster):
-    for simulated in cluster.routers.values():
-        del simulated.router.peers.handlers["pull_registry"]
+def set_store_state(cluster, state):
+    cluster.object_service.state = state
 
 
-@pytest.mark.parametrize("can_write_back", [True, False])
-def test_restarted_router_never_accepts_a_key_that_was_revoked_after_the_backup(can_write_back):
-    """Its revocation log is lost, so only the other routers have the revocation."""
+def cut_off_store(cluster, *router_ids):
+    async def fail_call(operation, path, apply):
+        raise ObjectStoreUnavailableError("this router cannot reach the store")
+
+    for router_id in router_ids:
+        cluster.routers[router_id].router.objects._objects._run_call = fail_call
+
+
+@pytest.mark.parametrize("are_others_partitioned", [False, True])
+@pytest.mark.parametrize("outage_s", [0, 8])
+def test_new_machine_never_accepts_a_key_that_was_revoked_after_the_backup(
+    outage_s, are_others_partitioned
+):
     cluster = create_cluster()
     restarted_id, *running_ids = cluster.routers
     database = cluster.journals[METRO].database
@@ -44,13 +66,189 @@ def test_restarted_router_never_accepts_a_key_that_was_revoked_after_the_backup(
         await commit_change(cluster, restarted_id, AddKey("tenant", KEY_HASH))
         backup = list(database.entries.values())
         await commit_change(cluster, restarted_id, RevokeKey(KEY_HASH))
-        await asyncio.sleep(1)
-        for router_id in () if can_write_back else running_ids:
-            cluster.routers[router_id].router.registry._list_unwritten = list
+        for router_id in running_ids:
+            cluster.hosts[router_id].is_partitioned = are_others_partitioned
+        set_store_state(cluster, ProcessState.DEAD)
         replace_entries(database, backup)
-        replace_machine(cluster.routers[restarted_id])
-        assert await sample_values(lambda: check_key(cluster, restarted_id), 6) == {503, 401}
+        await cluster.restart("router", restarted_id, "intact")
+        statuses = await sample_values(lambda: check_key(cluster, restarted_id), outage_s)
+        set_store_state(cluster, ProcessState.RUNNING)
+        statuses |= await sample_values(lambda: check_key(cluster, restarted_id), 6)
+        assert statuses == {503, 401}
         assert cluster.routers[restarted_id].router.service.is_ready
+
+    run_script(cluster, run_steps)
+
+
+@pytest.mark.parametrize("has_snapshot", [False, True])
+@pytest.mark.parametrize("state", [ProcessState.DEAD, ProcessState.PAUSED])
+def test_routers_that_restart_during_a_store_outage_serve_from_the_cache(
+    monkeypatch, state, has_snapshot
+):
+    if has_snapshot:
+        monkeypatch.setattr("hearthline.registry.cache.MIN_TAIL_BYTES", 0)
+    cluster = create_cluster()
+    router_id = next(iter(cluster.routers))
+
+    async def run_steps():
+        await commit_change(cluster, router_id, *(AddKey("tenant", hash_secret(k)) for k in "ab"))
+        await asyncio.sleep(2)
+        await commit_change(cluster, router_id, RevokeKey(hash_secret("b")))
+        set_store_state(cluster, state)
+        for each in cluster.routers:
+            await cluster.restart("router", each, "intact")
+        await asyncio.sleep(3)
+        stored_keys = cluster.journals[METRO].database.entries
+        assert any(key.startswith(keys.REGISTRY_SNAPSHOT) for key in stored_keys) == has_snapshot
+        for each, simulated in cluster.routers.items():
+            assert [check_key(cluster, each, key) for key in "abc"] == [200, 401, 503]
+            assert simulated.router.catalogue.describe_unknown_model("new").status == 503
+            assert (await submit_request(cluster, each)).calls[0].result == "completed"
+        set_store_state(cluster, ProcessState.RUNNING)
+        await asyncio.sleep(8)
+        assert check_key(cluster, router_id, "c") == 401
+        assert (
+            cluster.routers[router_id].router.catalogue.describe_unknown_model("new").status == 404
+        )
+
+    run_script(cluster, run_steps)
+
+
+def test_running_routers_serve_through_a_restore_during_a_store_outage():
+    cluster = create_cluster()
+    router_id, database = next(iter(cluster.routers)), cluster.journals[METRO].database
+
+    async def run_steps():
+        backup = list(database.entries.values())
+        await commit_change(cluster, router_id, AddKey("tenant", KEY_HASH))
+        set_store_state(cluster, ProcessState.PAUSED)
+        replace_entries(database, backup)
+        await asyncio.sleep(4)
+        assert check_key(cluster, router_id) == 200
+        assert cluster.routers[router_id].router.service.is_ready
+
+    run_script(cluster, run_steps)
+
+
+def test_confirmed_change_applies_on_a_router_that_cannot_reach_the_store():
+    cluster = create_cluster()
+    router_id, *other_ids = cluster.routers
+
+    async def run_steps():
+        cut_off_store(cluster, *other_ids)
+        for change, status in ((AddKey("tenant", KEY_HASH), 200), (RevokeKey(KEY_HASH), 401)):
+            await commit_change(cluster, router_id, change)
+            assert {check_key(cluster, each) for each in other_ids} == {status}
+
+    run_script(cluster, run_steps)
+
+
+def test_metro_that_copies_a_long_log_never_refuses_a_valid_key_with_401():
+    cluster, router_id = create_fleet(), "west-router-0"
+
+    async def run_steps():
+        await cluster.kill("router", router_id)
+        for index in range(120):
+            await commit_change(cluster, "east-router-0", AddKey("tenant", hash_secret(str(index))))
+        cluster.object_service.delay_range_s = (0.5, 0.9)
+        await cluster.restart("router", router_id, "intact")
+        assert await sample_values(lambda: check_key(cluster, router_id, "119"), 15) == {503, 200}
+
+    run_script(cluster, run_steps)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_confirmed_changes_outlast_faults_of_the_store_and_restores(monkeypatch, seed):
+    monkeypatch.setattr("hearthline.registry.cache.MIN_TAIL_BYTES", 2000)
+    metros = tuple(Metro(name, nodes=1, routers=2) for name in "ab")
+    cluster, rng, statuses = create_cluster(metros=metros, seed=seed), random.Random(seed), {}
+
+    async def confirm_change(change):
+        """Act as a command, which repeats its call until each metro has confirmed."""
+        for metro in cluster.plan.metros.values():
+            while True:
+                router_id = rng.choice(metro.router_ids)
+                with contextlib.suppress(
+                    ObjectStoreUnavailableError, StoreUnavailableError, TimeoutError
+                ):
+                    async with asyncio.timeout(5):
+                        await commit_change(cluster, router_id, change)
+                    break
+                await asyncio.sleep(0.2)
+
+    async def change_keys(prefix):
+        for api_key in (f"{prefix}{index}" for index in range(6)):
+            await confirm_change(AddKey("tenant", hash_secret(api_key)))
+            statuses[api_key] = 200
+            await asyncio.sleep(rng.uniform(0, 2))
+            if rng.random() < 0.6:
+                del statuses[api_key]
+                await confirm_change(RevokeKey(hash_secret(api_key)))
+                statuses[api_key] = 401
+
+    async def inject_faults():
+        backups = {
+            name: list(each.database.entries.values()) for name, each in cluster.journals.items()
+        }
+        while True:
+            await asyncio.sleep(rng.uniform(2, 6))
+            if (fault := rng.choice(("restore", "restart", "outage"))) == "restore":
+                metro = rng.choice([*backups])
+                replace_entries(cluster.journals[metro].database, backups[metro])
+            if fault != "outage":
+                await cluster.restart("router", rng.choice([*cluster.routers]), "intact")
+            set_store_state(
+                cluster, ProcessState.DEAD if rng.random() < 0.3 else ProcessState.RUNNING
+            )
+
+    def list_wrong_answers():
+        return tuple(
+            (router_id, api_key)
+            for router_id, simulated in cluster.routers.items()
+            for api_key, status in statuses.items()
+            if simulated.router.membership.is_registry_current
+            and check_key(cluster, router_id, api_key) not in (status, 503)
+        )
+
+    async def run_steps():
+        cluster.object_service.fault_probability = 0.05
+        faults, changes = (
+            asyncio.create_task(inject_faults()),
+            asyncio.gather(*map(change_keys, "xy")),
+        )
+        while not changes.done():
+            assert list_wrong_answers() == ()
+            await asyncio.sleep(0.05)
+        faults.cancel()
+        await changes
+        set_store_state(cluster, ProcessState.RUNNING)
+        cluster.object_service.fault_probability = 0
+        await asyncio.sleep(25)
+        for router_id in cluster.routers:
+            assert {key: check_key(cluster, router_id, key) for key in statuses} == statuses
+        assert len({each.router.registry.log.position for each in cluster.routers.values()}) == 1
+
+    run_script(cluster, run_steps)
+
+
+def test_key_that_a_router_adds_without_an_operator_is_refused_in_every_metro():
+    cluster, stolen_id = create_fleet(), "west-router-0"
+    for simulated in cluster.routers.values():
+        simulated.credentials.signer_list = create_signer_list()
+
+    async def add_key(router):
+        log, key = router.registry.log, router.registry.credentials.key
+        addition = [CreateTenant("tenant"), AddKey("tenant", KEY_HASH)]
+        for changes in (addition, [ImportEntries(api_keys={KEY_HASH: ApiKey("tenant")})]):
+            data = encode_entry(changes, log.position, key, b"", 0.0)
+            assert await router.objects.create_object(get_entry_path(log.position.number), data)
+            await log.refresh()
+
+    async def run_steps():
+        await asyncio.sleep(5)
+        await call_router(cluster, stolen_id, add_key)
+        await asyncio.sleep(30)
+        assert {check_key(cluster, router_id) for router_id in cluster.routers} == {401}
 
     run_script(cluster, run_steps)
 
@@ -68,22 +266,19 @@ def test_router_that_restarts_on_an_intact_journal_does_not_wait():
     run_script(cluster, run_steps)
 
 
-@pytest.mark.parametrize("partition_s", [0, 8])
-def test_entry_with_a_new_journal_never_refuses_a_valid_key_permanently(partition_s):
+@pytest.mark.parametrize("outage_s", [0, 8])
+def test_entry_with_a_new_journal_never_refuses_a_valid_key_permanently(outage_s):
     cluster = create_fleet()
 
     async def run_steps():
         await commit_change(cluster, "east-router-0", AddKey("tenant", KEY_HASH))
         await asyncio.sleep(6)
-        others = [cluster.hosts[name] for name in cluster.routers if name != ENTRY_ROUTER]
         await cluster.kill("router", ENTRY_ROUTER)
         replace_entries(cluster.journals["entry"].database, [])
-        for host in others:
-            host.is_partitioned = bool(partition_s)
+        set_store_state(cluster, ProcessState.DEAD)
         await cluster.restart("router", ENTRY_ROUTER, "intact")
-        statuses = await sample_values(lambda: check_key(cluster, ENTRY_ROUTER), partition_s)
-        for host in others:
-            host.is_partitioned = False
+        statuses = await sample_values(lambda: check_key(cluster, ENTRY_ROUTER), outage_s)
+        set_store_state(cluster, ProcessState.RUNNING)
         statuses |= await sample_values(lambda: check_key(cluster, ENTRY_ROUTER), 8)
         assert statuses == {503, 200}
         assert check_key(cluster, ENTRY_ROUTER, "unknown") == 401
@@ -136,7 +331,7 @@ def test_owner_that_missed_a_new_key_lets_the_next_metro_serve(monkeypatch):
     )
 
     async def run_steps():
-        stop_replication(cluster)
+        cut_off_store(cluster, "east-router-0", "east-router-1")
         for router_id in (ENTRY_ROUTER, "west-router-0"):
             await commit_change(cluster, router_id, AddKey("tenant", KEY_HASH))
         for request in create_requests(8, output_tokens=2):
@@ -150,11 +345,11 @@ def test_metro_that_holds_a_request_checks_the_key_of_a_call_by_id(method):
     cluster = create_fleet()
 
     async def run_steps():
-        stop_replication(cluster)
         owner_ids = ("east-router-0", "west-router-0")
         for router_id in (ENTRY_ROUTER, *owner_ids):
             await commit_change(cluster, router_id, AddKey("tenant", KEY_HASH))
         record = await submit_once(cluster, create_requests(1, output_tokens=2)[0])
+        cut_off_store(cluster, ENTRY_ROUTER)
         for router_id in owner_ids:
             await commit_change(cluster, router_id, RevokeKey(KEY_HASH))
         await asyncio.sleep(1)
@@ -169,24 +364,6 @@ def test_metro_that_holds_a_request_checks_the_key_of_a_call_by_id(method):
         assert await call_router(cluster, ENTRY_ROUTER, get_error_code) == "invalid_api_key"
 
     run_script(cluster, run_steps)
-
-
-def test_key_stays_revoked_after_a_restore_while_the_router_that_knows_is_partitioned():
-    cluster = create_cluster(metros=(Metro(METRO, nodes=4, routers=2),))
-    (restarted_id, running_id), database = cluster.routers, cluster.journals[METRO].database
-
-    async def restore_and_sample():
-        await cluster.wait_until_ready()
-        await commit_change(cluster, restarted_id, AddKey("tenant", KEY_HASH))
-        backup = list(database.entries.values())
-        await commit_change(cluster, restarted_id, RevokeKey(KEY_HASH))
-        await asyncio.sleep(1)
-        cluster.hosts[running_id].is_partitioned = True
-        replace_entries(database, backup)
-        await cluster.restart("router", restarted_id, "intact")
-        return await sample_values(lambda: check_key(cluster, restarted_id), 10)
-
-    assert 200 not in cluster.scheduler.run(restore_and_sample())
 
 
 @pytest.mark.parametrize("is_backup_empty", [False, True])
@@ -205,57 +382,57 @@ def test_revocations_outlast_a_restore_and_a_restart_of_every_router(is_backup_e
             await cluster.kill("router", router_id)
         replace_entries(database, backup)
         await cluster.restart("router", second_id, "intact")
-        replace_machine(cluster.routers[last_id])
+        await cluster.restart("router", last_id, "intact")
         assert await sample_values(lambda: check_key(cluster, last_id), 6) == {503, 401}
         registry = cluster.routers[last_id].router.registry.current
-        assert registry.api_keys[KEY_HASH].is_revoked
-        assert registry.revoked_homes == {home_id}
+        assert ([*registry.revoked_keys], [*registry.revoked_homes]) == ([KEY_HASH], [home_id])
 
     run_script(cluster, run_steps)
 
 
-def test_entry_that_has_only_revoked_keys_waits_for_another_metro():
-    cluster, revoked_hash = create_fleet(), hash_secret("revoked")
+def test_weights_in_the_file_of_a_new_isolated_metro_do_not_replace_the_fleets():
+    cluster = create_cluster(metros=tuple(Metro(n, nodes=2, routers=1) for n in ("east", "north")))
+    (east, north), routing = cluster.routers.values(), Routing(1, {"east": 1.0})
+    north.kill()
+    north._config = replace(north._config, forwarding_weights={"east": 1, "north": 0, "south": 0})
 
     async def run_steps():
-        await commit_change(cluster, "east-router-0", AddKey("tenant", KEY_HASH))
-        for change in (AddKey("tenant", revoked_hash), RevokeKey(revoked_hash)):
-            await commit_change(cluster, ENTRY_ROUTER, change)
-        await asyncio.sleep(6)
-        await cluster.kill("router", ENTRY_ROUTER)
-        replace_entries(cluster.journals["entry"].database, [])
-        for router_id in cluster.routers:
-            cluster.hosts[router_id].is_partitioned = router_id != ENTRY_ROUTER
-        await cluster.restart("router", ENTRY_ROUTER, "intact")
-        assert await sample_values(lambda: check_key(cluster, ENTRY_ROUTER), 15) == {503}
+        await commit_change(cluster, east.host.name, SetRouting(routing))
+        with cut_routes(north.host, [east.host]):
+            north.start()
+            await asyncio.sleep(30)
+        await asyncio.sleep(60)
+        assert [each.router.registry.current.routing for each in (east, north)] == [routing] * 2
+        records = await submit_keyed(cluster, create_requests(2, output_tokens=2), east.host.name)
+        assert {record.calls[0].error_code for record in records} == {None}
 
     run_script(cluster, run_steps)
 
 
-@pytest.mark.parametrize("is_seeded_first", [True, False])
-def test_rotation_in_another_metro_revokes_only_an_earlier_configured_key(is_seeded_first):
-    cluster = create_cluster(metros=(Metro(METRO, nodes=2, routers=2), Metro("west", nodes=2)))
-    seeded_id, rotating_id = f"{METRO}-router-1", "west-router-0"
+def test_snapshot_that_a_stolen_router_forged_ends_with_its_revocation():
+    cluster = create_cluster()
+    stolen_id, *other_ids = cluster.routers
 
-    async def add_seed():
-        registry = cluster.routers[seeded_id].router.registry
-        registry.add_seeds([TenantConfig("tenant", (KEY_HASH,))])
+    async def forge_snapshot(router):
+        router.registry.current.add_key(KEY_HASH, ApiKey("tenant"))
+        await router.registry._cache.write_snapshot(router.registry._compute_trust_hash())
 
-    async def rotate_key():
-        change = AddKey("tenant", hash_secret("new"), True, cluster.runtime.get_wall_time())
-        await commit_change(cluster, rotating_id, change, cluster.runtime.get_wall_time())
-
-    async def run_steps():
-        stop_replication(cluster)
-        for step in (add_seed, rotate_key) if is_seeded_first else (rotate_key, add_seed):
-            await step()
-            await asyncio.sleep(5)
-        assert KEY_HASH not in cluster.routers[rotating_id].router.registry.current.api_keys
-        for router_id in cluster.routers:
+    async def restart_others():
+        for router_id in other_ids:
             await cluster.restart("router", router_id, "intact")
-        await asyncio.sleep(15)
-        for router_id in cluster.routers:
-            assert check_key(cluster, router_id) == (401 if is_seeded_first else 200)
-            assert check_key(cluster, router_id, "new") == 200
+        await asyncio.sleep(3)
+        return {check_key(cluster, router_id) for router_id in other_ids}
+
+    async def run_steps():
+        await call_router(cluster, stolen_id, forge_snapshot)
+        await cluster.kill("router", stolen_id)
+        assert await restart_others() == {200}
+        content = create_trust_list(cluster.routers[stolen_id].credentials)
+        for router_id in other_ids:
+            cluster.routers[router_id].credentials.list_trust_lists = lambda: [content]
+        await asyncio.sleep(8)
+        assert {check_key(cluster, router_id) for router_id in other_ids} == {401}
+        set_store_state(cluster, ProcessState.DEAD)
+        assert await restart_others() == {503}
 
     run_script(cluster, run_steps)

@@ -3,7 +3,6 @@
 import asyncio
 
 from hearthline.protocol.errors import RequestError
-from hearthline.registry.revocation_log import RevocationLog
 from hearthline.store.interface import Transaction
 from tests.support.simulator import METRO, create_cluster, submit_request
 
@@ -51,7 +50,6 @@ async def fetch_result(cluster, router_id, request_id, api_key=None):
 def replace_machine(simulated):
     """Restart a router with an empty `witness_directory`."""
     simulated.kill()
-    simulated.revocation_log = RevocationLog()
     simulated.start()
 
 

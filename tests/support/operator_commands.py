@@ -11,16 +11,17 @@ from tests.support.operations import administer_cluster, invoke_command
 
 
 def create_authority_with_backup(tmp_path):
-    authority = Authority.create(tmp_path / "authority")
+    invoke_command("credentials", "create-authority", tmp_path / "authority")
+    authority = Authority.load(tmp_path / "authority")
     for name in ("j1", "j2", "r1"):
         authority.issue_credentials(tmp_path / name, Identity(Role.ROUTER, name, "denver"))
     authority.issue_credentials(tmp_path / "home", Identity(Role.NODE, "home", "denver"))
     return authority.directory, shutil.copytree(authority.directory, tmp_path / "backup")
 
 
-def revoke_router(name, directory, **options):
+def revoke_router(name, directory, *flags, **options):
     arguments = "revoke", name, "--metro", "denver", "--authority-directory", directory
-    return invoke_command("credentials", *arguments, **options)
+    return invoke_command("credentials", *arguments, *flags, **options)
 
 
 EXAMPLE_PATH = Path(__file__).parents[2] / "deploy/fleet.toml"

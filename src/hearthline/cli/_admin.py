@@ -21,7 +21,8 @@ from hearthline.config import ConfigError, load_config
 from hearthline.deployment.admin_config import AdminConfig
 from hearthline.protocol.pki.credentials import read_admin_token
 from hearthline.protocol.pki.trust import TrustStore, create_https_context
-from hearthline.registry.changes import Change, split_change
+from hearthline.registry.credentials import derive_access_token, read_signer_list
+from hearthline.registry.entries import SigningKey, derive_signing_key
 
 _CALL_TIMEOUT_S = 5.0
 _MAX_THREAD_COUNT = 32
@@ -50,8 +51,16 @@ class UnavailableError(AdminError):
     """A router or its journal did not answer, so a change may or may not have been applied."""
 
 
+class AccessError(AdminError):
+    """The router does not accept the token, or is in another metro."""
+
+
 class ConflictError(AdminError):
-    """The call does not apply to the journal's present state."""
+    """The call does not apply to the present state of the journal or the registry."""
+
+
+class EntryConflictError(AdminError):
+    """Another entry has taken this one's number in the registry log, so this one never applies."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -62,6 +71,8 @@ class MetroClient:
     ssl_context: ssl.SSLContext | None = None
     """None trusts the system's authorities."""
     config: AdminConfig | None = None
+    signing_key: SigningKey | None = None
+    """With it, the command signs its changes, and `token` is a stand-in that cannot."""
 
     def call_any_router(self, path: str, reply_type: type[_T], body: object = None) -> _T:
         """Try the routers in turn. Every route is idempotent, so a repeat is safe."""
@@ -74,8 +85,9 @@ class MetroClient:
         raise UnavailableError("; ".join(causes))
 
     def call_router(self, url: str, path: str, reply_type: type[_T], body: object = None) -> _T:
-        """POST `body` as JSON, or GET if it is None."""
-        request = urllib.request.Request(url + path, msgspec.json.encode(body) if body else None)
+        """POST `body`, as JSON unless it is bytes, or GET if it is None."""
+        content = body if isinstance(body, bytes | None) else msgspec.json.encode(body)
+        request = urllib.request.Request(url + path, content)
         request.add_unredirected_header("Authorization", f"Bearer {self.token}")
         request.add_header("Hearthline-Metro", self.name)
         # The token must not pass through a proxy that the environment names.
@@ -90,23 +102,32 @@ class MetroClient:
                 cause = error.read(1000).decode(errors="replace")
             if error.code >= 500:
                 raise UnavailableError(f"{url}: {cause}") from error
-            raise (ConflictError if error.code == 409 else AdminError)(cause) from error
+            error_types = {
+                401: AccessError,
+                409: ConflictError,
+                412: EntryConflictError,
+                421: AccessError,
+            }
+            raise error_types.get(error.code, AdminError)(cause) from error
         except (OSError, http.client.HTTPException, msgspec.DecodeError) as error:
             raise UnavailableError(f"{url}: {error}") from error
+
+
+admin_config_option = click.option(
+    "--admin-config",
+    "config_path",
+    type=Path,
+    envvar="HEARTHLINE_ADMIN_CONFIG",
+    show_envvar=True,
+    help="A deployment's admin URLs and token.",
+)
 
 
 def metro_options(command: Callable[..., None]) -> Callable[..., None]:
     """Add the parameter `metros`, a list of `MetroClient`."""
 
     @state_directory_option
-    @click.option(
-        "--admin-config",
-        "config_path",
-        type=Path,
-        envvar="HEARTHLINE_ADMIN_CONFIG",
-        show_envvar=True,
-        help="A deployment's admin URLs and token, instead of --state-dir.",
-    )
+    @admin_config_option
     @click.option("--metro", "names", multiple=True, help="Repeatable.  [default: every metro]")
     @functools.wraps(command)
     def run_command(
@@ -117,7 +138,7 @@ def metro_options(command: Callable[..., None]) -> Callable[..., None]:
             if get_source("config_path") is ParameterSource.COMMANDLINE:
                 raise click.UsageError("Pass either --state-dir or --admin-config, not both.")
             config_path = None
-        metros = _load_deployment(config_path) if config_path else _load_cluster(state_directory)
+        metros = load_deployment(config_path) if config_path else _load_cluster(state_directory)
         click.get_current_context().meta[__name__] = metros
         command([find_metro(metros, name) for name in dict.fromkeys(names)] or metros, **options)
 
@@ -139,7 +160,7 @@ def find_metro(metros: Sequence[MetroClient], name: str) -> MetroClient:
     raise ConfigError(f"the metro is {name}, expected one of {[metro.name for metro in metros]}")
 
 
-def _load_deployment(config_path: Path) -> list[MetroClient]:
+def load_deployment(config_path: Path) -> list[MetroClient]:
     config = load_config(config_path, AdminConfig)
     try:
         token = read_admin_token(config.token_path)
@@ -148,10 +169,15 @@ def _load_deployment(config_path: Path) -> list[MetroClient]:
     try:
         trust = TrustStore(config.trust_directory) if config.trust_directory else None
         context = create_https_context(trust.authority_pem, trust.is_revoked) if trust else None
+        signer_list = read_signer_list(config.trust_directory) if config.trust_directory else None
     except (OSError, ValueError) as error:
         raise ConfigError(f"{config_path}: `trust_directory`: {error}") from error
+    key = derive_signing_key(token)
+    if not (signer_list and signer_list.find_signer(key.signer)):
+        return [MetroClient(m.name, m.admin_urls, token, context, config) for m in config.metros]
     return [
-        MetroClient(each.name, each.admin_urls, token, context, config) for each in config.metros
+        MetroClient(m.name, m.admin_urls, derive_access_token(token, m.name), context, config, key)
+        for m in config.metros
     ]
 
 
@@ -181,27 +207,6 @@ def fetch_from_metros(
     print_replies({m.name: reply for m, reply in results if not isinstance(reply, AdminError)})
     if causes := [f"{m.name}: {e.message}" for m, e in results if isinstance(e, AdminError)]:
         raise AdminError("\n".join(causes))
-
-
-def apply_change(
-    metros: Sequence[MetroClient], change: Change, retry_hint: str = "Repeat the command"
-) -> None:
-    body, query = split_change(change)
-    post_to_metros(metros, f"/registry?{urllib.parse.urlencode(query)}", body, retry_hint)
-
-
-def post_to_metros(
-    metros: Sequence[MetroClient], path: str, body: object, retry_hint: str = "Repeat the command"
-) -> None:
-    """Send `body` to every metro, report each result, and fail unless all succeeded."""
-    results = call_concurrently(lambda metro: metro.call_any_router(path, type(None), body), metros)
-    for metro, error in results:
-        kind = "not confirmed" if isinstance(error, UnavailableError) else "refused"
-        click.echo(f"{metro.name}: {f'{kind}: {error.message}' if error else 'applied'}", err=True)
-    if failed_names := [metro.name for metro, error in results if error]:
-        is_transient = any(isinstance(error, UnavailableError) for _, error in results)
-        advice = f" {retry_hint}; that is safe." if is_transient else ""
-        raise AdminError(f"the change failed in {', '.join(failed_names)}.{advice}")
 
 
 def print_table(rows: Sequence[Sequence[object]]) -> None:

@@ -22,6 +22,12 @@ _fleet_argument = click.argument("fleet_path", metavar="FLEET_FILE", type=Path)
 root_option = click.option(
     "--root", type=Path, default=Path("/"), help="Install into a disk image, and start nothing."
 )
+allow_import_option = click.option(
+    "--allow-import",
+    "allows_import",
+    is_flag=True,
+    help="Let each metro import entries once more, from its routers' files or an older journal.",
+)
 
 
 @click.group()
@@ -45,14 +51,15 @@ def command() -> None:
     metavar="METRO",
     help="No home of METRO needs the link or enrolment addresses that were removed. Repeatable.",
 )
+@allow_import_option
 def generate_files(
-    fleet_path: Path, revoked_ids: Sequence[str], updated_metros: Sequence[str]
+    fleet_path: Path, revoked_ids: Sequence[str], updated_metros: Sequence[str], allows_import: bool
 ) -> None:
     """Write all configuration, credentials and units. What is still correct is kept."""
     fleet = load_config(fleet_path, FleetFile)
     with convert_errors(f"cannot generate the files of {fleet_path}"):
         generator = Generator(fleet, fleet_path.parent)
-        changes = generator.generate_files(revoked_ids, updated_metros)
+        changes = generator.generate_files(revoked_ids, updated_metros, allows_import=allows_import)
     router_count = sum(len(site.routers) for site in fleet.sites)
     click.echo(
         f"Changed {len(changes.paths)} files in {generator.output_directory}, "

@@ -1,16 +1,17 @@
 """`hearthline forwarding`."""
 
+import contextlib
 import functools
 from collections.abc import Sequence
-from urllib.parse import urlencode
 
 import click
 import msgspec
 
 from hearthline.cli import _admin
-from hearthline.cli._admin import AdminError, ConflictError, MetroClient, UnavailableError
+from hearthline.cli._admin import AdminError, ConflictError, MetroClient
+from hearthline.cli._registry import FleetClient
 from hearthline.config import ConfigError
-from hearthline.registry.changes import MergeForwardingTable, split_change
+from hearthline.registry.changes import SetRouting
 from hearthline.registry.routing import MAX_ROUTING_COUNT, ForwardingTable, Routing
 from hearthline.router.admin.schema import ForwardingState
 
@@ -50,24 +51,11 @@ def set_routing(
     build_table = functools.partial(
         _build_table, metros, changed_weights, _parse_pairs(tenant_metros), lost_metros
     )
+    fleet = FleetClient(metros)
     for _ in range(_MAX_CONFLICT_COUNT):
-        states = _read_states(metros)
-        table = build_table(states)
-        # The first metro that answers puts concurrent commands in order.
-        first_metro = _admin.find_metro(metros, min(states))
-        body, query = split_change(MergeForwardingTable(table, is_exclusive=True))
-        try:
-            first_metro.call_any_router(f"/registry?{urlencode(query)}", type(None), body)
-        except ConflictError:
-            continue
-        except UnavailableError:
-            pass  # The next step reports it, and reaches the other metros.
-        _admin.apply_change(metros, MergeForwardingTable(table))
-        # A command that another metro has ordered may have won with the same version.
-        latest = table.merge(_merge_states(_read_states(metros))[0])
-        prefix = table.current_id.partition("-")[0]
-        if not any(each.startswith(prefix) and each > table.current_id for each in latest.routings):
-            return
+        fleet.read_head()
+        with contextlib.suppress(ConflictError):
+            return fleet.apply_change(SetRouting(build_table(_read_states(metros)).current))
     raise AdminError(f"{_MAX_CONFLICT_COUNT} other changes came first. Repeat the command.")
 
 

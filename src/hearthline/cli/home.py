@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from hearthline.cli import _admin
 from hearthline.cli._admin import MetroClient
 from hearthline.cli._errors import convert_errors
+from hearthline.cli._registry import apply_change
 from hearthline.cli.deploy import root_option
 from hearthline.config import ConfigError, load_config
 from hearthline.deployment.bundle import HOME_UNITS, build_systemd_files
@@ -53,11 +54,11 @@ def create_token(
         raise click.UsageError("Name the home's metro with one --metro.")
     (metro,), secret = metros, secrets.token_hex(24)
     fields = {"node_id": node_id, "token_hash": hash_secret(secret), "lifetime_s": lifetime_s}
-    change = load_config(None, AddToken, fields)
+    change = load_config(None, AddToken, fields | {"metro": metro.name})
     node_config = _build_node_config(metro, node_id, hardware)
     roots = x509.load_pem_x509_certificates(metro.call_any_router("/authority", str).encode())
     authority, *others = (root.public_bytes(Encoding.DER) for root in roots)
-    _admin.apply_change(metros, change)
+    apply_change(metros, change)
     click.echo(
         Token(node_id, metro.name, secret, authority, tuple(others), node_config).encode_text()
     )
@@ -160,7 +161,7 @@ def release_home(metros: list[MetroClient], node_id: str) -> None:
 
     if not any(result for _, result in _admin.call_concurrently(is_quarantined, metros)):
         raise _admin.AdminError(f"{node_id} is not quarantined; see `hearthline home quarantined`")
-    _admin.apply_change(metros, load_config(None, ReleaseHome, {"node_id": node_id}))
+    apply_change(metros, load_config(None, ReleaseHome, {"node_id": node_id}))
 
 
 def _print_quarantines(quarantines_by_metro: dict[str, dict[str, Quarantine]]) -> None:
@@ -186,7 +187,7 @@ def _change_home(metros: list[MetroClient], change: RevokeHome | DrainHome, forc
             f"no router has seen a home {change.node_id} since it started; "
             "check the ID with `hearthline home list`, or pass --force"
         )
-    _admin.apply_change(metros, change)
+    apply_change(metros, change)
 
 
 def _print_homes(overviews: dict[str, Overview]) -> None:

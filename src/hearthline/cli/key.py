@@ -1,17 +1,16 @@
 """`hearthline key`."""
 
-import contextlib
 import time
-from concurrent.futures import ThreadPoolExecutor, as_completed
 
 import click
 
 from hearthline.cli import _admin
-from hearthline.cli._admin import AdminError, MetroClient
+from hearthline.cli._admin import MetroClient
+from hearthline.cli._registry import FleetClient, apply_change
 from hearthline.config import load_config
 from hearthline.protocol.pki.credentials import generate_api_key, hash_secret
-from hearthline.registry.changes import KEY_ID_LENGTH, AddKey, RevokeKey
-from hearthline.router.admin.schema import Readiness
+from hearthline.registry.changes import AddKey, RevokeKey
+from hearthline.registry.state import KEY_ID_LENGTH
 
 _key_hash_option = click.option(
     "--key-hash", help="Register the existing key with this SHA-256, instead of a new one."
@@ -54,8 +53,8 @@ def rotate_key(
 @click.argument("key_id")
 @_admin.metro_options
 def revoke_key(metros: list[MetroClient], key_id: str) -> None:
-    """Revoke a key permanently. `tenant list` shows the IDs."""
-    _admin.apply_change(metros, load_config(None, RevokeKey, {"key_id": key_id}))
+    """Revoke a key permanently, and name the metros that refuse it. `tenant list` has the IDs."""
+    apply_change(metros, load_config(None, RevokeKey, {"key_id": key_id}))
 
 
 def _add_key(
@@ -68,25 +67,13 @@ def _add_key(
 ) -> None:
     api_key = generate_api_key()
     fields = {"tenant": tenant, "key_hash": hash_secret(api_key) if key_hash is None else key_hash}
-    options = {"revokes_others": revokes_others, "issued_at": issued_at or _fetch_wall_time(metros)}
+    options = {"revokes_others": revokes_others, "issued_at": issued_at or time.time()}
     change = load_config(None, AddKey, fields | options)
     if key_hash is None:
-        # Printed first, because after a partial failure the key is valid in some metros.
+        # Printed first, because the key may be valid even if the command fails.
         click.echo(api_key)
     click.echo(f"Key ID: {change.key_hash[:KEY_ID_LENGTH]}", err=True)
     retry_hint = f"Repeat the command with --key-hash {change.key_hash}"
     if revokes_others:
         retry_hint += f" --issued-at {change.issued_at}"
-    _admin.apply_change(metros, change, retry_hint)
-
-
-def _fetch_wall_time(metros: list[MetroClient]) -> float:
-    """Return the clock of the first router that reports it, since this machine's may be wrong."""
-    executor = ThreadPoolExecutor(len(metros) or 1)
-    calls = [executor.submit(each.call_any_router, "/status", Readiness) for each in metros]
-    executor.shutdown(wait=False)
-    for call in as_completed(calls):
-        with contextlib.suppress(AdminError):
-            if wall_time := call.result().wall_time:
-                return wall_time
-    return time.time()
+    FleetClient(metros).apply_change(change, retry_hint)

@@ -3,7 +3,6 @@
 import functools
 import http.client
 import urllib.request
-from collections import ChainMap
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, get_args
@@ -13,15 +12,15 @@ import msgspec
 
 from hearthline.cli import _admin
 from hearthline.cli._admin import MetroClient
+from hearthline.cli._registry import FleetClient
 from hearthline.config import ConfigError, load_config
 from hearthline.node.engines.chunks import EngineError
 from hearthline.node.engines.ollama.adapter import OllamaAdapter
 from hearthline.node.engines.ollama.chat import OllamaStreamDecoder, translate_request
 from hearthline.protocol.engine_request import rebuild_request
 from hearthline.protocol.normalization import Sampling
-from hearthline.registry.changes import Registry, SetModel
+from hearthline.registry.changes import SetModel
 from hearthline.registry.models import MAX_CANARY_COUNT, Canary, Capability, Model
-from hearthline.router.admin.schema import ForwardingState
 from hearthline.router.audit.evidence import CANARY_TOKENS, get_message_text
 from hearthline.router.catalogue import ModelList
 
@@ -75,12 +74,9 @@ def add_model(metros: list[MetroClient], name: str, replace: bool, **flags: Any)
         flags["sampling"] = _parse_sampling(flags["sampling"])
     flags["allowed_fields"] = flags["allowed_fields"] or None
     flags = {key: value for key, value in flags.items() if value is not None}
-    load_config(None, Model, flags)
-    lists = _fetch_lists(metros, None if replace else name)
-    current = _collect_entries(lists).get(name, Model())
-    settings = {} if replace else msgspec.to_builtins(current)
-    model = load_config(None, Model, settings | flags)
-    _set_model(metros, lists, name, model, None if replace else [*flags, "is_removed"])
+    fleet = FleetClient(metros)
+    model, claimed_names = load_config(None, Model, flags), _fetch_catalogue(fleet)[1]
+    _set_model(fleet, name, model, claimed_names, None if replace else [*flags])
 
 
 @command.command("remove")
@@ -88,12 +84,11 @@ def add_model(metros: list[MetroClient], name: str, replace: bool, **flags: Any)
 @_admin.metro_options
 def remove_model(metros: list[MetroClient], name: str) -> None:
     """Refuse new requests for the model NAME. Accepted requests finish."""
-    lists = _fetch_lists(metros)
-    if len(lists) == len(_admin.list_all_metros()) and not any(
-        name in item.models for item in lists
-    ):
+    fleet = FleetClient(metros)
+    entries, claimed_names = _fetch_catalogue(fleet)
+    if name not in entries and name not in claimed_names:
         raise _admin.AdminError(f"no metro serves a model {name!r}; see `hearthline model list`")
-    _set_model(metros, lists, name, Model(is_removed=True))
+    _set_model(fleet, name, Model(is_removed=True), claimed_names)
 
 
 @command.command("list")
@@ -190,73 +185,37 @@ def _read_canaries(path: Path) -> list[Canary]:
         raise ConfigError(f"{path} is not a JSON array of canaries: {error}") from error
 
 
-def _fetch_lists(metros: list[MetroClient], merged_name: str | None = None) -> list[ModelList]:
-    """List `metros`, and then the others, to which a change replicates. Skip those that fail.
+def _fetch_catalogue(fleet: FleetClient) -> tuple[dict[str, Model], set[str]]:
+    """Return the registry's models or, if it has none, the names that homes claim.
 
-    None may be skipped while the registry has no model, because its homes' claims would end, or
-    lacks the model `merged_name`, because its file's settings would.
+    The first entry ends every metro's claims, so each must answer then.
     """
+    fleet.read_head()
+    if entries := fleet.read_table("models", Model):
+        return entries, set()
     results = _admin.call_concurrently(
-        lambda metro: metro.call_any_router("/models", ModelList),
-        sorted(_admin.list_all_metros(), key=lambda metro: metro not in metros),
+        lambda metro: metro.call_any_router("/models", ModelList), _admin.list_all_metros()
     )
-    lists = [result for _, result in results if isinstance(result, ModelList)]
-    causes = [f"{m.name}: {e.message}" for m, e in results if isinstance(e, _admin.AdminError)]
-    if not causes:
-        return lists
-    message = f"cannot read the models, so nothing changed: {'; '.join(causes)}"
-    if not (lists and all(item.has_entries for item in lists)):
-        raise _admin.AdminError(message)
-    reachable_metro = next(metro for metro, result in results if isinstance(result, ModelList))
-    if not (models := reachable_metro.call_any_router("/registry", Registry).models):
-        raise _admin.AdminError(message)
-    if merged_name and merged_name not in models:
-        raise _admin.AdminError(
-            f"{message}. With --replace, {merged_name} gets no settings from any router's file"
-        )
-    return lists
-
-
-def _collect_entries(lists: list[ModelList]) -> dict[str, Model]:
-    """Return each catalogued model's entry in the first metro that has one."""
-    return dict(ChainMap(*(item.models for item in lists if item.has_entries)))
-
-
-def _is_forwarding(metros: list[MetroClient]) -> bool:
-    return any(metro.call_any_router("/forwarding", ForwardingState).table for metro in metros)
+    if causes := [f"{m.name}: {e.message}" for m, e in results if isinstance(e, _admin.AdminError)]:
+        raise _admin.AdminError(f"cannot read the models, so nothing changed: {'; '.join(causes)}")
+    return {}, {name for _, each in results if isinstance(each, ModelList) for name in each.models}
 
 
 def _set_model(
-    metros: list[MetroClient],
-    lists: list[ModelList],
+    fleet: FleetClient,
     name: str,
     model: Model,
+    claimed_names: set[str],
     changed_fields: list[str] | None = None,
 ) -> None:
-    """A registry's entry reaches every metro, so that of a claimed model copies any file's."""
-    entries = _collect_entries(lists)
-    names = {key for item in lists if not item.has_entries for key in item.models} - {name}
-    unlisted_names = entries.keys() - names - {name}
-    if unlisted_names and not all(item.has_entries for item in lists) and _is_forwarding(metros):
-        names |= unlisted_names  # A forwarding metro does not list a model while it has no homes.
-    claimed, copied = sorted(names - entries.keys()), sorted(names & entries.keys())
-    for key in copied:
-        if any(e.has_entries and e.models.get(key) not in (None, entries[key]) for e in lists):
-            raise _admin.AdminError(
-                f"the metros' files differ for {key}, and a copy would override all of them, so "
-                f"nothing changed. First list all of {sorted(names | {name})} in the files of the "
-                "metros that have no `models`, which then serve only the listed models"
-            )
+    claimed = sorted(claimed_names - {name})
     fields = {
         "name": name,
         "model": model,
         "claimed_names": claimed,
         "changed_fields": changed_fields,
-        "copied_models": {key: entries[key] for key in copied},
     }
-    _admin.apply_change(metros, load_config(None, SetModel, fields))
-    for key in copied:
-        click.echo(f"Copied {key} from a router's file, which no longer applies to it.", err=True)
+    fleet.apply_change(load_config(None, SetModel, fields))
     if claimed:
         click.echo(f"Also catalogued the models that homes served until now: {claimed}", err=True)
 

@@ -11,8 +11,8 @@ from msgspec.structs import force_setattr, replace
 from hearthline.config import Config, Name
 from hearthline.objects.config import DEFAULT_SQLITE_NAME, ObjectStoreConfig
 from hearthline.protocol.addresses import check_addresses
+from hearthline.registry.state import Scope
 from hearthline.replica.config import REPLICA_COUNTS
-from hearthline.router.config import Scope
 
 DEFAULT_STATE_DIRECTORY = "/var/lib/hearthline"
 

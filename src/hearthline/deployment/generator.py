@@ -10,6 +10,7 @@ import codecs
 import contextlib
 import datetime
 import ssl
+import time
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -38,12 +39,14 @@ from hearthline.protocol.pki.credentials import (
     read_admin_token,
 )
 from hearthline.protocol.pki.trust import TRUST_FILE
+from hearthline.registry.credentials import SIGNERS_FILE, sign_tokens, write_signer_list
+from hearthline.registry.state import Scope
 from hearthline.replica.config import SupervisorConfig
 from hearthline.replica.credentials import (
     JOURNAL_HOSTNAME,
     get_journal_authority_directory,
 )
-from hearthline.router.config import AdminToken, Scope
+from hearthline.router.config import AdminToken
 
 _MANIFEST_FILE = "manifest.json"
 _RENEWAL_MARGIN = CREDENTIAL_LIFETIME / 3
@@ -74,13 +77,19 @@ class Generator:
         self._authority_directory = base_directory / fleet.authority_directory
         self._files: dict[str, bytes] = {}
         self._credential_paths: list[str] = []
+        self._tokens: dict[str, tuple[str, Scope]] = {}
+        """The name and scope of each admin token."""
         path = self.output_directory / _MANIFEST_FILE
         self._previous = msgspec.json.decode(
             path.read_bytes() if path.exists() else b"{}", type=_Manifest
         )
 
     def generate_files(
-        self, revoked_ids: Collection[str], updated_metros: Collection[str] = ()
+        self,
+        revoked_ids: Collection[str],
+        updated_metros: Collection[str] = (),
+        *,
+        allows_import: bool = False,
     ) -> Changes:
         """Nothing is written before every configuration has been validated.
 
@@ -97,6 +106,7 @@ class Generator:
         for machine_id in revoked_ids:
             self._revoke_machine(machine_id)
         self._write_credentials()
+        self._write_signer_list(allows_import=allows_import)
         for path, content in self._files.items():
             update_private_file(self.output_directory / path, content)
         paths = sorted([*self._files, *self._credential_paths])
@@ -107,7 +117,7 @@ class Generator:
         replaced = set(changed).intersection(before, self._credential_paths)
         return Changes(
             changed,
-            any(not path.endswith(TRUST_FILE) for path in replaced),
+            any(not path.endswith((TRUST_FILE, SIGNERS_FILE)) for path in replaced),
             bool(before) and fleet.forwarding_weights != previous.forwarding_weights,
         )
 
@@ -200,6 +210,7 @@ class Generator:
         for directory, (name, scope) in self._list_token_directories().items():
             path = self.output_directory / directory / ADMIN_TOKEN_FILE
             secret = read_admin_token(path) if path.exists() else generate_admin_token()
+            self._tokens[secret] = name, scope
             tokens.append(AdminToken(name, scope, hash_secret(secret)))
             self._files[f"{directory}/{ADMIN_TOKEN_FILE}"] = f"{secret}\n".encode()
             self._files[f"{directory}/admin.toml"] = admin_config
@@ -253,6 +264,17 @@ class Generator:
                 self._credential_paths.append(path := f"{directory}/issuer/{AUTHORITY_KEY_FILE}")
                 if not self._read_valid_certificate(root, path):
                     root.create_issuer((self.output_directory / path).parent, holder, site.name)
+
+    def _write_signer_list(self, *, allows_import: bool) -> None:
+        root = Authority.load(self._authority_directory)
+        signer_list = sign_tokens(root, self._tokens, time.time(), allows_import=allows_import)
+        directories = [f"operators/{name}" for name in self._fleet.admin_tokens]
+        for machine_id, (_, machine) in self._fleet.machines.items():
+            indexes = range(machine.router_count)
+            directories += (f"machines/{machine_id}/router-{i}/credentials" for i in indexes)
+        for directory in directories:
+            write_signer_list(self.output_directory / directory, signer_list)
+            self._credential_paths.append(f"{directory}/{SIGNERS_FILE}")
 
     def _ensure_credential(
         self,

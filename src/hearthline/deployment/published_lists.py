@@ -1,19 +1,26 @@
 """Keeps a copy of each published trust list outside its authority's directory.
 
 A restored backup of that directory lacks the later revocations. A fleet file's output directory
-has them too, but the `credentials` commands have no such directory.
+has them too, but the `credentials` commands have no such directory. Another user or machine has no
+copy either, and takes the lists from the routers.
 """
 
 import contextlib
 import logging
+import tempfile
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
+import msgspec
 from cryptography import x509
 
 from hearthline.protocol.files import update_private_file
 from hearthline.protocol.pki.authority import Authority
-from hearthline.protocol.pki.trust import TRUST_FILE
+from hearthline.protocol.pki.certificates import encode_certificates, verify_signatures
+from hearthline.protocol.pki.trust import TRUST_FILE, TrustList
+
+_CUSTODY_FILE = "has-published-copies"
+_CUSTODY_SUFFIX = ".custody"
 
 _logger = logging.getLogger(__name__)
 
@@ -32,6 +39,36 @@ def track_published_lists(directories: Sequence[Path], copy_directory: Path) -> 
             for path in _list_copy_paths(authority, copy_directory):
                 with _log_file_error(path):
                     update_private_file(path, list_path.read_bytes())
+
+
+def record_custody(directory: Path, copy_directory: Path) -> None:
+    """Note that the copies in `copy_directory` are now those of the authority in `directory`."""
+    with _log_file_error(copy_directory):
+        for path in _list_copy_paths(Authority.load(directory), copy_directory):
+            update_private_file(path.with_suffix(_CUSTODY_SUFFIX), b"")
+        update_private_file(directory / _CUSTODY_FILE, b"")
+
+
+def has_moved(directory: Path, copy_directory: Path) -> bool:
+    """Return whether the authority's copies are elsewhere, so that it may be an old backup."""
+    paths = _list_copy_paths(Authority.load(directory), copy_directory)
+    has_custody = any(path.with_suffix(_CUSTODY_SUFFIX).exists() for path in paths)
+    return (directory / _CUSTODY_FILE).exists() and not has_custody
+
+
+def merge_fetched_lists(directory: Path, lists: Sequence[bytes]) -> None:
+    """Merge those of `lists` that the authority in `directory` has signed."""
+    authority = Authority.load(directory)
+    roots_pem = encode_certificates(authority.list_roots()).decode()
+    for content in lists:
+        try:
+            trust_list = msgspec.json.decode(content, type=TrustList)
+            verify_signatures(trust_list.signatures, trust_list.encode_signed_fields(), roots_pem)
+        except ValueError:
+            continue
+        with tempfile.NamedTemporaryFile(suffix=f"-{TRUST_FILE}", buffering=0) as file:
+            file.write(content)
+            authority.merge_trust_list(Path(file.name))
 
 
 def _list_copy_paths(authority: Authority, copy_directory: Path) -> list[Path]:

@@ -23,6 +23,7 @@ from hearthline.store.interface import (
     BATCH_DELAY_S,
     PRESENT,
     Entry,
+    Result,
     Store,
     StoreUnavailableError,
     Transaction,
@@ -52,7 +53,6 @@ _logger = logging.getLogger(__name__)
 class Member(Stored, frozen=True):
     router_id: str
     link_address: str
-    format_version: int = 2
 
 
 class Membership:
@@ -75,8 +75,8 @@ class Membership:
         """Live sessions by ID, in sorted order."""
         self.is_journal_available = False
         self.journal_state = JournalState()
-        self.registry_listeners: list[Callable[[Entry | None, float], None]] = []
-        """Called with the registry's head and the start time of each heartbeat."""
+        self.registry_listeners: list[Callable[[Result, float], None]] = []
+        """Called with the result and start time of each heartbeat, which reads the cache's head."""
         self.takeover_listeners: list[Callable[[], None]] = []
         """Called after any router's `announce_takeover`."""
         self._takeover_revision: int | None = None
@@ -196,12 +196,12 @@ class Membership:
             self.session_started_at, self._next_session_id = started_at, self._create_session_id()
         if should_read:
             # While routers rejoin a restored journal, the next heartbeat reads the sessions too.
-            have_routers_rejoined = state.cluster_id == state.rejoined_cluster_id
+            have_routers_rejoined = now - self.session_started_at > SESSION_TIMEOUT_S
             self._read_at = started_at if have_routers_rejoined else -math.inf
             entries = [entry for entry in result.entries if entry.key not in _HEARTBEAT_KEYS]
             self._update_members(entries)
         for listener in self.registry_listeners:
-            listener(result.find_entry(keys.REGISTRY_HEAD), started_at)
+            listener(result, started_at)
         previous, self._takeover_revision = (
             self._takeover_revision,
             result.get_revision(keys.TAKEOVER),

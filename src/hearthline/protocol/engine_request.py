@@ -325,6 +325,12 @@ def estimate_logprob_token_bytes(top_count: int) -> int:
     return _LOGPROB_CHUNK_BYTES + _TOP_LOGPROB_BYTES * max(top_count, 1)
 
 
+def check_extra_fields(body: bytes, allowed_patterns: Sequence[str]) -> None:
+    """Raise a `RequestError` if the rebuilt request `body` has a field that is not allowed."""
+    for name in list_extra_fields(msgspec.json.decode(body, type=dict[str, msgspec.Raw])):
+        _check_extra_field(name, allowed_patterns)
+
+
 def _check_extra_field(name: str, allowed_patterns: Sequence[str]) -> None:
     param = name[:100]
     if name in FORBIDDEN_FIELDS:

@@ -1,1 +1,1 @@
-"""Tenants, API keys, models, homes and the forwarding table."""
+"""The fleet's tenants, keys, models, homes and trust: one signed log in the object store."""

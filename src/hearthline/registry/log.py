@@ -1,116 +1,238 @@
-"""How the registry is written: format 2's log of changes, format 1's one value, and the switch.
+"""The registry log in the object store, and one process's copy of its result.
 
-In format 2 each change writes its entries, a log item that repeats them, and the head, by
-compare-and-swap on the head. Routers follow the log, and scan the entries if it does not continue
-from the head that they know.
+Entry N is an object that is created once and never deleted. A writer that loses N to another reads
+it, validates its change again, and tries N + 1. An invalid entry uses up its number and has no
+effect. journal/registry-log.md has the reasons.
 """
 
-from collections.abc import Sequence
+import asyncio
+import collections
+import hashlib
+import logging
+import math
+from collections.abc import Callable, Sequence
 
-import msgspec
-
-from hearthline.registry.changes import GRANT_KINDS, Registry, RegistryError
+from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableError, StoredObject
 from hearthline.registry.entries import (
-    INITIAL_VERSION,
-    RegistryEntry,
-    get_entry_key,
-    list_differences,
-    set_value,
+    MAX_ENTRY_BYTES,
+    Change,
+    Entry,
+    Position,
+    SigningKey,
+    UnknownChangeError,
+    apply_changes,
+    encode_entry,
+    is_operator,
+    verify_entry,
 )
-from hearthline.store import keys
-from hearthline.store.interface import ABSENT, Store, Transaction, select_prefix
-from hearthline.store.scans import PAGE_SIZE, read_pages
-from hearthline.store.values import Stored, encode_value
+from hearthline.registry.segments import get_entry_path, read_segment
+from hearthline.registry.state import Registry, RegistryError
+from hearthline.registry.tables import Modification
+from hearthline.runtime import Runtime
 
-LOG_LENGTH = 1024
-MAX_FORMAT_1_BYTES = 1 << 20
-"""Compressed, which is about 22,000 keys. Beyond it, no tenant, key or token is added."""
-FORMAT_2_MARKER = encode_value({}, version=2)
-VERIFIED_CLUSTER_KEY = b"verified-cluster"
-"""The cluster ID, in decimal, under which routers last verified the registry."""
+MAX_ENTRY_COUNTS = {"tenants": 1_000_000, "api_keys": 1_000_000, "tokens": 100_000}
+"""By kind. Writers refuse an entry that would exceed one. Revoked and deleted ones do not count."""
+MAX_CONFLICT_COUNT = 100
 
-_FORMAT_1_KINDS = (*GRANT_KINDS, "key_rotations", "revoked_homes", "drained_homes")
-"""An older router drops `key_rotations`, which matters only to the replication of format 2."""
+_MAX_PARALLEL_READS = 32
+_MAX_RECENT_BYTES = 4 << 20
+_BYTES_PER_STEP = 8 << 10
+"""Of the entries that are applied in one iteration of the event loop, in about 5 ms."""
+_LAST_ENTRY_CHECK_INTERVAL_S = 10.0
+_CONFLICT_BACKOFF_S = 0.02
 
-
-class RegistryHead(Stored, frozen=True):
-    sequence: int
-    nonce: bytes
-    """Random, so the head differs in a restored journal that reaches the same `sequence`."""
-    entry_count: int
-    """Approximate. It sizes the reads of a scan."""
+_logger = logging.getLogger(__name__)
 
 
-class LogItem(Stored, frozen=True):
-    previous_head: RegistryHead
-    head: RegistryHead
-    entries: list[RegistryEntry]
-    corrupt_ids: Sequence[str] = ()
-    """Entries whose stored value is corrupt. A router that has a copy writes it again."""
+class LogFailedError(ObjectStoreUnavailableError):
+    """The store's log does not continue this copy, or needs a later release."""
 
 
-def get_log_key(sequence: int) -> bytes:
-    return b"%b%016d" % (keys.REGISTRY_LOG, sequence)
+class RegistryLog:
+    """Its coroutines raise `ObjectStoreUnavailableError`, after which a write may still apply."""
 
+    def __init__(self, objects: ObjectStore, runtime: Runtime) -> None:
+        self.current = Registry()
+        """Only entries modify it. `replace_copy` assigns another object."""
+        self.position = Position()
+        self.read_at = -math.inf
+        """The start of the last read that reached the end of the log."""
+        self.advanced_at = -math.inf
+        """When the store last returned a new entry."""
+        self.failure = ""
+        """The message of the last read's `LogFailedError`, if it raised one."""
+        self.observers: list[Callable[[list[Modification]], None]] = []
+        """Called after each entry."""
+        self.recent_entries: collections.deque[tuple[Position, bytes]] = collections.deque()
+        """The last entries, each with the position before it."""
+        self._objects = objects
+        self._runtime = runtime
+        self._recent_byte_count = 0
+        self._last_entry_checked_at = -math.inf
+        self._read_lock = asyncio.Lock()
+        self._write_lock = asyncio.Lock()
+        self._failed_read: tuple[float, str] = -math.inf, ""
 
-def encode_verification(cluster_id: int) -> tuple[bytes, bytes]:
-    return VERIFIED_CLUSTER_KEY, b"%d" % cluster_id
+    def replace_copy(self, registry: Registry, position: Position) -> None:
+        self.current, self.position = registry, position
+        self.recent_entries.clear()
+        self._recent_byte_count, self._last_entry_checked_at = 0, -math.inf
 
+    async def refresh(self) -> None:
+        """Apply every entry that was created before this call. Concurrent calls share one read."""
+        called_at = self._runtime.get_time()
+        async with self._read_lock:
+            if self.read_at > called_at:
+                return
+            if self._failed_read[0] > called_at:  # Otherwise a queue of timeouts would form.
+                raise ObjectStoreUnavailableError(self._failed_read[1])
+            try:
+                await self._read_entries()
+            except ObjectStoreUnavailableError as error:
+                self._failed_read = self._runtime.get_time(), str(error)
+                if isinstance(error, LogFailedError) and str(error) != self.failure:
+                    self.failure = str(error)
+                    _logger.error("registry log cannot be read", extra={"error": self.failure})
+                raise
+            self.failure = ""
 
-def encode_log_write(item: LogItem, head_revision: int) -> Transaction:
-    return Transaction(
-        [(keys.REGISTRY_HEAD, head_revision)],
-        [
-            (keys.REGISTRY_HEAD, encode_value(item.head, version=2)),
-            (get_log_key(item.head.sequence), encode_value(item, version=2)),
-            *_encode_entries(item.entries),
-        ],
-        [get_log_key(item.head.sequence - LOG_LENGTH)],
-        is_quota_exempt=True,
-    )
+    async def append_changes(
+        self, key: SigningKey, build_changes: Callable[[Registry], Sequence[Change]]
+    ) -> None:
+        """Append one entry, unless it has no effect. Raises `RegistryError` if it is invalid.
 
+        `build_changes` is called with the latest registry before each try.
+        """
+        runtime = self._runtime
+        await self.refresh()
+        async with self._write_lock:
+            for _ in range(MAX_CONFLICT_COUNT):
+                if not (changes := build_changes(self.current)):
+                    return
+                command_id, now = runtime.generate_secret(16), runtime.get_wall_time()
+                if await self._create_entry(
+                    encode_entry(changes, self.position, key, command_id, now)
+                ):
+                    return
+                await asyncio.sleep(runtime.add_jitter(_CONFLICT_BACKOFF_S))
+                await self.refresh()
+        raise ObjectStoreUnavailableError(f"{MAX_CONFLICT_COUNT} other changes came first")
 
-def encode_format_1_write(
-    current: Registry, entries: Sequence[RegistryEntry], revision: int
-) -> Transaction:
-    registry = Registry(**{k: v.copy() for k, v in msgspec.structs.asdict(current).items()})
-    for entry in entries:
-        if entry.kind not in _FORMAT_1_KINDS:
-            raise RegistryError(
-                f"`{entry.kind}` needs journal format 2; upgrade every router of the metro, "
-                "then run `hearthline registry upgrade`"
-            )
-        set_value(registry, entry.kind, entry.name, entry.decode_value())
-    value = encode_value(registry)
-    if len(value) > MAX_FORMAT_1_BYTES and registry.count_grants() > current.count_grants():
-        raise RegistryError(f"the registry would exceed {MAX_FORMAT_1_BYTES} bytes in format 1")
-    key = keys.FORMAT_1_REGISTRY
-    return Transaction([(key, revision)], [(key, value)], is_quota_exempt=True)
+    async def append_entry(self, data: bytes) -> bool:
+        """Append a signed entry. Return False if another has its number, so that it never applies.
 
+        A repeat with the same `data` has the result of the first call.
+        """
+        await self.refresh()
+        entry, _ = verify_entry(data, self.current)
+        if 0 <= entry.number < self.position.number:
+            stored = await self._objects.get_object(get_entry_path(entry.number))
+            return stored is not None and stored.data == data
+        return await self._create_entry(data)
 
-async def switch_to_format_2(store: Store, registry: Registry, revision: int, nonce: bytes) -> None:
-    """Copy `registry`, which is the format 1 value at `revision`, and then write the head.
+    async def apply_entries(self, number: int, entries: Sequence[bytes]) -> None:
+        """Apply those of the consecutive `entries` that are new. The first has `number`."""
+        byte_count = 0
+        for entry_number, data in enumerate(entries, number):
+            if entry_number == self.position.number:
+                self._apply_entry(data)
+                byte_count += len(data)
+            if byte_count > _BYTES_PER_STEP:
+                byte_count = 0
+                await asyncio.sleep(0)
 
-    Every write requires that revision, so a concurrent change leaves the journal in format 1.
-    """
-    differences = list_differences(Registry(), registry)
-    entries = [RegistryEntry.create(k, name, INITIAL_VERSION, v) for k, name, v in differences]
-    conditions = [(keys.FORMAT_1_REGISTRY, revision), (keys.REGISTRY_HEAD, ABSENT)]
-    entry_keys = {get_entry_key(entry.kind, entry.name) for entry in entries}
-    async for page in read_pages(store, select_prefix(keys.REGISTRY_ENTRY, PAGE_SIZE)):
-        if stale_keys := [entry.key for entry in page if entry.key not in entry_keys]:
-            await store.transact(Transaction(conditions, deletes=stale_keys, is_bulk=True))
-    for start in range(0, len(entries), PAGE_SIZE):
-        puts = _encode_entries(entries[start : start + PAGE_SIZE])
-        write = Transaction(conditions, puts, is_quota_exempt=True, is_bulk=True)
-        if not (await store.transact(write)).is_applied:
-            return
-    head = encode_value(RegistryHead(0, nonce, len(entries)), version=2)
-    puts = [(keys.FORMAT_1_REGISTRY, FORMAT_2_MARKER), (keys.REGISTRY_HEAD, head)]
-    await store.transact(Transaction(conditions, puts, is_quota_exempt=True))
+    async def _create_entry(self, data: bytes) -> bool:
+        registry, number = self.current, self.position.number
+        entry, author = verify_entry(data, registry)
+        if not self._is_next(entry):
+            raise RegistryError(f"the entry does not continue the log, which has {number} entries")
+        counts = {kind: len(registry.tables[kind]) for kind in MAX_ENTRY_COUNTS}
+        with registry.open_transaction(is_dry_run=True) as modifications:
+            apply_changes(entry.decode_changes(), registry, author)
+            for kind, limit in MAX_ENTRY_COUNTS.items():
+                if len(registry.tables[kind]) > max(limit, counts[kind]):
+                    raise RegistryError(f"`{kind}` would exceed {limit} entries")
+        if not modifications and not (self.position.is_disputed and is_operator(author)):
+            return True
+        if is_created := await self._objects.create_object(get_entry_path(number), data):
+            await self.apply_entries(number, [data])
+        return is_created
 
+    async def _read_entries(self) -> None:
+        get_time, count = self._runtime.get_time, 1
+        while True:
+            started_at, position = get_time(), self.position
+            entries, is_at_end = list[bytes](), False
+            if count == _MAX_PARALLEL_READS:
+                entries = await read_segment(self._objects, self.current, position)
+            if not entries:
+                entries, is_at_end = await self._read_objects(position, count)
+            await self.apply_entries(position.number, entries)
+            if entries:
+                self.advanced_at = get_time()
+            if is_at_end:
+                self.read_at = started_at
+                return
+            count = min(4 * count, _MAX_PARALLEL_READS)
 
-def _encode_entries(entries: Sequence[RegistryEntry]) -> list[tuple[bytes, bytes]]:
-    return [
-        (get_entry_key(entry.kind, entry.name), encode_value(entry, version=2)) for entry in entries
-    ]
+    async def _read_objects(self, position: Position, count: int) -> tuple[list[bytes], bool]:
+        """Return up to `count` entries, and whether the next one is absent.
+
+        The last entry is read again at times, so that an emptied store does not look like the end.
+        """
+        now = self._runtime.get_time()
+        is_due = position.number > 0 and (
+            now - self._last_entry_checked_at > _LAST_ENTRY_CHECK_INTERVAL_S
+        )
+        paths = map(get_entry_path, range(position.number - is_due, position.number + count))
+        results = await asyncio.gather(
+            *map(self._objects.get_object, paths), return_exceptions=True
+        )
+        if is_due:
+            if isinstance(last := results.pop(0), BaseException):
+                raise last
+            if not last or hashlib.sha256(last.data).digest() != position.entry_hash:
+                raise LogFailedError(
+                    f"the object {get_entry_path(position.number - 1)} is absent or has changed"
+                )
+            self._last_entry_checked_at = now
+        entries: list[bytes] = []
+        for result in results:
+            if isinstance(result, BaseException) and not entries:
+                raise result
+            if not isinstance(result, StoredObject):
+                return entries, result is None
+            entries.append(result.data)
+        return entries, False
+
+    def _is_next(self, entry: Entry) -> bool:
+        return (entry.number, entry.chain_hash) == (self.position.number, self.position.chain_hash)
+
+    def _apply_entry(self, data: bytes) -> None:
+        position, registry = self.position, self.current
+        is_disputed, is_by_operator = position.is_disputed, False
+        try:
+            with registry.open_transaction() as modifications:
+                entry, author = verify_entry(data, registry)
+                if is_by_operator := is_operator(author) and entry.number == position.number:
+                    is_disputed = not self._is_next(entry)
+                if not self._is_next(entry):
+                    raise RegistryError("the entry was signed for another position")
+                apply_changes(entry.decode_changes(), registry, author)
+        except RegistryError as error:
+            if is_by_operator and isinstance(error, UnknownChangeError):
+                raise LogFailedError(f"upgrade this router: {error}") from error
+            modifications = []
+            fields = {"number": position.number, "error": str(error)}
+            _logger.warning("registry entry is invalid", extra=fields)
+        self.position = position.add_entry(data, is_disputed=is_disputed)
+        self._remember_entry(position, data)
+        for observer in self.observers:
+            observer(modifications)
+
+    def _remember_entry(self, position: Position, data: bytes) -> None:
+        self.recent_entries.append((position, data))
+        self._recent_byte_count += len(data)
+        limit = _MAX_RECENT_BYTES if len(data) <= MAX_ENTRY_BYTES else 0
+        while self._recent_byte_count > limit:
+            self._recent_byte_count -= len(self.recent_entries.popleft()[1])

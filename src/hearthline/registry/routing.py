@@ -19,8 +19,6 @@ from hearthline.store.values import Stored
 
 MAX_ROUTING_COUNT = 32
 """Limit on the routings that an operator may add before the earlier ones have expired."""
-TABLE_ENTRY = "table"
-"""The name of the only entry of `Registry.forwarding`."""
 
 _SEED_PREFIX = f"{0:09d}-"
 _Weight = Annotated[float, msgspec.Meta(ge=0, le=1e9)]

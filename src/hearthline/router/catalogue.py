@@ -4,7 +4,7 @@ from collections.abc import Callable, Mapping
 
 import msgspec
 
-from hearthline.protocol.errors import RequestError
+from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.normalization import Sampling
 from hearthline.registry.models import Model
 from hearthline.router import failures
@@ -22,10 +22,7 @@ class ModelList(msgspec.Struct, frozen=True):
 
 
 class Catalogue:
-    """The registry's entries, over those of the router's file.
-
-    Until there is any entry, the models are those that homes claim.
-    """
+    """The registry's models. Until it has any entry, the models are those that homes claim."""
 
     def __init__(self, fleet: Fleet) -> None:
         self.entries: dict[str, Model] = {}
@@ -33,6 +30,8 @@ class Catalogue:
         self.has_entries = False
         self.list_remote_models: Callable[[], set[str]] = set
         """Returns the claims of homes in the metros to which this router forwards."""
+        self.is_complete: Callable[[], bool] = lambda: True
+        """While this is False, an unknown model may be a new one."""
         self._fleet = fleet
 
     def set_entries(self, entries: Mapping[str, Model]) -> None:
@@ -50,15 +49,20 @@ class Catalogue:
         return ModelList(models, self.has_entries)
 
     def get_model(self, name: str) -> Model:
-        """Return the entry of `name`, or raise a 404."""
+        """Return the entry of `name`, or raise `RequestError`."""
         if not self.has_entries:
             return _CLAIMED_MODEL
         if name not in self.entries:
-            raise RequestError(failures.describe_unknown_model(name, self.list_names()))
+            raise RequestError(self.describe_unknown_model(name))
         return self.entries[name]
 
     def get_sampling(self, name: str) -> Sampling:
         return self.entries.get(name, _CLAIMED_MODEL).sampling
+
+    def describe_unknown_model(self, name: str) -> Failure:
+        if self.has_entries and not self.is_complete():
+            return failures.REGISTRY_STALE
+        return failures.describe_unknown_model(name, self.list_names())
 
     def get_context_tokens(self, name: str) -> int | None:
         pool = self._fleet.get_pool(name)

@@ -3,7 +3,7 @@
 import re
 from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
-from typing import Annotated, Literal, TypeAlias
+from typing import Annotated
 
 import msgspec
 
@@ -13,12 +13,9 @@ from hearthline.objects.config import DEFAULT_SQLITE_NAME, ObjectStoreConfig
 from hearthline.protocol.addresses import check_addresses, split_address
 from hearthline.protocol.engine_request import ModelName
 from hearthline.registry.models import Model
+from hearthline.registry.state import Scope
 
 _ORIGIN = re.compile(r"\*|(?!http:.*:80$|https:.*:443$)[a-z-]+://[a-z0-9._:\[\]-]+")
-
-
-Scope: TypeAlias = Literal["read", "usage", "homes", "tenants", "all"]
-"""Each includes `read`."""
 
 
 class AdminToken(Config, frozen=True):
@@ -28,7 +25,7 @@ class AdminToken(Config, frozen=True):
 
 
 class TenantConfig(Config, frozen=True):
-    """A seed of the registry. It adds a tenant or key that the registry has never had."""
+    """A tenant that the metro imports once, unless the registry has ever had it."""
 
     name: Name
     key_hashes: tuple[SecretHash, ...]
@@ -103,9 +100,9 @@ class RouterConfig(Config, frozen=True):
     forwarding_weights: dict[Name, Annotated[float, msgspec.Meta(ge=0, le=1e9)]] = msgspec.field(
         default_factory=dict
     )
-    """By metro. A seed of the forwarding table, which applies only if the journal has none."""
+    """By metro. Imported once, if the registry has no forwarding table."""
     models: dict[ModelName, ModelConfig] = msgspec.field(default_factory=dict)
-    """Entries of the catalogue. One with the same name in the registry overrides each."""
+    """Imported once, each unless the registry has a model of that name."""
     api_connection_limit: PositiveInt = 10_000
     api_memory_limit_mib: Annotated[int, msgspec.Meta(ge=128)] = 256
     """For the bodies and outcomes of the calls in progress."""

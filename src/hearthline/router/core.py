@@ -6,14 +6,14 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from hearthline.journal.checked_store import CheckedStore
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.sessions import SESSION_TIMEOUT_S, Member, Membership
 from hearthline.objects.identity import VerifiedObjectStore
 from hearthline.objects.interface import ObjectStore
 from hearthline.protocol.link import Link, LinkHandler, Network, Role
 from hearthline.protocol.messages import LINK_TIMEOUT_S, Ping
-from hearthline.registry.changes import GRANT_KINDS
-from hearthline.registry.revocation_log import RevocationLog
+from hearthline.registry.publisher import RouterCredentials
 from hearthline.router.admission.control import AdmissionControl
 from hearthline.router.admission.counters import MetroCounters
 from hearthline.router.admission.permits import TenantAllocations
@@ -42,11 +42,9 @@ from hearthline.router.metros.calls import FORWARD
 from hearthline.router.metros.metros import RemoteMetros
 from hearthline.router.metros.table import TableReplica
 from hearthline.router.placement.placer import Placer
-from hearthline.router.registry.follower import RegistryFollower
+from hearthline.router.registry.follower import ChangedNames, RegistryFollower
 from hearthline.router.registry.home_certificates import record_certificates
-from hearthline.router.registry.replication import RegistryReplication
-from hearthline.router.registry.revocation_writer import RevocationWriter
-from hearthline.router.registry.verification import RegistryVerification
+from hearthline.router.registry.seeds import build_seeds
 from hearthline.router.requests.blame import Blame
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.flush_schedule import FlushSchedule
@@ -77,16 +75,13 @@ class Router:
         store: Store,
         objects: ObjectStore,
         network: Network,
+        credentials: RouterCredentials,
         create_placer: type[Placer] = Placer,
-        revocation_log: RevocationLog | None = None,
     ) -> None:
         self.config = config
         self.runtime = runtime
         self.store = store
         self.objects = VerifiedObjectStore(objects, store, runtime)
-        self.tenants = Tenants(
-            lambda: self.verification.is_verified, lambda: membership.is_registry_current
-        )
         self.metrics = Metrics()
         member = Member(config.router_id, config.advertised_link_address or config.link_address)
         self.membership = membership = Membership(
@@ -100,15 +95,22 @@ class Router:
         membership.journal_state.metro = config.metro
         membership.journal_state.router_id = config.router_id
         self.fleet = fleet = Fleet(config.metro, runtime, prefix_affinity=config.prefix_affinity)
-        self.homes = Homes(fleet)
-        self.registry = RegistryFollower(store, membership, runtime)
+        self.homes = Homes(config.metro, fleet)
+        self.peers = Peers(network, runtime)
+        self.registry = RegistryFollower(
+            CheckedStore(store, membership.journal_state),
+            self.objects,
+            credentials,
+            membership,
+            self.peers,
+            runtime,
+        )
         self.registry.add_listener(self._apply_registry)
-        self.revocation_writer = RevocationWriter(self.registry, revocation_log or RevocationLog())
+        self.tenants = Tenants(self.registry, lambda: membership.is_journal_available)
         self._journal = RequestJournal(
             store, self.objects, membership.journal_state, config.journal.retention_s
         )
         self.placer = create_placer(fleet, runtime, self.tenants.get_weight)
-        self.peers = Peers(network, runtime)
         rate_limits = RateLimits(self.tenants.get_rate_limit)
         self._counters = MetroCounters(
             fleet, self.placer.shares_by_model, rate_limits, self._journal.space
@@ -127,9 +129,15 @@ class Router:
             sheds_load=self.placer.sheds_load,
         )
         self.catalogue = Catalogue(fleet)
+        self.catalogue.is_complete = lambda: self.registry.is_complete
         examiner = Examiner(config.metro, runtime, self.placer)
         self.auditor = Auditor(
-            runtime, fleet, membership, self.catalogue, examiner, Quarantines(fleet, self.registry)
+            runtime,
+            fleet,
+            membership,
+            self.catalogue,
+            examiner,
+            Quarantines(config.metro, fleet, self.registry),
         )
         dependencies = Dependencies(
             runtime,
@@ -161,11 +169,10 @@ class Router:
         key_lifetime_s = 2 * (REQUEST_TIMEOUT_S + config.journal.retention_s)
         self.forwarding = TableReplica(
             config.metro,
-            self.registry,
             membership,
             self._journal,
+            store,
             key_lifetime_s,
-            config.forwarding_weights,
         )
         self._metros = RemoteMetros(config.metro, runtime, self.peers, self.forwarding)
         self.catalogue.list_remote_models = self._metros.list_models
@@ -193,13 +200,6 @@ class Router:
             dependencies, self.tenants, limits, submitter, forwarder, reader
         )
         self._metros.needs_forwarding = self.readiness.needs_forwarding
-        self._replication = RegistryReplication(
-            self.registry, self.forwarding, membership, self.peers, self._metros, runtime
-        )
-        self.verification: RegistryVerification = RegistryVerification(
-            config, store, self.registry, self._replication, membership, fleet, runtime.get_time
-        )
-        self.verification.listeners += [self.homes.check_early_links, self.forwarding.enable_seed]
         self.peers.register_handler(FORWARD, forwarder.owner.answer_invocation)
         serve_queries(self.peers, reader.answer_peer)
         self._loops: list[asyncio.Task[None]] = []
@@ -209,25 +209,19 @@ class Router:
         """Take over the keys that can change while the router runs."""
         self.config = replace(
             self.config,
-            tenants=config.tenants,
             metros=config.metros,
-            models=config.models,
             admin_tokens=config.admin_tokens,
             admin_token_hashes=config.admin_token_hashes,
         )
-        self.registry.add_seeds(config.tenants)
-        self._update_catalogue()
-        self._replication.metro_addresses = {m.name: m.link_addresses for m in config.metros}
-        self._metros.set_addresses(self._replication.metro_addresses)
+        self.registry.seeds = build_seeds(config)
+        self._metros.set_addresses({each.name: each.link_addresses for each in config.metros})
         self._publish_directory()
 
     def start(self, *process_loops: Coroutine[Any, Any, None]) -> None:
         """Start the background loops, among them `process_loops`, which a simulation lacks."""
         loops = (
             self.registry.run(),
-            self.revocation_writer.run(),
-            self._replication.run(),
-            self.verification.run(),
+            self.auditor.quarantines.run(),
             self.membership.run(),
             self._recovery.run(),
             self._transfers.run(),
@@ -243,9 +237,8 @@ class Router:
                 self.config.metro,
                 self.runtime,
                 self.fleet,
+                self.membership,
                 self.registry,
-                self.membership.journal_state,
-                self.tenants.is_verified,
             ),
             self.forwarding.run(),
             self._metros.run(),
@@ -332,16 +325,17 @@ class Router:
             self.requests.handle_tick(now)
             self._transfers.handle_tick(now)
 
-    def _apply_registry(self, changed_kinds: set[str]) -> None:
-        self.tenants.apply_registry(self.registry.current)
-        if not changed_kinds.issubset(GRANT_KINDS):
-            self.homes.apply_registry(self.registry.current)
-            self._update_catalogue()
-
-    def _update_catalogue(self) -> None:
-        self.catalogue.set_entries({**self.config.models, **self.registry.current.models})
-        if self.registry.is_loaded:
+    def _apply_registry(self, changes: ChangedNames) -> None:
+        registry = self.registry.current
+        if "routings" in changes:
+            self.forwarding.apply_routing(registry.routing)
+        if "models" in changes:
+            self.catalogue.set_entries(registry.models)
+        if "models" in changes or "quarantines" in changes:
             self.auditor.apply_changes()
+        home_ids = [changes.get(kind, []) for kind in ("homes", "drained_homes", "revoked_homes")]
+        changed_ids = [node_id for names in home_ids for node_id in names or ()]
+        self.homes.apply_registry(registry, None if None in home_ids else changed_ids)
 
     def _has_fixed_metro(self, tenant: str) -> bool:
         routing = self.forwarding.routing

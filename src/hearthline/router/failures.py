@@ -54,7 +54,7 @@ NOT_READY = Failure(
     503, "not_ready", "The router is starting or draining, or has no journal session or no node."
 )
 REGISTRY_STALE = Failure(
-    503, "registry_stale", "The metro of this request has not received the API key yet."
+    503, "registry_stale", "This metro may not have received the API key or the model yet."
 )
 ROUTER_STALLED = Failure(
     503, "router_stalled", "The router stalled past the request's deadline. Use another router."

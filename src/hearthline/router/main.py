@@ -21,7 +21,7 @@ from hearthline.protocol.listener import Listener
 from hearthline.protocol.pki.authority import check_identity
 from hearthline.protocol.pki.trust_cache import attach_trust_cache
 from hearthline.protocol.tls_network import TlsNetwork
-from hearthline.registry.revocation_file import FileRevocationLog
+from hearthline.registry.credentials import FileCredentials
 from hearthline.router.admin.application import create_admin_application
 from hearthline.router.admin.enrolment import create_enrolment_application
 from hearthline.router.admin.views import Views
@@ -58,17 +58,15 @@ async def serve_router(
             stack.push_async_callback(objects.close)
             store = await open_store(config.journal, config.router_id)
             stack.push_async_callback(store.close)
-            revocation_log = FileRevocationLog(
-                state_directory / f"revocations-{config.router_id}.db"
-            )
+            credentials = FileCredentials(config.credentials_directory, network.trust)
             router = Router(
                 config,
                 runtime,
                 store,
                 objects,
                 network,
+                credentials,
                 create_placer,
-                revocation_log,
             )
             router.metrics.registry.register(create_replica_collector(store))
             api_server = await _serve_api(stack, router)
@@ -120,10 +118,11 @@ def _reload_config(
         # A load into the live context would keep the old certificate of another key type.
         if api_server.ssl_context and (context := _create_api_context(config)):
             api_server.ssl_context = context
+        router.registry.credentials.reload_signer_list()
         api_server.set_cors_origins(config.cors_origins)
         router.apply_config(config)
         _logger.info("configuration reloaded")
-    except ConfigError as error:
+    except (ConfigError, OSError, ValueError) as error:
         _logger.warning("configuration not reloaded", extra={"error": str(error)})
 
 
@@ -163,7 +162,7 @@ async def _serve_admin_ports(
     if config.enrolment:
         application = create_enrolment_application(router, config.enrolment, network.trust)
         listener = await _serve_http(stack, application, config.enrolment.address)
-        network.secure_listener(listener, ssl.CERT_OPTIONAL)
+        network.secure_listener(listener, ssl.CERT_NONE)
 
 
 async def _serve_http(

@@ -66,14 +66,20 @@ NEXT_BATCH = PREFIX + b"next-batch"
 EXPORTED_CLUSTER = PREFIX + b"exported-cluster"
 """One key: the cluster ID under which usage was last acknowledged."""
 
-REGISTRY_ENTRY = PREFIX + b"registry/"
-"""Format 2, by shard, kind and name: a `RegistryEntry`."""
+FORWARDING = PREFIX + b"forwarding/"
+"""Two keys: the metro's `ForwardingTable`, and which of its routings have settled."""
 
-REGISTRY_LOG = PREFIX + b"registry-log/"
-"""Format 2, by sequence number: the entries that one of the latest changes wrote."""
+REGISTRY_HEAD = PREFIX + b"registry-cache/head"
+"""One key: the `CacheHead` of the metro's copy of the registry."""
 
-REGISTRY_HEAD = PREFIX + b"registry-head"
-"""Format 2, one key: the position of the latest change."""
+REGISTRY_SNAPSHOT = PREFIX + b"registry-cache/snapshot/"
+"""By slot and index: a page of the registry's tables."""
+
+REGISTRY_TAIL = PREFIX + b"registry-cache/tail/"
+"""By number: the entries of the registry log that follow the snapshot."""
+
+REGISTRY_WRITER = PREFIX + b"registry-cache/writer"
+"""One key: rewritten by the router that starts a snapshot, which stops any earlier writer."""
 
 CORRUPT = PREFIX + b"corrupt/"
 """By original key: billing data that could not be decoded, kept for the operator."""

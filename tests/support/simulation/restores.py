@@ -5,11 +5,12 @@ import functools
 
 from msgspec.structs import replace
 
+from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.registry.changes import CreateTenant
 from hearthline.store import keys
-from hearthline.store.interface import Transaction
+from hearthline.store.interface import StoreUnavailableError, Transaction
 from tests.support.journal_simulation import (
     call_router,
     fetch_result,
@@ -22,12 +23,21 @@ API_KEY = "hl-key"
 KEY_HASH = hash_secret(API_KEY)
 
 
-async def commit_change(cluster, router_id, change, now=0.0):
-    def apply_changes(registry):
-        for each in (CreateTenant("tenant"), change):
-            each.apply(registry, now)
+async def commit_change(cluster, router_id, *changes):
+    """Act as the admin port's `POST /registry`, and create the tenant of the tests' requests."""
 
-    await call_router(cluster, router_id, lambda router: router.registry.update(apply_changes))
+    def build_changes(registry):
+        return [*([] if "tenant" in registry.tenants else [CreateTenant("tenant")]), *changes]
+
+    async def append_changes(router):
+        try:
+            await router.registry.append_changes(build_changes)
+            await router.registry.synchronize_metro(router.registry.log.position.number)
+        except (ObjectStoreUnavailableError, StoreUnavailableError) as error:
+            return error  # In a router's task, it would end the simulation.
+
+    if error := await call_router(cluster, router_id, append_changes):
+        raise error
 
 
 def check_key(cluster, router_id, api_key=API_KEY):

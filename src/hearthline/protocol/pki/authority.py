@@ -169,6 +169,12 @@ class Authority:
                 raise ValueError(f"{path}: {error}") from error
             self._publish_trust_list(published.revoked, published.version)
 
+    def sign_content(self, content: bytes) -> tuple[bytes, ...]:
+        """Return a signature by each root, so that a reader needs to know only one of them."""
+        self._check_root()
+        algorithm = certificates.SIGNATURE_ALGORITHM
+        return tuple(key.sign(content, algorithm) for key, _ in self._read_roots())
+
     def rotate_root(self, step: RotationStep) -> None:
         self._check_root()
         path = self.directory / AUTHORITY_KEY_FILE
@@ -227,7 +233,7 @@ class Authority:
         version = max(previous.version + 1, seen_version + 1, int(time.time()))
         authority_pem = encode_certificates(certificate for _, certificate in roots).decode()
         fields = TrustList(version, authority_pem, revoked).encode_signed_fields()
-        signatures = tuple(key.sign(fields, certificates.SIGNATURE_ALGORITHM) for key, _ in roots)
+        signatures = self.sign_content(fields)
         content = msgspec.json.encode(TrustList(version, authority_pem, revoked, signatures))
         write_private_file(self.directory / TRUST_FILE, msgspec.json.format(content))
 

@@ -13,26 +13,18 @@ from yarl import URL
 
 from hearthline.protocol.addresses import is_loopback, split_address
 from hearthline.protocol.pki.credentials import hash_secret
-from hearthline.registry import changes as registry
-from hearthline.router.config import AdminToken, RouterConfig, Scope
+from hearthline.registry.changes import BaseChange
+from hearthline.registry.state import KEY_ID_LENGTH, Scope
+from hearthline.router.config import AdminToken, RouterConfig
 
 TOKEN_KEY = web.RequestKey("admin_token", AdminToken)
 """The caller's token, in a request to a path that is not public."""
 
-_SCOPE_BY_CHANGE: dict[type, Scope] = {
-    registry.CreateTenant: "tenants",
-    registry.UpdateTenant: "tenants",
-    registry.AddKey: "tenants",
-    registry.RevokeKey: "tenants",
-    registry.AddToken: "homes",
-    registry.RevokeHome: "homes",
-    registry.DrainHome: "homes",
-    registry.ReleaseHome: "homes",
-}
-
 
 def create_access_middleware(
-    get_config: Callable[[], RouterConfig], public_paths: Collection[str]
+    get_config: Callable[[], RouterConfig],
+    public_paths: Collection[str],
+    hash_token: Callable[[str], str] = hash_secret,
 ) -> Middleware:
     """Require an admin token for every path that is not in `public_paths`."""
     listens_on_loopback = is_loopback(split_address(get_config().admin_address)[0])
@@ -45,10 +37,10 @@ def create_access_middleware(
         if origin is not None and origin.partition("://")[2] != request.host:
             raise web.HTTPForbidden(text="cross-origin requests are not allowed")
         if request.path not in public_paths:
-            request[TOKEN_KEY] = _find_token(request, get_config())
+            request[TOKEN_KEY] = _find_token(request, get_config(), hash_token)
             if request.path.startswith("/usage"):
                 _check_scope(request, "usage")
-            elif request.method != hdrs.METH_GET and request.path != "/registry":
+            elif request.method != hdrs.METH_GET and not request.path.startswith("/registry"):
                 _check_scope(request, "all")
         # A wrong URL in an operator's file must not change or acknowledge another metro's data.
         metro = get_config().metro
@@ -61,8 +53,17 @@ def create_access_middleware(
     return check_access
 
 
-def check_change_scope(request: web.Request, change: registry.Change) -> None:
-    _check_scope(request, _SCOPE_BY_CHANGE.get(type(change), "all"))
+def check_change_scope(request: web.Request, change: BaseChange) -> None:
+    _check_scope(request, "all" if change.required_scope == "router" else change.required_scope)
+
+
+def describe_caller(request: web.Request) -> dict[str, object]:
+    return {"client": request.remote, "token_name": request[TOKEN_KEY].name}
+
+
+def get_bearer_token(request: web.Request) -> str:
+    scheme, _, secret = request.headers.get(hdrs.AUTHORIZATION, "").partition(" ")
+    return secret if scheme.lower() == "bearer" else ""
 
 
 def _check_scope(request: web.Request, scope: Scope) -> None:
@@ -72,14 +73,15 @@ def _check_scope(request: web.Request, scope: Scope) -> None:
         )
 
 
-def _find_token(request: web.Request, config: RouterConfig) -> AdminToken:
-    scheme, _, secret = request.headers.get(hdrs.AUTHORIZATION, "").partition(" ")
-    token_hash = hash_secret(secret) if scheme.lower() == "bearer" and secret else ""
+def _find_token(
+    request: web.Request, config: RouterConfig, hash_token: Callable[[str], str]
+) -> AdminToken:
+    token_hash = hash_token(secret) if (secret := get_bearer_token(request)) else ""
     for token in config.admin_tokens:
         if token.hash == token_hash:
             return token
     if token_hash in config.admin_token_hashes:
-        return AdminToken(token_hash[: registry.KEY_ID_LENGTH], "all", token_hash)
+        return AdminToken(token_hash[:KEY_ID_LENGTH], "all", token_hash)
     raise web.HTTPUnauthorized(
         headers={hdrs.WWW_AUTHENTICATE: "Bearer"},
         text="the admin token is missing, or is not in this router's `admin_token_hashes` "

@@ -1,5 +1,6 @@
 """The routes of the admin port. An error is a status code with its cause in plain text."""
 
+import functools
 import logging
 from importlib import resources
 
@@ -10,10 +11,13 @@ from prometheus_client import ProcessCollector
 from prometheus_client.aiohttp import make_aiohttp_handler
 
 from hearthline.journal.usage_export import CursorDeletedError, CursorMismatchError
+from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.protocol.pki.trust import TrustStore
 from hearthline.protocol.request_ids import parse_metro
-from hearthline.registry.changes import RegistryError, decode_change, describe_change
-from hearthline.router.admin.access import TOKEN_KEY, check_change_scope, create_access_middleware
+from hearthline.registry.entries import MAX_ENTRY_BYTES
+from hearthline.registry.state import RegistryError, UnauthorizedChangeError
+from hearthline.router.admin.access import create_access_middleware, describe_caller
+from hearthline.router.admin.registry_routes import RegistryRoutes, hash_admin_token
 from hearthline.router.admin.schema import ForwardingState, RouterRemoval
 from hearthline.router.admin.usage_routes import list_usage_routes
 from hearthline.router.admin.views import Views
@@ -23,8 +27,6 @@ from hearthline.router.rpc.methods import PeerUnavailableError
 from hearthline.store.interface import StoreUnavailableError
 from hearthline.store.scans import has_any_request
 
-_MAX_BODY_BYTES = 1 << 20
-"""The largest change is a model with its canaries, and a registry entry may have this size."""
 _MAX_SEARCH_LENGTH = 200
 _DASHBOARD_FILES = {
     "/": ("dashboard.html", "text/html"),
@@ -42,9 +44,11 @@ _logger = logging.getLogger(__name__)
 
 
 def create_admin_application(router: Router, views: Views, trust: TrustStore) -> web.Application:
-    check_access = create_access_middleware(lambda: router.config, _PUBLIC_PATHS)
+    check_access = create_access_middleware(
+        lambda: router.config, _PUBLIC_PATHS, functools.partial(hash_admin_token, router)
+    )
     application = web.Application(
-        middlewares=[check_access, convert_errors], client_max_size=_MAX_BODY_BYTES
+        middlewares=[check_access, convert_errors], client_max_size=MAX_ENTRY_BYTES
     )
 
     async def prepare_response(request: web.Request, response: web.StreamResponse) -> None:
@@ -84,8 +88,7 @@ class _Endpoints:
             web.get("/quarantines", self._get_quarantines),
             web.get("/authority", self._get_authority),
             web.get("/forwarding", self._get_forwarding),
-            web.get("/registry", self._get_registry),
-            web.post("/registry", self._change_registry),
+            *RegistryRoutes(self._router).list_routes(),
             web.get("/requests/{request_id}", self._get_history),
             *list_usage_routes(self._store, self._router.config.metro, self._router.runtime),
         ]
@@ -121,26 +124,24 @@ class _Endpoints:
     async def _forget_router(self, request: web.Request) -> web.Response:
         router_id = msgspec.json.decode(await request.read(), type=RouterRemoval).router_id
         if is_removed := await self._views.forget_router(router_id):
-            _logger.info(
-                "router forgotten", extra={"router": router_id} | _describe_caller(request)
-            )
+            _logger.info("router forgotten", extra={"router": router_id} | describe_caller(request))
         return _create_response(is_removed)
 
     async def _get_models(self, request: web.Request) -> web.Response:
-        await self._router.registry.refresh()
+        self._router.registry.check_loaded()
         if self._router.readiness.is_starting and not self._router.catalogue.has_entries:
             raise web.HTTPServiceUnavailable(text="the router is starting, and lacks homes' claims")
         return _create_response(self._router.catalogue.list_models())
 
     async def _get_quarantines(self, request: web.Request) -> web.Response:
-        await self._router.registry.refresh()
+        self._router.registry.check_loaded()
         return _create_response(self._router.auditor.quarantines.by_home)
 
     async def _get_authority(self, request: web.Request) -> web.Response:
         return _create_response(self._trust.authority_pem)
 
     async def _get_forwarding(self, request: web.Request) -> web.Response:
-        await self._router.registry.refresh()
+        self._router.registry.check_loaded()
         forwarding = self._router.forwarding
         has_weight = forwarding.routing and forwarding.routing.weights.get(
             self._router.config.metro
@@ -149,20 +150,6 @@ class _Endpoints:
         return _create_response(
             ForwardingState(forwarding.table, forwarding.settled_ids, has_requests)
         )
-
-    async def _get_registry(self, request: web.Request) -> web.Response:
-        await self._router.registry.refresh()
-        return _create_response(self._router.registry.current)
-
-    async def _change_registry(self, request: web.Request) -> web.Response:
-        change = decode_change(await request.read(), request.query)
-        check_change_scope(request, change)
-        now = self._router.runtime.get_wall_time()
-        await self._router.registry.update(lambda registry: change.apply(registry, now))
-        await self._router.revocation_writer.write_revocations()
-        fields = {"change": describe_change(change)} | _describe_caller(request)
-        _logger.info("registry changed", extra=fields)
-        return _create_response(None)
 
     async def _get_history(self, request: web.Request) -> web.Response:
         request_id = request.match_info["request_id"]
@@ -180,10 +167,6 @@ class _Endpoints:
             text=f"the journal of {metro} has no such request; "
             f"outcomes expire after {self._router.config.journal.retention_s:g} s"
         )
-
-
-def _describe_caller(request: web.Request) -> dict[str, object]:
-    return {"client": request.remote, "token_name": request[TOKEN_KEY].name}
 
 
 def _create_response(body: object) -> web.Response:
@@ -207,7 +190,13 @@ async def convert_errors(request: web.Request, handler: Handler) -> web.StreamRe
         raise web.HTTPBadRequest(text=f"invalid request: {error}") from error
     except CursorDeletedError as error:
         raise web.HTTPGone(text=str(error)) from error
+    except UnauthorizedChangeError as error:
+        raise web.HTTPForbidden(text=str(error)) from error
     except (RegistryError, CursorMismatchError) as error:
         raise web.HTTPConflict(text=str(error)) from error
     except StoreUnavailableError as error:
         raise web.HTTPServiceUnavailable(text=f"the journal is unavailable: {error}") from error
+    except ObjectStoreUnavailableError as error:
+        raise web.HTTPServiceUnavailable(
+            text=f"the object store is unavailable: {error}"
+        ) from error

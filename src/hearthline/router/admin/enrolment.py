@@ -15,19 +15,25 @@ from cryptography import x509
 from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import load_der_public_key
-from msgspec.structs import replace
 
 from hearthline.config import ConfigError
+from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.protocol.enrolment import ENROL_PATH, RENEW_PATH, CertificateRequest, verify_renewal
 from hearthline.protocol.link import SERIAL_RANDOM_BITS, Identity, Role
 from hearthline.protocol.pki.authority import Authority
 from hearthline.protocol.pki.certificates import get_metro, is_signed_by, verify_chain
-from hearthline.protocol.pki.credentials import hash_secret, read_peer_identity
+from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.protocol.pki.trust import TrustStore
-from hearthline.registry.changes import Registry, RegistryError
+from hearthline.registry.entries import Change
+from hearthline.registry.home_changes import (
+    Certificate,
+    RecordIssue,
+    RedeemToken,
+    allocate_serial_number,
+)
+from hearthline.registry.state import Registry, RegistryError, UnauthorizedChangeError
 from hearthline.router.config import EnrolmentConfig
 from hearthline.router.core import Router
-from hearthline.store.interface import StoreUnavailableError
 
 _MAX_BODY_BYTES = 4096
 _RENEWAL_GRACE_DAYS = 30
@@ -76,36 +82,28 @@ class _Issuer:
         self._check_issuer()
         if not body.token_secret:
             raise web.HTTPForbidden(text="the enrolment token is empty")
-        registry.check_token(token_hash, body.public_key, now)
-        if (node_id := registry.tokens[token_hash].node_id) in router.fleet.nodes:
+        token = registry.get_valid_token(token_hash, router.config.metro, body.public_key, now)
+        if (node_id := token.node_id) in router.fleet.nodes:
             raise web.HTTPForbidden(
                 text=f"a machine is linked as {node_id}; stop its agent, or choose another ID"
             )
-        await router.registry.update(
-            lambda latest: latest.redeem_token(token_hash, body.public_key, now)
-        )
-        return await self._issue_certificate(node_id, public_key)
+        redemption = RedeemToken(token_hash, body.public_key)
+        return await self._issue_certificate(node_id, public_key, redemption=redemption)
 
     async def renew_certificate(self, request: web.Request) -> web.Response:
         body, public_key = await _read_request(request)
-        peer = self._authenticate_home(request, body)
+        peer = self._authenticate_home(body)
         (await self._read_registry()).check_certificate(peer)
-        has_revoked_issuer = peer.issuer_serial_number in self._trust.revoked_serial_numbers
-        if has_revoked_issuer and not self._router.homes.has_verified_registry:
-            raise web.HTTPServiceUnavailable(text="this router has not verified its registry yet")
         if self._trust.is_revoked(peer):
             raise web.HTTPForbidden(text=f"the issuer of {peer.name}'s certificate is revoked")
         self._check_issuer()
         return await self._issue_certificate(peer.name, public_key, peer)
 
-    def _authenticate_home(self, request: web.Request, body: CertificateRequest) -> Identity:
+    def _authenticate_home(self, body: CertificateRequest) -> Identity:
         metro = self._router.config.metro
         refusal = f"renewal needs the certificate of a home in {metro}"
         try:
-            if request.get_extra_info("peercert"):
-                peer = read_peer_identity(request.get_extra_info("ssl_object"))
-            else:
-                peer = verify_renewal(body, self._trust.authority_pem)
+            peer = verify_renewal(body, self._trust.authority_pem)
         except (KeyError, ValueError) as error:
             raise web.HTTPForbidden(text=f"{refusal}: {error}") from error
         if peer.role is not Role.NODE or peer.metro != metro:
@@ -119,7 +117,8 @@ class _Issuer:
 
     async def _read_registry(self) -> Registry:
         """Anyone can reach this port, so together its callers get one cheap read at a time."""
-        await self._router.registry.refresh()
+        self._router.registry.check_loaded()
+        await self._router.registry.log.refresh()
         return self._router.registry.current
 
     def _check_issuer(self) -> None:
@@ -132,45 +131,33 @@ class _Issuer:
         node_id: str,
         public_key: ec.EllipticCurvePublicKey,
         previous: Identity | None = None,
+        redemption: RedeemToken | None = None,
     ) -> web.Response:
-        identity = Identity(Role.NODE, node_id, self._router.config.metro)
-        serial_number = await self._allocate_serial_number(identity, previous)
-        chain_pem = self._authority.sign_key(
-            public_key, identity, lifetime=self._lifetime, serial_number=serial_number
-        )
-        if not self._authority.is_root:
+        """The certificate leaves this router only after the registry has recorded it."""
+        identity, chain_pem = Identity(Role.NODE, node_id, self._router.config.metro), b""
+
+        def sign_certificate(registry: Registry) -> list[Change]:
+            nonlocal chain_pem
+            random_bits = secrets.randbits(SERIAL_RANDOM_BITS)
+            serial_number = allocate_serial_number(
+                registry, previous or identity, random_bits, is_renewal=previous is not None
+            )
+            chain_pem = self._authority.sign_key(
+                public_key, identity, lifetime=self._lifetime, serial_number=serial_number
+            )
             chain = x509.load_pem_x509_certificates(chain_pem)
             issued = verify_chain(chain, self._trust.authority_pem)
-            fingerprints = [each.fingerprint for each in (issued, previous) if each]
-            await self._router.registry.update(
-                lambda registry: registry.record_fingerprints(node_id, *fingerprints)
+            issue = RecordIssue(
+                Certificate.from_identity(issued),
+                Certificate.from_identity(previous) if previous else None,
+                tuple(each.fingerprint for each in (issued, previous) if each),
             )
+            return [redemption, issue] if redemption else [issue]
+
+        await self._router.registry.append_changes(sign_certificate)
         cause = "renewed" if previous else "enrolled"
         _logger.info("certificate issued", extra={"node": node_id, "cause": cause})
         return web.Response(body=chain_pem, content_type="application/x-pem-file")
-
-    async def _allocate_serial_number(self, home: Identity, previous: Identity | None) -> int:
-        """Also record the use of `previous`, and the expiry that the home will probably have."""
-        expires_at = self._router.runtime.get_wall_time() + self._lifetime.total_seconds()
-        random_bits, serial_number = secrets.randbits(SERIAL_RANDOM_BITS), 0
-
-        def record_issue(registry: Registry) -> None:
-            nonlocal serial_number
-            if previous:
-                registry.check_certificate(previous)
-                registry.record_certificate(previous)
-                # A home that asks again with the same certificate has not installed the new one.
-                is_repeat = registry.has_unused_renewal(previous)
-                registry.homes[home.name] = replace(
-                    registry.homes[home.name],
-                    expires_at=previous.expires_at if is_repeat else expires_at,
-                )
-            serial_number = registry.allocate_serial_number(
-                previous or home, random_bits, is_renewal=previous is not None
-            )
-
-        await self._router.registry.update(record_issue)
-        return serial_number
 
 
 async def _read_request(
@@ -190,7 +177,10 @@ async def _read_request(
 async def _convert_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
     try:
         return await handler(request)
+    except UnauthorizedChangeError as error:  # The home tries its next address.
+        raise web.HTTPServiceUnavailable(text="this router's certificate is revoked") from error
     except RegistryError as error:
         raise web.HTTPForbidden(text=str(error)) from error
-    except StoreUnavailableError as error:
-        raise web.HTTPServiceUnavailable(text="the journal is unavailable") from error
+    except ObjectStoreUnavailableError as error:
+        _logger.warning("certificate not issued", extra={"error": str(error)})
+        raise web.HTTPServiceUnavailable(text="the registry is unavailable") from error

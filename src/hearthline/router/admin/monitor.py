@@ -97,7 +97,6 @@ class Monitor(Collector):
             ),
             gray_node_count=sum(node.health.is_gray for node in nodes),
             request_count=len(router.requests),
-            wall_time=router.runtime.get_wall_time(),
         )
 
     def describe_router(self) -> Overview:
@@ -140,18 +139,19 @@ class Monitor(Collector):
         """Return each unrevoked home that is enrolled, has a token or has had a link."""
         router = self._router
         registry, now = router.registry.current, router.runtime.get_wall_time()
-        tokens = registry.tokens.values()
+        tokens = (each for each in registry.tokens.values() if each.metro == router.config.metro)
         known_ids = {
             node_id
             for node_id, metro in router.homes.metros.items()
             if includes_neighbours or metro == router.config.metro
-        }.union(registry.homes, (token.node_id for token in tokens if token.public_key))
+        }.union(router.homes.enrolled_ids)
         invited_ids = {token.node_id for token in tokens if token.expires_at > now}
         return [
             self._describe_home(node_id)
             if node_id in known_ids
             else Home(node_id, router.config.metro, HomeState.PENDING.value)
-            for node_id in sorted((known_ids | invited_ids) - registry.revoked_homes)
+            for node_id in sorted(known_ids | invited_ids)
+            if node_id not in registry.revoked_homes
         ]
 
     def read_totals(self) -> dict[str, float]:
@@ -187,11 +187,20 @@ class Monitor(Collector):
             yield GaugeMetricFamily(f"hearthline_{name}", description, value)
 
     def _list_journal_scalars(self) -> Iterator[tuple[str, str, float]]:
+        registry = self._router.registry
         expiry_times = [
-            home.expires_at
-            for node_id, home in self._router.registry.current.homes.items()
-            if node_id not in self._router.homes.revoked_ids
+            registry.current.homes[i].expires_at for i in self._router.homes.enrolled_ids
         ]
+        yield (
+            "registry_entries",
+            "Entries of the registry log that were read.",
+            registry.log.position.number,
+        )
+        yield (
+            "registry_complete",
+            "1 while the router follows the registry log.",
+            registry.is_complete,
+        )
         now = self._router.runtime.get_wall_time()
         yield (
             "homes_with_expiring_certificate",
@@ -223,7 +232,7 @@ class Monitor(Collector):
             home.allowed_slots += gpu.state.allowed_slots
             home.used_slots += gpu.state.used_slots
         home.rtt_ms = round(1000 * node.health.rtt_s, 1)
-        if quarantine := router.registry.current.quarantined_homes.get(node_id):
+        if quarantine := router.auditor.quarantines.by_home.get(node_id):
             home.reason = quarantine.reason
         elif home.allowed_slots < home.slots:
             limits = {g.state.slot_limit for g in node.gpus if g.state.allowed_slots < g.info.slots}

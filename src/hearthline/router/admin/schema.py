@@ -1,17 +1,21 @@
 """The JSON bodies of the admin port, which the commands decode too."""
 
-from typing import Annotated
+from typing import Annotated, Generic, TypeVar
 
 import msgspec
 
 from hearthline.billing.usage import UsageRecord
 from hearthline.journal.records import AbandonedAttempt
+from hearthline.registry.entries import Position
 from hearthline.registry.routing import ForwardingTable
+from hearthline.registry.state import ApiKey, Tenant
 
 MAX_USAGE_PAGE_RECORDS = 30_000
 MAX_LISTED_HOMES = 50
+MAX_PAGE_ROWS = 1000
 
 UsageCursor = Annotated[int, msgspec.Meta(ge=0, lt=10**16)]
+_V = TypeVar("_V")
 
 
 class Readiness(msgspec.Struct):
@@ -25,8 +29,6 @@ class Readiness(msgspec.Struct):
     """Those of this metro that also have power."""
     gray_node_count: int
     request_count: int
-    wall_time: float
-    """The router's clock."""
 
 
 class Home(msgspec.Struct):
@@ -139,6 +141,28 @@ class FleetView(msgspec.Struct):
     rates: dict[str, float]
     history: list[Traffic | None]
     history_interval_s: float
+
+
+class LogHead(msgspec.Struct):
+    """The end of the registry log, as one router knows it."""
+
+    position: Position
+    wall_time: float
+    """The router's clock, which dates a command because the operator's may be wrong."""
+
+
+class TenantPage(msgspec.Struct):
+    tenants: dict[str, Tenant] = {}
+    api_keys: dict[str, ApiKey] = {}
+    """The valid keys of `tenants`, by hash. Those of the last one may continue on the next page."""
+    next: str | None = None
+    """The `after` of the next page, if there is one."""
+
+
+class TablePage(msgspec.Struct, Generic[_V]):
+    rows: dict[str, _V]
+    next: str | None = None
+    """The `after` of the next page, if there is one."""
 
 
 class RouterRemoval(msgspec.Struct, forbid_unknown_fields=True):

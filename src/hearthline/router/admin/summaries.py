@@ -39,6 +39,7 @@ class RouterReport(msgspec.Struct):
     is_journal_available: bool
     replica_count: int
     voter_count: int
+    registry_problem: str = ""
     history: list[Counts | None] = []
     """Only for a router that has just started."""
 
@@ -99,6 +100,8 @@ def _list_problems(view: MetroView, reports: Sequence[RouterReport]) -> Iterator
         yield "no capacity: no home of this metro or of a neighbour can take work"
     if not any(report.is_journal_available for report in reports):
         yield "the journal is unavailable"
+    for problem in sorted({report.registry_problem for report in reports} - {""}):
+        yield f"the registry: {problem}"
     if view.voter_count < view.replica_count:
         yield f"only {view.voter_count} of {view.replica_count} journal replicas vote"
     for router in view.routers:

@@ -235,6 +235,7 @@ class Views:
             router.membership.is_journal_available,
             self._witness.replica_count,
             sum(status.phase is Phase.VOTER for status in self._witness.statuses.values()),
+            registry_problem=router.registry.find_problem(),
         )
 
     async def _find_homes(self, query: _FindHomes) -> HomePage:
@@ -251,7 +252,7 @@ class Views:
                     return page
         homes, registry = self.monitor.list_homes(), self._router.registry.current
         if words := set(query.text.lower().split()):
-            revoked_ids = registry.revoked_homes.intersection(registry.homes)
+            revoked_ids = (i for i, metro in registry.revoked_homes.items() if metro == self._metro)
             homes += [Home(node_id, self._metro, "revoked") for node_id in revoked_ids]
 
         def is_match(home: Home) -> bool:

@@ -6,7 +6,6 @@ import re
 import msgspec
 
 from hearthline.protocol.errors import Failure, RequestError
-from hearthline.router import failures
 from hearthline.router.api.chat import ChatEndpoints
 from hearthline.router.api.connection import Request
 from hearthline.router.api.cors import build_preflight_headers
@@ -89,9 +88,8 @@ class Application:
 
     async def _retrieve_model(self, request: Request) -> Response:
         authenticate(self._gate.service, request)
-        name, names = request.path_parameter, self._catalogue.list_names()
-        if name not in names:
-            raise RequestError(failures.describe_unknown_model(name, names))
+        if (name := request.path_parameter) not in self._catalogue.list_names():
+            raise RequestError(self._catalogue.describe_unknown_model(name))
         return Response(msgspec.json.encode(self._render_model(name)))
 
     def _render_model(self, name: str) -> dict[str, object]:

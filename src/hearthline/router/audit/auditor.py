@@ -54,6 +54,8 @@ class _GpuAudit:
     model: Model
     due_at: float = -math.inf
     examined_at: float = -math.inf
+    inconclusive_since: float = math.inf
+    """The start of the first of the examinations that have been inconclusive in a row."""
     sample_at: float = -math.inf
     is_running: bool = False
     is_routine: bool = False
@@ -105,7 +107,6 @@ class Auditor:
             while True:
                 await asyncio.sleep(_TICK_INTERVAL_S)
                 self._start_due_examinations(self._runtime.get_time())
-                await self.quarantines.commit_pending()
 
     def list_audited_gpus(self) -> list[Gpu]:
         return [audit.gpu for audit in self._audits.values()]
@@ -220,17 +221,22 @@ class Auditor:
         """With the `failure` of samples, only the control homes are examined."""
         started_at = self._runtime.get_time()
         try:
-            failure = failure or await self._examine_gpu(audit, should_wait=audit.is_unconfirmed)
+            # In an overload no slot is ever free, and a bad home would otherwise never be examined.
+            is_overdue = started_at - audit.inconclusive_since > EXAMINATION_INTERVAL_S
+            should_wait = audit.is_unconfirmed or is_overdue
+            failure = failure or await self._examine_gpu(audit, should_wait=should_wait)
             if failure and await self._confirm_with_controls(audit, started_at):
                 if audit.model == self._catalogue.entries.get(audit.gpu.info.model):
                     reason = f"GPU {audit.gpu.index} with {audit.gpu.info.model}: {failure}"
                     quarantine = Quarantine(reason, self._runtime.get_wall_time())
-                    await self.quarantines.add_home(audit.gpu.node.node_id, quarantine)
+                    self.quarantines.add_home(audit.gpu.node.node_id, quarantine)
             elif self._audits.get((audit.gpu.node.node_id, audit.gpu.index)) is audit:
                 self._set_withheld(audit.gpu, False)
             audit.is_routine, delay_s = True, EXAMINATION_INTERVAL_S
+            audit.inconclusive_since = math.inf
         except InconclusiveError:
             audit.is_routine, delay_s = False, _RETRY_DELAY_S
+            audit.inconclusive_since = min(audit.inconclusive_since, started_at)
         finally:
             audit.is_running = False
         audit.due_at = self._runtime.get_time() + self._runtime.add_jitter(delay_s)

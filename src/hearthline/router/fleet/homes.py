@@ -2,10 +2,10 @@
 
 import enum
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 
 from hearthline.protocol.link import Identity, Link
-from hearthline.registry.changes import Registry, RegistryError
+from hearthline.registry.state import Registry, RegistryError
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.node_link import NodeLink
 
@@ -33,12 +33,15 @@ class HomeState(enum.StrEnum):
 
 
 class Homes:
-    def __init__(self, fleet: Fleet) -> None:
+    def __init__(self, metro: str, fleet: Fleet) -> None:
         self.metros: dict[str, str] = {}
         """The metro of each unrevoked home that has linked since this router started, by ID."""
         self._fleet = fleet
         self._drained_ids: set[str] = set()
-        self.revoked_ids: set[str] = set()
+        self._metro = metro
+        self.revoked_ids: Collection[str] = ()
+        self.enrolled_ids: set[str] = set()
+        """Of this metro."""
         self._registry = Registry()
         self.is_trust_revoked: Callable[[Identity], bool] = lambda home: False
         self._early_links: dict[str, Link] | None = {}
@@ -47,21 +50,33 @@ class Homes:
         An earlier refusal could be wrong, and would make the home back off for minutes.
         """
         fleet.node_listeners.append(self._check_open_link)
-        fleet.list_enrolled_ids = lambda: self._registry.homes.keys() - self.revoked_ids
+        fleet.list_enrolled_ids = lambda: self.enrolled_ids
 
-    def apply_registry(self, registry: Registry) -> None:
+    def apply_registry(self, registry: Registry, changed_ids: Collection[str] | None) -> None:
+        """`changed_ids` are the homes whose entries have changed. None is all."""
+        if changed_ids is None:
+            changed_ids = [*registry.homes, *registry.drained_homes, *self.metros]
+            changed_ids += sorted(self.enrolled_ids | self._drained_ids)
         self._registry, self.revoked_ids = registry, registry.revoked_homes
-        self.metros = {k: metro for k, metro in self.metros.items() if k not in self.revoked_ids}
-        for node_id in sorted(self._drained_ids.symmetric_difference(registry.drained_homes)):
-            self._fleet.set_withheld(node_id, HomeState.DRAINED, node_id not in self._drained_ids)
-        self._drained_ids = set(registry.drained_homes)
-        self.close_revoked_links()
+        for node_id in changed_ids:
+            home = registry.homes.get(node_id)
+            is_enrolled = home and home.metro == self._metro
+            (self.enrolled_ids.add if is_enrolled else self.enrolled_ids.discard)(node_id)
+            is_drained = registry.drained_homes.get(node_id, False)
+            if is_drained != (node_id in self._drained_ids):
+                self._drained_ids ^= {node_id}
+                self._fleet.set_withheld(node_id, HomeState.DRAINED, is_drained)
+            if node_id in self.revoked_ids:
+                self.metros.pop(node_id, None)
+            if node := self._fleet.nodes.get(node_id):
+                self._check_open_link(node)
+        self._check_early_links()
 
     @property
     def has_verified_registry(self) -> bool:
         return self._early_links is None
 
-    def check_early_links(self) -> None:
+    def _check_early_links(self) -> None:
         links, self._early_links = self._early_links or {}, None
         for node_id, link in links.items():
             self.admit_link(link)
@@ -82,10 +97,6 @@ class Homes:
             link.close(str(error))
         else:
             self.metros[link.peer.name] = link.peer.metro
-
-    def close_revoked_links(self) -> None:
-        for node in self._fleet.nodes.values():
-            self._check_open_link(node)
 
     def _check_open_link(self, node: NodeLink) -> None:
         """A link outlasts renewals. It joins the fleet only with its `Hello`, which may be late."""

@@ -13,7 +13,6 @@ from msgspec.structs import replace
 from hearthline.journal.records import IdempotencyClaim, Outcome
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
-from hearthline.registry.changes import RegistryError
 from hearthline.registry.routing import ForwardingTable
 from hearthline.router import failures
 from hearthline.router.admission.rate_limits import UNLIMITED_PERMIT, TenantPermit
@@ -204,7 +203,7 @@ class Owner:
     async def _commit_table(self) -> tuple[bytes, int]:
         try:
             return await self._replica.commit_table()
-        except (StoreUnavailableError, RegistryError):
+        except StoreUnavailableError:
             raise RequestError(failures.JOURNAL_UNAVAILABLE) from None
 
     async def _find_earlier_claim(

@@ -1,43 +1,55 @@
-"""Records the certificates with which homes link, so that their earlier ones stop working."""
+"""Keeps the registry's entries about a metro's homes current."""
 
 import asyncio
 import contextlib
-import functools
-from collections.abc import Callable
 
-from hearthline.journal.state import JournalState
-from hearthline.protocol.link import Identity
-from hearthline.registry.changes import Registry
-from hearthline.registry.client import RegistryClient
+from hearthline.journal.sessions import Membership
+from hearthline.objects.interface import ObjectStoreUnavailableError
+from hearthline.registry.entries import Change
+from hearthline.registry.home_changes import (
+    Certificate,
+    DeleteTokens,
+    RecordUses,
+    is_recordable_use,
+)
+from hearthline.registry.state import Registry, RegistryError
 from hearthline.router.fleet.fleet import Fleet
+from hearthline.router.registry.follower import RegistryFollower
 from hearthline.runtime import Runtime
-from hearthline.store.interface import StoreUnavailableError
 
 _INTERVAL_S = 2.0
+_TOKEN_CHECK_INTERVAL_S = 3600.0
+_MAX_ROWS_PER_ENTRY = 1000
 
 
 async def record_certificates(
-    metro: str,
-    runtime: Runtime,
-    fleet: Fleet,
-    registry: RegistryClient,
-    state: JournalState,
-    is_verified: Callable[[], bool],
+    metro: str, runtime: Runtime, fleet: Fleet, membership: Membership, follower: RegistryFollower
 ) -> None:
+    """Record the certificates with which homes link, and delete expired enrolment tokens."""
+    tokens_due_at = runtime.get_time()
+
+    def build_changes(registry: Registry) -> list[Change]:
+        peers = (node.link.peer for node in fleet.nodes.values())
+        unrecorded = [peer for peer in peers if is_recordable_use(registry, peer, metro)]
+        certificates = tuple(map(Certificate.from_identity, unrecorded[:_MAX_ROWS_PER_ENTRY]))
+        return [RecordUses(certificates)] if certificates else []
+
     while True:
         await asyncio.sleep(runtime.add_jitter(_INTERVAL_S))
-        current = registry.current
-        unrecorded = [
-            peer
-            for peer in (node.link.peer for node in fleet.nodes.values())
-            if current.is_unrecorded_use(peer)
-            or (peer.metro == metro and current.is_newer_certificate(peer))
-        ]
-        if unrecorded and state.has_format_2 and is_verified():
-            with contextlib.suppress(StoreUnavailableError):
-                await registry.update(functools.partial(_record_peers, metro, unrecorded))
+        with contextlib.suppress(ObjectStoreUnavailableError, RegistryError):
+            if follower.is_complete and build_changes(follower.current):
+                await follower.append_changes(build_changes)
+            if follower.is_complete and membership.is_first_member:
+                while runtime.get_time() >= tokens_due_at:
+                    if not await _delete_tokens(metro, runtime.get_wall_time(), follower):
+                        tokens_due_at = runtime.get_time() + _TOKEN_CHECK_INTERVAL_S
 
 
-def _record_peers(metro: str, peers: list[Identity], registry: Registry) -> None:
-    for peer in peers:
-        (registry.record_certificate if peer.metro == metro else registry.record_use)(peer)
+async def _delete_tokens(metro: str, now: float, follower: RegistryFollower) -> bool:
+    """Return whether more expired tokens remain."""
+    tokens = follower.current.tokens.items()
+    expired = [name for name, token in tokens if token.metro == metro and token.expires_at <= now]
+    if expired:
+        change = DeleteTokens(tuple(expired[:_MAX_ROWS_PER_ENTRY]))
+        await follower.append_changes(lambda _: [change])
+    return len(expired) > _MAX_ROWS_PER_ENTRY

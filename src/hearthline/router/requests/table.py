@@ -7,7 +7,7 @@ from hearthline.journal.records import LARGE_WORK_BYTES, Record, RequestInfo, Wo
 from hearthline.journal.requests import VersionedRecord
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.request_ids import SECRET_BYTES, format_request_id
-from hearthline.registry.changes import KEY_ID_LENGTH
+from hearthline.registry.state import KEY_ID_LENGTH
 from hearthline.router import failures
 from hearthline.router.admission.rate_limits import TenantPermit
 from hearthline.router.policy import CommitOrder, RequestPolicy, get_policy

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from hearthline.journal.records import IdempotencyClaim
+from hearthline.protocol.engine_request import check_extra_fields
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.router import failures
 from hearthline.router.admission.control import check_context
@@ -85,10 +86,11 @@ class LocalSubmitter:
         return [name for name in names if name in catalogue.entries or not catalogue.has_entries]
 
     def _check_catalogue(self, submission: Submission) -> Failure | None:
-        """The router that forwarded `submission` lacks the entries of this router's file."""
+        """The router that forwarded `submission` may have an older copy of the registry."""
         try:
             model = self._catalogue.get_model(submission.model)
             check_capabilities(submission.prompt.features, submission.model, model)
+            check_extra_fields(submission.prompt.body, model.allowed_fields)
         except RequestError as error:
             return error.failure
         if not model.context_tokens:

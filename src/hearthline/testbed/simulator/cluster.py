@@ -8,7 +8,6 @@ from collections.abc import Iterable
 from hearthline.config import ConfigError
 from hearthline.journal.generation import encode_generation
 from hearthline.node.config import NodeConfig
-from hearthline.registry.log import encode_verification
 from hearthline.store.interface import Transaction
 from hearthline.testbed.history import FaultRecord, History, RequestRecord, TargetRole
 from hearthline.testbed.load.client import RetryingClient
@@ -176,8 +175,7 @@ class SimulatedCluster:
         hosts = [Host(replica_id, metro.name) for replica_id in metro.replica_ids]
         journal = SimulatedJournal(self.scheduler, hosts, self.plan.scenario.journal.quota_bytes)
         generation = encode_generation(journal.database.cluster_id)  # The journal is not new.
-        verification = encode_verification(journal.database.cluster_id)
-        journal.database.apply_transaction(Transaction(puts=[generation, verification]))
+        journal.database.apply_transaction(Transaction(puts=[generation]))
         self.journals[metro.name] = journal
         self._replicas |= journal.replicas
         self.hosts |= {host.name: host for host in hosts}

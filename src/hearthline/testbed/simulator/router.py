@@ -3,10 +3,10 @@
 import asyncio
 
 from hearthline.protocol.link import Identity, Role
-from hearthline.registry.revocation_log import RevocationLog
 from hearthline.router.config import RouterConfig
 from hearthline.router.core import Router
 from hearthline.router.placement.placer import Placer
+from hearthline.testbed.simulator.credentials import create_credentials
 from hearthline.testbed.simulator.journal import SimulatedJournal, SimulatedStore
 from hearthline.testbed.simulator.network import Fabric, Host, SimulatedNetwork
 from hearthline.testbed.simulator.objects import SimulatedObjectService, SimulatedObjectStore
@@ -37,8 +37,8 @@ class SimulatedRouter(Program):
         self._journal = journal
         self._object_service = object_service
         self._create_placer = create_placer
-        self.revocation_log = RevocationLog()
-        """Stands for the file, which outlasts a process."""
+        self._identity = Identity(Role.ROUTER, config.router_id, config.metro)
+        self.credentials = create_credentials(self._identity)
         self.clock_offset_s = clock_skew_s
         """Of the machine's wall clock. It may change at any time."""
         self.start()
@@ -48,8 +48,7 @@ class SimulatedRouter(Program):
         self.process = process = Process(self._fabric.scheduler, config.router_id)
         get_true_time = process.runtime.get_wall_time
         process.runtime.get_wall_time = lambda: get_true_time() + self.clock_offset_s
-        identity = Identity(Role.ROUTER, config.router_id, config.metro)
-        self.network = SimulatedNetwork(self._fabric, self.host, process, identity)
+        self.network = SimulatedNetwork(self._fabric, self.host, process, self._identity)
         store = SimulatedStore(self._journal, self.host, process)
         self.router = Router(
             config,
@@ -57,8 +56,8 @@ class SimulatedRouter(Program):
             store,
             SimulatedObjectStore(self._object_service, self.host, process),
             self.network,
+            self.credentials,
             self._create_placer,
-            self.revocation_log,
         )
         self.network.listen(config.link_address, self.router.accept_link)
         process.call_soon(self.router.start)

@@ -1,0 +1,35 @@
+# One signed log for the registry
+
+## Problem
+
+Each metro had a writable registry, and wall clocks merged the copies. Every bug in that area had one of three causes:
+
+- No order between metros: K206, K402, K167. Two sources for one setting: K463.
+- A restore rolled back the store that held the revocations: K166, K100.
+- Whoever could write a journal could write every metro's registry: K38.
+
+A metro that copied 100,000 tenants also refused valid keys with 401 for 40 s.
+
+## Decision
+
+One log of create-only objects, a cache of it in each journal, and a copy in each router's memory. `tests/models` checks the rules below on a small model.
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| Where is the order decided? | By `create_object` of entry N | A fleet-wide etcd needs backups, which bring K166 back |
+| What makes an entry valid? | Only its bytes and the registry before it | With today's trust list, a new reader skips what a since-revoked signer had revoked |
+| Who signs? | An Ed25519 key derived from the admin token, listed by the root | A key file for each operator is a second secret to hand out, and `curl` could not use it. A key derived from the token's hash is known to every router |
+| How is a lost reply repeated? | The command sends the same signed bytes. They apply at their number or never | A table of command IDs grows without bound |
+| Snapshots in the store? | None. Segments of 1,000 raw entries save the calls, and every entry is still verified | A signed snapshot lets its signer drop a revocation |
+| An operator's entry with a wrong chain hash? | The log is disputed until the next valid one. Routers with a cache keep serving | Stopping the reader, as first planned: a stolen router tells a command a false position, appends the result, and halts the log before its own revocation |
+| When is a key unknown? | A poll reached the log's end within 3 s. A command returns only when each metro's routers have its entry | A poll for each unknown key makes the API's gate asynchronous, and lets anyone drive calls to the store |
+| How does a metro confirm? | It writes the cache, and calls each router. One that does not answer stops serving within a session's timeout, because heartbeats read the cache's head | |
+| Form of the cache | Pages of 2,000 rows, and the raw entries since | A key for each row: a million etcd keys. Raw entries only: a signature check for each at every start |
+| An exact snapshot without a pause | Pages of the live tables, and then the rows that changed meanwhile | A copy of the tables blocks the loop. A lock delays revocations |
+| Fleets without a signer list | Routers keep every scope | A token's hash does not give its public key, so existing files could not be converted. Binding a key at a token's first use lets a thief bind each unused token |
+
+## What remains
+
+- A metro that cannot reach the store accepts a key that was revoked meanwhile. The alternative is to stop serving.
+- A stolen router can write its own metro's cache until its revocation, which makes routers rebuild that from the log. It can overwrite the log unless the bucket's policy forbids it.
+- A router keeps each revoked key's hash, so that no import or `--key-hash` revives it.

@@ -1,0 +1,98 @@
+"""How the operator's commands read and change the registry, through any router of the fleet."""
+
+import random
+import secrets
+import time
+from collections.abc import Iterator, Sequence
+from typing import TypeVar
+from urllib.parse import urlencode
+
+import click
+
+from hearthline.cli import _admin
+from hearthline.cli._admin import AdminError, EntryConflictError, MetroClient, UnavailableError
+from hearthline.registry.changes import OperatorChange
+from hearthline.registry.entries import Position, encode_entry
+from hearthline.registry.log import MAX_CONFLICT_COUNT
+from hearthline.router.admin.schema import LogHead, TablePage, TenantPage
+
+_MAX_CONFLICT_DELAY_S = 0.2
+
+_T = TypeVar("_T")
+_Page = TypeVar("_Page", bound=TenantPage | TablePage[object])
+
+
+class FleetClient:
+    """Calls the first metro that answers, and then stays with it."""
+
+    def __init__(self, metros: Sequence[MetroClient]) -> None:
+        self.metros = metros
+        self._candidates = list(metros)
+
+    def call_any_metro(self, path: str, reply_type: type[_T], body: object = None) -> _T:
+        causes, error_type = [], AdminError
+        for metro in list(self._candidates):
+            try:
+                return metro.call_any_router(path, reply_type, body)
+            except (UnavailableError, _admin.AccessError) as error:
+                causes.append(f"{metro.name}: {error.message}")
+                error_type = UnavailableError if isinstance(error, UnavailableError) else error_type
+                self._candidates.append(self._candidates.pop(0))
+        raise error_type("\n".join(causes))
+
+    def read_head(self) -> LogHead:
+        """The router that answers has then applied every earlier change."""
+        return self.call_any_metro("/registry/head", LogHead)
+
+    def read_pages(self, path: str, page_type: type[_Page], after: str = "") -> Iterator[_Page]:
+        cursor: str | None = after
+        while cursor is not None:
+            yield (page := self.call_any_metro(f"{path}?{urlencode({'after': cursor})}", page_type))
+            cursor = page.next
+
+    def read_table(self, kind: str, value_type: type[_T]) -> dict[str, _T]:
+        page_type = TablePage[value_type]  # type: ignore[valid-type]
+        pages = self.read_pages(f"/registry/tables/{kind}", page_type)
+        return {name: value for page in pages for name, value in page.rows.items()}
+
+    def apply_change(self, change: OperatorChange, retry_hint: str = "Repeat the command") -> None:
+        """Append `change` to the log, and fail unless every metro confirms that it applies."""
+        try:
+            position = self._append_change(change)
+        except UnavailableError as error:
+            raise UnavailableError(
+                f"the change is not confirmed. {retry_hint}; that is safe.\n{error.message}"
+            ) from error
+        results = _admin.call_concurrently(lambda each: _confirm_metro(each, position), self.metros)
+        for metro, failure in results:
+            result = f"not confirmed: {failure.message}" if failure else "applied"
+            click.echo(f"{metro.name}: {result}", err=True)
+        if names := [metro.name for metro, failure in results if failure]:
+            raise AdminError(
+                f"the change is in the registry, but not confirmed in {', '.join(names)}. A metro "
+                f"applies it once it reaches the object store. {retry_hint} to check; that is safe."
+            )
+
+    def _append_change(self, change: OperatorChange) -> Position:
+        """Return a position of the log that includes `change`."""
+        if not (key := self.metros[0].signing_key):
+            return self.call_any_metro("/registry", LogHead, change).position
+        command_id = secrets.token_bytes(16)
+        for _ in range(MAX_CONFLICT_COUNT):
+            head = self.read_head()
+            entry = encode_entry([change], head.position, key, command_id, head.wall_time)
+            try:
+                return self.call_any_metro("/registry/entries", LogHead, entry).position
+            except EntryConflictError:
+                time.sleep(random.uniform(0, _MAX_CONFLICT_DELAY_S))
+        raise UnavailableError(f"{MAX_CONFLICT_COUNT} other changes came first")
+
+
+def apply_change(metros: Sequence[MetroClient], change: OperatorChange) -> None:
+    FleetClient(metros).apply_change(change)
+
+
+def _confirm_metro(metro: MetroClient, expected: Position) -> None:
+    position = metro.call_any_router(f"/registry/head?number={expected.number}", LogHead).position
+    if position.is_disputed or (position.number == expected.number and position != expected):
+        raise AdminError("its copy of the registry log differs; see `hearthline status`")

@@ -1,0 +1,274 @@
+"""The registry's content: the result of applying the log's entries in order.
+
+To add a kind of entry, add a table to `Registry` and a change that writes it. Snapshots and paging
+derive from the annotations, so a table's name is part of the stored format.
+"""
+
+import contextlib
+import typing
+from collections.abc import Iterator
+from typing import Annotated, Any, Literal, TypeAlias
+
+import msgspec
+
+from hearthline.protocol.link import GENERATIONS_PER_ENROLMENT, SERIAL_RANDOM_BITS, Identity
+from hearthline.registry.models import Model, Quarantine
+from hearthline.registry.routing import Routing
+from hearthline.registry.tables import Modification, Table
+from hearthline.store.values import Stored
+
+KEY_ID_LENGTH = 12
+"""A key's ID is this many leading digits of its hash."""
+CURRENT = "current"
+"""The name of the entry in a table that has only one."""
+
+Scope: TypeAlias = Literal["read", "usage", "homes", "tenants", "all"]
+"""Of an admin token. Each includes `read`."""
+Hexadecimal: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{1,40}\Z")]
+
+
+class RegistryError(Exception):
+    """The change does not apply to this registry. The message names the cause."""
+
+
+class UnauthorizedChangeError(RegistryError):
+    """The entry's signer may not make this change."""
+
+
+class Tenant(Stored, frozen=True, gc=False):
+    weight: float = 1.0
+    requests_per_s: float = 0.0
+    """0 is no limit."""
+    retention_s: float = 0.0
+    """How long its outcomes are kept, if that is less than the default. 0 is the default."""
+
+
+class ApiKey(Stored, frozen=True, gc=False):
+    tenant: str
+    created_at: float = 0.0
+    """Wall time, or 0 if unknown."""
+
+
+class KeyRotation(Stored, frozen=True, gc=False):
+    key_hash: str
+    issued_at: float
+    """Wall time. With `key_hash`, it identifies the command."""
+
+
+class EnrolmentToken(Stored, frozen=True, gc=False):
+    node_id: str
+    metro: str
+    expires_at: float
+    """Wall time."""
+    public_key: bytes = b""
+    """The key for which the token was redeemed. Only that key may repeat the request."""
+
+
+class EnrolledHome(Stored, frozen=True):
+    """A home's certificates. Serial numbers are hexadecimal, because they exceed 64 bits."""
+
+    metro: str
+    issued_serial_number: Hexadecimal = "0"
+    """The highest that was issued."""
+    used_serial_number: Hexadecimal = "0"
+    """The highest with which the home has linked or renewed. Lower ones are refused."""
+    expires_at: float = 0.0
+    """Wall time, or 0 before the first use. A renewal raises it before its certificate is used."""
+    fingerprints: tuple[str, ...] = ()
+    """Of the latest certificates. They stay valid if their issuer is revoked."""
+
+
+class Signer(Stored, frozen=True):
+    """An admin token that may sign changes."""
+
+    name: str
+    scope: Scope
+    token_hash: str
+    public_key: bytes
+
+
+class SignerList(Stored, frozen=True):
+    """The admin tokens that may sign changes. The root signs it."""
+
+    version: int
+    import_version: int
+    """Each metro may import once for each value."""
+    signers: tuple[Signer, ...]
+    signatures: tuple[bytes, ...] = ()
+
+    def find_signer(self, public_key: bytes) -> Signer | None:
+        return next((each for each in self.signers if each.public_key == public_key), None)
+
+
+class Trust(Stored, frozen=True):
+    authority_pem: str
+    version: int = 0
+    """Of the trust list that named these roots."""
+
+
+class MetroImport(Stored, frozen=True):
+    import_version: int = 0
+    """The `SignerList.import_version` that the metro has used up."""
+    has_journal: bool = False
+    """Whether it has imported the whole registry of an earlier release."""
+
+
+class Registry:
+    tenants: Table[Tenant]
+    deleted_tenants: Table[bool]
+    """A name is never reused, because request IDs and idempotency keys derive from it."""
+    api_keys: Table[ApiKey]
+    """The valid keys, by hash."""
+    tenant_keys: Table[bool]
+    """An index of `api_keys`, by TENANT/KEY_ID."""
+    revoked_keys: Table[bool]
+    """By hash, so that no command or import adds one again."""
+    key_rotations: Table[KeyRotation]
+    """By tenant: the latest."""
+    imported_rotations: Table[KeyRotation]
+    """By tenant: the latest that an earlier release made."""
+    tokens: Table[EnrolmentToken]
+    """By hash."""
+    homes: Table[EnrolledHome]
+    home_counts: Table[int]
+    """By metro: the entries of `homes` that its routers have added."""
+    revoked_homes: Table[str]
+    """The metro of each, or an empty string if it never enrolled."""
+    drained_homes: Table[bool]
+    """False after `home undrain`, so that no import drains the home again."""
+    quarantines: Table[Quarantine]
+    """By ID, or by ID/METRO for one that applies only in the neighbour that decided it."""
+    models: Table[Model]
+    routings: Table[Routing]
+    trust: Table[Trust]
+    trust_lists: Table[bytes]
+    """By hash: the newest, and each earlier one with a revocation that later ones lack."""
+    revoked_serial_numbers: Table[bool]
+    """Of every trust list so far, in hexadecimal."""
+    signer_lists: Table[SignerList]
+    imports: Table[MetroImport]
+    """By metro."""
+
+    def __init__(self) -> None:
+        self._modifications: list[Modification] = []
+        self.tables: dict[str, Table[Any]] = {
+            kind: Table(kind, self._modifications) for kind in VALUE_TYPES
+        }
+        vars(self).update(self.tables)
+
+    @property
+    def routing(self) -> Routing | None:
+        return self.routings.get(CURRENT)
+
+    @property
+    def signer_list(self) -> SignerList | None:
+        return self.signer_lists.get(CURRENT)
+
+    @contextlib.contextmanager
+    def open_transaction(self, *, is_dry_run: bool = False) -> Iterator[list[Modification]]:
+        """Yield a list that gets the block's modifications. An exception reverts them."""
+        modifications: list[Modification] = []
+        is_complete = False
+        try:
+            yield modifications
+            is_complete = True
+        finally:
+            modifications += self._modifications
+            self._modifications.clear()
+            if is_dry_run or not is_complete:
+                for table, name, previous_value in reversed(modifications):
+                    table.load_value(name, previous_value)
+
+    def get_tenant(self, name: str) -> Tenant:
+        if not (tenant := self.tenants.get(name)):
+            raise RegistryError(f"there is no tenant {name}")
+        return tenant
+
+    def list_key_hashes(self, tenant: str) -> list[str]:
+        return [
+            key_hash
+            for name in self.tenant_keys.list_names(f"{tenant}/")
+            for key_hash in self.list_indexed_hashes(name)
+        ]
+
+    def list_indexed_hashes(self, index_name: str) -> list[str]:
+        """Return the keys of an entry of `tenant_keys`. Two keys can have one ID."""
+        tenant, _, key_id = index_name.partition("/")
+        hashes = self.api_keys.list_names(key_id)
+        return [key_hash for key_hash in hashes if self.api_keys[key_hash].tenant == tenant]
+
+    def add_key(self, key_hash: str, key: ApiKey) -> None:
+        self.api_keys[key_hash] = key
+        self.tenant_keys[f"{key.tenant}/{key_hash[:KEY_ID_LENGTH]}"] = True
+
+    def revoke_key(self, key_hash: str) -> None:
+        self.revoked_keys[key_hash] = True
+        if key := self.api_keys.get(key_hash):
+            self.api_keys[key_hash] = None
+            if not self.list_indexed_hashes(name := f"{key.tenant}/{key_hash[:KEY_ID_LENGTH]}"):
+                self.tenant_keys[name] = None
+
+    def revoke_home(self, node_id: str, metro: str = "") -> None:
+        home = self.homes.get(node_id)
+        self.revoked_homes[node_id] = (
+            home.metro if home else self.revoked_homes.get(node_id) or metro
+        )
+        self.homes[node_id] = self.drained_homes[node_id] = None
+        self.release_home(node_id)
+
+    def release_home(self, node_id: str) -> None:
+        for name in (node_id, *self.quarantines.list_names(f"{node_id}/")):
+            self.quarantines[name] = None
+
+    def check_home(self, node_id: str) -> None:
+        if node_id in self.revoked_homes:
+            raise RegistryError(f"home {node_id} was revoked; enrol it under a new ID")
+
+    def check_certificate(self, peer: Identity) -> None:
+        self.check_home(peer.name)
+        if get_ordered_serial_number(peer) < self._get_used_serial_number(peer):
+            raise RegistryError(f"another machine has used a later certificate for {peer.name}")
+
+    def is_replaced(self, peer: Identity) -> bool:
+        """Return whether a later enrolment's certificate was used. A renewal's does not count."""
+        used_generation = self._get_used_serial_number(peer) >> SERIAL_RANDOM_BITS
+        step = GENERATIONS_PER_ENROLMENT
+        return peer.generation // step < used_generation // step
+
+    def has_fingerprint(self, peer: Identity) -> bool:
+        home = self.find_home(peer)
+        return home is not None and peer.fingerprint in home.fingerprints
+
+    def find_home(self, peer: Identity) -> EnrolledHome | None:
+        """Return the entry for the ID of `peer`, unless that belongs to another metro."""
+        home = self.homes.get(peer.name)
+        return home if home and home.metro == peer.metro else None
+
+    def get_valid_token(
+        self, token_hash: str, metro: str, public_key: bytes, now: float
+    ) -> EnrolmentToken:
+        token = self.tokens.get(token_hash)
+        if not token or token.metro != metro or token.expires_at <= now:
+            raise RegistryError("the enrolment token is unknown or has expired")
+        if token.public_key not in (b"", public_key):
+            raise RegistryError("the enrolment token was already used")
+        self.check_home(token.node_id)
+        return token
+
+    def can_import(self, metro: str) -> bool:
+        signer_list, used = self.signer_list, self.imports.get(metro, MetroImport())
+        return not signer_list or used.import_version < signer_list.import_version
+
+    def _get_used_serial_number(self, peer: Identity) -> int:
+        return int(home.used_serial_number, 16) if (home := self.find_home(peer)) else 0
+
+
+VALUE_TYPES: dict[str, Any] = {
+    kind: typing.get_args(table_type)[0] for kind, table_type in Registry.__annotations__.items()
+}
+"""By kind, which is the name of a table."""
+
+
+def get_ordered_serial_number(peer: Identity) -> int:
+    """Certificates of generation 0 have no known order, so none of them replaces another."""
+    return peer.serial_number if peer.generation else 0

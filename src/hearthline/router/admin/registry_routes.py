@@ -1,0 +1,169 @@
+"""The admin port's routes that read and change the registry."""
+
+import logging
+from collections.abc import Sequence
+from typing import Annotated
+
+import msgspec
+from aiohttp import web
+from msgspec.structs import replace
+
+from hearthline.journal.stores import get_witness
+from hearthline.protocol.pki.credentials import hash_secret
+from hearthline.registry.changes import AddToken, OperatorChange, describe_change
+from hearthline.registry.credentials import verify_access_token
+from hearthline.registry.entries import Change, derive_signing_key, verify_entry
+from hearthline.registry.state import Registry
+from hearthline.router.admin.access import check_change_scope, describe_caller, get_bearer_token
+from hearthline.router.admin.schema import MAX_PAGE_ROWS, LogHead, TablePage, TenantPage
+from hearthline.router.core import Router
+
+_MAX_CHANGES_PER_CALL = 1000
+_MAX_PAGE_BYTES = 4 << 20
+_Changes = Annotated[
+    list[OperatorChange], msgspec.Meta(min_length=1, max_length=_MAX_CHANGES_PER_CALL)
+]
+
+_logger = logging.getLogger(__name__)
+
+
+class _PageQuery(msgspec.Struct):
+    after: str = ""
+    limit: Annotated[int, msgspec.Meta(ge=1, le=MAX_PAGE_ROWS)] = MAX_PAGE_ROWS
+
+
+class _HeadQuery(msgspec.Struct):
+    number: Annotated[int, msgspec.Meta(ge=0)] | None = None
+
+
+def hash_admin_token(router: Router, token: str) -> str:
+    """Return the hash of `token`, or of the admin token from which a command has derived it."""
+    registry = router.registry
+    for signer_list in (registry.credentials.signer_list, registry.current.signer_list):
+        if signer := verify_access_token(token, router.config.metro, signer_list):
+            return signer.token_hash
+    return hash_secret(token)
+
+
+class RegistryRoutes:
+    def __init__(self, router: Router) -> None:
+        self._router = router
+        self._follower = router.registry
+
+    def list_routes(self) -> list[web.RouteDef]:
+        return [
+            web.get("/registry", self._list_tenants),
+            web.post("/registry", self._sign_changes),
+            web.get("/registry/head", self._get_head),
+            web.post("/registry/entries", self._append_entry),
+            web.get("/registry/tables/{kind}", self._list_rows),
+            web.get("/trust-lists", self._list_trust_lists),
+        ]
+
+    async def _list_tenants(self, request: web.Request) -> web.Response:
+        self._follower.check_loaded()
+        query = msgspec.convert(dict(request.query), _PageQuery, strict=False)
+        page = build_tenant_page(self._follower.current, query.after, query.limit)
+        return web.json_response(body=msgspec.json.encode(page))
+
+    async def _list_rows(self, request: web.Request) -> web.Response:
+        self._follower.check_loaded()
+        query = msgspec.convert(dict(request.query), _PageQuery, strict=False)
+        tables = self._follower.current.tables
+        if (table := tables.get(request.match_info["kind"])) is None:
+            raise web.HTTPNotFound(text=f"the registry's tables are {', '.join(tables)}")
+        page, byte_count = TablePage[msgspec.Raw]({}), 0
+        for name in table.list_names(after=query.after, limit=query.limit + 1):
+            if len(page.rows) == query.limit or byte_count > _MAX_PAGE_BYTES:
+                page.next = next(reversed(page.rows))
+                break
+            page.rows[name] = msgspec.Raw(value := msgspec.json.encode(table[name]))
+            byte_count += len(value)
+        return web.json_response(body=msgspec.json.encode(page))
+
+    async def _list_trust_lists(self, request: web.Request) -> web.Response:
+        """Those of the fleet's authority and of this metro's journal authority."""
+        self._follower.check_loaded()
+        lists = [*self._follower.current.trust_lists.values()]
+        lists += self._follower.credentials.list_trust_lists()
+        if (trust := get_witness(self._router.store).trust) and trust.content:
+            lists += (*trust.earlier_lists, trust.content)
+        return web.json_response(body=msgspec.json.encode([*dict.fromkeys(lists)]))
+
+    async def _get_head(self, request: web.Request) -> web.Response:
+        """With `number`, answer once the whole metro has that many entries."""
+        follower = self._follower
+        follower.check_loaded()
+        if (
+            number := msgspec.convert(dict(request.query), _HeadQuery, strict=False).number
+        ) is None:
+            await follower.log.refresh()
+        else:
+            await follower.synchronize_metro(number)
+        return self._describe_head()
+
+    async def _sign_changes(self, request: web.Request) -> web.Response:
+        """Append one change or an array of them, for a caller that does not sign by itself."""
+        decoded = msgspec.json.decode(await request.read(), type=OperatorChange | _Changes)
+        changes: list[Change] = [
+            replace(change, metro=self._router.config.metro)
+            if isinstance(change, AddToken) and not change.metro
+            else change
+            for change in (decoded if isinstance(decoded, list) else [decoded])
+        ]
+        for change in changes:
+            check_change_scope(request, change)
+        follower = self._follower
+        follower.check_loaded()
+        key = follower.credentials.key
+        if follower.current.signer_list:
+            key = derive_signing_key(get_bearer_token(request))
+        await follower.log.append_changes(key, lambda _: changes)
+        _log_changes(request, changes)
+        await follower.synchronize_metro(follower.log.position.number)
+        return self._describe_head()
+
+    async def _append_entry(self, request: web.Request) -> web.Response:
+        follower, data = self._follower, await request.read()
+        follower.check_loaded()
+        changes = verify_entry(data, follower.current)[0].decode_changes()
+        for change in changes:
+            check_change_scope(request, change)
+        if not await follower.log.append_entry(data):
+            raise web.HTTPPreconditionFailed(text="another change came first")
+        _log_changes(request, changes)
+        return self._describe_head()
+
+    def _describe_head(self) -> web.Response:
+        if problem := self._follower.log.failure:
+            raise web.HTTPServiceUnavailable(text=f"the registry log cannot be read: {problem}")
+        head = LogHead(self._follower.log.position, self._router.runtime.get_wall_time())
+        return web.json_response(body=msgspec.json.encode(head))
+
+
+def build_tenant_page(registry: Registry, after: str, limit: int) -> TenantPage:
+    """Return at most `limit` tenants and `limit` keys. `after` is TENANT or TENANT/KEY_ID."""
+    page, (first_name, is_partial, _) = TenantPage(), after.partition("/")
+    names = registry.tenants.list_names(after=first_name, limit=limit + 1)
+    if is_partial and first_name in registry.tenants:
+        names.insert(0, first_name)
+    cursor, key_count = after, 0
+    for name in names:
+        if len(page.tenants) == limit or key_count == limit:
+            return replace(page, next=cursor)
+        page.tenants[name] = registry.tenants[name]
+        start = after if name == first_name else ""
+        for index_name in registry.tenant_keys.list_names(f"{name}/", start, limit + 1):
+            if key_count == limit:
+                return replace(page, next=cursor)
+            for key_hash in registry.list_indexed_hashes(index_name):
+                page.api_keys[key_hash] = registry.api_keys[key_hash]
+            cursor, key_count = index_name, key_count + 1
+        cursor = name
+    return page
+
+
+def _log_changes(request: web.Request, changes: Sequence[Change]) -> None:
+    for change in changes:
+        fields = {"change": describe_change(change)} | describe_caller(request)
+        _logger.info("registry changed", extra=fields)
