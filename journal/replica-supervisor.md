@@ -27,7 +27,7 @@ We had considered a new cluster ID to shut out the paused replica, and rejected 
 |---|---|
 | Trust every disk | Loses writes, as above |
 | Wait for every replica | A majority is then not enough |
-| Detect a rollback by a history that witnesses store, and otherwise leave etcd alone | Chosen. `supervisor/rules.py` and `state.py` have the rules |
+| Detect a rollback by a history that witnesses store, and otherwise leave etcd alone | Chosen. `replica/rules.py` and `state.py` have the rules |
 | The same without a new peer authority (the gate) | The model loses writes in 2 of 300 runs in which only an absent replica may be a witness |
 | The same without comparing histories | The model loses writes in 6 of 100 runs |
 
@@ -59,7 +59,7 @@ majorities in a row that share only the rolled-back disk, and it checks the foll
 
 ## A slow disk
 
-The supervisor reads etcd's fsync histogram twice a second, which takes etcd 6 ms each time. Three samples above 30 ms, and a voter whose three
+While a disk may be slow, the supervisor reads etcd's fsync histogram twice a second, which takes etcd 6 ms each time. Three samples above 30 ms, and a voter whose three
 samples are all three times faster, cause a transfer. From 220 ms the followers' election timeout acted first. We expected an election storm when every
 fsync takes 300 ms, against a timeout of 200 ms, and saw no election in 15 s. Probably a member that waits for its own disk counts no ticks.
 The storm does follow once that leader is lost: see [K439](bugs/K439.md).
@@ -72,3 +72,23 @@ The storm does follow once that leader is lost: see [K439](bugs/K439.md).
 - A learner of a restored cluster takes 5.6 s even for a small database. That matches etcd's request timeout, so probably the snapshot hides its first proposal.
 - Outside the fault model, a fork can leave no branch with a majority. The operator then chooses one.
 - The model has no snapshots, no unsynced writes and no supervisor of 0.6.0. The random faults on real processes do not partition the network.
+
+## CPU time while idle
+
+A replica with its supervisor used 0.14 cores without any router, and 0.17 with three routers' heartbeats (three replicas on three cores, load average 20 to 45).
+
+| Cause | Change | Why no rule is weaker |
+|---|---|---|
+| etcd's metrics, 6.7 times a second, for the synced index | The status gives the commit index, and the log file's modification time shows a later write | The lag is the same two samples. Metrics stand in while a hash blocks the status |
+| An empty commit by each replica, 6.7 times a second | Once a second, and whenever the latest write has no later entry | An entry only serves to sync the commit index before it |
+| Metrics twice a second, for a slow disk | Every 4 s, until the supervisor's own fsync or any replica's sample is slow | The supervisor syncs the same disk five times a second |
+| Metrics once a second, for the election timeout | Only without a recent commit, or with a raised timeout | Otherwise the result was always "no change" |
+
+That gives 0.06 and 0.085 cores, against a goal of 0.05. With all four removed, 0.05 remain: 0.025 for Raft's heartbeats, and 0.025 for the ticks and their exchange.
+One tick a second would save 0.017, but widens the time that no witness knows of, so we did not take it. The supervisor's profile is flat, and aiohttp has the largest share.
+
+## A planned stop
+
+Restarts 6 s apart lost the majority, because a restarted replica can take longer to vote. SIGTERM now waits until a majority of the others votes (`rules.may_stop`).
+A wait without a limit would hang the shutdown of a metro, where the first replica never returns. So the wait ends if every replica that answers is stopping too,
+after 10 s if too few answer, and after 60 s otherwise.

@@ -14,7 +14,7 @@ The index is in `state.db`, whose own rollback the witnesses detect.
 
 **Test:** `tests/journal/replicas/test_damaged_disks.py`, and truncated logs in the recovery model, which loses a write without the rule.
 
-**Cost:** etcd loads its database once more at each start. Each replica commits an empty entry every 0.15 s. The first start after an upgrade has no index to check.
+**Cost:** etcd loads its database once more at each start. A replica commits an empty entry after a write that no other follows. The first start after an upgrade has no index to check.
 
 **Failed attempts:** None was built. We rejected the recorded `position` as the bound: etcd reports a commit index before it syncs it, so an intact disk would
 look damaged after a kill. The index counts only after a later fsync. We also rejected parsing etcd's start-up log, which is no interface.

@@ -200,6 +200,32 @@ def test_start_after_a_loss_of_power_needs_more_than_a_bare_majority(
     )
 
 
+@pytest.mark.parametrize(
+    ("name", "others", "waited_s", "expected"),
+    [
+        ("a", "VV", 0, True),
+        ("a", "Vv", 0, True),
+        ("c", "vV", 0, False),
+        ("c", "vv", 0, True),
+        ("a", "V-", rules.ABSENT_STOP_TIMEOUT_S - 1, False),
+        ("a", "V-", rules.ABSENT_STOP_TIMEOUT_S, True),
+        ("a", "VS", rules.STOP_TIMEOUT_S - 1, False),
+        ("a", "VS", rules.STOP_TIMEOUT_S, True),
+        ("a", "VVVS", 0, True),
+        ("a", "VVSS", 0, False),
+        ("a", "", 0, True),
+    ],
+)
+def test_planned_stop_waits_for_a_majority_of_other_voters(name, others, waited_s, expected):
+    """Each other replica is a voter (V), one that waits to stop (v), starting (S) or absent (-)."""
+    reports = [
+        replace(ReplicaState(other).build_report(role in "Vv"), is_stopping=role == "v")
+        for other, role in zip("abcde".replace(name, ""), others, strict=False)
+        if role != "-"
+    ]
+    assert rules.may_stop(name, reports, 1 + len(others), waited_s) is expected
+
+
 def test_regression_stops_its_own_generation_only():
     a, b, _ = create_states()
     b = b.mark_regressed("the journal went back")

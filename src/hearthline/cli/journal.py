@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+import signal
 from collections.abc import Callable
 from pathlib import Path
 
@@ -34,10 +35,13 @@ _sqlite_option = click.option(
 @click.option("--data-directory", type=_DIRECTORY, help="Where this replica keeps its data.")
 @click.pass_context
 def command(context: click.Context, /, config_path: Path | None, **overrides: object) -> None:
-    """Run one journal replica: etcd under its supervisor."""
+    """Run one journal replica: etcd under its supervisor.
+
+    SIGTERM stops it once the others can serve without it, and SIGINT at once.
+    """
     context.obj = lambda: load_config(config_path, SupervisorConfig, overrides)
     if context.invoked_subcommand is None:
-        run_until_signal(_serve_replica(context.obj()))
+        run_until_signal(_serve_replica(context.obj()), [signal.SIGINT])
 
 
 @command.command("bootstrap")
@@ -186,5 +190,5 @@ def _format_status(status: SupervisorStatus, is_leader: bool) -> str:
 
 
 async def _serve_replica(config: SupervisorConfig) -> None:
-    await serve_replica(config)
-    raise click.ClickException("etcd was ended by a signal")
+    if not await serve_replica(config):
+        raise click.ClickException("etcd was ended by a signal")

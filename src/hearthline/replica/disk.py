@@ -84,6 +84,14 @@ class ReplicaDisk:
     def has_data(self) -> bool:
         return self.etcd_directory.exists()
 
+    def read_log_version(self) -> tuple[str, int] | None:
+        """Return a value that changes when etcd writes its log. This reads only cached metadata."""
+        try:
+            path = max(each for each in self.log_directory.iterdir() if each.suffix == ".wal")
+            return path.name, path.stat().st_mtime_ns
+        except (OSError, ValueError):
+            return None
+
     def is_empty(self) -> bool:
         return not (self.has_data() or self._replaced_directory.exists())
 

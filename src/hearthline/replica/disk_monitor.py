@@ -4,13 +4,12 @@ import asyncio
 import logging
 import math
 from collections import deque
-from collections.abc import Callable, Mapping
 
 from prometheus_client.parser import text_string_to_metric_families
 
 from hearthline.replica import leadership
+from hearthline.replica.exchange import StateExchange
 from hearthline.replica.group import Group
-from hearthline.replica.state import PeerReport
 from hearthline.store.etcd.maintenance import call_method, fetch_status
 from hearthline.store.interface import StoreUnavailableError
 
@@ -35,18 +34,24 @@ class DiskMonitor:
         self._group = group
         self._transferred_at = -math.inf
 
-    async def run(self, get_reports: Callable[[], Mapping[str, PeerReport]]) -> None:
+    async def run(self, exchange: StateExchange) -> None:
         """Monitor one etcd process until cancelled."""
-        previous = None
+        previous, sampled_at, get_time = None, -math.inf, asyncio.get_running_loop().time
         try:
             while True:
                 await asyncio.sleep(leadership.SAMPLE_INTERVAL_S)
-                text = await self._group.fetch_metrics(self._name)
+                reports = exchange.get_reports()
+                durations_s = [each for r in reports.values() for each in r.fsync_samples_s[-1:]]
+                durations_s.append(exchange.get_last_write_duration_s())
+                is_due = get_time() - sampled_at >= leadership.IDLE_SAMPLE_INTERVAL_S
+                if not (is_due or leadership.needs_samples(self.samples_s, durations_s)):
+                    continue
+                text, sampled_at = await self._group.fetch_metrics(self._name), get_time()
                 totals = parse_metrics(text, f"{_FSYNC_METRIC}_sum", f"{_FSYNC_METRIC}_count")
                 if totals and previous and (fsync_count := totals[1] - previous[1]):
                     self.samples_s.append((totals[0] - previous[0]) / fsync_count)
                 previous = totals or previous
-                voters = {n: r.fsync_samples_s for n, r in get_reports().items() if r.is_voter}
+                voters = {n: r.fsync_samples_s for n, r in reports.items() if r.is_voter}
                 if successor := leadership.choose_successor(self.samples_s, voters):
                     await self._transfer_leadership(successor)
         finally:

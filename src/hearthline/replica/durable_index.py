@@ -1,15 +1,9 @@
-"""Derives from etcd's metrics a commit index that its log holds on disk. No I/O.
+"""Derives a commit index that etcd's log holds on disk. No I/O.
 
-etcd writes a commit index to its log, then publishes it, and syncs it only with a later entry.
-Metrics are served also while a member applies no entry, as during a hash.
+etcd works in rounds. Each publishes a commit index, and appends it to a buffer for the log. A round
+with new entries then writes the buffer to the file, and syncs it. So a commit index is on disk once
+the file has changed after its publication, and a later round has begun.
 """
-
-from hearthline.replica.disk_monitor import parse_metrics
-
-_METRIC_NAMES = (
-    "etcd_server_proposals_committed_total",
-    "etcd_disk_wal_fsync_duration_seconds_count",
-)
 
 
 class DurableIndexTracker:
@@ -17,15 +11,15 @@ class DurableIndexTracker:
 
     def __init__(self) -> None:
         self.durable_index = 0
-        self._commit_index = 0
-        self._fsync_count = 0
+        self.commit_index = 0
+        self._log_version: object = None
         self._written_index = 0
-        """Published before `_fsync_count` was read. One scrape reads its values in any order."""
+        """In the file, but not known to be synced."""
 
-    def add_metrics(self, text: str) -> None:
-        if values := parse_metrics(text, *_METRIC_NAMES):
-            commit_index, fsync_count = map(int, values)
-            if fsync_count > self._fsync_count:
-                self.durable_index = self._written_index
-            self._written_index = self._commit_index
-            self._commit_index, self._fsync_count = commit_index, fsync_count
+    def add_sample(self, version_before: object, commit_index: int, version_after: object) -> None:
+        """Pass values in the order of their reads. Each write changes the log file's version."""
+        if commit_index > self.commit_index:
+            self.durable_index = self._written_index
+        if version_before != self._log_version:
+            self._written_index = self.commit_index
+        self.commit_index, self._log_version = max(self.commit_index, commit_index), version_after

@@ -61,6 +61,9 @@ class StateExchange:
         """Return the duration of the quickest recent write of the state, which takes one fsync."""
         return min(self._write_durations_s, default=0.0)
 
+    def get_last_write_duration_s(self) -> float:
+        return self._write_durations_s[-1] if self._write_durations_s else 0.0
+
     def get_reports(self) -> dict[str, PeerReport]:
         """Return the reports of the supervisors that answer now."""
         oldest = self._loop.time() - REQUEST_TIMEOUT_S

@@ -14,7 +14,6 @@ from hearthline.replica import election_timeout, membership, rules
 from hearthline.replica.data_check import DataCheck, Verdict
 from hearthline.replica.database_scan import DAMAGE_REASON, scan_file
 from hearthline.replica.disk_monitor import parse_metrics
-from hearthline.replica.durable_index import DurableIndexTracker
 from hearthline.replica.etcd_process import (
     NO_OVERRIDES,
     Overrides,
@@ -24,7 +23,7 @@ from hearthline.replica.etcd_process import (
     run_etcd,
     run_watchdog,
 )
-from hearthline.replica.group import REQUEST_TIMEOUT_S
+from hearthline.replica.log_progress import LogProgress
 from hearthline.replica.replica import Replica
 from hearthline.replica.revocations import Revocations
 from hearthline.replica.snapshot_gate import SnapshotGate, open_snapshot_gate
@@ -58,7 +57,7 @@ _DATA_CHECK_INTERVAL_FACTOR = 100
 _DISPUTE_INTERVAL_S = 1.0
 _DISPUTE_REASON = "its data differ from another replica's, and no independent majority agrees yet"
 _DIFFERENCE_REASON = "its data differ from the majority's"
-_BARRIER_INTERVAL_S = 0.15
+_COMMIT_RECENCY_S = 1.5
 _ELECTION_CHECK_INTERVAL_S = 1.0
 _FIRST_ELECTION_TIMEOUT_S = 10.0
 _MEMBERSHIP_INTERVAL_S = 2.0
@@ -118,23 +117,23 @@ class MemberRunner:
             gate.attach_process(process.pid)
             report_tick = await stack.enter_async_context(run_watchdog(process.pid))
             replica.etcd_pid = process.pid
-            spawn_task = self._runtime.spawn_task
-            spawn_task(replica.disk_monitor.run(self._exchange.get_reports))
+            spawn_task, progress = self._runtime.spawn_task, LogProgress(replica)
+            spawn_task(replica.disk_monitor.run(self._exchange))
             checks = [
                 spawn_task(_wait_for_exit(process)),
                 spawn_task(self._add_ticks(gate, report_tick)),
                 spawn_task(self._apply_rules(state.epoch)),
                 spawn_task(self._detect_failed_start()),
-                spawn_task(self._follow_metrics()),
+                spawn_task(progress.follow_metrics()),
                 spawn_task(self._adapt_election_timeout()),
                 spawn_task(self._check_received_databases(gate, report_tick)),
                 spawn_task(self._scan_after_refusals()),
             ]
             if replica.is_private:
                 checks.append(spawn_task(self._check_data_once()))
-                checks.append(spawn_task(self._record_log_progress()))
+                checks.append(spawn_task(progress.follow_status()))
             else:
-                checks.append(spawn_task(self._follow_status()))
+                checks.append(spawn_task(self._become_voter(progress)))
                 checks.append(spawn_task(self._check_data_periodically()))
                 checks.append(spawn_task(self._remove_unlisted_voters()))
                 checks.append(spawn_task(self._age_archived_data()))
@@ -174,40 +173,14 @@ class MemberRunner:
             await asyncio.sleep(TICK_INTERVAL_S / 2)
         return "stopped etcd for an operator's command"
 
-    async def _follow_status(self) -> str:
+    async def _become_voter(self, progress: LogProgress) -> str:
         replica = self._replica
-        self._record_status(await self._wait_for_commit())
+        progress.record_status(await self._wait_for_commit())
         await asyncio.to_thread(replica.disk.delete_replaced_data)
         replica.failed_start_count, self._start_timeout_s = 0, START_TIMEOUT_S
         replica.committed_at = self._runtime.get_time()
         replica.set_phase(Phase.VOTER, "")
-        return await self._record_log_progress()
-
-    async def _record_log_progress(self) -> str:
-        """Advance `position`, and make etcd sync its log. A private member votes too."""
-        replica = self._replica
-        while True:
-            status = await fetch_status(self._endpoint)
-            # `_mark_data_damaged` clears `position`, which must then stay None.
-            if status and not status.is_learner and not self._exchange.state.stale_reason:
-                self._record_status(status)
-            if status and status.leader:
-                with contextlib.suppress(StoreUnavailableError):
-                    await commit_barrier(self._endpoint, REQUEST_TIMEOUT_S)
-                    if not replica.is_private:
-                        replica.committed_at = self._runtime.get_time()
-            await asyncio.sleep(_BARRIER_INTERVAL_S)
-
-    async def _follow_metrics(self) -> str:
-        """Record `durable_index`."""
-        replica, tracker = self._replica, DurableIndexTracker()
-        while True:
-            if text := await replica.group.fetch_metrics(replica.config.name):
-                replica.etcd_responded_at = self._runtime.get_time()
-            tracker.add_metrics(text)
-            index = max(self._exchange.state.durable_index, tracker.durable_index)
-            self._exchange.state = replace(self._exchange.state, durable_index=index)
-            await asyncio.sleep(_BARRIER_INTERVAL_S)
+        return await progress.follow_status()
 
     async def _adapt_election_timeout(self) -> str:
         replica, config = self._replica, self._replica.config
@@ -218,6 +191,9 @@ class MemberRunner:
         timeout_ms, due_at = current_ms, self._runtime.get_time() + _FIRST_ELECTION_TIMEOUT_S
         while timeout_ms == current_ms:
             await asyncio.sleep(_ELECTION_CHECK_INTERVAL_S)
+            is_committing = self._runtime.get_time() - replica.committed_at < _COMMIT_RECENCY_S
+            if is_committing and current_ms == config.election_timeout_ms:
+                continue  # Neither a longer nor a shorter timeout is needed.
             text = await replica.group.fetch_metrics(config.name)
             if values := parse_metrics(text, *election_timeout.METRIC_NAMES):
                 reports = self._exchange.get_reports().values()
@@ -248,11 +224,6 @@ class MemberRunner:
             self._election_timeout_ms,
             1000 * max(sorted(filter(None, durations_s))[:majority], default=0),
         )
-
-    def _record_status(self, status: MemberStatus) -> None:
-        self._replica.etcd_responded_at = self._runtime.get_time()
-        self._replica.etcd_status, position = status, (status.raft_term, status.raft_index)
-        self._exchange.state = replace(self._exchange.state, position=position)
 
     async def _wait_for_commit(self) -> MemberStatus:
         """Return etcd's status once it is a voter, and a write has committed through it."""

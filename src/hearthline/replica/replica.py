@@ -67,6 +67,7 @@ class Replica:
         self.is_private = False
         self.is_revision_checked = False
         self.is_recovering = False
+        self.is_stopping = False
         self.committed_at = -math.inf
         """When a write last committed through this replica's etcd as a voter."""
         self._reason = "the supervisor has just started"
@@ -174,6 +175,7 @@ class Replica:
             has_voted=self.committed_at > -math.inf,
             is_private=self.is_private,
             is_recovering=self.is_recovering,
+            is_stopping=self.is_stopping,
             is_candidate=is_candidate and bool(state.history),
             log_end=self.log_end
             if self.log_check is LogCheck.PASSED and not self.etcd_pid

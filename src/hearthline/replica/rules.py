@@ -17,7 +17,7 @@ Raft is correct if no disk forgets, so these rules only detect forgetting:
 """
 
 import enum
-from collections.abc import Mapping, Set
+from collections.abc import Mapping, Sequence, Set
 from dataclasses import dataclass
 
 from hearthline.replica.state import CREDENTIAL_EPOCH, PeerReport, ReplicaState
@@ -31,6 +31,12 @@ ROUTER_QUORUM_TIMEOUT_S = 60.0
 
 ELECTION_TIMEOUT_S = 15.0
 """How long a start waits for an election among a majority that is running or more advanced."""
+
+ABSENT_STOP_TIMEOUT_S = 10.0
+"""How long a planned stop waits for a replica that does not answer, and may be restarting."""
+
+STOP_TIMEOUT_S = 60.0
+"""How long it waits for one that answers but does not vote. systemd kills a unit after 90 s."""
 
 MAX_FAILED_STARTS = 2
 
@@ -207,6 +213,19 @@ def should_remove_learner(name: str, state: ReplicaState, view: View) -> bool:
 def may_remove_voter(voter_count: int, replica_count: int) -> bool:
     """Return whether the others' quorum is still a majority of the configured replicas."""
     return count_majority(voter_count - 1) >= count_majority(replica_count)
+
+
+def may_stop(name: str, reports: Sequence[PeerReport], replica_count: int, waited_s: float) -> bool:
+    """Return whether the voter `name` ends its planned stop. `reports` are of those that answer.
+
+    Voters that wait to stop go in the order of their names. If all wait, the metro shuts down.
+    """
+    voters, majority = [each for each in reports if each.is_voter], count_majority(replica_count)
+    if sum(not each.is_stopping or each.name > name for each in voters) >= majority:
+        return True
+    if all(each.is_stopping for each in reports):
+        return True
+    return waited_s >= (STOP_TIMEOUT_S if len(reports) >= majority else ABSENT_STOP_TIMEOUT_S)
 
 
 def _find_successor_address(state: ReplicaState, view: View, source: str) -> str | None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import signal
 from collections.abc import AsyncIterator
 from functools import partial
 
@@ -10,6 +11,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from hearthline.config import ConfigError
+from hearthline.process import watch_stop_signals
 from hearthline.protocol.addresses import split_address
 from hearthline.protocol.pki.credentials import create_server_context, parse_identity
 from hearthline.replica.config import SupervisorConfig
@@ -17,6 +19,7 @@ from hearthline.replica.consistency import fetch_digest
 from hearthline.replica.credentials import check_journal_credentials
 from hearthline.replica.disk import ReplicaDisk
 from hearthline.replica.group import SNAPSHOT_CONTENT_TYPE, Group
+from hearthline.replica.planned_stop import wait_until_spare
 from hearthline.replica.programs import check_etcd_version, find_tool
 from hearthline.replica.replica import Replica
 from hearthline.replica.state import PeerEpoch, PeerReport
@@ -31,8 +34,8 @@ _ROUTER_PATHS = ("/status", WITNESS_PATH)
 """The other routes replace the journal, or reveal the secret of its peer port."""
 
 
-async def serve_replica(config: SupervisorConfig) -> None:
-    """Run until cancelled, or until a signal from elsewhere ends etcd."""
+async def serve_replica(config: SupervisorConfig) -> bool:
+    """Return True after SIGTERM, or False if a signal from elsewhere has ended etcd."""
     await check_etcd_version(config.etcd_command, has_tls=bool(config.credentials_directory))
     if config.other_replicas:
         find_tool("etcdctl", config.etcd_command)
@@ -56,6 +59,7 @@ async def serve_replica(config: SupervisorConfig) -> None:
                 for other in config.other_replicas
             ),
         ]
+        tasks.append(asyncio.create_task(_wait_for_planned_stop(replica)))
         if replica.revocations:
             tasks.append(asyncio.create_task(replica.revocations.follow_lists()))
         stack.push_async_callback(asyncio.wait, tasks)
@@ -63,6 +67,12 @@ async def serve_replica(config: SupervisorConfig) -> None:
             stack.callback(task.cancel)
         done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
         done.pop().result()
+    return replica.is_stopping
+
+
+async def _wait_for_planned_stop(replica: Replica) -> None:
+    await watch_stop_signals([signal.SIGTERM]).get()
+    await wait_until_spare(replica)
 
 
 class _Endpoints:

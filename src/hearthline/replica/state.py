@@ -66,6 +66,8 @@ class PeerReport(msgspec.Struct, frozen=True):
     """Whether the sender's etcd runs with a client address that only its supervisor knows."""
     is_recovering: bool = False
     """Whether an operator is forcing a recovery from the sender's disk."""
+    is_stopping: bool = False
+    """Whether the sender waits to stop until the others can spare it."""
     is_unconfirmed_copy: bool = False
     regression: str = ""
     is_candidate: bool = False
@@ -126,7 +128,8 @@ class ReplicaState(msgspec.Struct, frozen=True):
     @property
     def current_regression(self) -> str:
         """A restore or a forced recovery ends a regression."""
-        return self.regression if self.generation == get_generation(self.histories) else ""
+        is_current = self.regression and self.generation == get_generation(self.histories)
+        return self.regression if is_current else ""
 
     @property
     def should_rejoin(self) -> bool:

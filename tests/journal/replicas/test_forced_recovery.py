@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import re
 import signal
 
 import pytest
@@ -96,3 +97,24 @@ async def test_intact_replica_stays_out_of_a_journal_that_has_gone_back(start_gr
     assert await group.wait_for_vote_or_reason("a", "went back") is Phase.WAITING
     assert not await operations.force_recovery(group.get_config("a"))
     await assert_recovered(group, load)
+
+
+async def test_repeated_recoveries_under_load_lose_only_what_the_disk_lacked(start_group):
+    group, load = await start_group()
+    for survivor in "ba":
+        await load.wait_for_writes(100)
+        kept = dict(load.acknowledged)
+        await group.read_replica(survivor, b"KEY")  # It has then applied those.
+        await load.wait_for_writes(20)
+        group.kill(survivor)
+        await load.wait_for_writes()
+        group.kill(*group.processes)
+        logged_keys = set(re.findall(rb"LOAD/\d{9}", group.get_log_path(survivor).read_bytes()))
+        kept |= {key: load.acknowledged[key] for key in logged_keys & load.acknowledged.keys()}
+        assert len(kept) < len(load.acknowledged)
+        group.start(survivor)
+        await group.wait_for_phase(survivor, Phase.WAITING, "replicas are reachable")
+        load.acknowledged = kept
+        assert not await operations.force_recovery(group.get_config(survivor))
+        group.start(*(name for name in group.names if name != survivor))
+        await assert_recovered(group, load)

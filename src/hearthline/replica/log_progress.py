@@ -1,0 +1,77 @@
+"""Follows the log of a running etcd: its `position`, and the `durable_index` that it has synced."""
+
+import asyncio
+import contextlib
+import math
+
+from msgspec.structs import replace
+
+from hearthline.replica.disk_monitor import parse_metrics
+from hearthline.replica.durable_index import DurableIndexTracker
+from hearthline.replica.group import REQUEST_TIMEOUT_S
+from hearthline.replica.replica import Replica
+from hearthline.store.etcd.maintenance import MemberStatus, commit_barrier, fetch_status
+from hearthline.store.interface import StoreUnavailableError
+
+_SAMPLE_INTERVAL_S = 0.15
+_PROBE_INTERVAL_S = 1.0
+"""Between the empty commits that show this replica to be a voter."""
+_COMMIT_INDEX_METRIC = "etcd_server_proposals_committed_total"
+
+
+class LogProgress:
+    """For one etcd process."""
+
+    def __init__(self, replica: Replica) -> None:
+        self._replica = replica
+        self._tracker = DurableIndexTracker()
+        self._get_time = asyncio.get_running_loop().time
+        self._status_at = -math.inf
+
+    async def follow_status(self) -> str:
+        """Also commit an empty entry when the latest write lacks a later one, which syncs it."""
+        replica, tracker = self._replica, self._tracker
+        endpoint = replica.group.get_endpoint(replica.config.name)
+        revision, write_index, probed_at = 0, 0, -math.inf
+        while True:
+            log_version, previous_index = replica.disk.read_log_version(), tracker.commit_index
+            if status := await fetch_status(endpoint):
+                self._status_at = self._get_time()
+                self._add_sample(log_version, status.raft_index)
+                self.record_status(status)
+                if status.header.revision != revision:
+                    revision, write_index = status.header.revision, status.raft_index
+                is_idle = status.raft_index == previous_index
+                is_due = self._get_time() - probed_at > _PROBE_INTERVAL_S
+                if status.leader and (is_due or (is_idle and tracker.durable_index < write_index)):
+                    with contextlib.suppress(StoreUnavailableError):
+                        await commit_barrier(endpoint, REQUEST_TIMEOUT_S)
+                        probed_at = self._get_time()
+                        if not replica.is_private:
+                            replica.committed_at = probed_at
+            await asyncio.sleep(_SAMPLE_INTERVAL_S)
+
+    async def follow_metrics(self) -> str:
+        """Stand in for the status. Metrics cost far more, but a hash does not block them."""
+        replica = self._replica
+        while True:
+            if self._get_time() - self._status_at > 1.5 * _SAMPLE_INTERVAL_S:
+                log_version = replica.disk.read_log_version()
+                text = await replica.group.fetch_metrics(replica.config.name)
+                if values := parse_metrics(text, _COMMIT_INDEX_METRIC):
+                    self._add_sample(log_version, int(values[0]))
+            await asyncio.sleep(_SAMPLE_INTERVAL_S)
+
+    def record_status(self, status: MemberStatus) -> None:
+        """A damaged replica has cleared `position`, which must then stay None."""
+        replica, exchange = self._replica, self._replica.exchange
+        if not (status.is_learner or exchange.state.stale_reason):
+            replica.etcd_status, position = status, (status.raft_term, status.raft_index)
+            exchange.state = replace(exchange.state, position=position)
+
+    def _add_sample(self, log_version: object, commit_index: int) -> None:
+        replica, exchange = self._replica, self._replica.exchange
+        replica.etcd_responded_at = self._get_time()
+        self._tracker.add_sample(log_version, commit_index, replica.disk.read_log_version())
+        if self._tracker.durable_index > exchange.state.durable_index:
+            exchange.state = replace(exchange.state, durable_index=self._tracker.durable_index)
