@@ -60,6 +60,6 @@ A short request overtook a prefill of 1,230 tokens three times, and started afte
 computed 910, 910 and 654 tokens, and reported `cached_tokens` of 0. Of 14 conversations, two recent ones hit the cache and started in about
 1 s. The two oldest missed, and the agent learned a size of 5,856 tokens.
 
-`test_real_engines.py` repeats this with production settings. After an overtaking, llama-server computed only 1,137 of 2,033 tokens again. The usage
+`test_real_homes.py` repeats this with production settings. After an overtaking, llama-server computed only 1,137 of 2,033 tokens again. The usage
 equalled that of an undisturbed request, and the learned rate stayed within 10%. A follow-up computed 20 tokens after a first turn of 1,035. Ollama reuses its cache too, but cannot cancel a prefill.
 A scripted engine showed one error: after an expected hit had missed, the resubmission reported its own 2,048 tokens as cached. The count is now limited to the estimate at the first cancel.

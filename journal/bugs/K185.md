@@ -14,13 +14,11 @@
 
 **Cause:** The runner crashes on a grammar that does not compile. By its source, Ollama also truncates a grammar at 32 KiB or four times the schema's size.
 
-**Fix:** The rewrite of [K139](K139.md), which also refuses left recursion, inverted counts and very large schemas. The agent pads the schema with a comment, so
-that Ollama's buffer holds the grammar.
+**Fix:** Ollama serves no schemas. For llama-server, the agent writes a grammar without left recursion or counts above 1,900.
 
-**Test:** `tests/node/test_structured_output.py`; `tests/node/test_real_engines.py`
+**Test:** `test_schema_of_one_tenant_does_not_affect_another` in `tests/engines/test_real_homes.py`
 
-**Expected failure:** `tests/known_issues/test_ambiguous_schemas.py`. It counts the parses of the schema that the engine gets: 16,384 after 14 opening brackets.
-On llama-server with two CPU threads, those 14 tokens, forced with `logit_bias`, took 12.8 s in one run. With the test's unambiguous schema, 14 tokens took 0.7 s.
+**Expected failure:** `tests/known_issues/test_ambiguous_schemas.py`. After 14 opening brackets, llama-server has 16,384 parses of that schema. With two CPU threads, those 14 tokens, forced with `logit_bias`, took 12.8 s in one run, against 0.7 s with the unambiguous schema.
 
 **Cost:** As for K139. An ambiguous recursive schema can still make sampling slow.
 

@@ -1,6 +1,6 @@
 # K226: Tool calls without `index` and `id` merged
 
-**Severity:** wrong
+**Severity:** limit
 
 **Issue:** Two calls of one function merge if the engine sends neither `index` nor `id`, and the first has empty arguments
 
@@ -22,3 +22,5 @@
 repeated name.
 
 **Failed attempts:** None.
+
+**Argument:** Without `index` and `id`, a second call of one function has the same bytes as a fragment that repeats the name, which some servers send. vLLM and llama-server always send both, and Ollama serves no tools.

@@ -2,11 +2,11 @@
 
 **Severity:** minor
 
-**Issue:** On llama-server and Ollama, a streamed answer is not billed if a faulty engine ignores the schema's grammar, or if it fails for K415, K416 or K529, which a tenant can ask for
+**Issue:** A streamed answer that fails its validation is not billed. That needs an engine that ignores the grammar, a vLLM with `--reasoning-parser` whose model skips its reasoning, or a long number in the calls of [K720](../../journal/bugs/K720.md)
 
-**Workaround:** Watch for `invalid_output` in the usage
+**Workaround:** Watch for `invalid_output` in the usage. Run vLLM without `--reasoning-parser`
 
-**Status:** partly fixed. Each known way in which an engine departs from a grammar is fixed. It is open for an engine that ignores it, and for the failures of [K415](K415.md) and [K416](K416.md).
+**Status:** partly fixed. An answer that is streamed has an exact grammar, which a property test compares with the validator.
 
 **Found by:** an independent model-run test
 
@@ -19,12 +19,11 @@ answer was also delivered, as an abandoned attempt.
 relays nothing before the outcome. The events still reach the router, so its stall timeouts and a home's rank work as before. With an exact grammar,
 an answer no longer fails only because of a limit of the check: `1e999`, a lone surrogate, its depth or its step count.
 
-**What remains:** Two ways around an exact grammar are closed too. A template that passes raw arguments makes strict tools provisional ([K326](K326.md)); on the real llama-server it had violated an `enum` and a `maxLength`. An answer that ends within its reasoning is a billed completion with the finish reason `length`; llama-server b9222 did not allow that even with a bias toward the end token, and no reasoning model was run on Ollama. A streamed answer still fails unbilled if a faulty engine ignores an exact grammar. Closing that needs every checked answer withheld. Since [K432](K432.md)'s fix, it also fails unbilled if it has a truncated integer ([K415](K415.md)) or an unknown indentation ([K416](K416.md)), which a tenant can ask for: the real llama-server streamed such an answer whole before its `invalid_output`. Any answer can have those, so a fix would end the streaming of JSON and calls, bill a failure, or deliver a wrong value. A router or a home of 0.7.0 does not know the field.
+**What remains:** An engine that does not apply the grammar still streams text before the failure. Closing that needs every validated answer withheld, or a bill for a failed request.
 
-**Test:** `tests/simulator/test_schema_violations.py`, `tests/node/test_structured_output.py`, `tests/node/test_llama_templates.py`. On both real engines, a violating stream got no text, a valid
-one got all of it at once, and one with an exact grammar was streamed. The remainder is in `tests/known_issues/test_late_refusals.py`.
+**Test:** `tests/simulator/test_schema_violations.py`, `tests/engines/test_validation.py` and `tests/engines/test_grammar.py`. The remainder is in `tests/known_issues/test_late_refusals.py`.
 
-**Cost:** Such a stream's first token comes with its last. On Ollama that includes every request with a strict tool. `Events` is one byte longer.
+**Cost:** A stream whose grammar is inexact gets its first token with its last.
 
 **Failed attempts:** 7aa64cb ended a relayed stream at its first violation, and billed the text received. The script passed on both engines. We undid it, because it
 needed exceptions in two promises: one untrusted home's word failed a request, and a failed request was billed. Refusing every such keyword beforehand would refuse

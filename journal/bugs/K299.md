@@ -1,12 +1,12 @@
 # K299: for multibyte text, `logprobs` lacks tokens on llama-server and has wrong `bytes` on Ollama
 
-**Severity:** minor
+**Severity:** limit
 
-**Issue:** On llama-server, `logprob` is -9999 for a character of several tokens and for text that resembles a call, and a call's syntax has no entries
+**Issue:** On llama-server, `logprob` is -9999 for a character of several tokens
 
-**Workaround:** Use another engine to score such text
+**Workaround:** Use vLLM to score such text
 
-**Status:** partly fixed: wholly for Ollama, and partly for llama-server.
+**Status:** partly fixed. Ollama serves no `logprobs`.
 
 **Found by:** an independent model-run test on real engines
 
@@ -16,8 +16,10 @@
 
 **Fix:** For Ollama, the agent takes the lost bytes from the content. They are null for an alternative, and if the entries do not spell the content. For llama-server, the token count in `timings` shows an entry of several tokens, and its `logprob` becomes -9999 ([K487](K487.md)). Still open: the true probability.
 
-**Test:** `tests/node/test_llama_tokens.py`, and `tests/node/test_ollama_logprobs.py`, with a recorded reply. The open part is `test_logprobs_have_an_entry_for_each_token` in `tests/known_issues/test_engine_finds.py`.
+**Test:** `tests/node/test_llama_tokens.py`. The open part is in `tests/known_issues/test_engine_finds.py`.
 
 **Cost:** A program that adds up `logprob` must handle -9999.
 
 **Failed attempts:** We tried llama-server b9222's other interfaces. A chat completion without streaming had 6 entries for 12 tokens, and `/completion` with `return_tokens`, streamed or not, 27 for 29. The engine never sends those probabilities.
+
+**Argument:** llama-server sends no chunk for a token that leaves a character incomplete, on any of its streaming endpoints. The agent cannot compute the value, and marks it as OpenAI's API does.

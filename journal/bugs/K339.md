@@ -1,12 +1,6 @@
 # K339: a WebP or corrupt image crashed Ollama's runner
 
-**Severity:** availability
-
-**Issue:** With a vision model on Ollama, an image with corrupt data in an intact container can crash the engine, and the text `[img-0]` gets 400
-
-**Workaround:** Validate images, or use llama-server
-
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent model-run test on real engines
 
@@ -14,11 +8,11 @@
 
 **Cause:** The runner of a model with a separate projector dies on an image that it cannot decode, and the agent passed any bytes.
 
-**Fix:** For such a model, the agent refuses what has no signature of PNG, JPEG, GIF or BMP, a truncated PNG, JPEG or GIF, a PNG with a wrong checksum, and a JPEG coding that the runner lacks. Of 350 randomly truncated or damaged images, llama.cpp's decoder failed on 115, of which the check passes 20. Still open: corrupt data in a GIF or a progressive JPEG, or in any file that is made for it, crashes the runner, and counts against its tenant. Only the runner's own decoder could tell, and the agent, which holds the home's key, should not decode tenants' images.
+**Fix:** Ollama serves only text, so routers send such a request to another engine, or refuse it.
 
-**Test:** `tests/node/test_ollama_images.py`; the open part is in `tests/known_issues/test_engine_finds.py`.
+**Test:** `test_request_that_an_engine_would_answer_wrongly_is_refused` in `tests/node/test_engine_kinds.py`
 
-**Cost:** Rare formats that the runner may decode, such as PNM and TGA, get 400 too, as do damaged files of which it would decode a part, and a GIF with data after its trailer.
+**Cost:** A fleet with only Ollama cannot serve it.
 
 **Failed attempts:** We made the agent decode each image with Pillow in a subprocess first, which took 0.07 s for a small one. The real Ollama, with a projector of random weights, got 50 GIFs and 50 progressive JPEGs with one or three random bytes changed, all of which pass the container check.
 

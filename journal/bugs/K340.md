@@ -1,10 +1,10 @@
 # K340: Ollama takes `[img-0]` in a message's text for an image
 
-**Severity:** availability
+**Severity:** limit
 
-**Issue:** With a vision model on Ollama, an image with corrupt data in an intact container can crash the engine, and the text `[img-0]` gets 400
+**Issue:** With a vision model on Ollama, the text `[img-0]` gets 400
 
-**Workaround:** Validate images, or use llama-server
+**Workaround:** Use llama-server or vLLM
 
 **Status:** partly fixed
 
@@ -14,11 +14,11 @@
 
 **Cause:** Ollama marks images in the prompt with `[img-N]`, and replaces `[img]` in a message that has images.
 
-**Fix:** Such a request gets a 400 that names the cause, so no answer or bill is wrong. It is still not served: Ollama has no escape, and an inserted invisible character would change the customer's text.
+**Fix:** Ollama gets no images, so none is inserted or billed twice.
 
-**Test:** `tests/node/test_ollama_images.py`; the open part is in `tests/known_issues/test_engine_finds.py`.
+**Test:** `test_request_that_an_engine_would_answer_wrongly_is_refused` in `tests/node/test_engine_kinds.py`. No test shows the 400.
 
-**Cost:** A request that used `[img]` to position its image gets 400.
+**Cost:** A fleet with only Ollama cannot serve it.
 
 **Failed attempts:** We made the agent insert a character after the `[`, and asked SmolLM2 with a projector on the real Ollama to repeat six texts. Unchanged, all six got `invalid image index`. With `[pic-N]` instead, the model copied that marker in all six.
 
@@ -29,3 +29,5 @@
 | A space | All six were right. With the texts in the assistant's earlier turns, four of six answers had `[ img-N]`, against none for `[pic-N]` |
 
 Each turns an explicit refusal into a silently changed answer, so none was kept. Only reasoned: removing the character from the output needs a filter across the tokens of content, reasoning, arguments and `logprobs`, and the model would still read another text than the customer's.
+
+**Argument:** Ollama has no escape for its marker, and a changed text would be another prompt.

@@ -1,12 +1,6 @@
 # K368: every valid answer to common unions of patterns was refused
 
-**Severity:** availability
-
-**Issue:** On llama-server and Ollama, a valid answer for a strict schema can get `invalid_output` if alternatives of `anyOf` or `oneOf` differ only in patterns that allow the same lengths, characters, start and end
-
-**Workaround:** Merge the patterns, or add a `const`
-
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent model-run test on real engines
 
@@ -14,9 +8,9 @@
 
 **Cause:** The fix of [K324](K324.md) separated patterns only by a literal prefix, which it also lost in the translation of a pattern without `$`.
 
-**Fix:** The translation records each pattern's lengths, its allowed and required characters, and those that each index from either end allows, up to the first term of variable length. A text outside those is no match. Still open: patterns that differ only further inside get an explicit `invalid_output`. Only a match could tell them apart, and the agent runs no tenant's regular expression.
+**Fix:** jsonschema-rs runs the patterns, in a process with limits of time and memory.
 
-**Test:** `tests/node/test_schema_alternatives.py`. The open part is in `tests/known_issues/test_engine_finds.py`.
+**Test:** The case "similar patterns" of `tests/support/exact_answers.py`, on real engines and on their recordings; `tests/engines/test_grammar.py`
 
 **Cost:** None.
 

@@ -1,12 +1,6 @@
 # K396: Ollama's parser of tool calls changed or dropped output
 
-**Severity:** wrong
-
-**Issue:** On Ollama, with `tools` and a model that has a `TEMPLATE`, text after a call or its opening tag ends at its first character that spans several tokens, such as an emoji. Only an answer without a call then has `length`
-
-**Workaround:** Use llama-server
-
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent model-run test on real engines
 
@@ -14,10 +8,10 @@
 
 **Cause:** The parser decodes numbers as float64, searches the text for any tool's name, and discards its buffer at the end.
 
-**Fix:** The agent compares each call with the tokens in `logprobs`, restores its numbers and name, and delivers the dropped text as content. In a replayed call, an integer above 2^53 is sent as a string. If restored text has a character of several tokens (K434), it ends there, and an answer without a call has the finish reason `length`. Still open: that text is not delivered. Ollama replaces the bytes before any reply, and renders tools only with the parser on.
+**Fix:** Ollama serves only text, so routers send such a request to another engine, or refuse it.
 
-**Test:** `tests/node/test_ollama_tools.py`, from `test_calls_keep_their_digits_and_characters` on. The open part is in `tests/known_issues/test_engine_finds.py`.
+**Test:** `test_request_that_an_engine_would_answer_wrongly_is_refused` in `tests/node/test_engine_kinds.py`
 
-**Cost:** A client can get a call of an unknown function, or the text of a truncated call.
+**Cost:** A fleet with only Ollama cannot serve it.
 
 **Failed attempts:** Cutting the restored text at the start of any stop sequence lost a last `<`, which begins `<|im_end|>`. Reporting `length` also after a whole call made clients discard it ([K488](K488.md)).

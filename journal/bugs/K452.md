@@ -1,12 +1,6 @@
 # K452: with `tools`, llama-server dropped an answer's last `<`
 
-**Severity:** wrong
-
-**Issue:** On llama-server, an argument of an XML-style call can [lose its first or last whitespace character](../../journal/bugs/K416.md), or get `invalid_output` for it. With `tools`, an answer can lose last tokens that begin a call's marker, such as `<tool`
-
-**Workaround:** Use a template with JSON calls
-
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent model-run test on real engines
 
@@ -14,11 +8,11 @@
 
 **Cause:** The engine's parser withholds text that begins the marker of a call, and does not release it at the end.
 
-**Fix:** The agent restores that text from the last reported token. Still open: it is lost if it has a whole token after the answer's first, as `<tool` does. The engine never sends such a token, and the agent cannot tell it from a template's closing syntax.
+**Fix:** The agent parses the raw text itself ([the design](../structured-output.md)). At the end, it delivers any text that it has withheld. For a model whose syntax the agent lacks, see [K720](K720.md).
 
-**Test:** `test_last_text_that_begins_the_marker_is_delivered` in `tests/node/test_llama_tokens.py`. The open part is in `tests/known_issues/test_engine_finds.py`.
+**Test:** The cases "last <" and "last <tool" of `tests/support/exact_answers.py`; `tests/engines/test_parser.py`
 
-**Cost:** As for [K416](K416.md).
+**Cost:** None.
 
 **Failed attempts:** Both ran on the real llama-server b9222.
 

@@ -1,12 +1,6 @@
 # K460: an Ollama template without the role `tool` dropped tools' results
 
-**Severity:** wrong
-
-**Issue:** The `name` of an assistant's message reaches the model only if the chat template renders it, and never on Ollama. Earlier tool calls do not reach it if Ollama's `TEMPLATE` lacks `.ToolCalls`
-
-**Workaround:** Put the name in the content, and use a template with tools
-
-**Status:** partly fixed. A template without `.ToolCalls` drops the calls. That is an expected failure in `tests/known_issues/test_engine_finds.py`.
+**Status:** fixed
 
 **Found by:** an independent model-run test on real engines
 
@@ -14,10 +8,10 @@
 
 **Cause:** Such a template has branches only for other roles.
 
-**Fix:** If the `TEMPLATE` neither names that role nor prints `.Role`, a result is sent as a message of the user. A template without `.ToolCalls` still renders only the content of the message that made the call.
+**Fix:** Ollama serves only text, so routers send such a request to another engine, or refuse it. On vLLM and llama-server, a call that the template would drop becomes text.
 
-**Test:** `test_result_has_a_role_that_the_template_renders` in `tests/node/test_ollama_tools.py`
+**Test:** `test_request_that_an_engine_would_answer_wrongly_is_refused` in `tests/node/test_engine_kinds.py`; `test_call_that_the_template_would_drop_becomes_text` in `tests/engines/test_templates.py`
 
-**Cost:** None.
+**Cost:** A fleet with only Ollama cannot serve it.
 
 **Failed attempts:** None.

@@ -1,12 +1,6 @@
 # K506: Node's stream helper announced one call twice
 
-**Severity:** wrong
-
-**Issue:** Node's stream helper emits a call's `arguments.done` twice if the chunk with the finish reason has reasoning, which no engine was seen to send
-
-**Workaround:** Run tools from `finalChatCompletion()`
-
-**Status:** partly fixed. It remains if the last chunk has reasoning. That is an expected failure in `tests/known_issues/test_node_events.py`.
+**Status:** fixed
 
 **Found by:** an independent model-run test on real engines. The fix of [K491](K491.md) caused it, and it was never released.
 
@@ -14,10 +8,10 @@
 
 **Cause:** The SDK emits the event for each entry of `choices` once the answer has finished, and the last chunk had two.
 
-**Fix:** The only entry has the `message` from before its delta. A second entry remains for a delta with reasoning, which would overwrite the message's, and for one that begins a call, which would get no such event.
+**Fix:** The router's last chunk has one entry in `choices`, unless its delta has reasoning. The agent sends such a delta as a chunk of its own, before the finish reason.
 
-**Test:** `test_node_sdk_assembles_the_whole_reasoning` in `tests/api/test_node_helpers.py`
+**Test:** `test_node_sdk_assembles_the_whole_reasoning` in `tests/api/test_node_helpers.py`; `test_last_chunk_has_no_reasoning` in `tests/node/test_engine_fields.py`
 
-**Cost:** By reasoning, the event still repeats if an answer with a call has reasoning in the chunk with its finish reason. No engine was seen to send that.
+**Cost:** An agent of release 0.8.0 does not split the chunk. No engine was seen to send one.
 
 **Failed attempts:** None.

@@ -1,12 +1,6 @@
 # K532: wrong tokens were reported for a reasoning model on Ollama
 
-**Severity:** wrong
-
-**Issue:** On Ollama, the usage of a reasoning model with a `TEMPLATE` omits the tokens of its reasoning tags if a stop sequence matches, or with a `response_format`
-
-**Workaround:** Use llama-server for exact counts
-
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent model-run test on real engines
 
@@ -14,10 +8,10 @@
 
 **Cause:** Before its second generation, Ollama discards the first one's content but sends its logprobs. With a `TEMPLATE`, it sends nothing for the tokens of reasoning tags, so the agent cannot count them.
 
-**Fix:** The agent drops the logprobs of the empty chunk that ends the reasoning. Still open: where the agent counts, the usage omits the tags, in the tenant's favour.
+**Fix:** With a reasoning model, Ollama has neither the capability `stop` nor `structured_output`, so every count is its own.
 
-**Test:** `tests/node/test_ollama_reasoning.py`. The open part is in `tests/known_issues/test_engine_finds.py`.
+**Test:** `test_ollama_has_stop_sequences_only_without_reasoning` in `tests/node/test_engine_kinds.py`
 
-**Cost:** None.
+**Cost:** A fleet with only Ollama cannot serve it.
 
 **Failed attempts:** None. Ollama's raw stream has no trace of those tokens before its last line, and waiting for that would generate and count tokens after the stop sequence.

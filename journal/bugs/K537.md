@@ -1,12 +1,6 @@
 # K537: `\w` in a pattern excluded letters outside ASCII
 
-**Severity:** wrong
-
-**Issue:** On llama-server and Ollama, `\w` in an enforced `pattern` is ASCII, as in JavaScript but not in Pydantic, so the grammar changes `José`
-
-**Workaround:** List the characters, as in `[\wÀ-ž]`
-
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent model-run test on real engines
 
@@ -14,10 +8,10 @@
 
 **Cause:** The grammar follows ECMA-262, as JSON Schema specifies, whereas Pydantic's `\w` is Unicode.
 
-**Fix:** In a schema that is not enforced, such as a tool without `strict`, the grammar allows the matches of both dialects. Still open: in an enforced schema, `\w` is ASCII.
+**Fix:** The agent writes the grammar itself ([the design](../structured-output.md)), and Ollama serves no schemas. `\w` has the letters of every script, in the grammar and in the validator.
 
-**Test:** `tests/node/test_open_schemas.py`. The open part is in `tests/known_issues/test_engine_finds.py`.
+**Test:** The case "accented letter" of `tests/support/exact_answers.py`, on real engines and on their recordings; `tests/engines/test_grammar.py`
 
-**Cost:** In a schema that is not enforced, `\w` also allows punctuation outside ASCII.
+**Cost:** A client that validates with JavaScript's `\w` gets a validation error for `José`, instead of a changed name.
 
 **Failed attempts:** None. The wider class was not applied to enforced schemas: a request does not name its dialect, and `José` would violate the same schema for a JavaScript client.

@@ -1,12 +1,6 @@
 # K540: the grammar renames an additional key that is a prefix of a declared name
 
-**Severity:** wrong
-
-**Issue:** On llama-server and Ollama, the grammar renames an additional key that is a prefix of a declared name, such as `user` beside `username`, and allows none beside [a name such as `größe`](../../docs/engines.md#schemas). An XML-style call has only declared arguments, which no test shows
-
-**Workaround:** Declare the key
-
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test on real engines
 
@@ -14,10 +8,10 @@
 
 **Cause:** llama.cpp's rule for additional keys excludes the declared names, but also their prefixes.
 
-**Fix:** None.
+**Fix:** The agent writes the grammar itself ([the design](../structured-output.md)), and Ollama serves no schemas. An open object takes any other name, and the validator catches a repeated one.
 
-**Test:** `tests/known_issues/test_engine_finds.py`
+**Test:** The case "prefix of a name" of `tests/support/exact_answers.py`, on real engines and on their recordings; `tests/engines/test_grammar.py`
 
-**Cost:** None.
+**Cost:** Such an answer is withheld until it is validated.
 
 **Failed attempts:** With each prefix declared as an optional property, Ollama kept `nam` directly after `name`, but still renamed it after another additional key. With the grammar of any object, as for [K530](K530.md), SmolLM2 answered a plain question with `{}`, so ordinary open schemas with required names would fail.

@@ -1,12 +1,6 @@
 # K551: an enforced `duration` cannot have a fraction
 
-**Severity:** wrong
-
-**Issue:** On llama-server and Ollama, an enforced `duration` has no fraction, as in RFC 3339 but not in Pydantic, so the grammar changes `PT1.5S`
-
-**Workaround:** Use a number of seconds
-
-**Status:** open
+**Status:** fixed
 
 **Found by:** an independent model-run test on real engines
 
@@ -14,10 +8,10 @@
 
 **Cause:** JSON Schema takes `duration` from RFC 3339, which has no fractions, whereas Pydantic follows ISO 8601.
 
-**Fix:** None.
+**Fix:** The agent writes the grammar itself ([the design](../structured-output.md)), and Ollama serves no schemas. A `duration` is ISO 8601's, with a sign and fractions.
 
-**Test:** `tests/known_issues/test_engine_finds.py`
+**Test:** The case "fraction in a duration" of `tests/support/exact_answers.py`, on real engines and on their recordings; `tests/engines/test_grammar.py`
 
-**Cost:** None.
+**Cost:** A client that validates by RFC 3339 gets a validation error for `PT1.5S`.
 
 **Failed attempts:** None. As in [K537](K537.md), a request does not name its dialect, and a validator that follows RFC 3339 would reject the fraction.

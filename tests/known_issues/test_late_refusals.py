@@ -4,9 +4,7 @@ import pytest
 
 from hearthline.protocol.messages import StopReason
 from hearthline.testbed.scenario import Metro
-from tests.support.engine_calls import adapt_request
 from tests.support.failed_answers import add_response_format, fail_answers
-from tests.support.schemas import JSON_MODE
 from tests.support.simulation.bills import (
     OWNER_ROUTER,
     count_received_tokens,
@@ -27,11 +25,3 @@ def test_streamed_text_that_violates_its_schema_is_not_free(monkeypatch):
 
     bills, _ = run_and_read_bills(cluster, run_script)
     assert bills[records[0].request_id][1] == count_received_tokens(records[0])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K267: its check delays no stream")
-def test_answer_that_may_have_a_truncated_integer_is_provisional():
-    _, decoder = adapt_request(
-        "ollama", content="1234567890123456789012", response_format=JSON_MODE
-    )
-    assert decoder.is_provisional()

@@ -6,8 +6,13 @@ import pytest
 
 from hearthline.node.engines.chunks import EngineError
 from hearthline.protocol.messages import StopReason
-from tests.support.engine_calls import adapt_request, build_request, encode_stream, run_request
-from tests.support.llama import create_llama_adapter
+from tests.support.engine_calls import (
+    adapt_request,
+    build_request,
+    create_llama_adapter,
+    encode_stream,
+    run_request,
+)
 
 EMPTY_PREFILL = {"role": "assistant", "content": ""}
 EMPTY_MESSAGES = pytest.mark.parametrize(
@@ -52,4 +57,4 @@ def test_empty_prefill_is_omitted(content):
 
 def test_finished_turn_before_an_empty_prefill_does_not_become_a_prefill():
     messages = [{"role": "assistant", "content": "Hi"}, dict(EMPTY_PREFILL)]
-    assert adapt_request("llama-server", messages=list(messages))[0]["messages"] == messages
+    assert adapt_request("llama-server", messages=messages)[0]["messages"][-1]["role"] == "user"

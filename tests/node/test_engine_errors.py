@@ -1,8 +1,5 @@
 """An engine's error gets its true cause, whatever the request says."""
 
-import asyncio
-import json
-
 import pytest
 
 from hearthline.node.engines.adapters import create_adapter
@@ -10,19 +7,14 @@ from hearthline.protocol.messages import StopReason
 from tests.support.api import build_chunk_fields
 from tests.support.engine_calls import (
     STREAM_HEAD,
-    build_request,
-    create_engine_of_kind,
     encode_chunked_response,
     encode_response,
     encode_stream,
     read_recording,
     run_request,
     serve_script,
-    start_call,
 )
 from tests.support.node import build_engine_config
-
-TOOLS = [{"type": "function", "function": {"name": "f"}}]
 
 OLLAMA_PROBE_END = b'{"done": true, "done_reason": "length", "prompt_eval_count": 37}\n'
 
@@ -142,32 +134,3 @@ async def test_ollama_without_a_chat_template_is_withheld():
         await fetch_limits(description)
     assert await fetch_limits(description.replace(b"\\nTEMPLATE", b"\\nRENDERER a\\nTEMPLATE"))
     assert await fetch_limits(read_recording("ollama_show_known_template.json"))
-
-
-@pytest.mark.parametrize("sends_logprobs", [True, False])
-async def test_cancel_stops_a_tool_call_that_ollama_buffers(sends_logprobs):
-    """Without logprobs, only the time shows that the prefill is over."""
-    first_line = read_recording("ollama_buffered_call.jsonl").splitlines(keepends=True)[0]
-    has_started = asyncio.Event()
-
-    async def handle_connection(reader, writer):
-        request = await reader.readuntil(b'"shift"')
-        if b'"raw":true' in request:
-            writer.write(encode_response(200, OLLAMA_PROBE_END))
-            writer.close()
-            return
-        if sends_logprobs and b'"logprobs":true' in request:
-            writer.write(STREAM_HEAD + first_line)
-        has_started.set()
-        await reader.read()
-        writer.close()
-
-    async with await asyncio.start_server(handle_connection, "127.0.0.1", 0) as server:
-        url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
-        rate = 0.01 if sends_logprobs else 1000
-        engine = create_engine_of_kind("ollama", url, prefill_tokens_per_s=rate)
-        recorder = start_call(engine, json.dumps(build_request(tools=TOOLS)).encode())
-        await has_started.wait()
-        recorder.call.cancel()
-        await asyncio.wait_for(recorder.closed.wait(), 20)
-    assert (recorder.output, recorder.failure) == ([], None)

@@ -6,22 +6,16 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from hearthline.node.engines.adapters import create_adapter
-from hearthline.node.engines.chunks import EngineError
 from tests.support.api import build_chunk_fields
 from tests.support.engine_calls import (
     STREAM_HEAD,
+    TOOLS,
     adapt_request,
-    build_request,
-    encode_chunked_response,
     encode_response,
     encode_stream,
     read_recording,
     run_request,
-    serve_script,
 )
-from tests.support.node import build_engine_config
-from tests.support.schemas import TOOLS
 
 
 def join_content(chunks):
@@ -29,10 +23,6 @@ def join_content(chunks):
         chunk if isinstance(chunk, str) else chunk["choices"][0]["delta"].get("content") or ""
         for chunk in chunks
     )
-
-
-def get_finish_reason(recorder):
-    return recorder.finish[0]["choices"][0]["finish_reason"]
 
 
 @pytest.mark.parametrize(
@@ -52,7 +42,7 @@ async def test_llama_server_delivers_all_text_before_a_stop_sequence(
 
     recorder = await run_request("llama-server", build_response, stop=stop)
     usage = recorder.finish[1]
-    assert (join_content(recorder.output), get_finish_reason(recorder)) == (
+    assert (join_content(recorder.output), recorder.finish[0]["choices"][0]["finish_reason"]) == (
         expected_text,
         finish_reason,
     )
@@ -106,31 +96,6 @@ def test_reasoning_settings_reach_llama_servers_template(fields, expected):
     assert expected.items() <= body.get("chat_template_kwargs", {}).items()
 
 
-@pytest.mark.parametrize(
-    ("template", "prompt", "served_effort", "refused_effort"),
-    [
-        ("{{ messages }}", "Hi", "none", "high"),
-        ("{{ messages }}<think>", "Hi<think>", "high", "none"),
-        ("{{ messages }}<think></think>\n", "Hi<think></think>\n", "none", "high"),
-    ],
-)
-async def test_reasoning_effort_that_the_template_cannot_apply_is_refused(
-    template, prompt, served_effort, refused_effort
-):
-    reply = {"total_slots": 1, "default_generation_settings": {"n_ctx": 9}}
-    reply |= {"chat_template": template, "prompt": prompt, "data": [{"id": "test-model"}]}
-
-    async def respond(body, writer):
-        writer.write(encode_response(200, json.dumps(reply).encode()))
-
-    async with serve_script(respond) as url:
-        adapter = create_adapter(build_engine_config(kind="llama-server", url=url))
-        await adapter.fetch_limits()
-    adapter.adapt_request(build_request(reasoning_effort=served_effort))
-    with pytest.raises(EngineError, match="reasoning_effort"):
-        adapter.adapt_request(build_request(reasoning_effort=refused_effort))
-
-
 @pytest.mark.parametrize("kind", ["llama-server", "vllm"])
 @pytest.mark.parametrize(
     ("fields", "expected"),
@@ -138,20 +103,17 @@ async def test_reasoning_effort_that_the_template_cannot_apply_is_refused(
         ({"reasoning": "Hm"}, {"reasoning_content": "Hm"}),
         ({"reasoning_content": "Hm"}, {"reasoning": "Hm"}),
         ({"refusal": "No"}, {"content": "No"}),
+        ({"content": [{"type": "refusal", "refusal": "No"}]}, {"content": "No"}),
         (
-            {"content": [{"type": "refusal", "refusal": "No"}]},
-            {"content": [{"type": "text", "text": "No"}]},
-        ),
-        (
-            {"tool_calls": [{"function": {"name": "f", "arguments": ""}}]},
-            {"tool_calls": [{"function": {"name": "f", "arguments": "{}"}}]},
+            {"tool_calls": [{"type": "function", "function": {"name": "f", "arguments": ""}}]},
+            {"tool_calls": [{"type": "function", "function": {"name": "f", "arguments": "{}"}}]},
         ),
     ],
     ids=["reasoning", "reasoning_content", "refusal", "refusal part", "empty arguments"],
 )
 def test_replayed_message_reaches_the_template(kind, fields, expected):
     message = {"role": "assistant"} | json.loads(json.dumps(fields))
-    (adapted,) = adapt_request(kind, messages=[message])[0]["messages"]
+    adapted, _ = adapt_request(kind, messages=[message])[0]["messages"]
     assert {key: adapted.get(key) for key in expected} == expected
 
 
@@ -160,25 +122,6 @@ def test_replayed_message_reaches_the_template(kind, fields, expected):
 def test_no_seed_selects_a_random_one(kind, seed):
     body, _ = adapt_request(kind, seed=seed)
     assert 0 <= body.get("options", body)["seed"] < (1 << 32) - 1
-
-
-@pytest.mark.parametrize(("token_count", "expected"), [(16, "length"), (15, "tool_calls")])
-async def test_tool_call_that_vllm_truncates_ends_with_length(token_count, expected):
-    call = {"index": 0, "id": "a", "function": {"name": "f", "arguments": '{"text": "Meet'}}
-    usage = {"prompt_tokens": 30, "completion_tokens": token_count}
-    response = encode_stream(
-        build_chunk_fields({"tool_calls": [call]}),
-        build_chunk_fields({}, "tool_calls"),
-        {"choices": [], "usage": usage},
-    )
-    recorder = await run_request("vllm", lambda _: response, tools=TOOLS, max_completion_tokens=16)
-    assert (get_finish_reason(recorder), recorder.finish[1]) == (expected, usage)
-
-
-async def test_ollama_sends_no_logprobs_that_were_not_requested():
-    response = encode_chunked_response(read_recording("ollama_buffered_call.jsonl"))
-    (chunk,) = (await run_request("ollama", lambda _: response, tools=TOOLS)).output
-    assert "logprobs" not in chunk["choices"][0]
 
 
 def test_allowed_field_reaches_ollama():
@@ -191,3 +134,21 @@ def test_token_that_begins_a_stop_sequence_keeps_its_logprob():
     choices = [choice for chunk in chunks if chunk for choice in chunk["choices"]]
     tokens = [each["logprobs"]["content"][0]["token"] for each in choices if "logprobs" in each]
     assert ("stop" in body, tokens) == (False, ["The", " Moon"])
+
+
+@pytest.mark.parametrize("kind", ["llama-server", "ollama", "vllm"])
+@pytest.mark.parametrize("content", ["Hi", [{"type": "text", "text": "Hi"}]])
+def test_name_precedes_the_content_unless_it_repeats_the_role(kind, content):
+    messages = [{"role": "user", "name": name, "content": content} for name in ("Ann", "user")]
+    first, second = adapt_request(kind, messages=messages)[0]["messages"]
+    assert (first["content"], second["content"]) == ("Ann: Hi", "Hi")
+
+
+async def test_last_chunk_has_no_reasoning():
+    call = {"index": 0, "id": "a", "function": {"name": "f", "arguments": "{}"}}
+    delta = {"reasoning": "Hm", "tool_calls": [call]}
+    response = encode_stream(build_chunk_fields(delta, "tool_calls"))
+    recorder = await run_request(None, lambda _: response)
+    choices = [chunk["choices"][0] for chunk in (*recorder.output, recorder.finish[0])]
+    expected = [(delta, None), ({}, "tool_calls")]
+    assert [(choice["delta"], choice["finish_reason"]) for choice in choices] == expected

@@ -1,18 +1,28 @@
 """Images that would crash an engine or exhaust its memory are refused."""
 
 import base64
+import io
 import json
+import random
 import struct
 from asyncio import sleep
 from unittest.mock import Mock
 
 import pytest
+from PIL import Image
 
 from hearthline.node.engine_record import EngineRecord
 from hearthline.node.engines.client import HttpEngine
-from hearthline.node.engines.image_containers import has_intact_container
 from tests.support.node import build_engine_config, with_home
-from tests.support.ollama import PNG, encode_image
+
+
+def encode_image(image_format, **options):
+    output, image = io.BytesIO(), Image.frombytes("RGB", (8, 8), random.Random(1).randbytes(192))
+    image.save(output, image_format, **options)
+    return output.getvalue()
+
+
+PNG = encode_image("PNG")
 
 
 async def is_refused(runtime, images, suffix=""):
@@ -51,15 +61,6 @@ async def test_pixels_of_all_images_are_added(home, monkeypatch, image_format, o
     image = encode_image(image_format, **options)
     assert not await is_refused(home.runtime, [image] * 10)
     assert await is_refused(home.runtime, [image] * 11)
-
-
-@pytest.mark.parametrize("mode", ["1", "P", "RGB", "RGBA"])
-def test_only_an_uncompressed_bmp_is_intact(mode):
-    image = encode_image("BMP", mode)
-    assert has_intact_container(image)
-    assert not has_intact_container(image[:20])
-    for compression in (1, 2, 4, 5):
-        assert not has_intact_container(image[:30] + bytes([compression]) + image[31:])
 
 
 @pytest.mark.parametrize(

@@ -4,8 +4,7 @@ import random
 
 import pytest
 
-from tests.support.engine_calls import build_request
-from tests.support.llama import create_llama_adapter
+from tests.support.engine_calls import build_request, create_llama_adapter
 
 DOCUMENT = "word " * 200
 PROGRESS = b'data: {"choices": [], "prompt_progress": {"processed": 9}}\n\n'

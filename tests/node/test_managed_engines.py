@@ -93,7 +93,7 @@ def test_cached_tokens_count_only_what_the_same_tenant_has_sent(homes):
 
 
 def test_silence_while_a_tool_call_is_buffered_is_no_stall(homes):
-    assert homes["ollama"].create_chat("buffer", tools=TOOLS).hearthline["attempt"] == 1
+    assert homes["llama-server"].create_chat("buffer", tools=TOOLS).hearthline["attempt"] == 1
 
 
 def test_lease_holds_for_hidden_prefills_and_while_our_processes_are_paused(homes):

@@ -1,4 +1,4 @@
-"""An engine's counter of steps, or its `logprobs`, separates a silent generation from a hang."""
+"""An engine's counter of steps separates a silent generation from a hang."""
 
 import json
 from asyncio import sleep
@@ -9,13 +9,19 @@ import pytest
 from hearthline.node.engine_record import EngineRecord
 from hearthline.node.engines.client import HttpEngine
 from hearthline.node.engines.connection import EngineConnection
+from hearthline.node.engines.structured.adapter import TemplateAdapter
 from hearthline.router.requests.stalls import STALL_TIMEOUT_S, TOOL_STALL_TIMEOUT_S
-from tests.support.engine_calls import build_request, encode_stream
+from tests.support.engine_calls import TOOLS, build_request, encode_stream
 from tests.support.node import build_engine_config, with_home
-from tests.support.schemas import TOOLS
 
 PREFILL = {"choices": [], "prompt_progress": {"total": 31, "processed": 31}}
 TEXT = {"choices": [{"delta": {"content": "Hi"}}]}
+
+
+@pytest.fixture(autouse=True)
+def skip_preparation(monkeypatch):
+    """The engine parses the calls. The schema worker's thread cannot follow a simulated clock."""
+    monkeypatch.setattr(TemplateAdapter, "needs_preparation", Mock(return_value=False))
 
 
 async def start_silent_call(home, monkeypatch, chunks, get_step_count, **fields):
@@ -85,6 +91,7 @@ async def start_tool_call(home, monkeypatch, kind, fetch_body):
     monkeypatch.setattr(EngineConnection, "send_request", AsyncMock())
     config = build_engine_config(kind=kind, model="m")
     engine, listener = HttpEngine(config, EngineRecord(), home.runtime), Mock()
+    monkeypatch.setattr(TemplateAdapter, "_inspect_template", AsyncMock(return_value=frozenset()))
     await engine.health._inspect_engine()
     return engine.start_call(json.dumps(build_request(tools=TOOLS)).encode(), listener), listener
 
@@ -93,22 +100,6 @@ async def has_progress(listener):
     listener.reset_mock()
     await sleep(5)
     return listener.handle_progress.called
-
-
-@pytest.mark.parametrize(("version", "is_hang_visible"), [("0.24.0", True), ("0.13.0", False)])
-@with_home()
-async def test_ollamas_logprobs_separate_a_buffered_call_from_a_hang(
-    home, monkeypatch, version, is_hang_visible
-):
-    reply = {"version": version, "models": [{"name": "m"}], "capabilities": ["tools"]}
-    fetch_body = AsyncMock(return_value=json.dumps(reply | {"model_info": {}}).encode())
-    call, listener = await start_tool_call(home, monkeypatch, "ollama", fetch_body)
-    call.connection.data_received(b"HTTP/1.1 200 OK\r\n\r\n")
-    for _ in range(30):
-        call.connection.data_received(b'{"logprobs": [{"token": "a", "logprob": 0}]}\n')
-        assert await has_progress(listener)
-    await sleep(30)
-    assert await has_progress(listener) != is_hang_visible
 
 
 @pytest.mark.parametrize("generation_s", [0, 100, 1000])
@@ -125,15 +116,4 @@ async def test_vllms_counter_separates_a_buffered_call_from_a_hang(home, monkeyp
     for _ in range(min(generation_s, 295) // 5):
         assert await has_progress(listener)
     await sleep(31)
-    assert not await has_progress(listener)
-
-
-@with_home()
-async def test_ollamas_slow_prefill_is_no_hang(home, monkeypatch):
-    reply = {"version": "0.24.0", "models": [{"name": "m"}], "capabilities": ["tools"]}
-    fetch_body = AsyncMock(return_value=json.dumps(reply | {"model_info": {}}).encode())
-    _, listener = await start_tool_call(home, monkeypatch, "ollama", fetch_body)
-    await sleep(200)
-    assert await has_progress(listener)
-    await sleep(100)
     assert not await has_progress(listener)

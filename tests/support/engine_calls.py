@@ -9,10 +9,12 @@ from pathlib import Path
 from hearthline.node.engine_record import EngineRecord
 from hearthline.node.engines.adapters import create_adapter
 from hearthline.node.engines.client import HttpEngine
+from hearthline.protocol.engine_request import rebuild_request
 from hearthline.runtime import Runtime
 from tests.support.node import build_engine_config
 
 STREAM_HEAD = b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\n\r\n"
+TOOLS = [{"type": "function", "function": {"name": "f"}}]
 BODY = b'{"model":"m","messages":[{"role":"user","content":"Hello"}]}'
 
 
@@ -90,7 +92,12 @@ def build_request(content="Hello", **fields):
 
 
 def adapt_request(kind, **fields):
-    return create_adapter(build_engine_config(kind=kind)).adapt_request(build_request(**fields))
+    request = rebuild_request(build_request(**fields), ("*",))
+    return create_adapter(build_engine_config(kind=kind)).adapt_request(request)
+
+
+def create_llama_adapter():
+    return create_adapter(build_engine_config(kind="llama-server"))
 
 
 def create_engine_of_kind(kind, url, **changes):

@@ -7,7 +7,7 @@ from hearthline.node.config import NodeConfig
 from hearthline.node.engine_record import Phase
 from hearthline.node.state_files import map_engine_record
 from hearthline.node.status import read_status
-from tests.support.waiting import wait_until
+from tests.support.waiting import WAIT_TIMEOUT_S, wait_until
 
 
 class ManagedHome:
@@ -41,9 +41,9 @@ class ManagedHome:
     def read_gpu_status(self):
         return read_status(self.config).gpus[0]
 
-    def wait_until_available(self):
+    def wait_until_available(self, timeout_s=WAIT_TIMEOUT_S):
         def is_available():
             is_running = self.record.phase == Phase.RUNNING and not self.record.unhealthy_since
             return is_running and self.read_gpu_status().allowed_slots
 
-        wait_until(is_available)
+        wait_until(is_available, timeout_s)

@@ -51,6 +51,10 @@ class Handler(BaseHTTPRequestHandler):
         request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
         if self.path in PAGES:
             return self.do_GET()
+        if self.path == "/apply-template":  # Its call syntax is none that the agent knows.
+            return self.send_reply(200, {"prompt": json.dumps(request)})
+        if self.path == "/tokenize":
+            return self.send_reply(404, None)
         prompt = request.get("prompt") or request["messages"][-1]["content"]
         details = {"prompt_tokens_details": {"cached_tokens": prompt.count("cached")}}
         self.usage = {"prompt_tokens": len(prompt.split()), "completion_tokens": 1} | details

@@ -69,6 +69,15 @@ def parse_endpoint(url: str) -> Endpoint:
     )
 
 
+class StatusError(ValueError):
+    """A response has another status than 200."""
+
+    def __init__(self, status: int, body: bytes) -> None:
+        text = " ".join(body[:_MAX_QUOTED_BYTES].decode(errors="replace").split())
+        super().__init__(f"HTTP status {status}, expected 200: {text}")
+        self.status, self.body = status, body
+
+
 class _Response:
     """The callbacks of one `HttpResponseParser`."""
 
@@ -96,8 +105,11 @@ class _Response:
 class HttpPoller:
     """Fetches one URL repeatedly over a persistent connection, one request at a time."""
 
-    def __init__(self, url: str, body: dict[str, Any] | None = None) -> None:
+    def __init__(
+        self, url: str, body: dict[str, Any] | None = None, max_bytes: int = MAX_RESPONSE_BYTES
+    ) -> None:
         """With `body`, the method is POST."""
+        self._max_bytes = max_bytes
         self._endpoint = parse_endpoint(url)
         self._request = self._endpoint.encode_request("GET", "Cache-Control: no-cache\r\n")
         if body is not None:
@@ -118,8 +130,7 @@ class HttpPoller:
                 self.close()
             del response.parser  # It forms a reference cycle.
         if response.status != 200:
-            text = " ".join(response.body[:_MAX_QUOTED_BYTES].decode(errors="replace").split())
-            raise ValueError(f"HTTP status {response.status}, expected 200: {text}")
+            raise StatusError(response.status, response.body)
         return response.body
 
     def close(self) -> None:
@@ -141,14 +152,19 @@ class HttpPoller:
         received_bytes = 0
         while not response.is_complete and (data := await reader.read(MAX_RESPONSE_BYTES)):
             received_bytes += len(data)
-            if received_bytes > MAX_RESPONSE_BYTES:
-                raise ValueError(f"the response exceeds {MAX_RESPONSE_BYTES} bytes")
+            if received_bytes > self._max_bytes:
+                raise ValueError(f"the response exceeds {self._max_bytes} bytes")
             response.parser.feed_data(data)
         if not response.status:
             raise ConnectionResetError("the connection closed before a response")
 
 
-async def fetch_body(url: str, timeout_s: float, body: dict[str, Any] | None = None) -> bytes:
+async def fetch_body(
+    url: str,
+    timeout_s: float,
+    body: dict[str, Any] | None = None,
+    max_bytes: int = MAX_RESPONSE_BYTES,
+) -> bytes:
     """Like `HttpPoller.fetch_body`, on a connection of its own."""
-    with contextlib.closing(HttpPoller(url, body)) as poller:
+    with contextlib.closing(HttpPoller(url, body, max_bytes)) as poller:
         return await poller.fetch_body(timeout_s)

@@ -43,6 +43,7 @@ _PRIVATE_KEYS = ENVELOPE_KEYS | {"timings", "prompt_progress"}
 """llama-server's two additions count the tokens that a prompt shares with any other."""
 _EMPTY_VALUES: tuple[Any, ...] = (None, "", [], {})
 _STANDARD_CHOICE_KEYS = frozenset({"index", "delta", "finish_reason"})
+_REASONING_KEYS = frozenset({"reasoning", "reasoning_content"})
 _decode_object = msgspec.json.Decoder(JsonObject).decode
 
 
@@ -141,7 +142,11 @@ class ChunkTranslator:
             if filled_keys:
                 raise EngineError("the engine sent output after its finish reason")
             self._pending_fields |= fields
-        elif choice.get("finish_reason"):
+        elif reason := choice.get("finish_reason"):
+            if not _REASONING_KEYS.isdisjoint(filled_keys):
+                # With reasoning in the last chunk, Node's SDK announces each call twice.
+                self._listener.handle_chunk({"choices": [choice | {"finish_reason": None}]})
+                choice = {"index": 0, "delta": {}, "finish_reason": reason}
             self._last_choice = choice
             self._pending_fields |= fields
         elif not (filled_keys or has_extension or (has_new_fields and self._has_output)):

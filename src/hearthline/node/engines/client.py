@@ -3,18 +3,22 @@
 import asyncio
 import contextlib
 import math
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 from hearthline.node.config import EngineConfig
 from hearthline.node.engine_record import EngineRecord
 from hearthline.node.engines.chunks import EngineError, Suspect
 from hearthline.node.engines.connection import EngineConnection
-from hearthline.node.engines.generic import OpenAiStreamDecoder, StreamDecoder, create_refusal
+from hearthline.node.engines.generic import (
+    OpenAiStreamDecoder,
+    StreamDecoder,
+    create_refusal,
+)
 from hearthline.node.engines.health import HealthMonitor
 from hearthline.node.engines.image_sizes import check_image_sizes
 from hearthline.node.interfaces import EngineCall, EngineListener, HealthHandler, JsonObject
 from hearthline.node.time_budget import HIDDEN_WORK_TIMEOUT_S, STOP_TIMEOUT_S
-from hearthline.protocol.capabilities import CAPABILITIES_OF_0_8_0, Capability
+from hearthline.protocol.capabilities import Capability, list_required_capabilities
 from hearthline.protocol.engine_request import compute_logprob_token_limit, decode_granted_request
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.messages import MAX_TOOL_SILENCE_S, StopReason
@@ -24,14 +28,13 @@ _SILENCE_CHECK_INTERVAL_S = 1.0
 _STEP_QUERY_TIMEOUT_S = 30.0
 """llama-server answers between two batches."""
 _UNCONFIRMED_TOOL_SILENCE_S = 30.0
-"""Replaces `MAX_TOOL_SILENCE_S` for an engine whose steps or bytes show that it generates."""
+"""Replaces `MAX_TOOL_SILENCE_S` for an engine whose steps show that it generates."""
 _MAX_HIDDEN_OUTPUT_S = 100.0
 """Without tools. It is below a router's `STALL_TIMEOUT_S`."""
-_PREFILL_OVERHEAD_S = 1.0
 _REFUSAL_REASONS = (StopReason.CONTEXT_OVERFLOW, StopReason.INVALID_REQUEST)
 _PROBE_FIELDS = {"messages": [{"role": "user", "content": "Hi"}]}
 _PROMPT_KEYS = (
-    *("messages", "tools", "tool_choice"),
+    *("messages", "tools", "continue_final_message", "add_generation_prompt"),
     *("reasoning_effort", "chat_template_kwargs", "cache_salt"),
 )
 
@@ -77,13 +80,17 @@ class _Call:
     ) -> None:
         self.connection: EngineConnection
         self.has_tools = False
+        """Whether the engine parses tool calls, which it may buffer."""
         self.has_output = False
         self.is_settled = False
         """Whether the engine itself has finished or failed the call."""
         self.is_cancelled = False
         self.silent_check_count = 0
-        self.prefill_deadline = math.inf
-        """From then on, silence is taken for a buffered tool call rather than a prefill."""
+        self.is_provisional = False
+        self.validate_answer: Callable[[], Awaitable[None]] | None = None
+        self._task: asyncio.Task[None] | None = None
+        """Prepares the request or validates the answer. The call closes after it."""
+        self._has_closed = False
         self.fallback_body: bytes | None = None
         """Sent again without `max_tokens` if the engine refuses it."""
         self._hidden_output_since = math.inf
@@ -98,10 +105,21 @@ class _Call:
 
     def cancel(self) -> None:
         self.is_cancelled = True
-        is_overdue = self._runtime.get_time() >= self.prefill_deadline
-        may_be_in_prefill = not (self.has_ended_prefill() or is_overdue)
-        if not (may_be_in_prefill and self._engine.health.adapter.defers_cancel):
+        if self._task:
+            self._task.cancel()
+        if self.has_ended_prefill() or not self._engine.health.adapter.defers_cancel:
             self.connection.cancel()
+
+    def prepare_request(self, send_request: Callable[[], Awaitable[None]]) -> None:
+        """`send_request` replaces `connection` as its last step, unless it fails."""
+        connection = self.connection = EngineConnection(b"", OpenAiStreamDecoder(), self)
+
+        def handle_end(error: EngineError | None) -> None:
+            if error:
+                self.is_settled = True
+                connection.abort(error)
+
+        self._start_task(send_request, handle_end)
 
     def has_ended_prefill(self) -> bool:
         return self.has_output or self.is_settled or self.connection.has_hidden_output()
@@ -154,13 +172,23 @@ class _Call:
 
     def handle_finish(self, chunk: JsonObject, usage: JsonObject | None) -> None:
         self.is_settled = True
-        if self._record_output():
+        if not self._record_output():
+            return
+        if not self.validate_answer or chunk["choices"][0]["finish_reason"] == "length":
             self._listener.handle_finish(chunk, usage)
+            return
+
+        def deliver_result(error: EngineError | None) -> None:
+            if error:
+                self._report_failure(error.reason, str(error), has_other_cause=False)
+            elif not self.is_cancelled:
+                self._listener.handle_finish(chunk, usage)
+            if self._has_closed:
+                self._release_slot()
+
+        self._start_task(self.validate_answer, deliver_result)
 
     def handle_failure(self, reason: StopReason, message: str) -> None:
-        if self.connection.decoder.get_continuation():
-            self.connection.cancel()
-            return
         if reason in _REFUSAL_REASONS and self.fallback_body and not self.is_cancelled:
             self._is_retrying = True
             self.connection.cancel()
@@ -179,8 +207,8 @@ class _Call:
     def handle_close(self) -> None:
         if self._is_connection_closed:
             self._is_connection_closed.set()
-        elif (build_body := self.connection.decoder.get_continuation()) and not self.is_cancelled:
-            self._engine.continue_call(build_body(), self)
+        elif self._task:
+            self._has_closed = True
         elif self._is_retrying and self.fallback_body and not self.is_cancelled:
             request, self.fallback_body = decode_granted_request(self.fallback_body), None
             del request["max_tokens"]
@@ -188,13 +216,33 @@ class _Call:
         else:
             self._release_slot()
 
+    def _start_task(
+        self, run: Callable[[], Awaitable[None]], handle_end: Callable[[EngineError | None], None]
+    ) -> None:
+        """`cancel` ends the task at once. `handle_end` follows in every case."""
+        errors: list[EngineError | None] = [EngineError("the agent has interrupted the call")]
+
+        async def record_error() -> None:
+            try:
+                await run()
+                errors.append(None)
+            except EngineError as error:
+                errors.append(error)
+
+        def end_task(_: object) -> None:
+            self._task = None
+            handle_end(errors.pop())
+
+        self._task = self._runtime.spawn_task(record_error())
+        self._task.add_done_callback(end_task)
+
     def _record_output(self) -> bool:
         """Return whether the listener takes the output."""
         self.silent_check_count, self._hidden_output_since = 0, math.inf
         if not self.has_output:
             self.has_output, self.fallback_body = True, None
             self._engine.publish_hidden_work()
-            if self.connection.is_provisional():
+            if self.is_provisional:
                 self.mark_provisional()
             if self.is_cancelled:
                 self.connection.cancel()
@@ -279,10 +327,7 @@ class HttpEngine:
         except RecursionError as error:
             self._refuse_call(call, str(error))
         else:
-            if request.get("tools"):
-                # A token has at least one byte, and usually four.
-                prefill_s = _PREFILL_OVERHEAD_S + len(body) / self._config.prefill_tokens_per_s
-                call.has_tools, call.prefill_deadline = True, self._runtime.get_time() + prefill_s
+            call.has_tools = "tools" in request
             # vLLM refuses the router's default limit if the context ends the answer earlier.
             default_limit = compute_logprob_token_limit(request.get("top_logprobs", 0))
             if request.get("logprobs") and request.get("max_tokens") == default_limit:
@@ -292,65 +337,57 @@ class HttpEngine:
         return call
 
     def send_request(self, request: JsonObject, call: _Call) -> None:
-        if feature_probe := self.health.adapter.build_feature_probe(request):
-            self._run_after_probe(feature_probe, call, lambda: self.send_request(request, call))
-            return
-        cache_salt = request.get("cache_salt")
+        adapter, cache_salt = self.health.adapter, request.get("cache_salt")
         try:
-            http_request, decoder = self._encode_request(request)
+            self._check_request(request)
+            if adapter.needs_preparation(request):
+                call.prepare_request(lambda: self._prepare_call(request, call))
+                return
+            body, decoder = adapter.adapt_request(request)
         except (EngineError, RecursionError) as error:
             self._refuse_call(call, str(error))
             return
-
-        def start_generation() -> None:
-            call.connection = self._open_connection(http_request, decoder, call)
-
-        def send_prompt() -> None:
-            self._cache_salt = cache_salt
-            if prompt_probe := decoder.get_prompt_probe():
-                self._run_after_probe(prompt_probe, call, start_generation, has_prompt=True)
-            else:
-                start_generation()
-
         owns_cache = cache_salt and cache_salt == self._cache_salt
-        if owns_cache:
-            send_prompt()
-        elif cache_reset := self.health.adapter.build_cache_reset():
-            self._cache_salt = None
-            self._run_after_probe(cache_reset, call, send_prompt)
-        else:
-            start_generation()
+        if owns_cache or not (cache_reset := adapter.build_cache_reset()):
+            call.connection = self._open_connection(body, decoder, call)
+            return
+        self._cache_salt, probe = None, _Probe()
+        call.connection = probe.connection = self._open_connection(*cache_reset, probe)
 
-    def continue_call(self, body: JsonObject, call: _Call) -> None:
-        http_request = self.health.adapter.encode_request(body)
-        call.connection = self._open_connection(http_request, call.connection.decoder, call)
-
-    def _run_after_probe(
-        self,
-        probe_request: tuple[bytes, StreamDecoder],
-        call: _Call,
-        callback: Callable[[], None],
-        *,
-        has_prompt: bool = False,
-    ) -> None:
-        """Only if the probe has the prompt of `call` can its failure be the request's fault."""
-        probe = _Probe()
-        call.connection = probe.connection = self._open_connection(*probe_request, probe)
-
-        async def wait_for_probe() -> None:
+        async def wait_for_reset() -> None:
             await probe.is_closed.wait()
             if probe.has_finished and not call.is_cancelled:
-                callback()
-            elif has_prompt and probe.error:
-                self._abort_call(call, probe.error)
+                self._cache_salt = cache_salt
+                call.connection = self._open_connection(body, decoder, call)
             else:
-                message = "the engine did not reset its prompt cache, or failed a probe"
-                self._abort_call(call, EngineError(message))
+                self._abort_call(call, EngineError("the engine did not reset its prompt cache"))
 
-        self._runtime.spawn_task(wait_for_probe())
+        self._runtime.spawn_task(wait_for_reset())
+
+    def _check_request(self, request: JsonObject) -> None:
+        """A router's view of the capabilities may be outdated."""
+        for capability, param in list_required_capabilities(request):
+            if capability not in self.health.adapter.capabilities:
+                raise create_refusal(f"`{param}` needs `{capability}`, which the engine lacks")
+        check_image_sizes(request)
+
+    async def _prepare_call(self, request: JsonObject, call: _Call) -> None:
+        try:
+            prepared = await self.health.adapter.prepare_call(request)
+        except RecursionError as error:
+            raise create_refusal(str(error)) from error
+        except OSError as error:
+            self.health.report_error(error)
+            raise EngineError(f"the engine did not render the prompt: {error!r}") from error
+        call.has_tools &= not prepared.streams_calls
+        call.is_provisional, call.validate_answer = (
+            prepared.is_provisional,
+            prepared.validate_answer,
+        )
+        call.connection = self._open_connection(prepared.body, prepared.decoder, call)
 
     def get_capabilities(self) -> frozenset[Capability] | None:
-        return CAPABILITIES_OF_0_8_0
+        return self.health.capabilities
 
     def defer_until_checked(self, callback: Callable[[], None]) -> bool:
         return self.health.defer_until_checked(callback)
@@ -362,7 +399,9 @@ class HttpEngine:
         """Generate one token for the prompt of the request `fields`."""
         probe, request = _Probe(), {key: fields[key] for key in _PROMPT_KEYS if key in fields}
         request |= {"model": self._config.model, "max_tokens": 1}
-        probe.connection = self._open_connection(*self._encode_request(request), probe)
+        if "tools" in request:
+            request["tool_choice"] = "none"
+        probe.connection = self._open_connection(*self.health.adapter.adapt_request(request), probe)
         return probe
 
     def has_prefill(self) -> bool:
@@ -385,16 +424,11 @@ class HttpEngine:
         call.connection = EngineConnection(b"", OpenAiStreamDecoder(), call)
         asyncio.get_running_loop().call_soon(call.connection.abort, error)
 
-    def _encode_request(self, request: JsonObject) -> tuple[bytes, StreamDecoder]:
-        check_image_sizes(request)
-        body, decoder = self.health.adapter.adapt_request(request)
-        return self.health.adapter.encode_request(body), decoder
-
     def _open_connection(
-        self, http_request: bytes, decoder: StreamDecoder, listener: EngineListener
+        self, body: JsonObject, decoder: StreamDecoder, listener: EngineListener
     ) -> EngineConnection:
         endpoint = self.health.adapter.chat_endpoint
-        connection = EngineConnection(http_request, decoder, listener)
+        connection = EngineConnection(self.health.adapter.encode_request(body), decoder, listener)
 
         async def send_request() -> None:
             try:
@@ -416,13 +450,8 @@ class HttpEngine:
         self._silence_timer = None
         has_step_counter = self.health.has_step_counter
         for call in list(self._calls):
-            if call.is_cancelled and call.has_tools:
-                call.cancel()  # It may have been deferred for a prefill that is now over.
             call.silent_check_count += 1
             check_count = call.silent_check_count if has_step_counter else 0
-            if self.health.adapter.streams_buffered_tokens and call.connection.has_response():
-                call.connection.silent_check_count += 1
-                check_count = call.connection.silent_check_count
             is_within_limit = check_count * _SILENCE_CHECK_INTERVAL_S < _UNCONFIRMED_TOOL_SILENCE_S
             if call.may_buffer_call() and is_within_limit and not self._record.unhealthy_since:
                 call.handle_progress()

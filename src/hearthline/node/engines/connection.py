@@ -31,8 +31,6 @@ class EngineConnection(asyncio.Protocol):
     def __init__(self, request: bytes, decoder: StreamDecoder, listener: EngineListener) -> None:
         self.suspect = Suspect.NOTHING
         """Of the failure that the listener receives."""
-        self.silent_check_count = 0
-        """The owner of the connection raises it, and any data from the engine resets it."""
         self._request = request
         self._listener = listener
         self._parser = httptools.HttpResponseParser(self)
@@ -66,18 +64,11 @@ class EngineConnection(asyncio.Protocol):
             with contextlib.suppress(OSError):
                 self._transport.write_eof()
 
-    def has_response(self) -> bool:
-        """Return whether the headers have arrived, which Ollama sends after the prefill."""
-        return self._status != 0
-
     def has_hidden_output(self) -> bool:
         return self.decoder.has_hidden_output()
 
     def get_prompt_tokens(self) -> int:
         return self.decoder.get_prompt_tokens()
-
-    def is_provisional(self) -> bool:
-        return self.decoder.is_provisional()
 
     def pause_output(self) -> None:
         # Unlike `pause_reading`, a low-water mark lets the engine's close wake the loop at once.
@@ -105,7 +96,6 @@ class EngineConnection(asyncio.Protocol):
         self._request = b""
 
     def data_received(self, data: bytes) -> None:
-        self.silent_check_count = 0
         try:
             self._parser.feed_data(data)
         except PARSER_ERRORS as error:

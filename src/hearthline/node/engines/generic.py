@@ -1,6 +1,6 @@
 """Any OpenAI-compatible server. The adapters of the known kinds override what differs."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from typing import ClassVar, NamedTuple, TypeVar
 
 import msgspec
@@ -11,11 +11,12 @@ from hearthline.node.engines.gauge import ActivityGauge, fetch_samples
 from hearthline.node.engines.sse import SseDecoder
 from hearthline.node.http import fetch_body, parse_endpoint
 from hearthline.node.interfaces import JsonObject
+from hearthline.protocol.capabilities import CAPABILITIES_OF_0_8_0, Capability
 from hearthline.protocol.messages import StopReason
 
 QUERY_TIMEOUT_S = 2.0
 
-_STREAM_FIELDS = {"stream": True, "stream_options": {"include_usage": True}}
+STREAM_FIELDS = {"stream": True, "stream_options": {"include_usage": True}}
 _T = TypeVar("_T")
 
 
@@ -52,21 +53,6 @@ class StreamDecoder:
         """Return the prompt's length once the engine has reported the end of its prefill, or 0."""
         return 0
 
-    def get_prompt_probe(self) -> "tuple[bytes, StreamDecoder] | None":
-        """Return an HTTP request that must finish before this one, and its response's decoder."""
-        return None
-
-    def get_continuation(self) -> Callable[[], JsonObject] | None:
-        """Return what builds the next request's body, if the decoder has interrupted the answer.
-
-        It is called after `close`, and the same decoder then reads the next response.
-        """
-        return None
-
-    def is_provisional(self) -> bool:
-        """Return whether the complete answer may fail a check that no grammar anticipates."""
-        return False
-
     def check_end(self) -> None:
         """May raise `EngineError` for a complete HTTP response that did not yield None."""
 
@@ -93,15 +79,6 @@ class ChunkFilter(StreamDecoder):
     def get_prompt_tokens(self) -> int:
         return self._decoder.get_prompt_tokens()
 
-    def get_prompt_probe(self) -> tuple[bytes, StreamDecoder] | None:
-        return self._decoder.get_prompt_probe()
-
-    def get_continuation(self) -> Callable[[], JsonObject] | None:
-        return self._decoder.get_continuation()
-
-    def is_provisional(self) -> bool:
-        return self._decoder.is_provisional()
-
     def check_end(self) -> None:
         self._decoder.check_end()
 
@@ -119,7 +96,20 @@ class OpenAiStreamDecoder(StreamDecoder):
                 yield None if payload == b"[DONE]" else decode_chunk(payload)
 
 
+class PreparedCall(NamedTuple):
+    body: JsonObject
+    decoder: StreamDecoder
+    validate_answer: Callable[[], Awaitable[None]] | None = None
+    """Raises `EngineError` if the answer that `decoder` has read must not be delivered."""
+    is_provisional: bool = False
+    """Whether `validate_answer` can fail although the engine works correctly."""
+    streams_calls: bool = False
+    """Whether `decoder` reports each token of a tool call, so that silence is a stall."""
+
+
 class EngineAdapter:
+    default_capabilities: ClassVar[frozenset[Capability]] = CAPABILITIES_OF_0_8_0
+    """An unknown server gets each request unchanged, and decides about it."""
     chat_path: ClassVar[str] = "/v1/chat/completions"
     default_metric: ClassVar[str | None] = None
     """The `active_requests_metric` of this kind."""
@@ -138,8 +128,8 @@ class EngineAdapter:
         metric = config.active_requests_metric or (config.kind and self.default_metric)
         self.gauge = ActivityGauge(config.url, metric) if metric else None
         """It depends on `config` alone, because the watchdog does not detect an engine's kind."""
-        self.streams_buffered_tokens = False
-        """Whether the engine goes on sending bytes while it buffers a tool call."""
+        self.capabilities = self.default_capabilities
+        """What the engine serves exactly. `fetch_limits` may change it."""
         self.configured_limits = EngineLimits(
             config.slots or DEFAULT_SLOTS, config.context_tokens or DEFAULT_CONTEXT_TOKENS
         )
@@ -177,18 +167,22 @@ class EngineAdapter:
 
         Raise `EngineError` for a request that the engine would answer wrongly.
         """
-        return request | self._config.extra_request_fields | _STREAM_FIELDS, OpenAiStreamDecoder()
+        return request | self._config.extra_request_fields | STREAM_FIELDS, OpenAiStreamDecoder()
+
+    def needs_preparation(self, request: JsonObject) -> bool:
+        """Return whether `request` goes to `prepare_call` instead of `adapt_request`."""
+        return False
+
+    async def prepare_call(self, request: JsonObject) -> PreparedCall:
+        """Like `adapt_request`, but it may wait for a worker, or for the engine without its GPU."""
+        raise NotImplementedError
 
     def encode_request(self, body: JsonObject) -> bytes:
-        """Return the HTTP request for a `body` from `adapt_request`."""
+        """Return the HTTP request for a `body` from `adapt_request` or `prepare_call`."""
         return self.chat_endpoint.encode_post(body)
 
-    def build_feature_probe(self, request: JsonObject) -> tuple[bytes, StreamDecoder] | None:
-        """Return a generation that must finish before `adapt_request`, and its decoder."""
-        return None
-
-    def build_cache_reset(self) -> tuple[bytes, StreamDecoder] | None:
-        """Return an HTTP request that overwrites the cached prompt, and its response's decoder.
+    def build_cache_reset(self) -> tuple[JsonObject, StreamDecoder] | None:
+        """Return the body of a request that overwrites the cached prompt, and its decoder.
 
         None if the engine separates its cache by `cache_salt`, or if nothing can overwrite it.
         """
@@ -214,44 +208,17 @@ def create_refusal(message: str) -> EngineError:
     return EngineError(message, StopReason.INVALID_REQUEST)
 
 
-def rename_field(request: JsonObject, name: str, engine_name: str) -> None:
-    if name in request:
-        request[engine_name] = request.pop(name)
-
-
-def take_stop_sequences(request: JsonObject) -> list[str]:
-    """Remove `stop`, and return it without empty strings, which would match at once."""
-    stop = request.pop("stop", ())
-    return list(filter(None, [stop] if isinstance(stop, str) else stop))
-
-
 def normalize_seed(request: JsonObject) -> None:
     """llama.cpp takes the low 32 bits of `seed`, and a random seed if all of them are set."""
     if "seed" in request:
         request["seed"] %= (1 << 32) - 1
 
 
-def normalize_messages(request: JsonObject) -> None:
-    """Move the text of replayed messages into the fields that chat templates read."""
-    for message in request["messages"]:
-        if reasoning := message.get("reasoning") or message.get("reasoning_content"):
-            message["reasoning"] = message["reasoning_content"] = reasoning
-        if (refusal := message.pop("refusal", None)) and not message.get("content"):
-            message["content"] = refusal
-        if isinstance(parts := message.get("content"), list):
-            message["content"] = [
-                {"type": "text", "text": part["refusal"]} if "refusal" in part else part
-                for part in parts
-            ]
-        for call in message.get("tool_calls", ()):
-            call["function"]["arguments"] = normalize_arguments(call["function"]["arguments"])
-
-
 def move_names_to_content(request: JsonObject) -> None:
     """For a template that ignores `name`. A model would imitate a prefix in its own messages."""
     for message in request["messages"]:
         role, content = message["role"], message.get("content")
-        if role in ("user", "system", "developer") and message.get("name") not in (None, "", role):
+        if role in ("user", "system") and message.get("name") not in (None, "", role):
             prefix = f"{message.pop('name')}: "
             match content:
                 case str():
@@ -260,13 +227,3 @@ def move_names_to_content(request: JsonObject) -> None:
                     message["content"] = [{**part, "text": prefix + text}, *others]
                 case _:
                     message["content"] = [{"type": "text", "text": prefix}, *content]
-
-
-def normalize_arguments(arguments: str | JsonObject) -> str | JsonObject:
-    """Engines refuse a replayed call that is no JSON, as one is that a token limit has ended."""
-    if arguments and isinstance(arguments, str):
-        try:
-            msgspec.json.decode(arguments, type=msgspec.Raw)
-        except ValueError:
-            return msgspec.json.encode({"incomplete_arguments": arguments}).decode()
-    return arguments or "{}"

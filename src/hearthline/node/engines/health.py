@@ -12,6 +12,7 @@ from hearthline.node.engines.generic import QUERY_TIMEOUT_S, EngineLimits
 from hearthline.node.engines.ollama.adapter import OllamaAdapter
 from hearthline.node.http import HttpPoller, fetch_body
 from hearthline.node.interfaces import HealthHandler
+from hearthline.protocol.capabilities import Capability
 from hearthline.runtime import Runtime
 
 _HEALTHY_INTERVAL_S = 1.0
@@ -24,6 +25,8 @@ _logger = logging.getLogger(__name__)
 class HealthMonitor:
     def __init__(self, config: EngineConfig, record: EngineRecord, runtime: Runtime) -> None:
         self.adapter = create_adapter(config)
+        self.capabilities: frozenset[Capability] | None = None
+        """Of the engine at its last inspection. None before the first."""
         self.hides_prefills = True
         """Like the adapter's, but also true without a working gauge."""
         self.has_step_counter = False
@@ -122,6 +125,7 @@ class HealthMonitor:
         if limits != self.offered_limits:
             self.has_other_limits.set()
             raise ValueError(f"the agent has yet to announce {limits}")
+        self.capabilities = self.adapter.capabilities
         self.hides_prefills = self.adapter.hides_prefills or not await self._has_gauge()
         self.has_step_counter = await self._has_step_counter()
         record.health_error, record.unhealthy_since = b"", 0.0

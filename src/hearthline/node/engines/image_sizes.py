@@ -2,17 +2,18 @@
 
 import base64
 import struct
+from collections.abc import Iterator
 from string import ascii_letters, digits
 
 from hearthline.node.engines.generic import create_refusal
-from hearthline.node.engines.image_containers import (
-    PNG_SIGNATURE,
-    iterate_jpeg_segments,
-    read_bmp_header,
-)
 from hearthline.node.interfaces import JsonObject
 
 MAX_PIXEL_COUNT = 1 << 26
+_PNG_SIGNATURE = b"\x89PNG\r\n\x1a\n"
+_MAX_SEGMENT_COUNT = 16_384
+"""Bounds the time for which one image blocks the event loop."""
+_SCAN_MARKER = 0xDA
+_BMP_CORE_HEADER_BYTES = 12
 _MIN_HEADER_BYTES = 12
 """No format declares a large image in fewer."""
 _NON_BASE64_BYTES = bytes(set(range(256)) - set(f"{ascii_letters}{digits}+/".encode()))
@@ -50,16 +51,17 @@ def _count_pixels(image: bytes) -> int:
 
 
 def _read_size(image: bytes) -> tuple[int, ...]:
-    if image.startswith(PNG_SIGNATURE):
+    if image.startswith(_PNG_SIGNATURE):
         return struct.unpack_from(">II", image, image.find(b"IHDR") + 4)
     if image.startswith(b"GIF8"):
         return struct.unpack_from("<HH", image, 6)
     if image.startswith(b"BM"):
-        return read_bmp_header(image)[:2]
+        is_core_header = image[14:15] == bytes([_BMP_CORE_HEADER_BYTES])
+        return struct.unpack_from("<HH" if is_core_header else "<ii", image, 18)
     if image.startswith(b"RIFF") and image.startswith(b"WEBP", 8):
         return _read_webp_size(image)
     if image.startswith(b"\xff\xd8"):
-        for marker, offset in iterate_jpeg_segments(image):
+        for marker, offset in _iterate_jpeg_segments(image):
             if marker in _FRAME_MARKERS:
                 return struct.unpack_from(">HH", image, offset + 5)
     if len(image) < _MIN_HEADER_BYTES:
@@ -76,3 +78,17 @@ def _read_webp_size(image: bytes) -> tuple[int, ...]:
         (bits,) = struct.unpack_from("<I", image, 21)
         return (bits & 0x3FFF) + 1, (bits >> 14 & 0x3FFF) + 1
     return tuple(size & 0x3FFF for size in struct.unpack_from("<HH", image, 26))
+
+
+def _iterate_jpeg_segments(image: bytes) -> Iterator[tuple[int, int]]:
+    """Yield each marker and its offset, up to the first scan. May raise `struct.error`."""
+    offset = 2
+    for _ in range(_MAX_SEGMENT_COUNT):
+        prefix, marker, length = struct.unpack_from(">BBH", image, offset)
+        if prefix != 0xFF or marker == 0xFF:  # Padding may precede a marker.
+            offset += 1
+            continue
+        yield marker, offset
+        if marker == _SCAN_MARKER:
+            return
+        offset += 2 + length

@@ -2,9 +2,12 @@
 
 from hearthline.node.config import EngineConfig
 from hearthline.node.engines.generic import EngineAdapter
+from hearthline.protocol.capabilities import Capability
 
 
 class SglangAdapter(EngineAdapter):
+    default_capabilities = frozenset({Capability.STOP})
+    """It has not been tested, and by its source ignores several fields and checks no answer."""
     hides_prefills = True
 
     def __init__(self, config: EngineConfig) -> None:

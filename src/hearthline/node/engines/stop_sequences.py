@@ -1,6 +1,6 @@
 """Stop sequences, which the agent matches itself, in the content alone.
 
-llama-server and Ollama also match them in the reasoning. If a token limit ends a stream,
+Engines also match them in the reasoning. If a token limit ends a stream,
 llama-server never sends text that begins a stop sequence.
 """
 
@@ -27,10 +27,10 @@ class StopFilter(ChunkFilter):
         self._held_chunks: deque[JsonObject] = deque()
         self._tail = ""
         """The end of the held chunks' content, which begins a sequence."""
-        self._has_stopped = self._has_call = False
+        self.has_stopped = self._has_call = False
 
     def filter_chunk(self, chunk: JsonObject | None) -> Iterator[JsonObject | None]:
-        if self._has_stopped:
+        if self.has_stopped:
             return
         match chunk:
             case {"choices": [{"delta": {"tool_calls": [_, *_]}}]}:
@@ -38,7 +38,7 @@ class StopFilter(ChunkFilter):
         match chunk:
             case {"choices": [{"delta": {"content": str(text)}} as choice]} if chunk:
                 yield from self._filter_content(chunk, text)
-                if not choice.get("finish_reason") or self._has_stopped:
+                if not choice.get("finish_reason") or self.has_stopped:
                     return
                 yield from self._release_chunks(0)
             case {"choices": [{"delta": dict(delta), "finish_reason": None}]} if (
@@ -58,7 +58,7 @@ class StopFilter(ChunkFilter):
         self._held_chunks.append(chunk)
         tail = self._tail + text
         if offsets := [offset for offset in map(tail.find, self._sequences) if offset >= 0]:
-            self._has_stopped = True
+            self.has_stopped = True
             yield from self._end_answer(len(tail) - min(offsets), self._build_usage(chunk))
             return
         offset = 0
@@ -79,14 +79,23 @@ class StopFilter(ChunkFilter):
     ) -> Iterator[JsonObject | None]:
         yield from self._release_chunks(dropped_length)
         chunk = self._held_chunks[0]
+        chunk_length = len(_get_delta(chunk)["content"])
         held_text = "".join(_get_delta(chunk)["content"] for chunk in self._held_chunks)
         if (text := held_text[:-dropped_length]) or _get_delta(chunk).get("tool_calls"):
             _get_delta(chunk)["content"], chunk["choices"][0]["finish_reason"] = text, None
+            _trim_logprobs(chunk["choices"][0], chunk_length - len(text))
             yield chunk
         reason = "tool_calls" if self._has_call else "stop"
         last_chunk: JsonObject = {"choices": [{"index": 0, "delta": {}, "finish_reason": reason}]}
         yield last_chunk | {"usage": usage} if usage else last_chunk
         yield None
+
+
+def _trim_logprobs(choice: JsonObject, dropped_length: int) -> None:
+    """Remove the entries of the tokens that lie wholly within the end of the content."""
+    entries = (choice.get("logprobs") or {}).get("content")
+    while entries and (dropped_length := dropped_length - len(entries[-1]["token"])) >= 0:
+        entries.pop()
 
 
 def _get_delta(chunk: JsonObject) -> JsonObject:

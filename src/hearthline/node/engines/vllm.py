@@ -1,7 +1,11 @@
 """vLLM's OpenAI-compatible server."""
 
+import contextlib
 import math
 from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
 
 from hearthline.node.engines.gauge import fetch_samples
 from hearthline.node.engines.generic import (
@@ -11,54 +15,93 @@ from hearthline.node.engines.generic import (
     EngineCommand,
     EngineLimits,
     StreamDecoder,
-    create_refusal,
-    move_names_to_content,
-    normalize_messages,
-    rename_field,
 )
+from hearthline.node.engines.structured.adapter import (
+    PROMPT_FIELDS,
+    RawPrompt,
+    TemplateAdapter,
+    get_prefill,
+    list_media_parts,
+)
+from hearthline.node.engines.structured.filters import ParsingFilter
+from hearthline.node.engines.structured.plan import AnswerPlan, CompiledPlan
+from hearthline.node.engines.structured.syntaxes import BARE_JSON
 from hearthline.node.interfaces import JsonObject
+from hearthline.protocol.capabilities import Capability
+
+_ENDING_TOKEN_COUNT = 8
+_TEMPLATE_FIELDS = (
+    *("messages", "tools", "chat_template_kwargs"),
+    *("continue_final_message", "add_generation_prompt"),
+)
 
 
-class _TruncatedCallFilter(ChunkFilter):
-    """In a stream, vLLM ends every tool call with `tool_calls`, even one that a limit truncated."""
+class _Tokens(msgspec.Struct):
+    tokens: list[int]
 
-    def __init__(self, decoder: StreamDecoder, max_tokens: float, context_tokens: float) -> None:
+
+class _Text(msgspec.Struct):
+    prompt: str
+
+
+class _ModelSettings(msgspec.Struct):
+    max_position_embeddings: int
+    rope_scaling: object = None
+
+
+class _CompletionFilter(ChunkFilter):
+    """Gives the chunks of `/v1/completions` the form of a chat's."""
+
+    def __init__(self, decoder: StreamDecoder, top_count: int) -> None:
         super().__init__(decoder)
-        self._max_tokens = max_tokens
-        self._context_tokens = context_tokens
-        self._has_call = False
-        self._last_chunk: JsonObject | None = None
-        """Has the finish reason, and waits for the usage."""
+        self._top_count = top_count
 
     def filter_chunk(self, chunk: JsonObject | None) -> Iterator[JsonObject | None]:
-        if last_chunk := self._last_chunk:
-            self._last_chunk = None
-            yield self._correct_finish_reason(last_chunk, (chunk or {}).get("usage"))
         match chunk:
-            case {"choices": [{"delta": {"tool_calls": [_, *_]}}]}:
-                self._has_call = True
+            case {"choices": [{"text": str()} as choice]}:
+                choice["delta"] = {"content": choice.pop("text")}
+                match choice.pop("logprobs", None):
+                    case {"tokens": tokens, "token_logprobs": values, "top_logprobs": tops}:
+                        entries = map(self._build_entry, tokens, values, tops)
+                        choice["logprobs"] = {"content": list(entries)}
+        yield chunk
+
+    def _build_entry(self, token: str, logprob: float, top: dict[str, float] | None) -> JsonObject:
+        """`top` also has the sampled token, whatever its rank."""
+        ranked = sorted((top or {}).items(), key=lambda item: -item[1])[: self._top_count]
+        entry, *others = (
+            {"token": text, "logprob": value, "bytes": list(text.encode(errors="replace"))}
+            for text, value in ((token, logprob), *ranked)
+        )
+        return entry | {"top_logprobs": others}
+
+
+class _EndTokenFilter(ChunkFilter):
+    """Removes the log probability of the end token, which is no part of the text."""
+
+    def filter_chunk(self, chunk: JsonObject | None) -> Iterator[JsonObject | None]:
         match chunk:
-            case {"choices": [{"finish_reason": "tool_calls" | "stop"}]} if self._has_call:
-                self._last_chunk = chunk
-            case _:
-                yield chunk
-
-    def _correct_finish_reason(self, chunk: JsonObject, usage: object) -> JsonObject:
-        match usage or chunk.get("usage"):
-            case {"prompt_tokens": int(prompt_tokens), "completion_tokens": int(token_count)}:
-                if token_count >= min(self._max_tokens, self._context_tokens - prompt_tokens):
-                    chunk["choices"][0]["finish_reason"] = "length"
-        return chunk
+            case {
+                "choices": [
+                    {"finish_reason": "stop" | "tool_calls", "logprobs": {"content": list(entries)}}
+                ]
+            }:
+                del entries[-1:]
+        yield chunk
 
 
-class VllmAdapter(EngineAdapter):
+class VllmAdapter(TemplateAdapter):
+    default_capabilities = frozenset(Capability) - {Capability.TYPICAL_P}
     default_metric = "vllm:num_requests_running"
     step_metric = "vllm:generation_tokens_total"
     hides_prefills = True  # It updates the gauge only after a step.
+    notation = "lark"
+    reasoning_key = "reasoning"
     _engine_context_tokens: float = math.inf
 
     def build_command(self) -> EngineCommand:
         config, (slots, context_tokens) = self._config, self.configured_limits
+        context_tokens = _limit_context(context_tokens, Path(config.model_path or ""))
         arguments = [
             *(config.program or "vllm", "serve", str(config.model_path)),
             *("--served-model-name", config.model),
@@ -67,6 +110,7 @@ class VllmAdapter(EngineAdapter):
             # A cancel takes effect between two steps.
             *("--max-num-batched-tokens", "1024", "--long-prefill-token-threshold", "512"),
             *("--allowed-media-domains", "none.invalid"),
+            *("--structured-outputs-config.backend", "guidance"),
             "--enable-prompt-tokens-details",
         ]
         if any(argument.startswith("--tool-call-parser") for argument in config.arguments):
@@ -86,22 +130,112 @@ class VllmAdapter(EngineAdapter):
         self._engine_context_tokens = model.max_model_len or math.inf
         if cache_tokens := await self._fetch_cache_tokens():
             slots = min(slots, max(1, cache_tokens // context_tokens))
+        self.capabilities = self.default_capabilities - await self._inspect_template()
         return EngineLimits(slots, context_tokens)
 
-    def adapt_request(self, request: JsonObject) -> tuple[JsonObject, StreamDecoder]:
-        if request.get("typical_p", 1) != 1:
-            raise create_refusal("vLLM does not support `typical_p`")
-        normalize_messages(request)
-        move_names_to_content(request)
-        rename_field(request, "repeat_penalty", "repetition_penalty")
-        rename_field(request, "max_completion_tokens", "max_tokens")
+    def needs_preparation(self, request: JsonObject) -> bool:
+        """vLLM separates reasoning only if its owner has chosen a parser."""
+        has_reasoning = self._profile.reasoning_tags and self._can_send_raw_prompt(request)
+        return bool(has_reasoning) or super().needs_preparation(request)
+
+    def _can_send_raw_prompt(self, request: JsonObject) -> bool:
+        return super()._can_send_raw_prompt(request) and not list_media_parts(request)
+
+    def _take_stop_sequences(self, request: JsonObject) -> list[str]:
+        """vLLM would match them in the reasoning, and send their log probabilities."""
+        is_exact = not (request.get("logprobs") or self._profile.can_reason())
+        return [] if is_exact else super()._take_stop_sequences(request)
+
+    async def _render_probe(self, fields: JsonObject) -> str:
+        tokens = await self._fetch_json("/tokenize", _Tokens, self._build_template_body(fields))
+        return (await self._fetch_json("/detokenize", _Text, {"tokens": tokens.tokens})).prompt
+
+    async def _tokenize_text(self, text: str) -> list[int]:
+        body = {"prompt": text, "add_special_tokens": False}
+        with contextlib.suppress(ValueError):
+            return (await self._fetch_json("/tokenize", _Tokens, body)).tokens
+        return []
+
+    def _build_template_body(self, request: JsonObject) -> JsonObject:
+        _remove_strict_flags(request)
+        fields = request | self._config.extra_request_fields
+        return {name: fields[name] for name in _TEMPLATE_FIELDS if name in fields}
+
+    async def _fetch_prompt(self, request: JsonObject, *, has_grammar: bool) -> RawPrompt:
+        body, profile = self._build_template_body(request), self._profile
+        tokens = (await self._query_engine("/tokenize", _Tokens, body)).tokens
+        if not (tags := profile.reasoning_tags):
+            return RawPrompt(tokens, "")
+        last_tokens = tokens[-_ENDING_TOKEN_COUNT:]
+        text = (await self._query_engine("/detokenize", _Text, {"tokens": last_tokens})).prompt
+        start_id = profile.marker_ids.get(tags.start)
+        if has_grammar and text.rstrip().endswith(tags.start) and start_id in last_tokens:
+            # With a reasoning parser, vLLM starts the grammar only after the reasoning. So that
+            # must be optional in the grammar, and the model must write the tag itself.
+            return RawPrompt(tokens[: -1 - last_tokens[::-1].index(start_id)], "")
+        return RawPrompt(tokens, text)
+
+    def _build_chat_call(
+        self, request: JsonObject, needs_usage: bool
+    ) -> tuple[JsonObject, StreamDecoder]:
+        _remove_strict_flags(request)
         if request.get("max_tokens", 0) >= self._engine_context_tokens:
             del request["max_tokens"]  # vLLM refuses it, although it limits nothing.
-        body, decoder = super().adapt_request(request)
-        if body.get("tools"):
-            max_tokens = body.get("max_tokens", math.inf)
-            decoder = _TruncatedCallFilter(decoder, max_tokens, self._engine_context_tokens)
+        body, decoder = self._build_call(request, needs_usage)
+        return body, _EndTokenFilter(decoder) if body.get("logprobs") else decoder
+
+    def _build_raw_call(
+        self, request: JsonObject, prompt: RawPrompt, needs_usage: bool
+    ) -> tuple[JsonObject, StreamDecoder]:
+        assert isinstance(prompt.value, list)
+        body, decoder = self._build_call(request, needs_usage)
+        body = {name: value for name, value in body.items() if name not in PROMPT_FIELDS}
+        context_tokens = min(self._engine_context_tokens, self.configured_limits.context_tokens)
+        max_tokens = min(body.get("max_tokens", math.inf), context_tokens - len(prompt.value))
+        syntax, tags = self._profile.call_syntax, self._profile.reasoning_tags
+        body |= {
+            "prompt": prompt.value,
+            "max_tokens": max(1, max_tokens),  # The default is 16.
+            "skip_special_tokens": not (tags or (syntax and syntax.markers)),
+            "spaces_between_special_tokens": False,
+        }
+        top_count = body.pop("top_logprobs", 0)
+        if body.pop("logprobs", False):
+            body["logprobs"] = top_count
+        return body, _EndTokenFilter(_CompletionFilter(decoder, top_count))
+
+    def _add_grammar(self, body: JsonObject, grammar: str, prefill: str) -> bool:
+        if not prefill:
+            body["structured_outputs"] = {"grammar": grammar}
+        return not prefill
+
+    async def _prepare_chat_call(
+        self, request: JsonObject, plan: AnswerPlan, needs_usage: bool
+    ) -> tuple[JsonObject, StreamDecoder, CompiledPlan]:
+        """vLLM's own grammar for a forced call needs another backend, so the agent writes one."""
+        if plan.allows_text():
+            compiled = await self._compile_plan(plan)
+            compiled.is_exact = False
+            return *self._build_chat_call(request, needs_usage), compiled
+        plan.call_syntax = BARE_JSON
+        compiled = await self._compile_plan(plan)
+        request.pop("response_format", None)
+        request |= {"tool_choice": "none"} if "tools" in request else {}
+        prefill = get_prefill(request) if plan.format else ""
+        compiled.is_exact &= self._add_grammar(request, compiled.grammar, prefill)
+        body, decoder = self._build_chat_call(request, needs_usage)
+        return body, ParsingFilter(decoder, plan, {}, self.reasoning_key), compiled
+
+    def _build_call(
+        self, request: JsonObject, needs_usage: bool
+    ) -> tuple[JsonObject, StreamDecoder]:
+        body, decoder = EngineAdapter.adapt_request(self, request)
+        if needs_usage:
+            body["stream_options"] = body["stream_options"] | {"continuous_usage_stats": True}
         return body, decoder
+
+    def _get_usage(self, chunk: JsonObject) -> JsonObject | None:
+        return chunk.get("usage")
 
     async def _fetch_cache_tokens(self) -> int:
         """Return the capacity of the KV cache, or 0 if the engine does not publish it."""
@@ -112,3 +246,19 @@ class VllmAdapter(EngineAdapter):
             block_tokens = sizes.get("num_gpu_blocks", 0) * sizes.get("block_size", 0)
             return sizes.get("kv_cache_size_tokens", block_tokens)
         return 0
+
+
+def _remove_strict_flags(request: JsonObject) -> None:
+    """For a strict tool, vLLM would build a grammar of its own."""
+    for tool in request.get("tools", ()):
+        tool["function"].pop("strict", None)
+
+
+def _limit_context(context_tokens: int, model_directory: Path) -> int:
+    """vLLM does not start with a context above the model's."""
+    with contextlib.suppress(OSError, ValueError):
+        content = (model_directory / "config.json").read_bytes()
+        settings = msgspec.json.decode(content, type=_ModelSettings)
+        if not settings.rope_scaling:
+            return min(context_tokens, settings.max_position_embeddings)
+    return context_tokens

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import os
 import pwd
@@ -27,7 +28,12 @@ _EXIT_TIMEOUT_S = 1.0
 _READ_BYTES = 1 << 16
 _MAX_LINE_BYTES = 400
 _INHERITED_VARIABLES = ("PATH", "LANG", "LD_LIBRARY_PATH", "CUDA_VISIBLE_DEVICES")
-_ERROR_LINE = re.compile(r"error|failed", re.I)
+_CAUSE_PATTERNS = (
+    re.compile(r"\wError: (?!\d+ validation error)|Value error, "),
+    re.compile(r"error|failed", re.I),
+)
+"""Of the line that tells why a start failed, best first. A Python exception follows its log."""
+_WARNING_LINE = re.compile(r"\bWARN|Warning: ")
 _logger = logging.getLogger(__name__)
 
 
@@ -106,7 +112,9 @@ class _Child:
         self._has_served = has_served
         self._death_signal = death_signal = DeathSignal(signal.SIGKILL)
         self._partial_line = b""
-        self._last_line = self._first_error_line = ""
+        self._last_line = ""
+        self._cause_lines = ["" for _ in _CAUSE_PATTERNS]
+        """The first match of each pattern."""
 
         def prepare_child() -> None:
             death_signal.set_target(-os.getpid())
@@ -143,7 +151,8 @@ class _Child:
             return f"was killed by signal {-status} ({signal.strsignal(-status)})"
         if self._has_served():
             return f"exited with status {status}"
-        return f"exited with status {status}: {self._first_error_line or self._last_line}"
+        cause = next(filter(None, self._cause_lines), self._last_line)
+        return f"exited with status {status}: {cause}"
 
     def close(self) -> None:
         """Kill the process group, in which workers may have outlived the server."""
@@ -165,8 +174,11 @@ class _Child:
         texts = [line[:_MAX_LINE_BYTES].decode(errors="replace") for line in lines if line.strip()]
         if texts and not self._has_served():
             self._last_line = texts[-1]
-            error_line = next(filter(_ERROR_LINE.search, texts), "")
-            self._first_error_line = self._first_error_line or error_line
+            candidates = list(itertools.filterfalse(_WARNING_LINE.search, texts))
+            self._cause_lines = [
+                line or next(filter(pattern.search, candidates), "")
+                for line, pattern in zip(self._cause_lines, _CAUSE_PATTERNS, strict=True)
+            ]
             _logger.info("engine output", extra={"pid": self.process.pid, "lines": texts})
 
 

@@ -1,85 +1,64 @@
 """llama.cpp's `llama-server`."""
 
-import json
+import contextlib
 import re
-from collections.abc import Callable, Iterator
-from functools import partial
+from collections.abc import Iterator
 from typing import Annotated
 
 import msgspec
 
 from hearthline.node.config import EngineConfig
 from hearthline.node.engines.generic import (
-    ChunkFilter,
-    EngineAdapter,
+    STREAM_FIELDS,
     EngineCommand,
     EngineLimits,
     OpenAiStreamDecoder,
+    PreparedCall,
     StreamDecoder,
     create_refusal,
-    move_names_to_content,
-    normalize_messages,
     normalize_seed,
-    rename_field,
-    take_stop_sequences,
 )
-from hearthline.node.engines.llama.forced_calls import ForcedCallFilter, find_call_marker
-from hearthline.node.engines.llama.indentation import IndentationRestorer
-from hearthline.node.engines.llama.json_mode import JSON_OBJECT_GRAMMAR
-from hearthline.node.engines.llama.raw_arguments import add_argument_filter
 from hearthline.node.engines.llama.slots import SlotAssignment, SlotTable
-from hearthline.node.engines.llama.tokens import TokenFilter
-from hearthline.node.engines.reasoning_check import ReasoningCheck
-from hearthline.node.engines.schemas.structured_output import OutputSchemas
-from hearthline.node.engines.stop_sequences import StopFilter
+from hearthline.node.engines.llama.tokens import LogprobsFilter
+from hearthline.node.engines.structured.adapter import (
+    PROMPT_FIELDS,
+    RawPrompt,
+    TemplateAdapter,
+    list_media_parts,
+)
+from hearthline.node.engines.structured.filters import AnswerRecorder, create_violation
+from hearthline.node.engines.structured.jobs import run_job
+from hearthline.node.engines.structured.plan import AnswerPlan, CompiledPlan, OutlineJob
+from hearthline.node.engines.structured.syntaxes import IGNORED_MARKER
 from hearthline.node.interfaces import JsonObject
+from hearthline.protocol.capabilities import Capability
 from hearthline.protocol.messages import MAX_COUNT
 
-_REASONING_START = re.compile(r"<(\w+:)?think(ing)?>|\[THINK\]")
-_REASONING_END = re.compile(r"(</(\w+:)?think(ing)?>|\[/THINK\])\s*\Z")
-_DANGLING_REFERENCE: JsonObject = {"$ref": "#/$defs/missing"}
-_UNANCHORED_ITEMS: JsonObject = {"type": "array", "items": {"type": "string", "pattern": "a"}}
-_QUOTED_ARGUMENT = 'first"second'
-_RAW_ARGUMENT = re.compile(rf"[^|]>(\s*){_QUOTED_ARGUMENT}")
-_TOOL_PROBE_FIELDS: JsonObject = {
-    "tools": [{"type": "function", "function": {"name": "f", "parameters": {"type": "object"}}}],
-    "messages": [
-        {"role": "user", "content": "Hi"},
-        {
-            "role": "assistant",
-            "content": "",
-            "tool_calls": [
-                {
-                    "id": "call00001",
-                    "type": "function",
-                    "function": {"name": "f", "arguments": json.dumps({"a": _QUOTED_ARGUMENT})},
-                }
-            ],
-        },
-        {"role": "tool", "tool_call_id": "call00001", "name": "f", "content": "Done"},
-    ],
-}
+_SAMPLERS = ("penalties", "dry", "temperature", "min_p", "top_k", "typ_p", "top_p", "xtc")
+"""In vLLM's order. By default, llama-server applies the temperature last."""
+_MODALITIES = {"vision": Capability.IMAGE, "audio": Capability.AUDIO, "video": Capability.VIDEO}
+_STRING_OR_NUMBER = re.compile(r'"(?:[^"\\]++|\\.)*+"|([\d.]++(?:[eE][+-]?\d++)?)')
+_NUMBER_AT_LIMIT = re.compile(r"\d{16}|9\d{17}|\d{19}|\d+\.\d{16}|.*[eE][+-]?0")
 
 
 class _SlotSettings(msgspec.Struct):
     n_ctx: Annotated[int, msgspec.Meta(ge=1, le=MAX_COUNT)]
 
 
-class _TemplateCapabilities(msgspec.Struct, frozen=True):
-    supports_tools: bool = True
-    supports_tool_calls: bool = True
-
-
 class _Properties(msgspec.Struct):
     total_slots: Annotated[int, msgspec.Meta(ge=1, le=256)]
     default_generation_settings: _SlotSettings
     endpoint_metrics: bool = True
-    chat_template: str | None = None
-    chat_template_caps: _TemplateCapabilities = _TemplateCapabilities()
+    chat_template: str = ""
+    modalities: dict[str, bool] = {}
 
 
 class _RenderedPrompt(msgspec.Struct):
     prompt: str
+
+
+class _Tokens(msgspec.Struct):
+    tokens: list[int]
 
 
 class _Decoder(OpenAiStreamDecoder):
@@ -100,6 +79,9 @@ class _Decoder(OpenAiStreamDecoder):
                     self._slot.record_start()
                     if token_count == progress.get("total"):
                         self._prompt_tokens = token_count
+            match chunk:
+                case {"choices": [{"text": str()} as choice]}:  # Of `/v1/completions`.
+                    choice["delta"] = {"content": choice.pop("text")}
             yield chunk
 
     def get_prompt_tokens(self) -> int:
@@ -109,44 +91,15 @@ class _Decoder(OpenAiStreamDecoder):
         self._slot.release()
 
 
-class _TopLogprobsFilter(ChunkFilter):
-    """Empties `top_logprobs`, of which llama-server must compute one to send any logprobs."""
-
-    def filter_chunk(self, chunk: JsonObject | None) -> Iterator[JsonObject | None]:
-        match chunk:
-            case {"choices": [{"logprobs": {"content": list(entries)}}]}:
-                for entry in entries:
-                    if isinstance(entry, dict):
-                        entry["top_logprobs"] = []
-        yield chunk
-
-
-class LlamaServerAdapter(EngineAdapter):
+class LlamaServerAdapter(TemplateAdapter):
+    default_capabilities = frozenset(Capability) - {Capability.MIN_TOKENS}
     default_metric = "llamacpp:requests_processing"
     step_metric = "llamacpp:n_decode_total"
+    notation = "gbnf"
+    reasoning_key = "reasoning_content"
 
     def __init__(self, config: EngineConfig) -> None:
         super().__init__(config)
-        self._supports_tools = True
-        self._has_json_arguments = True
-        """Whether the template writes a tool's arguments as JSON. No grammar limits raw ones."""
-        self._argument_separator: str | None = None
-        """The whitespace between a tag and its raw argument. None without such a tag."""
-        self._has_nested_grammar = False
-        """Whether a grammar limits the arrays and objects among raw arguments."""
-        self._has_format_grammar = True
-        """The handlers of some templates ignore `response_format`."""
-        self._has_plain_answers = False
-        """Whether the template puts neither reasoning nor a marker before an answer's text."""
-        self._has_tools_variable = False
-        """Whether `chat_template_kwargs` can replace `tools` in the prompt."""
-        self._call_marker: str | None = None
-        """The text with which the template starts a tool call."""
-        self._fixed_reasoning: bool | None = None
-        """Whether the model always or never reasons. None if its template may have a switch."""
-        self._may_reason_unprompted = False
-        """Whether the template has a reasoning tag, but no switch and no tag in its prompt."""
-        self._renders_names = False
         self._slots = SlotTable(self.configured_limits.slots)
 
     def build_command(self) -> EngineCommand:
@@ -181,27 +134,12 @@ class LlamaServerAdapter(EngineAdapter):
                 raise ValueError(f"it serves {names}; start it with `--alias {config.model}`")
             if not properties.endpoint_metrics:
                 raise ValueError("it has no /metrics; start it with `--metrics`")
-        capabilities = properties.chat_template_caps
-        self._supports_tools = capabilities.supports_tools and (
-            capabilities.supports_tool_calls or await self._detect_grammar(_build_tool_probe)
-        )
+        missing = await self._inspect_template(properties.chat_template)
+        missing |= {
+            _MODALITIES[name] for name in _MODALITIES if not properties.modalities.get(name)
+        }
+        self.capabilities = self.default_capabilities - missing
         slots, context_tokens = properties.total_slots, properties.default_generation_settings.n_ctx
-        self._fixed_reasoning = await self._fetch_fixed_reasoning(properties.chat_template)
-        self._renders_names = (
-            "name" in (properties.chat_template or "") and await self._detect_names()
-        )
-        if properties.chat_template:
-            self._has_format_grammar = await self._detect_grammar(_build_format_probe)
-            self._has_plain_answers = await self._detect_plain_answers()
-        if properties.chat_template and self._supports_tools:
-            prompt = await self._render_call()
-            self._has_json_arguments = json.dumps(_QUOTED_ARGUMENT) in prompt
-            self._argument_separator = match[1] if (match := _RAW_ARGUMENT.search(prompt)) else None
-            self._has_tools_variable = await self._detect_tools_variable()
-            self._call_marker = await self._fetch_call_marker()
-            self._has_nested_grammar = not self._has_json_arguments and await self._detect_grammar(
-                _build_tool_probe, _UNANCHORED_ITEMS
-            )
         if slots != self._slots.slot_count:
             self._slots = SlotTable(slots)
         return EngineLimits(
@@ -209,280 +147,139 @@ class LlamaServerAdapter(EngineAdapter):
             min(context_tokens, config.context_tokens or context_tokens),
         )
 
-    async def _render_prompt(self, fields: JsonObject) -> str:
-        body = {"messages": [{"role": "user", "content": "Hi"}]} | fields
+    async def prepare_call(self, request: JsonObject) -> PreparedCall:
+        """The engine's own grammar, which only a chat uses, ends a long number silently."""
+        prepared = await super().prepare_call(request)
+        recorder = prepared.decoder
+        if "messages" not in prepared.body or not isinstance(recorder, AnswerRecorder):
+            return prepared
+
+        async def validate_answer() -> None:
+            _check_numbers(recorder.list_json_texts(), request)
+            await recorder.validate_answer()
+
+        return prepared._replace(validate_answer=validate_answer)
+
+    async def _render_probe(self, fields: JsonObject) -> str:
+        body = self._build_template_body(fields)
         return (await self._fetch_json("/apply-template", _RenderedPrompt, body)).prompt
 
-    async def _detect_grammar(
-        self,
-        build_fields: Callable[[JsonObject], JsonObject],
-        invalid_member: JsonObject = _DANGLING_REFERENCE,
-    ) -> bool:
-        """llama-server refuses `invalid_member` only if it builds a grammar from it."""
-        is_rendered = []
-        for member in ({"type": "string"}, invalid_member):
-            schema = {"type": "object", "properties": {"a": member}, "required": ["a"]}
-            try:
-                await self._render_prompt(build_fields(schema))
-            except ValueError:
-                is_rendered.append(False)
-            else:
-                is_rendered.append(True)
-        return is_rendered == [True, False]
+    async def _tokenize_text(self, text: str) -> list[int]:
+        with contextlib.suppress(ValueError):
+            return (await self._fetch_json("/tokenize", _Tokens, {"content": text})).tokens
+        return []
 
-    async def _detect_plain_answers(self) -> bool:
-        if self._fixed_reasoning is not False or not self._has_format_grammar:
-            return False
-        question = {"role": "user", "content": "Hi"}
-        messages = [question, {"role": "assistant", "content": "{}"}, question]
-        try:
-            prompt = await self._render_prompt({"messages": [question]})
-            conversation = await self._render_prompt({"messages": messages})
-        except ValueError:  # The template refuses this conversation.
-            return False
-        return conversation.startswith(prompt + "{}")
+    def _build_template_body(
+        self, request: JsonObject, outlines: dict[str, JsonObject] | None = None
+    ) -> JsonObject:
+        """Only the template gets the tools' schemas. The engine compiles their `outlines`."""
+        body = request | self._config.extra_request_fields
+        for name in ("response_format", "continue_final_message", "add_generation_prompt"):
+            body.pop(name, None)  # It continues any last message of the assistant.
+        if tools := body.get("tools"):
+            defaults: JsonObject = {"name": "", "description": "", "parameters": {}}
+            functions = [defaults | tool["function"] for tool in tools]
+            variable = [_build_tool({key: each[key] for key in defaults}) for each in functions]
+            body["chat_template_kwargs"] = body.get("chat_template_kwargs", {}) | {
+                "tools": variable
+            }
+            schemas = outlines or {each["name"]: {} for each in functions}
+            body["tools"] = [_build_tool({"name": n, "parameters": schemas[n]}) for n in schemas]
+            body["tool_choice"] = "none"
+        return body
 
-    async def _render_call(self) -> str:
-        try:
-            return await self._render_prompt(_TOOL_PROBE_FIELDS)
-        except ValueError:  # The template refuses this conversation.
-            return ""
+    async def _fetch_prompt(self, request: JsonObject, *, has_grammar: bool) -> RawPrompt:
+        body = self._build_template_body(request)
+        text = (await self._query_engine("/apply-template", _RenderedPrompt, body)).prompt
+        if media := list(map(_get_base64_data, list_media_parts(request))):
+            return RawPrompt({"prompt_string": text, "multimodal_data": media}, text)
+        return RawPrompt(text, text)
 
-    async def _detect_names(self) -> bool:
-        message = {"role": "user", "name": "probe_name", "content": "Hi"}
-        try:
-            return message["name"] in await self._render_prompt({"messages": [message]})
-        except ValueError:  # The template refuses this conversation.
-            return False
+    def _build_chat_call(
+        self, request: JsonObject, needs_usage: bool
+    ) -> tuple[JsonObject, StreamDecoder]:
+        return self._build_call(request, self._build_template_body(request), needs_usage)
 
-    async def _detect_tools_variable(self) -> bool:
-        tools = _build_tool_probe({"type": "object", "properties": {"a": {"type": "string"}}})
-        variables = {"tools": _build_tools_variable(tools["tools"])}
-        try:
-            original, expected, actual = [
-                await self._render_prompt(_TOOL_PROBE_FIELDS | fields)
-                for fields in ({}, {"tools": tools["tools"]}, {"chat_template_kwargs": variables})
-            ]
-        except ValueError:  # The template refuses this conversation.
-            return False
-        return original != expected == actual
+    def _build_raw_call(
+        self, request: JsonObject, prompt: RawPrompt, needs_usage: bool
+    ) -> tuple[JsonObject, StreamDecoder]:
+        fields = request | self._config.extra_request_fields
+        body = {name: value for name, value in fields.items() if name not in PROMPT_FIELDS}
+        markers = [marker for marker in self._profile.marker_ids if marker != IGNORED_MARKER]
+        body |= {"prompt": prompt.value, "preserved_tokens": markers}
+        return self._build_call(request, body, needs_usage)
 
-    async def _fetch_call_marker(self) -> str | None:
-        question = _TOOL_PROBE_FIELDS["messages"][0]
-        messages = [question, {"role": "assistant", "content": "Yes"}, question]
-        try:
-            return find_call_marker(
-                await self._render_prompt(
-                    _TOOL_PROBE_FIELDS
-                    | {"messages": [*_TOOL_PROBE_FIELDS["messages"], *messages[1:]]}
-                ),
-                await self._render_prompt(_TOOL_PROBE_FIELDS | {"messages": messages}),
-            )
-        except ValueError:  # The template refuses a conversation.
-            return None
+    def _add_grammar(self, body: JsonObject, grammar: str, prefill: str) -> bool:
+        body["grammar"] = grammar
+        if prefill:  # It feeds the prefill only to a grammar of this type.
+            body |= {"grammar_type": "tool_calls", "generation_prompt": prefill}
+        return True
 
-    async def _fetch_fixed_reasoning(self, template: str | None) -> bool | None:
-        self._may_reason_unprompted = False
-        if not template or "reasoning_effort" in template:
-            return None
-        if "thinking" not in template and not _REASONING_START.search(template):
-            return False
-        # Either word may serve only replayed turns, so render prompts that have none.
-        try:
-            prompt, other_prompt = [
-                await self._render_prompt({"chat_template_kwargs": _build_switches(is_enabled)})
-                for is_enabled in (True, False)
-            ]
-        except ValueError:  # The template itself refuses a setting.
-            return None
-        if prompt != other_prompt:
-            return None
-        has_tag = _REASONING_START.search(prompt) or _REASONING_END.search(prompt)
-        if _REASONING_START.search(template) and not has_tag:
-            self._may_reason_unprompted = True
-            return None
-        return bool(_REASONING_START.search(prompt)) and not _REASONING_END.search(prompt)
-
-    def adapt_request(self, request: JsonObject) -> tuple[JsonObject, StreamDecoder]:
-        self._adapt_tools(request)
-        if request.get("min_tokens"):
-            raise create_refusal("llama-server does not support `min_tokens`")
-        original_tools = request.get("tools", [])
-        schemas = self._adapt_schemas(request)
-        self._adapt_reasoning(request)
-        normalize_messages(request)
-        if not self._renders_names:
-            move_names_to_content(request)
-        _remove_empty_prefill(request)
-        if _get_prefill(request) and request.get("tool_choice") != "required":
-            schemas.require_checkable_tools()  # A call that starts in it triggers no grammar.
-        elif not self._has_json_arguments:
-            schemas.require_checkable_tools(has_nested_grammar=self._has_nested_grammar)
-        normalize_seed(request)
-        rename_field(request, "max_completion_tokens", "max_tokens")
-        rename_field(request, "repetition_penalty", "repeat_penalty")
-        omits_top_logprobs = bool(request.get("logprobs") and not request.get("top_logprobs"))
-        if omits_top_logprobs:
-            request["top_logprobs"] = 1  # Its default is 20.
-        if request.get("tools") and request.pop("logprobs", False):
-            # In a stream with tools, it accepts only its native name for them.
-            rename_field(request, "top_logprobs", "n_probs")
-        # Only a write shows it that the connection has closed, so a prefill needs progress chunks.
-        request["return_progress"] = True
-        stop_sequences = take_stop_sequences(request)
-        if stop_sequences:
-            request["timings_per_token"] = True
-        build_call = partial(self._build_call, omits_top_logprobs=omits_top_logprobs)
-        body, decoder = build_call(request)
-        is_forced = request.get("tools") and request.get("tool_choice") == "required"
-        has_prefill = request["messages"][-1]["role"] == "assistant"
-        # No call fits into one token, and a probe has no continuation.
-        if is_forced and self._call_marker and request.get("max_tokens") != 1:
-            decoder = ForcedCallFilter(
-                decoder, request, _get_prefill(request) + self._call_marker, build_call
-            )
-        is_enabled = request.get("chat_template_kwargs", {}).get("enable_thinking")
-        # The engine repeats the reasoning of a prefill.
-        if self._may_reason_unprompted and (
-            is_enabled or (is_enabled is False and not has_prefill)
-        ):
-            decoder = ReasoningCheck(decoder, is_enabled)
-        if stop_sequences:
-            decoder = StopFilter(decoder, stop_sequences, _build_usage)
-        if not self._has_json_arguments:
-            decoder = add_argument_filter(decoder, request.get("tools", []), original_tools)
-        return body, schemas.add_checker(decoder, _get_prefill(request))
+    async def _prepare_chat_call(
+        self, request: JsonObject, plan: AnswerPlan, needs_usage: bool
+    ) -> tuple[JsonObject, StreamDecoder, CompiledPlan]:
+        compiled = await self._compile_plan(plan)
+        compiled.is_exact = False
+        schemas = [plan.format] if plan.format else plan.tools.values()
+        outlines = await run_job(OutlineJob([schema.value for schema in schemas]), list[JsonObject])
+        body = self._build_template_body(request, dict(zip(plan.tools, outlines, strict=False)))
+        if plan.format:
+            settings = {"schema": outlines[0] or {"type": "object"}}
+            body["response_format"] = {"type": "json_schema", "json_schema": settings}
+        else:
+            body["tool_choice"] = "required" if plan.is_call_required else "auto"
+            body |= {} if plan.allows_parallel_calls else {"parallel_tool_calls": False}
+        return *self._build_call(request, body, needs_usage), compiled
 
     def _build_call(
-        self, request: JsonObject, omits_top_logprobs: bool
+        self, request: JsonObject, body: JsonObject, needs_usage: bool
     ) -> tuple[JsonObject, StreamDecoder]:
-        body, _ = super().adapt_request(request)
-        if prompt_tools := request.get("chat_template_kwargs", {}).get("tools"):
-            # `extra_request_fields` may have replaced the variables.
-            body["chat_template_kwargs"] = body["chat_template_kwargs"] | {"tools": prompt_tools}
         slot = self._slots.assign_slot(request)
-        body |= {"id_slot": slot.slot_id, "cache_prompt": slot.may_use_cache}
+        # Only a write shows it that the connection has closed, so a prefill needs progress chunks.
+        body |= {
+            "id_slot": slot.slot_id,
+            "cache_prompt": slot.may_use_cache,
+            "return_progress": True,
+        }
+        body |= STREAM_FIELDS
+        body.setdefault("samplers", _SAMPLERS)
+        body.setdefault("repeat_penalty", body.pop("repetition_penalty", 1))
+        normalize_seed(body)
         decoder: StreamDecoder = _Decoder(slot)
-        has_logprobs = body.get("logprobs") or body.get("n_probs")
-        if has_logprobs or body.get("tools"):
+        top_count = body.pop("top_logprobs", 0)
+        if body.pop("logprobs", False):  # With tools, it accepts only its own name for them.
+            body["n_probs"], decoder = max(1, top_count), LogprobsFilter(decoder, top_count)
+        if needs_usage or "n_probs" in body:
             body["timings_per_token"] = True
-            if not has_logprobs:  # This reports the tokens without sorting the whole vocabulary.
-                body |= {"n_probs": 1, "post_sampling_probs": True}
-            separator = self._argument_separator
-            restorer = None if separator is None else IndentationRestorer(separator)
-            marker = (body.get("tools") and self._call_marker) or ""
-            decoder = TokenFilter(decoder, not has_logprobs, marker, restorer)
-        return body, _TopLogprobsFilter(decoder) if omits_top_logprobs else decoder
+        return body, decoder
 
-    def _adapt_schemas(self, request: JsonObject) -> OutputSchemas:
-        """llama-server ignores `json_object`, an empty schema, and any that it cannot compile."""
-        schemas = OutputSchemas(request, has_format_grammar=self._has_format_grammar)
-        if schemas.format_schema and self._can_use_json_grammar(request):
-            del request["response_format"]
-            request["grammar"] = JSON_OBJECT_GRAMMAR
-        elif schemas.format_schema:
-            settings = {"schema": schemas.rewrite_format()[0]}
-            request["response_format"] = {"type": "json_schema", "json_schema": settings}
-        if request.get("tools") and self._has_tools_variable:
-            prompt_tools, request["tools"] = schemas.split_tools(not self._has_json_arguments)
-            if prompt_tools != request["tools"]:
-                variables = request.setdefault("chat_template_kwargs", {})
-                variables["tools"] = _build_tools_variable(prompt_tools)
-        elif request.get("tools"):
-            request["tools"] = schemas.rewrite_tools()
-        return schemas
+    def _get_usage(self, chunk: JsonObject) -> JsonObject | None:
+        match chunk.get("timings"):
+            case {"cache_n": int(cached), "prompt_n": int(computed), "predicted_n": int(generated)}:
+                return {
+                    "prompt_tokens": cached + computed,
+                    "completion_tokens": generated,
+                    "prompt_tokens_details": {"cached_tokens": cached},
+                }
+        return None
 
-    def _can_use_json_grammar(self, request: JsonObject) -> bool:
-        """Only the template's grammar covers its markers, tools and a prefill."""
-        return (
-            self._has_plain_answers
-            and request["response_format"]["type"] == "json_object"
-            and not request.get("tools")
-            and request["messages"][-1]["role"] != "assistant"
-        )
 
-    def _adapt_reasoning(self, request: JsonObject) -> None:
-        """llama-server ignores `reasoning_effort`, except as a variable of the chat template."""
-        variables = request.get("chat_template_kwargs", {})
-        if effort := request.pop("reasoning_effort", variables.get("reasoning_effort")):
-            variables["reasoning_effort"] = effort
-        default = effort != "none" if effort else None
-        is_enabled = variables.get("enable_thinking", variables.get("thinking", default))
-        if is_enabled is None:
-            return
-        if self._fixed_reasoning not in (None, is_enabled):
-            raise create_refusal(
-                "the model's chat template supports neither `reasoning_effort` nor "
-                "`enable_thinking`"
+def _build_tool(function: JsonObject) -> JsonObject:
+    return {"type": "function", "function": function}
+
+
+def _get_base64_data(part: JsonObject) -> str:
+    media = part[part["type"]]
+    return str(media.get("data") or media["url"].partition(",")[2])
+
+
+def _check_numbers(json_texts: list[str], request: JsonObject) -> None:
+    """Raise `EngineError` for a number at a limit of the grammar, unless `request` has it too."""
+    numbers = {number for text in json_texts for number in _STRING_OR_NUMBER.findall(text)}
+    if suspects := set(filter(_NUMBER_AT_LIMIT.fullmatch, numbers)):
+        known = re.findall(r"\d++(?:\.\d++)?", msgspec.json.encode(request).decode())
+        if suspects.difference(known):
+            raise create_violation(
+                "with this model, the engine's grammar may have truncated a number; "
+                "give it the type `string`"
             )
-        request["chat_template_kwargs"] = variables | _build_switches(is_enabled)
-
-    def _adapt_tools(self, request: JsonObject) -> None:
-        """llama-server ignores a named `tool_choice`, and tools that the template cannot render."""
-        choice = request.get("tool_choice")
-        if request.get("tools") and choice != "none" and not self._supports_tools:
-            raise create_refusal("the model's chat template does not support `tools`")
-        if isinstance(choice, dict):
-            name = choice["function"]["name"]
-            tools = [tool for tool in request.get("tools", ()) if tool["function"]["name"] == name]
-            if not tools:
-                raise create_refusal(f"`tool_choice` names {name!r}, which is not in `tools`")
-            request |= {"tools": tools, "tool_choice": "required"}
-            request.setdefault("parallel_tool_calls", False)  # For OpenAI, it means one call.
-
-
-def _build_usage(chunk: JsonObject) -> JsonObject | None:
-    """Needs `timings_per_token`."""
-    match chunk.get("timings"):
-        case {"cache_n": int(cached), "prompt_n": int(computed), "predicted_n": int(generated)}:
-            return {
-                "prompt_tokens": cached + computed,
-                "completion_tokens": generated,
-                "prompt_tokens_details": {"cached_tokens": cached},
-            }
-    return None
-
-
-def _build_format_probe(schema: JsonObject) -> JsonObject:
-    return {"response_format": {"type": "json_schema", "json_schema": {"schema": schema}}}
-
-
-def _build_tool_probe(schema: JsonObject) -> JsonObject:
-    tool = {"type": "function", "function": {"name": "f", "parameters": schema}}
-    return {"tools": [tool], "tool_choice": "required"}
-
-
-def _build_tools_variable(tools: list[JsonObject]) -> list[JsonObject]:
-    """Return `tools` in the form in which llama-server passes them to the template."""
-    defaults: JsonObject = {"name": "", "description": "", "parameters": {}}
-    functions = (defaults | tool["function"] for tool in tools)
-    return [
-        {"type": "function", "function": {key: function[key] for key in defaults}}
-        for function in functions
-    ]
-
-
-def _build_switches(is_enabled: bool) -> JsonObject:
-    return {"enable_thinking": is_enabled, "thinking": is_enabled}
-
-
-def _remove_empty_prefill(request: JsonObject) -> None:
-    """For an empty last message of the assistant, llama-server omits the generation prompt."""
-    *others, last = request["messages"]
-    is_empty = not any(map(last.get, ("content", "reasoning_content", "tool_calls")))
-    if last["role"] != "assistant" or not is_empty:
-        return
-    if not others:
-        raise create_refusal("`messages` has only an empty message of the assistant")
-    if others[-1]["role"] != "assistant":  # It refuses two, and would continue the earlier one.
-        request["messages"] = others
-
-
-def _get_prefill(request: JsonObject) -> str:
-    """llama-server continues a last message of the assistant, and sends only the continuation."""
-    match request["messages"]:
-        case [*_, {"role": "assistant", "content": str(text)}]:
-            return text
-        case [*_, {"role": "assistant", "content": list(parts)}]:
-            return "".join(part.get("text", "") for part in parts)
-    return ""

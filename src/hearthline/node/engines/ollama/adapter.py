@@ -1,4 +1,4 @@
-"""Ollama, through its native API.
+"""Ollama, through its native API. It serves only text, because it has no interface for raw output.
 
 Its OpenAI-compatible endpoint drops old messages from a long chat, and hides errors in a stream.
 
@@ -20,25 +20,12 @@ from hearthline.node.engines.generic import (
     EngineCommand,
     EngineLimits,
     StreamDecoder,
-    create_refusal,
 )
-from hearthline.node.engines.ollama.calls import CallRestorer
 from hearthline.node.engines.ollama.chat import OllamaStreamDecoder, translate_request
-from hearthline.node.engines.ollama.images import adapt_images
-from hearthline.node.engines.ollama.reasoning import ReasoningFormatFilter, build_generate_body
-from hearthline.node.engines.ollama.sampler import (
-    PROBE_OPTIONS,
-    PROBE_PROMPT,
-    SamplerProbe,
-    find_runner_option,
-)
-from hearthline.node.engines.ollama.tools import translate_tools
-from hearthline.node.engines.ollama.usage import UsageCounter
 from hearthline.node.engines.reasoning_check import ReasoningCheck
-from hearthline.node.engines.schemas.structured_output import OutputSchemas
-from hearthline.node.engines.stop_sequences import StopFilter
 from hearthline.node.http import fetch_body, parse_endpoint
 from hearthline.node.interfaces import JsonObject
+from hearthline.protocol.capabilities import Capability
 
 MISSING_TEMPLATE_ERROR = "Ollama has no chat template"
 UNLOADED_MODEL_ERROR = "is not loaded"
@@ -46,8 +33,6 @@ UNLOADED_MODEL_ERROR = "is not loaded"
 _MIN_VERSION = (0, 13)
 """Much older releases ignore `truncate` and `shift`."""
 _LOAD_TIMEOUT_S = 300.0
-_TEXT_STOP_PARAMETER = re.compile(r'^PARAMETER stop "?+(?!<.*>"?$)(.+?)"?$', re.MULTILINE)
-"""It skips special tokens, at whose start no other token is cut."""
 _SERVE_SCRIPT = r"""
 program=$1 model=$2 model_path=$3
 shift 3
@@ -79,24 +64,17 @@ class _Description(msgspec.Struct):
     model_info: dict[str, Any]
     template: str | None = None
     modelfile: str = ""
-    projector_info: dict[str, Any] | None = None
 
-    def get_parser(self) -> str | None:
-        if match := re.search(r"^PARSER (\S+)$", self.modelfile, re.MULTILINE):
-            return match[1]
+    def has_parser(self) -> bool:
+        """Return whether code in Ollama, instead of the template, finds the model's reasoning."""
         is_harmony = self.model_info.get("general.architecture") in ("gptoss", "gpt-oss")
-        return "harmony" if is_harmony else None
+        return is_harmony or "\nPARSER " in self.modelfile
 
     def drops_messages(self) -> bool:
         """Ollama imports a file whose chat template it does not recognize with `{{ .Prompt }}`."""
         if self.template is None or "\nRENDERER " in self.modelfile:
             return False
         return ".Messages" not in self.template and ".System" not in self.template
-
-    def drops_tool_results(self) -> bool:
-        if self.template is None or "\nRENDERER " in self.modelfile:
-            return False
-        return not re.search(r'"tool"|\{\{-?\s*(\$\w+)?\.Role\b', self.template)
 
 
 class _LoadedModel(msgspec.Struct):
@@ -108,6 +86,7 @@ class _LoadedModels(msgspec.Struct):
 
 
 class OllamaAdapter(EngineAdapter):
+    default_capabilities = frozenset({Capability.STOP})
     chat_path = "/api/chat"
     hides_prefills = True
     defers_cancel = True
@@ -115,14 +94,7 @@ class OllamaAdapter(EngineAdapter):
     def __init__(self, config: EngineConfig) -> None:
         super().__init__(config)
         self.health_url = f"{self._root_url}/api/ps"
-        self._capabilities: frozenset[str] = frozenset()
-        self._has_projector = self._drops_tool_results = False
-        self._parser: str | None = None
-        """The model's built-in parser of reasoning and tool calls."""
-        self._sampler_probe = SamplerProbe()
-        self._default_stop_sequences: list[str] = []
-        self._has_grammar_without_reasoning = True
-        """Whether `/api/chat` applies `format` at once if `think` is false."""
+        self._has_parser = False
         self._generate_endpoint = parse_endpoint(f"{self._root_url}/api/generate")
         self._context_tokens = self.configured_limits.context_tokens
         self.configured_limits = EngineLimits(1, self._context_tokens)
@@ -178,107 +150,28 @@ class OllamaAdapter(EngineAdapter):
         architecture = model.model_info.get("general.architecture")
         if isinstance(length := model.model_info.get(f"{architecture}.context_length"), int):
             context_tokens = min(context_tokens, length)
-        self._capabilities, self._context_tokens = model.capabilities, context_tokens
-        self.streams_buffered_tokens = release >= (0, 24)  # As `logprobs`. No older one was run.
-        self._has_projector = bool(model.projector_info)
-        self._drops_tool_results = model.drops_tool_results()
-        self._parser, self._sampler_probe = model.get_parser(), SamplerProbe()
-        self._default_stop_sequences = _TEXT_STOP_PARAMETER.findall(model.modelfile)
-        self._has_grammar_without_reasoning = self._parser is None or (
-            self._parser == "gemma4" and release >= (0, 24)
-        )
+        self._context_tokens, self._has_parser = context_tokens, model.has_parser()
+        # Ollama matches `stop` in the reasoning too.
+        can_reason = "thinking" in model.capabilities
+        self.capabilities = frozenset({Capability.REASONING if can_reason else Capability.STOP})
         return EngineLimits(slots, context_tokens)
 
     def adapt_request(self, request: JsonObject) -> tuple[JsonObject, StreamDecoder]:
-        schemas = OutputSchemas(request)
-        schemas.require_checkable_tools()
-        body = translate_request(request, self._capabilities)
-        forbids_reasoning = body.get("think") is False
-        if self._sampler_probe.applies_penalties is False and (name := find_runner_option(request)):
-            raise create_refusal(f"Ollama does not support `{name}` with this model")
-        for message in body["messages"]:
-            if message["role"] == "tool" and self._drops_tool_results:
-                message["role"] = "user"
-        if "tools" in body:
-            body["tools"] = translate_tools(body["tools"], self._parser)
-        if "vision" in self._capabilities:
-            adapt_images(body, request.get("cache_salt"), self._has_projector)
-        if schemas.format_schema and request["response_format"]["type"] == "json_object":
-            body["format"] = "json"  # Unlike a schema's grammar, it allows every number.
-        elif schemas.format_schema:
-            schema, grammar_bytes = schemas.rewrite_format()
-            # Ollama truncates the grammar at four times the schema's size, and then crashes on it.
-            body["format"] = schema | {"$comment": " " * (grammar_bytes // 4)}
-        defers_grammar = "format" in body and "thinking" in self._capabilities
-        generate_body = None
-        # Harmony's parser discards an answer that does not start with a header.
-        if defers_grammar and self._parser != "harmony":
-            generate_body = build_generate_body(self._add_settings(body))
-        if defers_grammar and self._add_settings(body).get("think") is False:
-            if self._has_grammar_without_reasoning:
-                defers_grammar = False
-            elif generate_body:
-                body, defers_grammar = generate_body, False
-        think = self._add_settings(body).get("think")
-        may_reason = "thinking" in self._capabilities and think is not False
-        content_stops = body["options"].pop("stop", []) if may_reason else []
-        # Only logprobs show the tokens that Ollama buffers, and so that the prefill is over.
-        omits_logprobs = bool("tools" in body or defers_grammar or content_stops) and not body.get(
-            "logprobs"
-        )
-        if omits_logprobs:
-            body |= {"logprobs": True, "top_logprobs": 0}
-        stop_sequences = body["options"].get("stop", self._default_stop_sequences)
-        restorer = None
-        if "tools" in body:
-            restorer = CallRestorer(self._parser is None, stop_sequences, content_stops)
-        decoder = OllamaStreamDecoder(
-            request.get("parallel_tool_calls", True), omits_logprobs, restorer
-        )
-        body = self._add_settings(body)
-        prefill = ""
-        filtered: StreamDecoder = decoder
-        counter: UsageCounter
-        if defers_grammar:
-            max_tokens, probe = body["options"].get("num_predict"), self._encode_prompt_probe(body)
-            last = body["messages"][-1]
-            prefill = last["content"] if last["role"] == "assistant" else ""
-            filtered = counter = ReasoningFormatFilter(
-                decoder, max_tokens, probe, generate_body, has_parser=self._parser is not None
-            )
-        elif content_stops:
-            counter = UsageCounter(decoder, self._encode_prompt_probe(body))
-        if content_stops:
-            filtered = StopFilter(counter, content_stops, lambda _: counter.build_usage())
+        body = self._add_settings(translate_request(request))
         # Some parsers' models have no switch.
-        if forbids_reasoning and think is False and self._parser:
-            filtered = ReasoningCheck(filtered, is_enabled=False)
-        return body, schemas.add_checker(filtered, prefill)
-
-    def _encode_prompt_probe(self, body: JsonObject) -> bytes:
-        probe_body = body | {"options": body["options"] | {"num_predict": 1}}
-        probe_body.pop("format", None)
-        return self.encode_request(probe_body)
+        if body.get("think") is False and self._has_parser:
+            return body, ReasoningCheck(OllamaStreamDecoder(), is_enabled=False)
+        return body, OllamaStreamDecoder()
 
     def encode_request(self, body: JsonObject) -> bytes:
         endpoint = self.chat_endpoint if "messages" in body else self._generate_endpoint
         return endpoint.encode_post(body)
 
-    def build_feature_probe(self, request: JsonObject) -> tuple[bytes, StreamDecoder] | None:
-        if self._sampler_probe.applies_penalties is not None or not find_runner_option(request):
-            return None
-        self._sampler_probe = SamplerProbe()
-        return self._encode_raw_request(PROBE_PROMPT, PROBE_OPTIONS), self._sampler_probe
-
-    def build_cache_reset(self) -> tuple[bytes, StreamDecoder]:
+    def build_cache_reset(self) -> tuple[JsonObject, StreamDecoder]:
         # Without a template, its duration does not depend on the prompt that it replaces.
-        request = self._encode_raw_request("0", {"num_predict": 1})
-        return request, OllamaStreamDecoder(allows_parallel_calls=False)
-
-    def _encode_raw_request(self, prompt: str, options: JsonObject) -> bytes:
-        body = self._add_settings({"prompt": prompt, "raw": True, "options": {}})
-        body["options"] |= options
-        return self.encode_request(body)
+        body = self._add_settings({"prompt": "0", "raw": True, "options": {}})
+        body["options"]["num_predict"] = 1
+        return body, OllamaStreamDecoder()
 
     def _add_settings(self, body: JsonObject) -> JsonObject:
         """Ollama reloads the model for a request whose load options differ from the last one's."""

@@ -1,0 +1,64 @@
+# Structured output: one grammar, one parser and one validator for every engine
+
+## Problem
+
+Each engine has its own schema compiler and output parser, and release 0.8.0 repaired them from outside, in 4,827 lines. In 27 cases that make SmolLM2-135M repeat a known answer:
+
+| | Correct | Explicit failure | Silently wrong |
+|---|---|---|---|
+| 0.8.0 on vLLM 0.33 | 9 | 3 | 15 |
+| 0.8.0 on llama-server b9222 | 15 | 5 | 7 |
+| 0.8.0 on Ollama 0.24.0 | 11 | 10 | 6 |
+| **Now, on vLLM and on llama-server** | 26 | 1 | 0 |
+| **Now, on Ollama** | 0 | 27 | 0 |
+
+A grammar that allows too little forces another valid value, which no check of the answer can see. So **the grammar may allow too much but never too little, and a validator decides.**
+The one explicit failure is an answer that violates `not`. The cases are in `tests/support/exact_answers.py`, with two more.
+
+## The grammar on llama-server
+
+Its stock build has no llguidance. Five fields with lengths, a date, bounds and an enum; four prompts that do not show the schema; three alternating runs, on two threads of a busy machine:
+
+| Option | ms for each token | Engine calls | The client's CPU for an answer | Valid |
+|---|---|---|---|---|
+| No grammar | 75, 83, 71 | 1 | 3 to 5 ms | 0 of 4 |
+| A grammar of any object, and the validator | 76, 77, 78 | 1 | 6 to 9 ms | 0 of 4 |
+| **The agent's own GBNF, and the validator** | 107, 80, 93 | 1 | 9 to 17 ms | 4 of 4 |
+| A restart loop: llguidance checks each token in the agent, which restarts the engine at a rejected one | 133, 104 (two runs) | 19 | 66 to 70 ms | 4 of 4 |
+
+The restart loop took 24% and 30% longer for each token in the same runs. It also needs the vocabulary in the agent, and runs a tenant's grammar between every two tokens.
+On a GPU a step is shorter while a restart's HTTP call and tokenization are not, so the gap should grow; that was not measured. The loosest grammar is useless, because the model never sees the schema.
+
+## One compiler, two notations
+
+The first plan was llguidance's `%json` for vLLM. But llama-server needed a compiler of our own anyway, and Lark and GBNF differ only in classes, special tokens and free text. So one compiler writes both:
+
+- Both engines get the same language, and one property test covers it. llguidance runs that test, and is no dependency of a home.
+- vLLM pins its own llguidance (1.7.6 against 1.11), so options of `%json` would depend on the home.
+- `%json` ends `2.5e-7` after `2.5` if a number has bounds, and keeps optional properties in order.
+
+The price is that `multipleOf`, and a length beside a `pattern`, are only validated. The property test found three faults in the first draft: `\u0045` as a number's exponent, no escaped emoji for `\W`, and `\w` in two versions of Unicode.
+
+## Raw text from the engine
+
+| Option | Verdict |
+|---|---|
+| vLLM's chat endpoint with `tool_choice: none` | By its source, parsers such as `qwen3_coder` still remove the calls, and send nothing for them |
+| Rendering templates in the agent | It needs each model's template and tokenizer, and gains nothing |
+| **Render on the engine, then `/v1/completions`** | Chosen. No parser of the engine runs. vLLM takes no media there, so those requests keep its chat endpoint |
+
+With `--reasoning-parser`, vLLM starts a grammar only after `</think>`. A grammar that expects that tag, because the prompt has opened the reasoning, would then never end. So the agent removes the opening tag from such a prompt, and the model writes it.
+We first passed llguidance's JSON form of a grammar, to keep vLLM from choosing xgrammar. vLLM took it for GBNF. A first line `%llguidance {}` works.
+
+## Finding the syntax
+
+A catalogue field would be one more thing to set, and homes could serve one model with different templates. So the agent renders a call, and takes the syntax whose whole start matches. Of 30 templates in vLLM's source, that found Hermes, Qwen3, Qwen3.5, Qwen3-Coder, three of Llama and three of Mistral, and no wrong one.
+Other syntaxes keep the engine's parser ([K720](bugs/K720.md)). No Qwen, Llama or Mistral model was available, so the tests give SmolLM2 a template for each syntax, and special tokens that borrow trained embeddings.
+
+## Tools that are not strict
+
+Their grammar is any JSON object. A schema's grammar fixes an order, and a model that wrote two optional arguments the other way round would silently lose one. A forced call keeps the schema, because programs use it to extract data.
+
+## Ollama
+
+It has no interface for raw text under a grammar, and its repairs took 800 lines. A managed home has a GGUF file, which llama-server runs with four slots instead of one. So Ollama serves only text.

@@ -1,1 +1,0 @@
-"""Enforces and validates the JSON schemas of answers and tool calls."""

@@ -1,0 +1,259 @@
+"""The steps from a request to a validated answer, which vLLM and llama-server share."""
+
+from typing import ClassVar, NamedTuple, TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from hearthline.node.config import EngineConfig
+from hearthline.node.engines.chunks import EngineError, classify_error
+from hearthline.node.engines.generic import (
+    EngineAdapter,
+    PreparedCall,
+    StreamDecoder,
+    create_refusal,
+    move_names_to_content,
+)
+from hearthline.node.engines.reasoning_check import ReasoningCheck
+from hearthline.node.engines.stop_sequences import StopFilter
+from hearthline.node.engines.structured.filters import AnswerRecorder, ParsingFilter
+from hearthline.node.engines.structured.jobs import run_job
+from hearthline.node.engines.structured.plan import (
+    AnswerPlan,
+    CompiledPlan,
+    CompileJob,
+    Notation,
+    create_plan,
+)
+from hearthline.node.engines.structured.syntaxes import BARE_JSON, HERMES
+from hearthline.node.engines.structured.template import TemplateProfile, inspect_template
+from hearthline.node.http import StatusError, fetch_body, parse_endpoint
+from hearthline.node.interfaces import JsonObject
+from hearthline.protocol.capabilities import Capability
+
+PROMPT_FIELDS = (
+    *("messages", "tools", "tool_choice", "parallel_tool_calls", "response_format"),
+    *("chat_template_kwargs", "reasoning_effort"),
+    *("continue_final_message", "add_generation_prompt"),
+)
+"""A rendered prompt and a grammar replace them."""
+
+_RENDER_TIMEOUT_S = 10.0
+_MAX_PROMPT_BYTES = 16 << 20
+_T = TypeVar("_T")
+
+
+class RawPrompt(NamedTuple):
+    value: object
+    """The `prompt` of a request to `/v1/completions`."""
+    ending: str
+    """The last text of the prompt. It may be empty for a model without reasoning."""
+
+
+class TemplateAdapter(EngineAdapter):
+    """An engine that can render its chat template, and generate raw text under a grammar."""
+
+    notation: ClassVar[Notation]
+    reasoning_key: ClassVar[str]
+    """The field in which the engine itself sends reasoning."""
+
+    def __init__(self, config: EngineConfig) -> None:
+        super().__init__(config)
+        self._profile = TemplateProfile()
+        self._completion_endpoint = parse_endpoint(f"{self._root_url}/v1/completions")
+
+    def adapt_request(self, request: JsonObject) -> tuple[JsonObject, StreamDecoder]:
+        self._adapt_messages(request)
+        stop_sequences = self._take_stop_sequences(request)
+        body, decoder = self._build_chat_call(request, bool(stop_sequences))
+        decoder = self._add_reasoning_check(decoder, request)
+        if stop_sequences:
+            decoder = StopFilter(decoder, stop_sequences, self._get_usage)
+        return body, decoder
+
+    def needs_preparation(self, request: JsonObject) -> bool:
+        return "response_format" in request or request.get("tool_choice", "none") != "none"
+
+    async def prepare_call(self, request: JsonObject) -> PreparedCall:
+        self._adapt_messages(request)
+        plan, prefill, stop_sequences = (
+            create_plan(request),
+            get_prefill(request),
+            request.pop("stop", []),
+        )
+        is_raw = self._can_send_raw_prompt(request) and bool(
+            self._profile.call_syntax or plan.is_call_required or not plan.tools
+        )
+        if is_raw:
+            prompt = await self._fetch_prompt(request, has_grammar=bool(plan.tools or plan.format))
+            prefill = self._complete_plan(plan, prompt, prefill)
+            compiled = await self._compile_plan(plan)
+            body, decoder = self._build_raw_call(request, prompt, bool(stop_sequences))
+            if plan.tools or plan.format:
+                compiled.is_exact &= self._add_grammar(
+                    body, compiled.grammar, prefill.lstrip() if plan.format else ""
+                )
+            decoder = ParsingFilter(decoder, plan, compiled.argument_types, self.reasoning_key)
+        elif plan.tools and plan.format:
+            raise create_refusal(
+                "with this input, `tools` and `response_format` exclude each other"
+            )
+        else:
+            body, decoder, compiled = await self._prepare_chat_call(
+                request, plan, bool(stop_sequences)
+            )
+        decoder = self._add_reasoning_check(decoder, request)
+        if stop_sequences:
+            decoder = stop_filter = StopFilter(decoder, stop_sequences, self._get_usage)
+        validated_plan = replace(
+            plan,
+            tools={name: schema for name, schema in plan.tools.items() if schema.is_strict},
+            format=plan.format if compiled.is_format_validated else None,
+        )
+        recorder = AnswerRecorder(decoder, validated_plan, prefill, compiled.is_exact)
+        if stop_sequences:
+            recorder.is_stopped = lambda: stop_filter.has_stopped
+        can_fail = validated_plan.tools or validated_plan.format or plan.is_call_required
+        is_provisional = bool(can_fail and not compiled.is_exact)
+        return PreparedCall(body, recorder, recorder.validate_answer, is_provisional, is_raw)
+
+    def encode_request(self, body: JsonObject) -> bytes:
+        endpoint = self.chat_endpoint if "messages" in body else self._completion_endpoint
+        return endpoint.encode_post(body)
+
+    async def _inspect_template(self, template_text: str = "") -> frozenset[Capability]:
+        """Return the capabilities that the template lacks."""
+        profile = await inspect_template(self._render_probe, self._tokenize_text, template_text)
+        self._profile = profile
+        support = {
+            Capability.TOOLS: profile.renders_tools,
+            Capability.TOOL_HISTORY: profile.renders_results,
+            Capability.TOOLS_WITH_FORMAT: profile.renders_tools and profile.call_syntax,
+            Capability.REASONING: profile.can_reason(),
+        }
+        return frozenset(capability for capability, value in support.items() if not value)
+
+    def _adapt_messages(self, request: JsonObject) -> None:
+        if not self._profile.renders_names:
+            move_names_to_content(request)
+        if self._profile.renders_results and not self._profile.renders_calls:
+            _move_calls_to_content(request)
+        if self._profile.always_reasons and _get_reasoning_switch(request) is False:
+            raise create_refusal("the model reasons regardless of `reasoning_effort`")
+        if "reasoning_effort" in request:  # Only the chat template applies it.
+            request["chat_template_kwargs"]["reasoning_effort"] = request["reasoning_effort"]
+
+    def _add_reasoning_check(self, decoder: StreamDecoder, request: JsonObject) -> StreamDecoder:
+        """Without a switch in the template, only the output shows whether the model reasons."""
+        is_enabled, profile = _get_reasoning_switch(request), self._profile
+        if is_enabled is None or profile.has_reasoning_switch or not profile.reasoning_tags:
+            return decoder
+        return decoder if get_prefill(request) else ReasoningCheck(decoder, is_enabled)
+
+    def _complete_plan(self, plan: AnswerPlan, prompt: RawPrompt, prefill: str) -> str:
+        """Add the model's syntax to `plan`. Return the part of `prefill` that starts the answer."""
+        syntax = plan.call_syntax = self._profile.call_syntax or BARE_JSON
+        if tags := self._profile.reasoning_tags:
+            start = prefill.lstrip() or prompt.ending.rstrip()[-len(tags.start) :]
+            plan.starts_in_reasoning = start.startswith(tags.start) and tags.end not in start
+            if plan.starts_in_reasoning or not (
+                prefill or prompt.ending.rstrip().endswith(tags.end)
+            ):
+                plan.reasoning_tags = tags
+            if start.startswith(tags.start):
+                prefill = prefill.partition(tags.end)[2].lstrip()
+        if plan.tools and any(marker in prefill for marker in syntax.markers or ['{"name"']):
+            raise create_refusal("a prefill cannot have a tool call; use `tool_choice`")
+        if plan.format and prefill:
+            plan.tools = {}
+        return prefill
+
+    async def _compile_plan(self, plan: AnswerPlan) -> CompiledPlan:
+        if not (plan.tools or plan.format):
+            return CompiledPlan("", is_exact=True, is_format_validated=False, argument_types={})
+        job = CompileJob(plan, self.notation, self._profile.marker_ids)
+        compiled: CompiledPlan = await run_job(job, CompiledPlan)
+        return compiled
+
+    async def _query_engine(self, path: str, reply_type: type[_T], body: JsonObject) -> _T:
+        """Like `_fetch_json` for a tenant's request. It raises `OSError` or `EngineError`."""
+        url = self._root_url + path
+        try:
+            content = await fetch_body(url, _RENDER_TIMEOUT_S, body, _MAX_PROMPT_BYTES)
+            return msgspec.json.decode(content, type=reply_type)
+        except StatusError as error:
+            raise classify_error(error.status, error.body) from error
+        except ValueError as error:
+            raise EngineError(f"unexpected reply from {path}: {error}") from error
+
+    def _can_send_raw_prompt(self, request: JsonObject) -> bool:
+        return self._profile.has_plain_answers
+
+    def _take_stop_sequences(self, request: JsonObject) -> list[str]:
+        """Remove and return those that the engine would apply wrongly to a chat."""
+        stop_sequences: list[str] = request.pop("stop", [])
+        return stop_sequences
+
+    async def _render_probe(self, fields: JsonObject) -> str:
+        raise NotImplementedError
+
+    async def _tokenize_text(self, text: str) -> list[int]:
+        raise NotImplementedError
+
+    async def _fetch_prompt(self, request: JsonObject, *, has_grammar: bool) -> RawPrompt:
+        raise NotImplementedError
+
+    def _build_chat_call(
+        self, request: JsonObject, needs_usage: bool
+    ) -> tuple[JsonObject, StreamDecoder]:
+        """With `needs_usage`, `_get_usage` must work for each chunk."""
+        raise NotImplementedError
+
+    def _build_raw_call(
+        self, request: JsonObject, prompt: RawPrompt, needs_usage: bool
+    ) -> tuple[JsonObject, StreamDecoder]:
+        """The decoder yields chat chunks whose content is the raw text."""
+        raise NotImplementedError
+
+    def _add_grammar(self, body: JsonObject, grammar: str, prefill: str) -> bool:
+        """Return False if the engine cannot start the grammar with the text `prefill`."""
+        raise NotImplementedError
+
+    async def _prepare_chat_call(
+        self, request: JsonObject, plan: AnswerPlan, needs_usage: bool
+    ) -> tuple[JsonObject, StreamDecoder, CompiledPlan]:
+        """For output that only the engine's own parser can read."""
+        raise NotImplementedError
+
+    def _get_usage(self, chunk: JsonObject) -> JsonObject | None:
+        raise NotImplementedError
+
+
+def list_media_parts(request: JsonObject) -> list[JsonObject]:
+    contents = (message.get("content") for message in request["messages"])
+    parts = (part for content in contents if isinstance(content, list) for part in content)
+    return [part for part in parts if part["type"] != "text"]
+
+
+def _move_calls_to_content(request: JsonObject) -> None:
+    """A template that ignores `tool_calls`, such as SmolLM3's, expects the model's own text."""
+    for message in request["messages"]:
+        if "tool_calls" in message and not isinstance(message["content"], list):
+            texts = [message["content"]] if message["content"] else []
+            for function in (call["function"] for call in message.pop("tool_calls")):
+                head = HERMES.openers[0] + HERMES.format_name(function["name"])
+                texts.append(f"{head} {function['arguments']}{HERMES.closers[0]}")
+            message["content"] = "\n".join(texts)
+
+
+def _get_reasoning_switch(request: JsonObject) -> bool | None:
+    is_enabled: bool | None = request.get("chat_template_kwargs", {}).get("enable_thinking")
+    return is_enabled
+
+
+def get_prefill(request: JsonObject) -> str:
+    """Return the last message if it is the assistant's. The engine sends only its continuation."""
+    match request["messages"][-1]:
+        case {"role": "assistant", "content": str(text)}:
+            return text
+    return ""

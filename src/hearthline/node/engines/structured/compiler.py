@@ -1,0 +1,261 @@
+"""The one grammar of an answer: its reasoning, and then its calls, its text or its JSON."""
+
+import contextlib
+import json
+from collections.abc import Iterator
+from typing import Any
+
+from hearthline.node.engines.structured.notation import (
+    GbnfGrammar,
+    LarkGrammar,
+    SchemaError,
+    join_alternatives,
+    quote_text,
+)
+from hearthline.node.engines.structured.plan import (
+    ArgumentTypes,
+    CompiledPlan,
+    CompileJob,
+    Schema,
+)
+from hearthline.node.engines.structured.schemas import (
+    ALL_TYPES,
+    TYPE_KEYWORDS,
+    JsonSchema,
+    create_validator,
+    expand_schemas,
+    list_constants,
+    list_types,
+    normalize_schema,
+)
+from hearthline.node.engines.structured.syntaxes import IGNORED_MARKER, ArgumentTags, CallSyntax
+from hearthline.node.engines.structured.values import ValueCompiler, list_properties
+
+_ANY_OBJECT: JsonSchema = {"type": "object"}
+_PYTHON_CONSTANTS = {"boolean": ("True", "False"), "null": ("None",)}
+_MAX_OUTLINE_DEPTH = 6
+_MAX_OUTLINE_NODE_COUNT = 4096
+_MAX_LONG_INTEGER = 2**63 - 2
+"""The largest bound that llama-server reads."""
+_MAX_LONG_INTEGER_COUNT = 64
+"""Each adds 10 kB to llama-server's grammar."""
+
+
+class AnswerCompiler:
+    def __init__(self, job: CompileJob) -> None:
+        self._plan, self._marker_ids = job.plan, job.marker_ids
+        self._grammar = LarkGrammar(job.marker_ids) if job.notation == "lark" else GbnfGrammar()
+        self._values = ValueCompiler(self._grammar)
+        self._is_exact = True
+        self._is_format_validated = False
+        self._argument_types: ArgumentTypes = {}
+
+    def compile_plan(self) -> CompiledPlan:
+        """May raise `SchemaError`."""
+        plan, grammar, answers = self._plan, self._grammar, []
+        if plan.format:
+            with _name_errors("`response_format`"):
+                root, self._is_format_validated = _check_schema(plan.format)
+                self._values.set_root(root)
+                value = self._values.compile_value([root])
+                answers.append(self._accept_rule(value, self._is_format_validated))
+        if plan.tools:
+            answers += self._compile_calls(plan.call_syntax)
+        start = join_alternatives(answers) if answers else '""'
+        if IGNORED_MARKER in self._marker_ids and not plan.allows_text():
+            start = f"{grammar.format_markup(IGNORED_MARKER)}? {start}"
+        if tags := plan.reasoning_tags:
+            # A vLLM with a reasoning parser starts the whole grammar after the reasoning.
+            start = grammar.add_rule(f"{'' if plan.allows_text() else self._values.space} {start}")
+            reasoning = grammar.add_free_text({tags.end: start}, may_end=False)
+            if plan.starts_in_reasoning:
+                start = reasoning
+            else:
+                start = f"{grammar.format_markup(tags.start)} {reasoning} | {start}"
+        return CompiledPlan(
+            grammar.encode_rules(start),
+            self._is_exact,
+            self._is_format_validated,
+            self._argument_types,
+        )
+
+    def _accept_rule(self, rule: str | None, is_validated: bool) -> str:
+        if rule is None:
+            raise SchemaError("no value satisfies it")
+        self._is_exact &= self._values.is_exact or not is_validated
+        return rule
+
+    def _compile_calls(self, syntax: CallSyntax | None) -> list[str]:
+        """Without a `syntax`, this only checks the schemas."""
+        plan, grammar, space = self._plan, self._grammar, self._values.space
+        arguments = {}
+        for name, schema in plan.tools.items():
+            with _name_errors(f"the tool {name[:64]!r}"):
+                arguments[name] = self._compile_arguments(name, schema, syntax)
+        if syntax is None:
+            return []
+        call, ending, text = (grammar.reserve_rule() for _ in range(3))
+        closer = join_alternatives(map(grammar.format_markup, syntax.closers))
+        calls = f"{join_alternatives(map(grammar.format_markup, syntax.openers))} {call}"
+        endings = [closer]
+        if plan.allows_parallel_calls:
+            endings = [f"{closer} {text if plan.allows_text() else f'({space} {calls})?'}"]
+            endings += [f"{quote_text(syntax.separator)} {call}"] if syntax.separator else []
+        grammar.define_rule(ending, " | ".join(endings))
+        heads = {syntax.format_name(name): f"{rule} {ending}" for name, rule in arguments.items()}
+        choices = (f"{grammar.format_markup(head)} {rest}" for head, rest in heads.items())
+        grammar.define_rule(call, " | ".join(choices))
+        if not plan.allows_text():
+            return [calls]
+        if syntax.is_opener_text:
+            triggers = {one + head: rest for one in syntax.openers for head, rest in heads.items()}
+        else:
+            triggers = {
+                opener: call
+                for opener in syntax.openers
+                if not any(opener != other and opener.endswith(other) for other in syntax.openers)
+            }
+        return [grammar.define_rule(text, grammar.add_free_text(triggers, may_end=True))]
+
+    def _compile_arguments(self, name: str, schema: Schema, syntax: CallSyntax | None) -> str:
+        """A call that is neither strict nor forced may have any arguments, in any order."""
+        root, is_validated = _check_schema(schema)
+        if root.keys() <= {"type", "properties"} and not root.get("properties"):
+            root["additionalProperties"] = False
+        self._values.set_root(root)
+        is_enforced = is_validated or self._plan.is_call_required
+        schemas = [_ANY_OBJECT, root] if is_enforced else [_ANY_OBJECT]
+        if syntax and (tags := syntax.argument_tags):
+            self._argument_types[name] = _list_argument_types(root)
+            return self._accept_rule(self._compile_tagged_object(schemas, tags), is_validated)
+        value = self._accept_rule(self._values.compile_value(schemas), is_validated)
+        return f"{self._values.space} {value}"
+
+    def _compile_tagged_object(self, schemas: list[Any], tags: ArgumentTags) -> str | None:
+        grammar, values, line_break = self._grammar, self._values, quote_text("\n")
+        any_value = grammar.add_free_text({tags.value_end: '""'}, may_end=False)
+
+        def compile_member(start: str, value_schemas: list[Any]) -> str | None:
+            value = self._compile_raw_value(value_schemas, tags, any_value)
+            return value and grammar.add_rule(f"{start} {value} {line_break}")
+
+        name_character = grammar.format_class([(32, 61), (63, 0xD7FF)])
+        any_name = grammar.add_lexeme(f"{name_character}+ {quote_text(tags.name_end)}")
+        objects = []
+        alternatives = values.list_alternatives(schemas)
+        for parts in alternatives:
+            properties, required, other_schemas = list_properties(parts)
+            members = {
+                name: compile_member(quote_text(tags.name_start + name + tags.name_end), each)
+                for name, each in properties.items()
+            }
+            other = compile_member(f"{quote_text(tags.name_start)} {any_name}", other_schemas)
+            values.is_exact &= not other and len(alternatives) == 1 and not list_constants(parts)
+            if (content := values.join_members(members, required, other, "")) is not None:
+                objects.append(f"{line_break} {content} {quote_text(tags.end)}")
+        return join_alternatives(objects) if objects else None
+
+    def _compile_raw_value(
+        self, schemas: list[Any], tags: ArgumentTags, any_value: str
+    ) -> str | None:
+        """No pattern applies to a raw string, because it could match the tag that ends it."""
+        values, expressions, types = self._values, list[str](), set()
+        for parts in values.list_alternatives(schemas):
+            constants = list_constants(parts)
+            if constants is not None:
+                values.compile_alternative(parts)  # Records whether they are all valid.
+                types |= {"string" if isinstance(one, str) else "other" for one in constants}
+                expressions += map(quote_text, map(_encode_raw_constant, constants))
+                continue
+            for name in list_types(parts):
+                types.add(name)
+                if name == "string":
+                    values.is_exact &= not any(part.keys() & TYPE_KEYWORDS[name] for part in parts)
+                    expressions.append(any_value)
+                elif expression := values.compile_type(name, parts):
+                    expressions += [expression, *map(quote_text, _PYTHON_CONSTANTS.get(name, ()))]
+        values.is_exact &= "string" not in types or types <= {"string", "null"}
+        if any_value in expressions:
+            return any_value
+        end = quote_text(tags.padding + tags.value_end)
+        return f"{join_alternatives(expressions)} {end}" if expressions else None
+
+
+def _check_schema(schema: Schema) -> tuple[JsonSchema, bool]:
+    """Return the normalized schema, and whether answers are validated against it."""
+    root = normalize_schema(schema.value)
+    if schema.is_strict is not False:
+        with contextlib.suppress(*(() if schema.is_strict else (SchemaError,))):
+            create_validator(root)
+            return root, True
+    return root, False
+
+
+@contextlib.contextmanager
+def _name_errors(owner: str) -> Iterator[None]:
+    try:
+        yield
+    except (SchemaError, RecursionError) as error:
+        raise SchemaError(f"the schema of {owner} cannot be enforced: {error}") from error
+
+
+def _encode_raw_constant(value: Any) -> str:
+    return value if isinstance(value, str) else json.dumps(value, ensure_ascii=False)
+
+
+def _list_argument_types(root: JsonSchema) -> dict[str, list[str]]:
+    """Digits stand for a string if any string is allowed, and the argument has a type."""
+    allowed: dict[str, set[str]] = {}
+    for parts in expand_schemas([root], root):
+        properties, _, other_schemas = list_properties(parts)
+        for name, schemas in (properties | {"": other_schemas}).items():
+            types = allowed.setdefault(name, set())
+            for one in expand_schemas([True] if schemas == [False] else schemas, root):
+                names, constants = list_types(one), list_constants(one)
+                if constants is not None:
+                    names = [n for n in names if list_constants([*one, {"type": n}])]
+                elif "string" in names and len(names) < len(ALL_TYPES) - 1:
+                    is_restricted = any(part.keys() & TYPE_KEYWORDS["string"] for part in one)
+                    types.update([] if is_restricted else ["text"])
+                types.update("number" if each == "integer" else each for each in names)
+    return {
+        name: sorted(types - {"string", "text", *(["number"] if "text" in types else [])})
+        for name, types in allowed.items()
+    }
+
+
+def build_outlines(schemas: list[JsonSchema]) -> list[JsonSchema]:
+    """Return the types, names and constants of `schemas`. Other keywords can crash llama-server."""
+    node_count = integer_count = 0
+
+    def build_outline(members: list[Any], root: JsonSchema, depth: int) -> JsonSchema:
+        nonlocal node_count
+        node_count += 1
+        if depth and (depth > _MAX_OUTLINE_DEPTH or node_count > _MAX_OUTLINE_NODE_COUNT):
+            return {}
+        outlines: list[JsonSchema] = []
+        for parts in expand_schemas(members, root):
+            if constants := list_constants(parts):
+                outlines.append({"enum": constants})
+            elif len(types := list_types(parts)) < len(ALL_TYPES) - 1:
+                outlines += [build_type(name, parts, root, depth + 1) for name in types]
+            else:
+                return {}
+        return {"anyOf": outlines} if len(outlines) > 1 else next(iter(outlines), {})
+
+    def build_type(name: str, parts: list[JsonSchema], root: JsonSchema, depth: int) -> JsonSchema:
+        nonlocal integer_count
+        outline: JsonSchema = {"type": name}
+        properties, required, other_schemas = list_properties(parts)
+        if name == "object" and properties:
+            members = {key: build_outline(each, root, depth) for key, each in properties.items()}
+            outline |= {"properties": members, "required": [k for k in members if k in required]}
+            outline["additionalProperties"] = False not in other_schemas
+        elif name == "array" and not any("prefixItems" in part for part in parts):
+            outline["items"] = build_outline([part.get("items") for part in parts], root, depth)
+        elif name == "integer" and (integer_count := integer_count + 1) <= _MAX_LONG_INTEGER_COUNT:
+            # Without bounds, its grammar allows only 16 digits.
+            outline |= {"minimum": -_MAX_LONG_INTEGER, "maximum": _MAX_LONG_INTEGER}
+        return outline
+
+    return [build_outline([root], root, 0) for root in map(normalize_schema, schemas)]

@@ -1,0 +1,186 @@
+"""The rules of a grammar, in llguidance's Lark for vLLM or in GBNF for llama-server.
+
+Both write literals, `|`, `( )`, `?`, `*` and `{m,n}` alike, so an expression is a string.
+"""
+
+import re
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+from typing import TypeAlias
+
+MAX_GRAMMAR_BYTES = 4 << 20
+MAX_REPEAT_COUNT = 1900
+"""llama-server refuses a higher count."""
+
+Ranges: TypeAlias = list[tuple[int, int]]
+"""Of code points, with both ends included."""
+
+_REPEAT_BYTES = 32
+"""llama-server adds a rule for each repetition, which counts as this many bytes."""
+_ESCAPED_CHARACTER = re.compile(r'["\\\x00-\x1f]')
+
+
+class SchemaError(Exception):
+    """A schema is malformed, unsatisfiable or too large."""
+
+
+def quote_text(text: str) -> str:
+    return '"' + _ESCAPED_CHARACTER.sub(lambda match: f"\\u{ord(match[0]):04x}", text) + '"'
+
+
+def join_alternatives(expressions: Iterable[str]) -> str:
+    return f"({' | '.join(dict.fromkeys(expressions))})"
+
+
+class Grammar:
+    def __init__(self) -> None:
+        self._expressions: dict[str, str] = {}
+        self._names: dict[tuple[str, str], str] = {}
+        self._size_bytes = 0
+
+    def reserve_rule(self, prefix: str = "r") -> str:
+        """Return the name of a rule that may be used before `define_rule`."""
+        name = f"{prefix}{len(self._expressions)}"
+        self._expressions[name] = '""'
+        return name
+
+    def define_rule(self, name: str, expression: str) -> str:
+        self._expressions[name] = expression
+        self._add_size(len(expression) + len(name))
+        return name
+
+    def add_rule(self, expression: str, prefix: str = "r") -> str:
+        if (prefix, expression) not in self._names:
+            self._names[prefix, expression] = self.define_rule(
+                self.reserve_rule(prefix), expression
+            )
+        return self._names[prefix, expression]
+
+    def add_lexeme(self, expression: str) -> str:
+        """`expression` has only text and other lexemes. Lark matches as much of it as it can."""
+        return self.add_rule(expression, "T")
+
+    def format_repetition(self, name: str, min_count: int, max_count: int | None) -> str:
+        self._add_size(_REPEAT_BYTES * (max_count or min_count))
+        if max_count == 0:
+            return '""'
+        return f"{name}{{{min_count},{'' if max_count is None else max_count}}}"
+
+    def format_class(self, ranges: Ranges) -> str:
+        raise NotImplementedError
+
+    def format_markup(self, text: str) -> str:
+        """Return the expression for a `text` that may have special tokens."""
+        return quote_text(text)
+
+    def add_free_text(self, continuations: Mapping[str, str], *, may_end: bool) -> str:
+        """Return a rule for any text up to its first key of `continuations`, and then that value.
+
+        With `may_end`, the rule also matches any text that has no key.
+        """
+        raise NotImplementedError
+
+    def encode_rules(self, start: str) -> str:
+        raise NotImplementedError
+
+    def _add_size(self, size_bytes: int) -> None:
+        self._size_bytes += size_bytes
+        if self._size_bytes > MAX_GRAMMAR_BYTES:
+            raise SchemaError(f"the grammar exceeds {MAX_GRAMMAR_BYTES} bytes")
+
+
+class GbnfGrammar(Grammar):
+    """llama-server matches a special token by its text."""
+
+    def format_class(self, ranges: Ranges) -> str:
+        return "[" + "".join(f"\\U{low:08x}-\\U{high:08x}" for low, high in ranges) + "]"
+
+    def add_free_text(self, continuations: Mapping[str, str], *, may_end: bool) -> str:
+        """Each rule is a state of an Aho-Corasick automaton: the longest prefix of a key so far."""
+        next_characters: defaultdict[str, dict[str, None]] = defaultdict(dict)
+        for key in continuations:
+            for length, character in enumerate(key):
+                next_characters[key[:length]][character] = None
+        names = {prefix: self.reserve_rule() for prefix in next_characters}
+        for prefix, name in names.items():
+            targets = {
+                character: prefix[offset:] + character
+                for offset in range(len(prefix), -1, -1)
+                for character in next_characters.get(prefix[offset:], ())
+            }
+            excluded = "".join(f"\\U{ord(character):08x}" for character in targets)
+            alternatives = [f"[^{excluded}] {names['']}"]
+            for character, target in targets.items():
+                following = continuations[target] if target in continuations else names[target]
+                alternatives.append(f"{quote_text(character)} {following}")
+            # An optional group would add a rule.
+            self.define_rule(name, " | ".join(alternatives + ['""'] * may_end))
+        return names[""]
+
+    def encode_rules(self, start: str) -> str:
+        rules = {"root": start} | self._expressions
+        return "".join(f"{name} ::= {expression}\n" for name, expression in rules.items())
+
+
+class LarkGrammar(Grammar):
+    """llguidance matches a special token only by its ID."""
+
+    def __init__(self, marker_ids: Mapping[str, int]) -> None:
+        super().__init__()
+        self._tokens = {marker: f"<[{token_id}]>" for marker, token_id in marker_ids.items()}
+        self._marker_pattern = re.compile(f"({'|'.join(map(re.escape, marker_ids)) or '(?!)'})")
+        self._any_text = self.add_lexeme("/(?s:.*)/")
+
+    def format_class(self, ranges: Ranges) -> str:
+        return "/[" + "".join(f"\\x{{{low:x}}}-\\x{{{high:x}}}" for low, high in ranges) + "]/"
+
+    def format_markup(self, text: str) -> str:
+        parts = filter(None, self._marker_pattern.split(text))
+        return " ".join(self._tokens.get(part) or quote_text(part) for part in parts) or '""'
+
+    def add_free_text(self, continuations: Mapping[str, str], *, may_end: bool) -> str:
+        """Of the special tokens, the keys may have only one, at their start."""
+        text = self._any_text
+        marker = next(filter(None, map(self._marker_pattern.match, continuations)), [""])[0]
+        rests = {
+            key.removeprefix(marker): following
+            for key, following in continuations.items()
+            if marker and key.startswith(marker)
+        }
+        endings = self._list_endings(text, continuations, may_end)
+        others = [token for name, token in self._tokens.items() if name != marker]
+        loops = [f"{text} {join_alternatives(others)}"] if others else []
+        if "" in rests:
+            endings.append(f"{text} {self._tokens[marker]} {rests['']}")
+        elif rests:
+            # The token is part of the text unless the rest of a key follows it.
+            key_start = f"{join_alternatives(map(quote_text, rests))} {text}"
+            other_text = self.add_lexeme(f"{text} & ~({key_start})")
+            start = f"{text} {self._tokens[marker]} ({other_text} {self._tokens[marker]})*"
+            token_endings = self._list_endings(other_text, continuations, may_end)
+            token_endings += [f"{quote_text(rest)} {value}" for rest, value in rests.items()]
+            endings.append(f"{start} {join_alternatives(token_endings)}")
+            loops += [f"{start} {other_text} {join_alternatives(others)}"] if others else []
+        loop = f"{join_alternatives(loops)}* " if loops else ""
+        return self.add_rule(loop + join_alternatives(endings))
+
+    def _list_endings(
+        self, text: str, continuations: Mapping[str, str], may_end: bool
+    ) -> list[str]:
+        """Return the endings of a `text` in which any key is spelled with ordinary tokens."""
+        keys: defaultdict[str, list[str]] = defaultdict(list)
+        for key, following in continuations.items():
+            keys[following].append(quote_text(key))
+        endings = [text] * may_end
+        for following, quoted_keys in keys.items():
+            lexeme = f"({self._any_text} {join_alternatives(quoted_keys)}) & {text}"
+            endings.append(f"{self.add_rule(lexeme, 'lazy')} {following}")
+        return endings
+
+    def encode_rules(self, start: str) -> str:
+        # Only llguidance reads the first line, so vLLM never chooses another backend.
+        lines = ["%llguidance {}", f"start: {start}"] + [
+            f"{name}{'[lazy]' * name.startswith('lazy')}: {expression}"
+            for name, expression in self._expressions.items()
+        ]
+        return "\n".join(lines)

@@ -1,0 +1,88 @@
+"""What the answer to one request may consist of, and the jobs of the schema worker."""
+
+from typing import Any, Literal, TypeAlias
+
+import msgspec
+
+from hearthline.node.engines.structured.syntaxes import CallSyntax, ReasoningTags
+
+Notation: TypeAlias = Literal["lark", "gbnf"]
+ArgumentTypes: TypeAlias = dict[str, dict[str, list[str]]]
+"""By tool and argument, the JSON types other than `string` that its raw text may stand for."""
+
+
+class Schema(msgspec.Struct):
+    value: dict[str, Any]
+    is_strict: bool | None
+    """True is validated or refused, None is validated if it is well-formed, and False never is."""
+
+
+class AnswerPlan(msgspec.Struct):
+    tools: dict[str, Schema]
+    """The parameters of each function that the model may call."""
+    is_call_required: bool
+    allows_parallel_calls: bool
+    format: Schema | None
+    call_syntax: CallSyntax | None = None
+    """None if the engine parses the calls."""
+    reasoning_tags: ReasoningTags | None = None
+    """None if the text cannot start with reasoning."""
+    starts_in_reasoning: bool = False
+
+    def allows_text(self) -> bool:
+        return not (self.format or self.is_call_required)
+
+
+class CompileJob(msgspec.Struct, tag=True):
+    plan: AnswerPlan
+    notation: Notation
+    marker_ids: dict[str, int]
+    """The markers that the notation must name by their token ID."""
+
+
+class CompiledPlan(msgspec.Struct):
+    grammar: str
+    is_exact: bool
+    """Whether every complete text of the grammar passes the validation."""
+    is_format_validated: bool
+    argument_types: ArgumentTypes
+
+
+class OutlineJob(msgspec.Struct, tag=True):
+    """Asks for the part of each schema that llama-server's own compiler can take."""
+
+    schemas: list[dict[str, Any]]
+
+
+class Document(msgspec.Struct):
+    name: str
+    schema: dict[str, Any]
+    text: str
+
+
+class ValidationJob(msgspec.Struct, tag=True):
+    documents: list[Document]
+
+
+def create_plan(request: dict[str, Any]) -> AnswerPlan:
+    """Return the plan for a normalized `request`, without the model's syntax."""
+    choice = request.get("tool_choice", "none")
+    chosen_name = choice["function"]["name"] if isinstance(choice, dict) else None
+    is_call_required = choice not in ("auto", "none")
+    tools = {
+        function["name"]: Schema(function.get("parameters") or {}, bool(function.get("strict")))
+        for function in (tool["function"] for tool in request.get("tools", ()))
+        if choice != "none" and chosen_name in (None, function["name"])
+    }
+    format_schema = None
+    match request.get("response_format"):
+        case {"json_schema": {"schema": schema} as settings, "type": "json_schema"} if schema:
+            format_schema = Schema(schema, settings.get("strict"))
+        case {"type": _}:
+            format_schema = Schema({"type": "object"}, is_strict=True)
+    return AnswerPlan(
+        tools,
+        is_call_required,
+        request.get("parallel_tool_calls", chosen_name is None),
+        None if is_call_required else format_schema,
+    )

@@ -1,0 +1,323 @@
+"""The adapters on the replies of real engines, with SmolLM2-135M-Instruct.
+
+They replay recordings. scripts/test-engines runs them on the engines, and records them anew.
+"""
+
+import contextlib
+import json
+
+import pytest
+
+from hearthline.protocol.capabilities import Capability
+from hearthline.protocol.messages import StopReason
+from tests.support import real_engines
+from tests.support.engine_calls import start_call
+from tests.support.exact_answers import (
+    CALL_TEXTS,
+    CASES,
+    STRING,
+    WEATHER_CALLS,
+    WEATHER_TOOL,
+    Answer,
+    Case,
+    assemble_answer,
+    build_format,
+    build_object,
+    build_repetition,
+    build_tool,
+)
+
+pytestmark = pytest.mark.timeout(600)
+
+KINDS = ("vllm", "llama-server")
+QUESTION = [{"role": "user", "content": "What is the capital of France?"}]
+CITY_PARAMETERS = build_object(city={"enum": ["Paris", "Oslo"]})
+CITY_TOOL = build_tool("set_city", CITY_PARAMETERS, strict=True)
+CITY_FORMAT = build_format(build_object(city=STRING))
+THINK_TOKEN_ID = "5"
+NAMED_CHOICE = {"type": "function", "function": {"name": "set_city"}}
+
+on_each_engine = pytest.mark.parametrize("kind", KINDS)
+with_each_model = pytest.mark.parametrize("model", ["smollm", "markers"])
+
+
+@pytest.fixture
+def model():
+    """In `markers`, the markers of calls and reasoning are special tokens.
+
+    `reasoner` is that model on a vLLM that has a reasoning parser.
+    """
+    return "smollm"
+
+
+@pytest.fixture(scope="module")
+def get_recordings(tmp_path_factory):
+    cache = {}
+    with contextlib.ExitStack() as stack:
+
+        def get_recordings(kind, model):
+            if (kind, model) not in cache:
+                recordings = cache[kind, model] = real_engines.Recordings(kind, model)
+                if real_engines.HAS_REAL_ENGINES:
+                    engine = real_engines.start_engine(kind, model, tmp_path_factory.mktemp(kind))
+                    recordings.engine_url = stack.enter_context(engine)
+                    stack.callback(recordings.save)
+            return cache[kind, model]
+
+        yield get_recordings
+
+
+@pytest.fixture
+def open_engine(request, get_recordings, kind, model):
+    recordings = get_recordings(kind, model)
+    return lambda **variables: recordings.open_engine(request.node.name, variables)
+
+
+async def run_call(engine, request):
+    body = {
+        "model": "test-model",
+        "cache_salt": "tenant",
+        "temperature": 0,
+        "max_tokens": 90,
+    } | request
+    recorder = start_call(engine, json.dumps(body).encode())
+    await recorder.closed.wait()
+    if recorder.finish:
+        chunks = [*recorder.output, recorder.finish[0]]
+        choices = [
+            {"delta": {"content": c}} if isinstance(c, str) else c["choices"][0] for c in chunks
+        ]
+        recorder.answer = assemble_answer(choice["delta"] for choice in choices)
+        recorder.reason, recorder.usage = choices[-1]["finish_reason"], recorder.finish[1]
+        recorder.entries = [
+            e for c in choices for e in (c.get("logprobs") or {}).get("content", ())
+        ]
+    return recorder
+
+
+async def fetch_answer(engine, request):
+    recorder = await run_call(engine, request)
+    assert recorder.failure is None
+    assert recorder.reason == ("tool_calls" if recorder.answer.calls else "stop"), recorder.answer
+    return recorder.answer
+
+
+@on_each_engine
+@pytest.mark.parametrize("name", CASES)
+async def test_known_answer_is_exact(open_engine, name):
+    case = CASES[name]
+    async with open_engine() as engine:
+        recorder = await run_call(engine, case.request)
+    if case.may_fail and recorder.failure:
+        assert (recorder.failure[0], recorder.is_provisional) == (StopReason.INVALID_OUTPUT, True)
+    else:
+        assert recorder.failure is None
+        case.check_answer(recorder.answer)
+
+
+@on_each_engine
+@with_each_model
+@pytest.mark.parametrize("syntax", CALL_TEXTS)
+async def test_each_syntax_has_chosen_and_forced_calls(open_engine, syntax):
+    repetition = build_repetition(CALL_TEXTS[syntax], tools=[WEATHER_TOOL])
+    forced = {"messages": QUESTION, "tools": [WEATHER_TOOL, CITY_TOOL], "tool_choice": NAMED_CHOICE}
+    forced["logit_bias"] = {THINK_TOKEN_ID: -100}  # This model would never end its reasoning.
+    async with open_engine(syntax=syntax) as engine:
+        assert await fetch_answer(engine, repetition) == Answer(calls=WEATHER_CALLS)
+        answer = await fetch_answer(engine, forced)
+    assert answer.content == ""
+    assert answer.calls in [[("set_city", {"city": city})] for city in ("Paris", "Oslo")]
+
+
+@on_each_engine
+@with_each_model
+@pytest.mark.parametrize("syntax", CALL_TEXTS)
+async def test_strict_tool_is_enforced_once_the_model_chooses_it(open_engine, syntax):
+    text = CALL_TEXTS[syntax].replace("get_weather", "set_city").replace("Oslo", "Rome")
+    async with open_engine(syntax=syntax) as engine:
+        recorder = await run_call(engine, build_repetition(text, tools=[CITY_TOOL]))
+    assert recorder.answer.calls[0][1]["city"] in ("Paris", "Oslo")
+    assert not recorder.is_provisional
+
+
+@on_each_engine
+@pytest.mark.parametrize("model", ["markers"])
+async def test_special_token_in_text_starts_no_call(open_engine):
+    text = "Use the tag<tool_call> to start."
+    async with open_engine() as engine:
+        assert await fetch_answer(engine, build_repetition(text, tools=[WEATHER_TOOL])) == Answer(
+            text
+        )
+
+
+@on_each_engine
+async def test_raw_arguments_keep_their_whitespace_and_type(open_engine):
+    properties = {"code": STRING, "line": {"type": "integer"}, "note": {"type": ["string", "null"]}}
+    values = {"code": "    return 1", "line": "12", "note": "None"}
+    members = "".join(f"<parameter={k}>\n{v}\n</parameter>\n" for k, v in values.items())
+    text = f"<tool_call>\n<function=edit>\n{members}</function>\n</tool_call>"
+    request = build_repetition(text, tools=[build_tool("edit", build_object(**properties))])
+    async with open_engine(syntax="qwen_xml") as engine:
+        answer = await fetch_answer(engine, request)
+    assert answer.calls == [("edit", {"code": "    return 1", "line": 12, "note": None})]
+
+
+@on_each_engine
+@pytest.mark.parametrize("allows_parallel_calls", [True, False])
+async def test_second_call_needs_parallel_tool_calls(open_engine, allows_parallel_calls):
+    text = CALL_TEXTS["hermes"] + "\n" + CALL_TEXTS["hermes"].replace("Oslo", "Rome")
+    fields = {"tools": [WEATHER_TOOL], "parallel_tool_calls": allows_parallel_calls}
+    async with open_engine() as engine:
+        answer = await fetch_answer(engine, build_repetition(text, **fields))
+    cities = [arguments["city"] for _, arguments in answer.calls]
+    assert (answer.content, cities) == ("", ["Oslo", "Rome"][: 1 + allows_parallel_calls])
+
+
+@on_each_engine
+async def test_truncated_call_ends_with_length(open_engine):
+    request = build_repetition(CALL_TEXTS["hermes"], tools=[WEATHER_TOOL], max_tokens=20)
+    async with open_engine() as engine:
+        recorder = await run_call(engine, request)
+    assert (recorder.reason, recorder.answer.content) == ("length", "")
+    assert recorder.usage["completion_tokens"] == 20
+
+
+@on_each_engine
+@pytest.mark.parametrize("model", ["reasoner"])
+@pytest.mark.parametrize("thinking_mode", ["optional", "opened"])
+@pytest.mark.parametrize(
+    ("text", "fields", "content", "calls"),
+    [
+        ('{"city": "Oslo"}', {"response_format": CITY_FORMAT}, '{"city": "Oslo"}', []),
+        (CALL_TEXTS["hermes"], {"tools": [WEATHER_TOOL]}, "", WEATHER_CALLS),
+        ("It is cold here.", {"tools": [WEATHER_TOOL], "stop": "cold"}, "It is ", []),
+    ],
+    ids=["format", "call", "stop"],
+)
+async def test_reasoning_precedes_the_answer(
+    open_engine, thinking_mode, text, fields, content, calls
+):
+    request = build_repetition(f"<think>\nOslo is a cold city.\n</think>\n\n{text}", **fields)
+    request["reasoning_effort"] = "high"
+    async with open_engine(thinking_mode=thinking_mode) as engine:
+        assert Capability.REASONING in engine.health.adapter.capabilities
+        assert await fetch_answer(engine, request) == Answer(content, calls, "Oslo is a cold city.")
+
+
+@on_each_engine
+@pytest.mark.parametrize("model", ["reasoner"])
+async def test_grammar_applies_at_once_if_reasoning_is_off(open_engine):
+    request = {"messages": QUESTION, "reasoning_effort": "none", "max_tokens": 40}
+    request["response_format"] = build_format(build_object(city={"enum": ["Paris"]}))
+    async with open_engine(thinking_mode="opened") as engine:
+        answer = await fetch_answer(engine, request)
+    assert (json.loads(answer.content), answer.reasoning) == ({"city": "Paris"}, "")
+
+
+@on_each_engine
+async def test_engine_parses_a_syntax_that_the_agent_lacks(open_engine):
+    """Both engines have a parser for Hermes's calls, but the template shows the agent another."""
+    request = build_repetition(CALL_TEXTS["hermes"], tools=[WEATHER_TOOL])
+    invalid_tool = build_tool("get_weather", build_object(city={"pattern": "^R"}), strict=True)
+    forced = {"messages": QUESTION, "tools": [CITY_TOOL], "tool_choice": NAMED_CHOICE}
+    async with open_engine(syntax="unknown") as engine:
+        assert Capability.TOOLS_WITH_FORMAT not in engine.health.adapter.capabilities
+        assert await fetch_answer(engine, request) == Answer(calls=WEATHER_CALLS)
+        recorder = await run_call(engine, request | {"tools": [invalid_tool]})
+        assert (recorder.failure[0], recorder.is_provisional) == (StopReason.INVALID_OUTPUT, True)
+        assert [name for name, _ in (await fetch_answer(engine, forced)).calls] == ["set_city"]
+
+
+@pytest.mark.parametrize("kind", ["llama-server"])
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K720: its parser drops the text")
+async def test_last_character_survives_the_engines_own_parser(open_engine):
+    case = CASES["last <"]
+    async with open_engine(syntax="unknown") as engine:
+        case.check_answer(await fetch_answer(engine, case.request))
+
+
+@on_each_engine
+async def test_format_applies_if_an_answer_has_an_unknown_header(open_engine):
+    case = Case({"messages": QUESTION, "response_format": build_format(CITY_PARAMETERS)}, None)
+    async with open_engine(header="Final: ") as engine:
+        case.check_answer(await fetch_answer(engine, case.request))
+
+
+@pytest.mark.parametrize("kind", ["llama-server"])
+@pytest.mark.parametrize("name", ["24 digits", "exponent with a zero", "17 decimals"])
+async def test_number_that_the_engines_own_grammar_truncates_is_an_error(open_engine, name):
+    async with open_engine(header=" ") as engine:
+        engine.health.adapter._can_send_raw_prompt = lambda _: False
+        recorder = await run_call(engine, CASES[name].request)
+    assert (recorder.failure[0], recorder.is_provisional) == (StopReason.INVALID_OUTPUT, True)
+
+
+@on_each_engine
+async def test_prefill_is_continued(open_engine, kind):
+    def build_prefill(text, **fields):
+        messages = [*QUESTION, {"role": "assistant", "content": text}]
+        return {"messages": messages, "continue_final_message": True, "max_tokens": 30} | fields
+
+    async with open_engine() as engine:
+        recorder = await run_call(engine, build_prefill("The capital of France is"))
+        assert recorder.answer.content.startswith(" Paris")
+        recorder = await run_call(engine, build_prefill('{"city": "', response_format=CITY_FORMAT))
+    if kind == "vllm":  # It has no grammar after a prefill, and this model adds a property.
+        assert (recorder.failure[0], recorder.is_provisional) == (StopReason.INVALID_OUTPUT, True)
+    else:
+        assert json.loads('{"city": "' + recorder.answer.content) == {"city": "Paris"}
+
+
+@on_each_engine
+@pytest.mark.parametrize("fields", [{}, {"tools": [WEATHER_TOOL]}], ids=["chat", "tools"])
+@pytest.mark.parametrize(
+    ("stop", "content"),
+    [([], "The sign is < here."), (["< here"], "The sign is ")],
+    ids=["end", "stop"],
+)
+async def test_logprobs_have_only_the_tokens_of_the_text(open_engine, fields, stop, content):
+    request = build_repetition(
+        "The sign is < here.", logprobs=True, top_logprobs=2, stop=stop, **fields
+    )
+    async with open_engine() as engine:
+        recorder = await run_call(engine, request)
+    assert recorder.answer.content == content
+    assert "".join(entry["token"] for entry in recorder.entries).rstrip(" <") == content.rstrip()
+    assert all(len(entry["top_logprobs"]) == 2 for entry in recorder.entries)
+    assert recorder.usage["prompt_tokens"] > 40
+
+
+@on_each_engine
+async def test_logprobs_have_the_tokens_of_a_call(open_engine):
+    request = build_repetition(CALL_TEXTS["hermes"], tools=[WEATHER_TOOL], logprobs=True)
+    async with open_engine() as engine:
+        recorder = await run_call(engine, request)
+    assert "".join(entry["token"] for entry in recorder.entries) == CALL_TEXTS["hermes"]
+    assert len(recorder.entries) == recorder.usage["completion_tokens"] - 1  # The end token.
+
+
+@on_each_engine
+async def test_prompt_that_exceeds_the_context_is_an_overflow(open_engine):
+    request = {"messages": [{"role": "user", "content": "qzxj" * 2000}], "tools": [WEATHER_TOOL]}
+    async with open_engine() as engine:
+        assert (await run_call(engine, request)).failure[0] is StopReason.CONTEXT_OVERFLOW
+
+
+@pytest.mark.parametrize("kind", [*KINDS, "ollama"])
+async def test_text_is_unchanged(open_engine):
+    text = 'Use the <tool_call> tag, "José" 🙂 <'
+    async with open_engine() as engine:
+        assert await fetch_answer(engine, build_repetition(text)) == Answer(text)
+        recorder = await run_call(engine, build_repetition(text, stop=["tag"]))
+        assert (recorder.answer.content, recorder.reason) == ("Use the <tool_call> ", "stop")
+        recorder = await run_call(engine, build_repetition(text, reasoning_effort="high"))
+        assert recorder.failure[0] is StopReason.INVALID_REQUEST
+
+
+@pytest.mark.parametrize("kind", ["ollama"])
+async def test_ollama_refuses_each_schema_and_tool(open_engine):
+    async with open_engine() as engine:
+        for case in CASES.values():
+            reason, message = (await run_call(engine, case.request)).failure
+            assert reason is StopReason.INVALID_REQUEST
+            assert "`tools`" in message or "`response_format`" in message

@@ -1,0 +1,208 @@
+"""The parser of raw text, over every split of a stream, and against the grammar."""
+
+import json
+import random
+
+import pytest
+
+from hearthline.node.engines.structured import syntaxes
+from hearthline.node.engines.structured.parser import AnswerParser
+from hearthline.node.engines.structured.schemas import find_violation
+from tests.support.exact_answers import (
+    STRING,
+    Answer,
+    assemble_answer,
+    build_format,
+    build_object,
+    build_tool,
+)
+from tests.support.grammars import Matcher, build_plan
+
+THINK = syntaxes.REASONING_TAGS[0]
+SYNTAXES = {
+    "hermes": syntaxes.HERMES,
+    "qwen_xml": syntaxes.QWEN_XML,
+    "mistral_list": syntaxes.MISTRAL_LIST,
+    "mistral": syntaxes.MISTRAL,
+    "bare_json": syntaxes.BARE_JSON,
+}
+PARAMETERS = build_object(
+    text=STRING, count={"type": ["integer", "null"]}, tags={"type": "array", "items": STRING}
+)
+TOOLS = [build_tool("get", PARAMETERS, strict=True), build_tool("get_all", {}, strict=True)]
+TEXT_PARTS = (
+    *("a", "é🙂", " ", "\n", "<", "<tool", "<tool_call> x", "</tool_call>", "[TOOL", "[", "<func"),
+    *(
+        '{"name": "Ida"}',
+        '{"name": "get", "kind": 1}',
+        "}",
+        "]",
+        '"',
+        "\\",
+        "</param",
+        "12",
+        "null",
+    ),
+)
+
+for_each_syntax = pytest.mark.parametrize("name", SYNTAXES)
+with_each_tokenizer = pytest.mark.parametrize("has_special_tokens", [False, True])
+
+
+def parse_pieces(plan, matcher, pieces):
+    parser = AnswerParser(plan, matcher.compiled.argument_types, "reasoning")
+    deltas = [*map(parser.parse_text, pieces), parser.parse_text("", is_last=True)]
+    return assemble_answer(deltas), parser.is_complete
+
+
+def parse_each_split(plan, matcher, text):
+    result = parse_pieces(plan, matcher, text)
+    for offset in range(len(text) + 1):
+        assert parse_pieces(plan, matcher, [text[:offset], text[offset:]]) == result, (text, offset)
+    return result
+
+
+def generate_text(generator):
+    return "".join(generator.choices(TEXT_PARTS, k=generator.randint(0, 5)))
+
+
+def generate_call(generator):
+    if generator.random() < 0.3:
+        return "get_all", {}
+    tags = [generate_text(generator) for _ in range(generator.randint(0, 2))]
+    return "get", {
+        "text": generate_text(generator),
+        "count": generator.choice([3, None]),
+        "tags": tags,
+    }
+
+
+def render_calls(syntax_name, calls):
+    """Write `calls` as the chat templates of these models do."""
+    objects = [
+        json.dumps({"name": name, "arguments": value}, ensure_ascii=False) for name, value in calls
+    ]
+    match syntax_name:
+        case "hermes":
+            return "\n".join(f"<tool_call>\n{one}\n</tool_call>" for one in objects)
+        case "mistral_list":
+            return f"[TOOL_CALLS][{', '.join(objects)}]"
+        case "mistral":
+            return "".join(f"[TOOL_CALLS]{name}[ARGS]{json.dumps(value)}" for name, value in calls)
+        case "bare_json":
+            return "; ".join(one.replace('"arguments"', '"parameters"', 1) for one in objects)
+    texts = []
+    for name, arguments in calls:
+        values = {k: json.dumps(v) if isinstance(v, list) else v for k, v in arguments.items()}
+        members = "".join(f"<parameter={k}>\n{v}\n</parameter>\n" for k, v in values.items())
+        texts.append(f"<tool_call>\n<function={name}>\n{members}</function>\n</tool_call>")
+    return "\n".join(texts)
+
+
+@for_each_syntax
+@pytest.mark.parametrize("starts_in_reasoning", [False, True])
+def test_answer_is_allowed_and_parsed_unchanged_at_every_split(name, starts_in_reasoning):
+    generator = random.Random(name)
+    plan = build_plan(SYNTAXES[name], THINK, starts_in_reasoning, tools=TOOLS)
+    matcher = Matcher(plan)
+    for _ in range(25):
+        reasoning = f"r{generate_text(generator)}." * (
+            starts_in_reasoning or generator.random() < 0.5
+        )
+        calls = [generate_call(generator) for _ in range(generator.randint(0, 2))]
+        before, after = (f"t{generate_text(generator)}." * generator.randint(0, 1) for _ in "ab")
+        text = f"{before}\n{render_calls(name, calls)}{after}" if calls else before + after
+        if reasoning:
+            text = "<think>\n" * (not starts_in_reasoning) + f"{reasoning}\n</think>\n\n{text}"
+        assert matcher.allows_text(text), text
+        assert parse_each_split(plan, matcher, text) == (
+            Answer(before + after, calls, reasoning),
+            True,
+        )
+
+
+@for_each_syntax
+def test_text_without_a_call_is_content(name):
+    generator, plan = random.Random(name), build_plan(SYNTAXES[name], THINK, tools=TOOLS)
+    matchers = [Matcher(plan), Matcher(plan, has_special_tokens=True)]
+    for text in [*TEXT_PARTS, " \n" * 100, *(generate_text(generator) for _ in range(100))]:
+        assert all(matcher.allows_text(text) for matcher in matchers), text
+        assert parse_each_split(plan, matchers[0], text) == (Answer(text), True)
+
+
+@for_each_syntax
+@with_each_tokenizer
+@pytest.mark.parametrize("choice", ["required", "auto"])
+def test_each_text_of_an_exact_grammar_is_a_valid_answer(name, has_special_tokens, choice):
+    generator, schema = random.Random(name), build_object(name={"enum": ["get", "<tool_call>{"]})
+    fields = {"tools": TOOLS, "tool_choice": choice, "response_format": build_format(schema)}
+    plan = build_plan(SYNTAXES[name], **fields)
+    matcher, call_count = Matcher(plan, has_special_tokens), 0
+    assert matcher.compiled.is_exact
+    for text in filter(None, (matcher.sample_text(generator) for _ in range(60))):
+        answer, is_complete = parse_pieces(plan, matcher, text)
+        assert is_complete and bool(answer.content) != bool(answer.calls), text
+        assert answer.calls or (choice == "auto" and not find_violation(schema, answer.content))
+        for tool_name, arguments in answer.calls:
+            assert not find_violation(plan.tools[tool_name].value, json.dumps(arguments)), text
+            call_count += 1
+    assert call_count > 5
+
+
+@for_each_syntax
+@with_each_tokenizer
+@pytest.mark.parametrize(
+    "prefix", ["", "a<", "<tool_call>", "[TOOL_CALLS", "{", "<think>a</think>b"]
+)
+def test_no_text_lets_an_invalid_call_past_the_grammar(name, has_special_tokens, prefix):
+    matcher = Matcher(build_plan(SYNTAXES[name], THINK, tools=TOOLS), has_special_tokens)
+    valid, invalid = ([("get", {"text": "a", "count": count, "tags": []})] for count in (1, 0.5))
+    assert matcher.allows_text(prefix + render_calls(name, valid))
+    assert not matcher.allows_text(prefix + render_calls(name, invalid))
+    assert not matcher.allows_text(
+        f"{prefix}{render_calls(name, valid)} {render_calls(name, invalid)}"
+    )
+
+
+@for_each_syntax
+def test_tool_that_is_not_strict_takes_any_arguments(name):
+    plan = build_plan(SYNTAXES[name], tools=[build_tool("get", PARAMETERS)])
+    calls = [("get", {"other": [1], "count": 2, "text": "12"})]
+    matcher, text = Matcher(plan), render_calls(name, calls)
+    assert matcher.allows_text(text)
+    assert parse_each_split(plan, matcher, text) == (Answer(calls=calls), True)
+
+
+@for_each_syntax
+def test_truncated_call_never_counts_as_complete_with_other_arguments(name):
+    plan, calls = build_plan(SYNTAXES[name], tools=TOOLS), [generate_call(random.Random(0))]
+    matcher, text = Matcher(plan), render_calls(name, calls)
+    for length in range(len(text)):
+        answer, is_complete = parse_pieces(plan, matcher, text[:length])
+        assert answer in (Answer(text[:length]), Answer(calls=calls)) or not is_complete
+
+
+@pytest.mark.parametrize(
+    ("schema", "text", "expected"),
+    [
+        (STRING, "null", "null"),
+        (STRING, "\n  a \n", "\n  a \n"),
+        ({"type": ["string", "null"]}, "null", None),
+        ({"type": ["string", "array"]}, '["a"]', ["a"]),
+        ({"type": ["string", "integer"]}, "12", "12"),
+        ({"anyOf": [{"enum": ["auto"]}, {"type": "integer"}]}, "12", 12),
+        ({"anyOf": [{"format": "date"}, {"pattern": r"^\d+$"}]}, "12", "12"),
+        ({"enum": ["true", 1]}, "true", "true"),
+        ({"type": "boolean"}, "True", True),
+        ({"type": "integer"}, "1" * 30, int("1" * 30)),
+        ({}, "1.5", 1.5),
+        ({}, "01234", "01234"),
+    ],
+)
+def test_raw_argument_gets_the_type_of_its_schema(schema, text, expected):
+    plan = build_plan(
+        syntaxes.QWEN_XML, tools=[build_tool("f", build_object(a=schema), strict=True)]
+    )
+    matcher, text = Matcher(plan), render_calls("qwen_xml", [("f", {"a": text})])
+    assert matcher.allows_text(text)
+    assert parse_each_split(plan, matcher, text) == (Answer(calls=[("f", {"a": expected})]), True)
