@@ -81,8 +81,9 @@ def test_queued_flex_stream_completes_after_its_owner_regains_the_journal(monkey
     assert cluster.scheduler.run(isolate_owner()).result == "completed"
 
 
-def test_attempt_stops_if_its_client_leaves_just_after_a_partition(monkeypatch):
-    cluster = create_cluster()
+@pytest.mark.parametrize("seed", range(6))
+def test_attempt_stops_if_its_client_leaves_just_after_a_partition(monkeypatch, seed):
+    cluster = create_cluster(seed=seed)
     owner_id = next(iter(cluster.routers))
 
     async def partition_network():

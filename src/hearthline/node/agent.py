@@ -198,8 +198,10 @@ class Agent:
     def handle_link_close(self, link: Link, last_heard_at: float) -> None:
         self.ledger.release_link(link)
         self._announcer.remove_link(link)
+        # The loss of a link must not prolong a lease that is running out.
+        held_at = min(last_heard_at, self._holder_leases.get_renewal_time(link))
         self._holder_leases.remove_link(link)
-        self._attempts.release_link(link, last_heard_at)
+        self._attempts.release_link(link, held_at)
         self._pull_queued(self._runtime.get_time())
 
     def has_running_attempt(self, link: Link) -> bool:

@@ -4,6 +4,8 @@ Another router may have ended that router's session. If this node reaches the ot
 an `Adopt` or a `Cancel`. Otherwise the request may be running again on another home.
 """
 
+import math
+
 from hearthline.node.links import LinkManager
 from hearthline.protocol.link import Link
 from hearthline.protocol.messages import UNCLAIMED_TIMEOUT_S, Ping
@@ -13,10 +15,11 @@ _REPORT_DELAY_S = 2.0
 
 
 class HolderLeases:
+    """The lease of each link whose router is uncertain of its session."""
+
     def __init__(self, links: LinkManager) -> None:
         self._links = links
         self._renewed_at: dict[Link, float] = {}
-        """Of the links whose router is uncertain of its session."""
 
     def record_session(self, link: Link, ping: Ping, now: float) -> None:
         """However late a heartbeat commits, it proves that the session lived when it was sent."""
@@ -27,6 +30,10 @@ class HolderLeases:
         if ping.heartbeat_age_ms is not None:
             renewed_at = max(renewed_at, now - ping.heartbeat_age_ms / 1000)
         self._renewed_at[link] = renewed_at
+
+    def get_renewal_time(self, link: Link) -> float:
+        """Return when the lease of `link` was last renewed, or infinity if it needs none."""
+        return self._renewed_at.get(link, math.inf)
 
     def remove_link(self, link: Link) -> None:
         self._renewed_at.pop(link, None)
