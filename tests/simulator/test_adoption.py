@@ -21,6 +21,7 @@ from tests.support.background_requests import (
     read_records,
     submit_background,
 )
+from tests.support.simulation.large_adoptions import count_runs_after_adoption
 from tests.support.simulator import METRO, make_call
 
 
@@ -312,3 +313,7 @@ def test_handover_in_a_journal_outage_of_7_s_restarts_no_attempt():
 
     cluster.scheduler.run(stop_owner())
     assert len(cluster.collect_history(0, [], []).engine_runs) == 1
+
+
+def test_100_large_prompts_are_adopted_over_1_gbit_without_a_restart(monkeypatch):
+    assert count_runs_after_adoption(monkeypatch, 100, 1e9 / 8) == 100

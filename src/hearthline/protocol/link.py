@@ -55,9 +55,6 @@ class Identity:
 class Link(Protocol):
     """An ordered, reliable, authenticated channel. No method raises or calls the handler."""
 
-    version: int
-    """The protocol version. It is 1 until the handler has sent or received `Welcome`."""
-
     @property
     def peer(self) -> Identity: ...
 

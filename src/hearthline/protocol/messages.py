@@ -252,8 +252,6 @@ class Counters(Fields, frozen=True):
     """Recent engine crashes that each tenant has caused."""
     absent_models: tuple[str, ...] = ()
     """Without a catalogue: the models whose homes have left, which a new router cannot know."""
-    freed_bytes: dict[tuple[str, str], int] = {}
-    """By writing router and tenant: the outcomes deleted since the previous `Counters`."""
     refund_counts: dict[str, _Count] = {}
     """Requests of earlier `request_counts` that were repeats of an idempotency key."""
 

@@ -68,7 +68,6 @@ class _TlsLink(asyncio.Protocol):
     _handler: LinkHandler
 
     def __init__(self, create_handler: HandlerFactory, network: "TlsNetwork") -> None:
-        self.version = 1
         self.trust_change_count = 0
         """`TrustStore.change_count` when the lists were last sent."""
         self._create_handler = create_handler

@@ -13,7 +13,7 @@ import msgspec
 from hearthline.protocol.errors import ProtocolError, RequestError
 from hearthline.protocol.grants import compress_payload, decompress_payload
 from hearthline.protocol.link import Link, Message, Network
-from hearthline.protocol.messages import PROTOCOL_VERSION, Counters
+from hearthline.protocol.messages import Counters
 from hearthline.protocol.peer_messages import Abort, Call, PeerPing, PeerPong, Reply, StreamItem
 from hearthline.router.fleet.node_link import TICK_INTERVAL_S
 from hearthline.router.rpc.methods import (
@@ -133,7 +133,6 @@ class _CallerLink:
             if call and not call.reply.done():
                 call.reply.set_result(message)
         elif isinstance(message, PeerPong):
-            self.link.version = PROTOCOL_VERSION
             self.has_answered.set()
         else:
             raise ProtocolError(f"unexpected {type(message).__name__} from a called router")
@@ -179,7 +178,6 @@ class _CalleeLink:
             if task := self._tasks.pop(message.handle, None):
                 task.cancel()
         elif isinstance(message, PeerPing):
-            self.link.version = PROTOCOL_VERSION
             if message.counters:
                 self._record_counts(self.link.peer.name, message.counters, self._runtime.get_time())
             self.link.send(PeerPong())

@@ -154,7 +154,6 @@ class SimulatedLink:
     def __init__(self, owner: "SimulatedNetwork", peer: "SimulatedNetwork") -> None:
         self.owner = owner
         self.peer = peer.identity
-        self.version = 1
         self._fabric = owner.fabric
         self._channel = Channel(owner.fabric, owner.host, peer.host, peer.process)
         self._decoder = FrameDecoder()
