@@ -142,10 +142,9 @@ def _record_canary(root_url: str, name: str, prompt: str) -> Canary:
                 is_ollama = completion.get("system_fingerprint") == "fp_ollama"
             if is_ollama:  # Only its native API takes the sampling options that the agent sends.
                 url = root_url + OllamaAdapter.chat_path
-                body = translate_request(request, frozenset()) | {"model": name, "stream": False}
+                body = translate_request(request) | {"model": name, "stream": False}
                 reply = _post_json(url, body) + b"\n"
-                decoder = OllamaStreamDecoder(allows_parallel_calls=False)
-                chunk, *_ = decoder.decode_chunks(reply)
+                chunk, *_ = OllamaStreamDecoder().decode_chunks(reply)
                 completion = chunk or {}
                 message = completion["choices"][0]["delta"]
             answers.append(get_message_text(message))

@@ -39,7 +39,7 @@ class _Reply(msgspec.Struct):
     eval_count: int = 0
 
 
-def translate_request(request: JsonObject, _: object = None) -> JsonObject:
+def translate_request(request: JsonObject) -> JsonObject:
     """Raise `EngineError` for an engine-specific field, which Ollama would ignore."""
     for name in list_extra_fields(request):
         if name not in _OPTION_NAMES and request[name] is not None:
@@ -63,7 +63,7 @@ def _translate_message(message: JsonObject) -> JsonObject:
 class OllamaStreamDecoder(StreamDecoder):
     """Decodes one JSON object from each line."""
 
-    def __init__(self, **_: object) -> None:
+    def __init__(self) -> None:
         self._partial_line = bytearray()
 
     def decode_chunks(self, received: bytes) -> Iterator[JsonObject | None]:
