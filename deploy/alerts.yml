@@ -72,6 +72,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The clock of router {{ $labels.instance }} is over 10 s from that of Prometheus"}
 
+      - alert: ArchiveBehind
+        expr: max by (metro) (hearthline_archive_lag_seconds) > 120
+        labels: {severity: critical}
+        annotations: {summary: "Outcomes in {{ $labels.metro }} have not been archived for two minutes"}
+
       - alert: UsageNotExported
         expr: max by (metro) (hearthline_usage_unexported_age_seconds) > 3600
         labels: {severity: warning}

@@ -1,12 +1,6 @@
 # K272: A restore repeated the records of a file that 0.7.0 wrote
 
-**Severity:** wrong
-
-**Issue:** After a restore, the export can repeat records of a file that 0.7.0 wrote. It names that file
-
-**Workaround:** Remove the repeats before billing
-
-**Status:** partly fixed. Where the export cannot know, it repeats the records and names the file.
+**Status:** removed. The usage log is never rolled back, so the export has no repeats to skip.
 
 **Found by:** an independent model-run test.
 
@@ -17,16 +11,9 @@ while the command said that it repeats none.
 `--keep` was used. A file with an interrupted append, or shorter than its checkpoint, was also left out silently. So was every earlier file
 if a router of 0.7.0 reported the restore to a new file.
 
-**Fix:** `cli/_usage_file.py`. Each record before this file's cursor is in this file or was acknowledged. So a file of 0.7.0 whose cursor
-is not after it is searched too, and later files inherit that. An interrupted file is searched up to its committed length. The report of a
-restore names each file that could not be searched in full, and no longer says that nothing repeats.
+**Fix:** Usage is exported from the log in the object store, in which a restore repeats no record.
 
-What remains: records of a 0.7.0 file repeat if this release had not exported as far to the current file before the restore, or if the
-directory has seen an earlier restore, after which cursors are not comparable. By reasoning, the comparison is wrong after a bootstrap that
-no file in the directory noticed: if the new journal passes the old cursor and the old backup is then restored, unacknowledged records of a
-`--keep` file of 0.7.0 in that directory stay only in that file.
-
-**Test:** `tests/journal/test_usage_series.py`; the open part in `tests/known_issues/test_operator_finds.py`.
+**Test:** `tests/journal/test_usage_export.py::test_recovery_skips_and_repeats_no_record`
 
 **Cost:** The first run after a restore reads each such file once more. The checkpoint has two more fields, which 0.7.0 ignores.
 

@@ -2,7 +2,7 @@
 
 **Severity:** limit
 
-**Issue:** A restore loses the requests accepted since its backup
+**Issue:** The loss of every disk of a journal loses its running requests, and the outcomes that were not archived: those of about 2 s, or of a whole outage of the object store
 
 **Workaround:** Use `force-recovery` while one disk is left
 
@@ -10,8 +10,8 @@
 
 **Found by:** the project's records
 
-**Why it remains:** A restore is for the loss of every replica's disk. The later writes were on those disks only. With one disk left, `force-recovery` keeps what it holds.
-A synchronous copy outside the metro would be one more replica, and its loss would have the same effect.
+**Why it remains:** Those writes were on the lost disks only. With one disk left, `force-recovery` keeps what it holds.
+Waiting for the object store in each commit would stop every stream during its outages.
 
 **Expected failure:** `tests/known_issues/test_design_limits.py::test_completion_outlasts_a_restore`
 

@@ -4,6 +4,7 @@ import asyncio
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from hearthline.journal.records import Receipt
 from hearthline.router import failures
@@ -45,6 +46,7 @@ async def test_bill_equals_the_furthest_receipt(store, seed):
     delaying_store = DelayingStore(store, rng)
     journals = [create_journal(delaying_store) for _ in range(2)]
     results, receipts, unstored_ids = {}, {}, set()
+    await run_maintenance(store, 0)
     for index in range(24):
         request_id = build_id(20 * index)
         result = rng.choice([COMPLETION, COMPLETION, failures.CANCELLED, failures.CLIENT_GONE])
@@ -65,7 +67,8 @@ async def test_bill_equals_the_furthest_receipt(store, seed):
         else:
             receipt = Receipt(1, rng.randint(1, TOKEN_COUNT), is_complete=rng.random() < 0.15)
             receipts[request_id].append(receipt := rng.choice([receipt] * 5 + [FETCH_RECEIPT]))
-            await send_receipt(journal, request_id, receipt)
+            is_unstored = receipt.is_complete and request_id in unstored_ids
+            await send_receipt(journal, request_id, replace(receipt, has_unstored_text=is_unstored))
 
     for time_s in sorted(rng.sample([0, 3, 10, 29, 31, 45, 59, 70, 200, 3000], 5)):
         for journal in journals:

@@ -4,17 +4,15 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.journal.config import JournalConfig
-from hearthline.journal.expiry import ExpiryBound, expire_batches
 from hearthline.journal.records import Outcome, Record
 from hearthline.journal.requests import DuplicateKeyError, OwnershipLostError
 from hearthline.journal.stores import open_store
-from hearthline.journal.usage_export import discard_usage
 from hearthline.store import keys
 from hearthline.store.interface import StoreFullError, Transaction
 from hearthline.store.values import CorruptValueError, decode_value, encode_value
 from tests.support.records import (
     RECORD,
-    batch_usage,
+    RETENTION_S,
     build_ending,
     build_work,
     create_journal,
@@ -22,6 +20,7 @@ from tests.support.records import (
     list_keys,
     read_usage,
 )
+from tests.support.retention import run_maintenance
 
 
 async def end_session(store, name):
@@ -89,32 +88,15 @@ async def test_idempotency_key_belongs_to_the_first_request_even_after_a_delete(
 async def test_outcome_and_key_expire_together_and_usage_stays(journal, store):
     await finish_request(journal, build_work("r1", b"key"), finished_at=200.0)
     await journal.create_request(build_work("unfinished"), RECORD, b"")
-    await batch_usage(store)
-    await expire_batches(store, ExpiryBound(0.0))
+    for time_s in (0, RETENTION_S):
+        await run_maintenance(store, time_s)
     assert await journal.read_request("r1", "acme")
-    await expire_batches(store, ExpiryBound(1.0))
+    await run_maintenance(store, RETENTION_S + 5)
     assert await journal.read_request("r1", "acme") is None
     assert await journal.read_claim(b"key") is None
     assert (await journal.read_request("unfinished", "acme")).record == RECORD
     records, _ = await read_usage(store)
     assert [usage.request_id for usage in records] == ["r1"]
-
-
-@pytest.mark.parametrize("seed", range(3))
-async def test_usage_cursor_yields_each_outcome_once(journal, store, seed):
-    rng = random.Random(seed)
-    request_ids = [f"r{number}" for number in rng.sample(range(1000), 40)]
-    exported, cursor = [], 0
-    for request_id in request_ids:
-        await finish_request(journal, build_work(request_id))
-        if rng.random() < 0.4 or request_id == request_ids[-1]:
-            await batch_usage(store)
-        if rng.random() < 0.3:
-            records, cursor = await read_usage(store, cursor)
-            exported += records
-            await discard_usage(store, cursor)
-    exported += (await read_usage(store, cursor))[0]
-    assert sorted(usage.request_id for usage in exported) == sorted(request_ids)
 
 
 def test_unknown_format_version_is_named():
@@ -131,8 +113,8 @@ async def test_accepted_request_finishes_in_a_store_that_is_above_its_quota(jour
         await full_journal.create_request(build_work("r2"), RECORD, b"")
     current = await full_journal.update_record(current, replace(RECORD, attempt=2))
     await full_journal.finalize_request(current, *build_ending(work))
-    await batch_usage(full_store)
-    await expire_batches(full_store, ExpiryBound(1.0))
+    for time_s in (0, RETENTION_S):
+        await run_maintenance(full_store, time_s)
     for prefix in (keys.WORK, keys.OUTCOME):
         assert await list_keys(full_store, prefix) == []
     await full_store.close()

@@ -5,7 +5,6 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from hearthline.journal.config import DEFAULT_RETENTION_S
 from hearthline.store.interface import StoreStatus, Transaction
 from tests.support.receipts import UNSTORED_RECEIPT, send_receipt
 from tests.support.records import (
@@ -63,7 +62,7 @@ async def test_delivered_unstored_text_counts_until_its_erasure(journal, store, 
     status = StoreStatus(19 * 150_000, QUOTA_BYTES)
     journal.space.update_limit(status, router_count=1)
     assert (journal.space.has_space("acme"), journal.space.has_space("other")) == (is_deleted, True)
-    journal.state.time_s += 70
+    journal.state.time_s += 150
     journal.space.update_limit(status, router_count=1)
     assert journal.space.has_space("acme")
 
@@ -109,6 +108,17 @@ async def test_flex_queue_resumes_on_a_full_journal_after_its_outcomes_expire(jo
     outcome = replace(outcome, history=random.Random(0).randbytes(10_000))
     await journal.finalize_request(current, outcome, usage)
     assert not space.has_outcome_space("acme", 0)
-    journal.state.time_s += DEFAULT_RETENTION_S
+    journal.state.time_s += 150
     space.update_limit(status, router_count=1)
     assert space.has_outcome_space("acme", 0)
+
+
+@pytest.mark.parametrize(("archive_lag_s", "has_space"), [(0, True), (600, False)])
+async def test_outcomes_stay_in_the_share_until_they_are_archived(
+    journal, archive_lag_s, has_space
+):
+    journal.space.outcomes.add_bytes("acme", 0.75 * QUOTA_BYTES)
+    journal.state.time_s += 600
+    status = StoreStatus(round(0.75 * QUOTA_BYTES), QUOTA_BYTES)
+    journal.space.update_limit(status, 1, archive_lag_s)
+    assert journal.space.has_space("acme") == has_space

@@ -5,12 +5,15 @@ import sqlite3
 
 import pytest
 
+from hearthline.journal.archive_position import ArchiveNotReadyError
 from hearthline.journal.generation import register_generation
+from hearthline.journal.outcomes import build_lost_outcome, build_unknown_info
 from hearthline.replica.backups import back_up_sqlite, restore_sqlite
 from hearthline.store import keys
 from hearthline.store.interface import StoreUnavailableError
 from tests.support.records import (
     RECORD,
+    archive_outcomes,
     build_id,
     build_work,
     create_journal,
@@ -18,6 +21,8 @@ from tests.support.records import (
     open_store_with_sessions,
 )
 from tests.support.replica_states import SESSIONS, is_adopted
+
+LOST_OUTCOME = build_lost_outcome(build_unknown_info(build_id(0), "acme"), 0.0)
 
 
 def restore_own_backup(directory):
@@ -62,7 +67,9 @@ async def test_unregistered_journal_denies_no_request_and_no_key(tmp_path, known
             journal.has_claims,
         )
         for read in reads:
-            with pytest.raises(StoreUnavailableError, match="no router has accepted it"):
+            with pytest.raises((StoreUnavailableError, ArchiveNotReadyError)):
                 await read()
         await register_generation(store, SESSIONS, known_cluster_id, "denver")
-        assert [await read() for read in reads] == [None, None, False]
+        await archive_outcomes(store)
+        journal.state.cluster_id = 0  # As the next heartbeat would, it forgets the old one.
+        assert [await read() for read in reads] == [LOST_OUTCOME, None, False]

@@ -1,9 +1,9 @@
-"""An export across a restore or a replacement of the journal, through the real admin routes."""
+"""The export's totals across real restores of an SQLite journal."""
 
 import asyncio
-import csv
-import io
 import json
+import os
+from collections import Counter
 
 import pytest
 from aiohttp import web
@@ -11,94 +11,242 @@ from aiohttp.test_utils import TestServer
 from click.testing import CliRunner
 
 from hearthline.cli.usage import command
+from hearthline.config import ConfigError
+from hearthline.journal.archive_position import open_usage_export
+from hearthline.journal.checked_store import CheckedStore
+from hearthline.journal.generation import (
+    ForeignJournalError,
+    predates_restore,
+    register_generation,
+)
+from hearthline.journal.records import Receipt
+from hearthline.journal.state import JournalState
+from hearthline.replica.backups import back_up_sqlite, restore_sqlite
 from hearthline.router.admin.application import convert_errors
 from hearthline.router.admin.usage_routes import list_usage_routes
 from hearthline.runtime import Runtime
 from hearthline.store import keys
-from hearthline.store.interface import Transaction
+from hearthline.store.interface import Transaction, select_prefix
+from tests.support.receipts import COMPLETION, FETCH_RECEIPT, send_receipt
+from tests.support.receipts import finish_request as finish_stream
 from tests.support.records import (
-    batch_usage,
+    archive_outcomes,
     build_id,
     build_work,
+    create_journal,
     finish_request,
-    list_keys,
+    get_objects,
     read_all_entries,
-    restore_entries,
+    set_journal_time,
 )
 
 
+class Operator:
+    def __init__(self, store, directory):
+        self._store, self._directory = store, directory
+
+    def back_up_journal(self):
+        back_up_sqlite(self._directory / "journal.db", self._directory / "backup")
+
+    async def restore_journal(self):
+        restore_sqlite(self._directory / "backup", self._directory / "journal.db", True)
+        await self._store.transact(Transaction(puts=[(keys.SESSION + b"a", b"")]))
+
+    async def recover_journal(self):
+        await self.restore_journal()
+        await archive_outcomes(self._store)
+
+    async def run_export(self, name="a", *flags):
+        path, config_path = self._directory / f"{name}.jsonl", self._directory / "admin.toml"
+        arguments = ["export", str(path), "--admin-config", str(config_path), *flags]
+        return await asyncio.to_thread(CliRunner().invoke, command, arguments)
+
+    async def export_usage(self, *arguments):
+        result = await self.run_export(*arguments)
+        assert result.exit_code == 0, result.stderr
+
+    def sum_tokens(self, pattern="*.jsonl"):
+        totals = Counter()
+        for path in self._directory.glob(pattern):
+            for row in map(json.loads, path.read_text().splitlines()):
+                totals[row["request_id"]] += row["completion_tokens"]
+        return totals
+
+
 @pytest.fixture
-async def export_usage(store, tmp_path):
+async def operator(store, tmp_path):
+    checked_store = CheckedStore(store, JournalState(metro="denver"))
     application = web.Application(middlewares=[convert_errors])
-    application.add_routes(list_usage_routes(store, "denver", Runtime()))
-    config_path, path = tmp_path / "admin.toml", tmp_path / "usage.jsonl"
+    application.add_routes(
+        list_usage_routes(checked_store, get_objects(store), "denver", Runtime())
+    )
     (tmp_path / "token").write_text("token" * 5)
-
-    async def export_usage():
-        arguments = ["export", str(path), "--admin-config", str(config_path)]
-        result = await asyncio.to_thread(CliRunner().invoke, command, arguments)
-        return result, [json.loads(line)["request_id"] for line in path.read_text().splitlines()]
-
     async with TestServer(application) as server:
         metro = f'{{name = "denver", admin_urls = ["http://127.0.0.1:{server.port}"]}}'
-        config_path.write_text(f'token_path = "token"\nmetros = [{metro}]')
-        yield export_usage
+        (tmp_path / "admin.toml").write_text(f'token_path = "token"\nmetros = [{metro}]')
+        await archive_outcomes(store)
+        yield Operator(store, tmp_path)
 
 
-async def write_batches(journal, store, indexes):
+async def write_batches(store, indexes):
     for index in indexes:
-        await finish_request(journal, build_work(build_id(index)))
-        await batch_usage(store)
+        await finish_request(create_journal(store), build_work(build_id(index)))
+        await archive_outcomes(store)
 
 
-@pytest.mark.parametrize("later_count", [1, 3, 6, 20])
+@pytest.mark.parametrize("later_count", [0, 1, 20])
 @pytest.mark.parametrize("is_bootstrap", [False, True])
-async def test_restore_skips_and_repeats_no_record(
-    journal, store, export_usage, is_bootstrap, later_count
+@pytest.mark.parametrize("names", ["aaa", "abb", "abc"])
+async def test_recovery_skips_and_repeats_no_record(
+    store, journal, operator, names, is_bootstrap, later_count
 ):
-    empty = await read_all_entries(store)
-    await write_batches(journal, store, range(3))
-    await finish_request(journal, build_work(build_id(3)))
-    backup = await read_all_entries(store)
-    await write_batches(journal, store, range(4, 7))
-    assert (await export_usage())[0].exit_code == 0
+    await write_batches(store, [0])
+    await finish_request(journal, build_work(build_id(1)))
+    operator.back_up_journal()
+    await write_batches(store, [2])
+    await operator.export_usage(names[0])
+    await write_batches(store, [3])  # It is in no backup and no export.
+    await operator.restore_journal()
+    if is_bootstrap:
+        deletes = [e.key for e in await read_all_entries(store) if keys.SESSION not in e.key]
+        await store.transact(Transaction(deletes=deletes))
+    await archive_outcomes(store)
+    await write_batches(store, range(4, 4 + later_count))
+    for name in names[1:]:
+        await operator.export_usage(name)
+    assert operator.sum_tokens() == {build_id(index): 1 for index in range(4 + later_count)}
 
-    await restore_entries(store, empty if is_bootstrap else backup)
-    await write_batches(journal, store, range(7, 7 + later_count))
-    result, request_ids = await export_usage()
-    assert request_ids == list(map(build_id, range(7 + later_count)))
-    assert result.exit_code == 1 and "restored or replaced" in result.stderr
-    result, repeated_ids = await export_usage()
-    assert (result.exit_code, repeated_ids) == (0, request_ids)
 
-
-async def test_corrupt_batch_is_reported_and_kept(journal, store, export_usage):
-    await write_batches(journal, store, range(3))
-    key = (await list_keys(store, keys.USAGE_BATCH))[1]
-    await store.transact(Transaction(puts=[(key, b"\x01\xc1")]))
-    result, request_ids = await export_usage()
-    assert request_ids == [build_id(0), build_id(2)]
+async def test_damaged_entry_is_reported_and_skipped(store, operator):
+    await write_batches(store, range(3))
+    objects = get_objects(store).database.objects
+    path = sorted(each for each in objects if each.startswith("log/"))[-2]
+    objects[path] = objects[path]._replace(data=objects[path].data[:-1])
+    result = await operator.run_export()
     assert result.exit_code == 1 and "1 corrupt batches" in result.stderr
-    assert await list_keys(store, keys.CORRUPT) == [keys.CORRUPT + key]
+    assert list(operator.sum_tokens()) == [build_id(0), build_id(2)]
 
 
-def test_report_totals_a_period_and_keeps_names_as_text(tmp_path):
-    def format_row(finished_at, completion_tokens, **fields):
-        row = {"request_id": "r", "tenant": "007", "model": "=1+1", "node_id": "home"}
-        row |= {"status": "completed", "finished_at": finished_at}
-        return json.dumps(row | {"completion_tokens": completion_tokens} | fields)
+async def test_cursor_of_another_log_is_reported_once(store, operator, tmp_path):
+    await operator.export_usage()
+    path = tmp_path / "a.jsonl.checkpoint"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"journal_ids": {"denver": "0"}}))
+    await write_batches(store, [0])
+    result = await operator.run_export()
+    assert result.exit_code == 1 and "another usage log" in result.stderr
+    await operator.export_usage()
+    assert operator.sum_tokens() == {build_id(0): 1}
 
-    path = tmp_path / "usage.jsonl"
-    rows = [format_row(86_399, 1), format_row(86_400, 25), format_row(172_800, 1000)]
-    rows += [format_row(90_000, 75, is_adjustment=True), "", ""]
-    path.write_text("\r\n".join(rows), encoding="utf-8-sig")
-    arguments = ["report", str(path), "--from", "1970-01-02", "--to", "1970-01-03T02:00+02:00"]
-    table = CliRunner().invoke(command, arguments).stdout.splitlines()
-    assert [line.split() for line in table[1:]] == [
-        [group, name, "1", "0", "0", "100", "0"]
-        for group, name in (("tenant", "007"), ("home", "home"))
-    ]
-    output = CliRunner().invoke(command, [*arguments, "--csv", "--by=tenant", "--by=model"]).stdout
-    assert [row["name"] for row in csv.DictReader(io.StringIO(output))] == ["'007", "'=1+1"]
-    path.write_text(format_row(0, 1) + '\n{"request_id')
-    assert "line 2" in str(CliRunner().invoke(command, ["report", str(path)]).exception)
+
+async def test_file_that_acknowledged_nothing_suppresses_no_record(store, operator):
+    await write_batches(store, [0])
+    operator.back_up_journal()
+    await operator.export_usage("copy", "--keep")
+    await operator.recover_journal()
+    await operator.export_usage()
+    assert operator.sum_tokens("a.jsonl") == {build_id(0): 1}
+
+
+@pytest.mark.parametrize("later_name", ["a", "b"])
+@pytest.mark.parametrize("second_fetch", ["never", "early", "late"])
+@pytest.mark.parametrize("first_fetch", ["never", "early", "late"])
+async def test_closed_stream_is_billed_once_in_whichever_history_it_is_fetched(
+    store, journal, operator, first_fetch, second_fetch, later_name
+):
+    """An early fetch is merged into the first record, and a late one is an adjustment."""
+    await finish_stream(journal, 0, COMPLETION, Receipt(1, 10))
+    await archive_outcomes(store)
+    operator.back_up_journal()
+
+    async def run_history(fetch, name):
+        await set_journal_time(store, 0.0, journal)
+        if fetch == "early":
+            await send_receipt(journal, build_id(0), FETCH_RECEIPT)
+        await archive_outcomes(store)
+        await set_journal_time(store, 100.0, journal)
+        await archive_outcomes(store)
+        await operator.export_usage("a")
+        if fetch == "late":
+            await send_receipt(journal, build_id(0), FETCH_RECEIPT)
+        await archive_outcomes(store)
+        await operator.export_usage(name)
+
+    await run_history(first_fetch, "a")
+    await operator.recover_journal()
+    await run_history(second_fetch, later_name)
+    is_fetched = {first_fetch, second_fetch} != {"never"}
+    assert operator.sum_tokens() == {build_id(0): 100 if is_fetched else 10}
+
+
+async def test_records_that_were_kept_and_acknowledged_later_are_not_repeated(store, operator):
+    await write_batches(store, [0])
+    operator.back_up_journal()
+    await operator.export_usage("a", "--keep")
+    await operator.export_usage("a")
+    await operator.recover_journal()
+    await operator.export_usage("b")
+    assert operator.sum_tokens() == {build_id(0): 1}
+
+
+async def test_backup_of_another_metro_is_neither_served_nor_exported(store, operator):
+    sessions = select_prefix(keys.SESSION, 10)
+    await register_generation(store, sessions, 0, "boulder")
+    await write_batches(store, [0])
+    operator.back_up_journal()
+    await operator.restore_journal()
+    with pytest.raises(ForeignJournalError):
+        await register_generation(store, sessions, 0, "denver")
+    assert "backup of the metro boulder" in (await operator.run_export()).stderr
+    assert not operator.sum_tokens()
+
+
+async def test_renamed_metro_restores_its_later_backups(store, operator):
+    sessions = select_prefix(keys.SESSION, 10)
+    await register_generation(store, sessions, 0, "boulder")
+    await store.transact(Transaction(puts=[(b"before", b"")]))
+    operator.back_up_journal()
+    await operator.restore_journal()
+    await register_generation(store, sessions, 0, "boulder")
+    await store.transact(Transaction(puts=[(b"after", b"")]))
+    await CheckedStore(store, JournalState(metro="denver")).transact(Transaction())
+    result = await store.transact(Transaction(reads=[keys.GENERATION, b"before", b"after"]))
+    assert predates_restore(result.find_entry(b"before"), result)
+    assert not predates_restore(result.find_entry(b"after"), result)
+    operator.back_up_journal()
+    await operator.restore_journal()
+    await register_generation(store, sessions, 0, "denver")
+
+
+@pytest.mark.parametrize("change", ["line ends", "older checkpoint"])
+async def test_export_truncates_no_acknowledged_record(store, operator, tmp_path, change):
+    path, checkpoint_path = tmp_path / "a.jsonl", tmp_path / "a.jsonl.checkpoint"
+    await write_batches(store, [0])
+    await operator.export_usage()
+    older_checkpoint = checkpoint_path.read_bytes()
+    await write_batches(store, [1])
+    await operator.export_usage()
+    if change == "line ends":
+        path.write_bytes(path.read_bytes().replace(b"\n", b"\r\n"))
+    else:
+        checkpoint_path.write_bytes(older_checkpoint)
+    content, result = path.read_bytes(), await operator.run_export()
+    assert path.read_bytes() == content
+    assert isinstance(result.exception, ConfigError)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can write as another user")
+async def test_export_as_root_leaves_the_checkpoint_to_the_files_owner(operator, tmp_path):
+    await operator.export_usage()
+    os.chown(tmp_path / "a.jsonl", 65534, 65534)
+    await operator.export_usage()
+    assert (tmp_path / "a.jsonl.checkpoint").stat().st_uid == 65534
+
+
+async def test_backlog_ages_from_its_first_entry(store, operator):
+    """The first is the fence, which has no records."""
+    await set_journal_time(store, 100.0)
+    await write_batches(store, [0])
+    export, view = await open_usage_export(store, get_objects(store))
+    assert await export.measure_backlog(view.position.next_number, 130.0) == (2, 130.0)
+    await operator.export_usage()
+    assert await export.measure_backlog(view.position.next_number, 130.0) == (0, 0.0)

@@ -6,11 +6,12 @@ import shutil
 
 from hearthline.protocol.messages import StopReason
 from hearthline.testbed.fake_engine.config import MODEL
+from hearthline.testbed.simulator.scheduler import ProcessState
 from hearthline.testbed.workload.bodies import build_body
 from tests.support.expected_failures import check_setup, expect_failure_if
 from tests.support.journal_simulation import fetch_result, restore_database
 from tests.support.receipts import COMPLETION, finish_request
-from tests.support.records import create_journal, open_store_with_sessions
+from tests.support.records import archive_outcomes, create_journal, open_store_with_sessions
 from tests.support.simulation.audits import corrupt_home, find_fastest_home, truncate_answer
 from tests.support.simulation.bills import count_received_tokens
 from tests.support.simulation.blame import intercept_runs
@@ -27,16 +28,19 @@ async def complete_request(cluster):
     return record
 
 
-@expect_failure_if("is_after_backup", "K6: the write was only on the lost disks")
+@expect_failure_if(
+    "is_after_backup", "K6: the write was not archived, so only the lost disks had it"
+)
 def test_completion_outlasts_a_restore(is_after_backup):
     cluster = create_cluster()
     database = cluster.journals[METRO].database
 
     async def fetch_after_restore():
         await cluster.wait_until_ready()
-        earlier_backup = dict(database.entries)
+        earlier_backup, cluster.object_service.state = dict(database.entries), ProcessState.DEAD
         record = await complete_request(cluster)
         restore_database(database, earlier_backup if is_after_backup else dict(database.entries))
+        cluster.object_service.state = ProcessState.RUNNING
         await asyncio.sleep(20)
         return await fetch_result(cluster, ROUTER_ID, record.request_id)
 
@@ -51,6 +55,7 @@ async def test_completion_outlasts_a_restart_on_sqlite(tmp_path, is_disk_lost):
         shutil.rmtree(tmp_path)
         tmp_path.mkdir()
     async with open_store_with_sessions(tmp_path) as store:
+        await archive_outcomes(store)
         assert await create_journal(store).read_outcome(outcome.info.request_id, "acme")
 
 

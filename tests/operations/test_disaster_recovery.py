@@ -52,8 +52,8 @@ def test_restore_skips_and_repeats_no_usage_and_revives_no_key(create_cluster, t
     key = administer_cluster(cluster, "key", "create", "tenant-1").stdout.strip()
     saved_id = complete_request()
     invoke_command(*journal_command, "backup", backup_path)
-    lost_id = complete_request()
-    wait_until(lambda: lost_id in export_request_ids())
+    later_id = complete_request()
+    wait_until(lambda: later_id in export_request_ids())
     assert get_key_status() == 200
     administer_cluster(cluster, "key", "revoke", hash_secret(key))
     wait_until(lambda: get_key_status() == 401)
@@ -71,13 +71,10 @@ def test_restore_skips_and_repeats_no_usage_and_revives_no_key(create_cluster, t
     cluster.wait_until_ready()
     invoke_command(*status_command)
     with cluster.create_client() as client:
-        assert client.chat.completions.retrieve(saved_id).choices[0].message.content
-    assert (
-        "was restored"
-        in administer_cluster(cluster, "usage", "export", usage_path, exit_code=1).output
-    )
+        for request_id in (saved_id, later_id):
+            assert client.chat.completions.retrieve(request_id).choices[0].message.content
     wait_until(lambda: new_id in export_request_ids())
-    assert sorted(export_request_ids()) == sorted([saved_id, lost_id, new_id])
+    assert sorted(export_request_ids()) == sorted([saved_id, later_id, new_id])
     cluster.kill_member("router", router.id)
     cluster.restart_member("router", router.id)
     cluster.wait_until_ready()

@@ -254,7 +254,7 @@ def test_claim_is_adopted_although_its_caller_is_cancelled():
         router, process = cluster.routers[other_id].router, cluster.routers[other_id].process
 
         async def take_over_request():
-            found = await router._journal.read_record(request_id)
+            found = await router.journal.read_record(request_id)
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(0.3):  # After the prompt's read, during the write.
                     await router._recovery.take_over_request(found, needs_node=False)

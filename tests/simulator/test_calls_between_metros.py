@@ -102,7 +102,7 @@ def test_entry_learns_the_retention_of_the_requests_metro():
 
     cluster.scheduler.run(fetch_outcome())
     service = cluster.routers[ENTRY_ROUTER].router.service
-    assert (service.get_retention_s("east"), service.get_retention_s("entry")) == (15, 3600)
+    assert (service.get_retention_s("east"), service.get_retention_s("entry")) == (15, 30 * 86_400)
 
 
 def test_entry_without_a_catalogue_lists_the_models_of_other_metros():

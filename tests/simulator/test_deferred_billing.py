@@ -4,11 +4,11 @@ import asyncio
 
 import pytest
 
-from hearthline.journal.batches import decode_usage_batch
 from hearthline.store import keys
 from hearthline.testbed.history import Call
 from hearthline.testbed.load.transport import CallRecorder
 from hearthline.testbed.scenario import Journal
+from hearthline.testbed.simulator.usage import list_written_usage
 from tests.support.simulator import METRO, create_cluster, run_requests, submit_request
 
 RETENTION_S = 20
@@ -32,7 +32,7 @@ def run_with_owner_fault(fail_owner, later_call=None, seed=1, **options):
         if later_call:
             records.append(await later_call(cluster, other_id, records[0]))
         await asyncio.sleep(15)
-        prefixes = keys.OUTCOME, keys.PACK, keys.IDEMPOTENCY, keys.CLAIM_BUCKET
+        prefixes = keys.OUTCOME, keys.IDEMPOTENCY
         assert [key for key in journal.database.entries if key.startswith(prefixes)] == []
         await asyncio.sleep(SEALING_S)
 
@@ -40,10 +40,7 @@ def run_with_owner_fault(fail_owner, later_call=None, seed=1, **options):
     run = run_requests(cluster, [], run_clients)
     assert (run.violations, run.leaks) == ([], {})
     usage = [
-        (record.status, record.completion_tokens)
-        for key, entry in journal.database.entries.items()
-        if key.startswith(keys.USAGE_BATCH)
-        for record in decode_usage_batch(entry).records
+        (record.status, record.completion_tokens) for record in list_written_usage(cluster, METRO)
     ]
     return records, usage
 

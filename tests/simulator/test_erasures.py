@@ -161,7 +161,7 @@ def test_delete_on_an_empty_journal_holds_after_the_restore():
         backup = dict(database.entries)
         restore_database(database, {})
         await asyncio.sleep(10)
-        assert await delete_request(cluster, router_id, request_ids[0]) == "request_expired"
+        assert await delete_request(cluster, router_id, request_ids[0]) is None
         await asyncio.sleep(10)
         restore_database(database, backup)
         await asyncio.sleep(10)

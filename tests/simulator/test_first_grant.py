@@ -130,7 +130,7 @@ def test_expiry_of_a_refused_request_leaves_the_key_to_its_retry(monkeypatch):
     cluster = create_stalling_cluster(monkeypatch, "commit", 1.2, journal=Journal(retention_s=30))
     run, (_, retry, repeat) = run_submissions(cluster, "key", 0, 20, 40)
     stored_keys = cluster.journals[METRO].database.entries
-    assert sum(key.startswith((keys.OUTCOME, keys.PACK)) for key in stored_keys) == 1
+    assert sum(key.startswith(keys.OUTCOME) for key in stored_keys) == 1
     assert repeat.request_id == retry.request_id is not None
     assert len(run.history.engine_runs) == 1
 

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from hearthline.store import keys
+from hearthline.testbed.simulator.scheduler import ProcessState
 from tests.support.journal_simulation import (
     delete_and_restore,
     fetch_result,
@@ -14,26 +15,30 @@ from tests.support.journal_simulation import (
 from tests.support.simulator import METRO, create_cluster, submit_request
 
 
+@pytest.mark.parametrize("expected", ["completed", "request_lost"])
 @pytest.mark.parametrize("should_restart", [False, True])
-def test_request_that_is_unfinished_in_the_backup_never_runs_again(should_restart):
+def test_request_that_is_unfinished_in_the_backup_never_runs_again(should_restart, expected):
     cluster = create_cluster()
     database, router_id = cluster.journals[METRO].database, next(iter(cluster.routers))
 
     async def check_outcomes():
         finished = await submit_request(cluster, router_id)
         await asyncio.sleep(3)
+        if expected == "request_lost":  # Its outcome is not archived.
+            cluster.object_service.state = ProcessState.DEAD
         options = {"is_background": True, "idempotency_key": "key"}
         running = await submit_request(cluster, router_id, **options)
         backup = dict(database.entries)
         assert keys.RECORD + running.request_id.encode() in backup
         assert await fetch_result(cluster, router_id, running.request_id) == "completed"
-        await asyncio.sleep(3)
+        await asyncio.sleep(5)
+        cluster.object_service.state = ProcessState.RUNNING
         restore_database(database, backup)
         for router in cluster.routers.values() if should_restart else ():
             router.kill()
             router.start()
         await asyncio.sleep(20)
-        assert await fetch_result(cluster, router_id, running.request_id) == "request_lost"
+        assert await fetch_result(cluster, router_id, running.request_id) == expected
         assert await fetch_result(cluster, router_id, finished.request_id) == "completed"
         assert (await submit_request(cluster, router_id, **options)).request_id in (
             running.request_id,
@@ -58,9 +63,11 @@ def test_owner_that_the_backup_revives_does_not_continue():
         request_id = (await submit_request(cluster, owner_id, is_background=True)).request_id
         backup = dict(database.entries)
         cluster.routers[owner_id].pause()
+        cluster.object_service.state = ProcessState.DEAD
         assert await fetch_result(cluster, other_id, request_id) == "completed"
         restore_database(database, backup)
         await asyncio.sleep(1)
+        cluster.object_service.state = ProcessState.RUNNING
         cluster.routers[owner_id].resume()
         await asyncio.sleep(20)
         assert await fetch_result(cluster, owner_id, request_id) == "request_lost"

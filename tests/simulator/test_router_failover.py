@@ -112,7 +112,8 @@ def test_request_completes_without_regeneration(steps, action, drain_timeout_s):
         assert len(labels) == len(set(labels)), context
         # Only a client that had no acknowledgement yet may submit a second request.
         max_run_count = 1 if record.acknowledged_at <= fault.failed_at else 2
-        assert len(labels) == len(run.audit.traces) <= max_run_count, context
+        # The first may have been granted without its commit, and then has no trace.
+        assert len(run.audit.traces) <= len(labels) <= max_run_count, context
         for committed_at, version in trace.records[1:]:
             assert version.owner != trace.records[0][1].owner, context
             assert committed_at - fault.failed_at < MAX_ADOPTION_DELAY_S, context

@@ -35,7 +35,7 @@ def test_history_is_stored_until_a_delete(monkeypatch, held_ratio, metro):
 
     async def check_history():
         share_bytes = database.quota_bytes / len(cluster.routers)
-        ledger = program.router._journal.space.outcomes
+        ledger = program.router.journal.space.outcomes
         ledger.add_bytes("tenant", held_ratio * share_bytes)
         ledger.added_bytes = 0  # The tenant holds them, but they are no burst since the status.
         request_id = (await submit_request(cluster, router_id, output_tokens=4)).request_id

@@ -3,22 +3,24 @@
 import contextlib
 
 from hearthline.billing.usage import BillingCondition, OutcomeSummary, UsageRecord
-from hearthline.journal.batching import UsageBatcher
+from hearthline.journal.archive_position import open_usage_export
+from hearthline.journal.archiver import Archiver
 from hearthline.journal.clock import ClockReading
-from hearthline.journal.config import JournalConfig
+from hearthline.journal.config import JournalConfig, Retention
 from hearthline.journal.records import Mode, Outcome, Prompt, Record, RequestInfo, Work
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.sessions import Member
 from hearthline.journal.state import JournalState
 from hearthline.journal.stores import open_store
-from hearthline.journal.usage_export import UsageReader
 from hearthline.protocol.request_ids import format_request_id
+from hearthline.runtime import Runtime
 from hearthline.store import keys
 from hearthline.store.interface import KeyRange, Transaction, select_prefix
 from hearthline.store.values import encode_value
 from hearthline.testbed.simulator.objects import MemoryObjectStore
 
 RETENTION_S = 3600.0
+RETENTION = Retention(RETENTION_S, 10 * RETENTION_S)
 RECORD = Record("a", 1, "home-1")
 NOW = 1_800_000_000.0
 
@@ -32,7 +34,7 @@ class DelayingStore:
     """Lets a random number of other transactions go first."""
 
     def __init__(self, store, rng):
-        self._store, self._rng = store, rng
+        self._store, self._rng, self.objects = store, rng, get_objects(store)
 
     async def transact(self, transaction):
         for _ in range(self._rng.randrange(4)):
@@ -40,25 +42,33 @@ class DelayingStore:
         return await self._store.transact(transaction)
 
 
+def get_objects(store):
+    """Return the object store that belongs to the journal `store`."""
+    return vars(store).setdefault("objects", MemoryObjectStore())
+
+
 def create_journal(store):
-    return RequestJournal(store, MemoryObjectStore(), JournalState())
+    return RequestJournal(store, get_objects(store), JournalState(), RETENTION, lambda: NOW)
 
 
-async def batch_usage(store):
-    await UsageBatcher(store, RETENTION_S).batch_usage()
+async def archive_outcomes(store):
+    runtime = Runtime(get_wall_time=lambda: NOW)
+    await Archiver("denver", runtime, store, get_objects(store), RETENTION).archive_outcomes()
 
 
 async def set_journal_time(store, time_s, *journals):
-    await store.transact(Transaction(puts=[(keys.CLOCK, encode_value(ClockReading(time_s)))]))
+    puts = [(keys.CLOCK, encode_value(ClockReading(time_s)))]
+    await store.transact(Transaction(puts=puts, is_quota_exempt=True))
     for journal in journals:
         journal.state.time_s = time_s
 
 
 async def read_usage(store, cursor=None):
-    reader, records = await UsageReader.open(store, cursor), []
+    export, _ = await open_usage_export(store, get_objects(store))
+    reader, records = await export.open_reader(cursor), []
     while reader.has_more:
         records += await reader.read_records()
-    return records, await reader.read_cursor()
+    return records, reader.cursor
 
 
 @contextlib.asynccontextmanager
@@ -104,8 +114,3 @@ async def finish_request(journal, work, finished_at=200.0):
 
 async def read_all_entries(store):
     return (await store.transact(Transaction(reads=[KeyRange(b"\0", b"\xff", 2000)]))).entries
-
-
-async def restore_entries(store, entries):
-    await store.transact(Transaction(deletes=[e.key for e in await read_all_entries(store)]))
-    await store.transact(Transaction(puts=[(entry.key, entry.value) for entry in entries]))

@@ -1,21 +1,45 @@
 """Erasure markers: one object for each deleted request, which no restore of a journal undoes.
 
-A marker is never deleted, because a backup of any age can return.
+A marker hides the request at once, and is never deleted, because a backup of any age can return.
+A second object lists the request until the janitor has erased its archived bytes.
 """
 
-from hearthline.objects.interface import ObjectStore
+from hearthline.archive.concurrency import map_concurrently
+from hearthline.objects.interface import ObjectInfo, ObjectStore
 from hearthline.protocol.request_ids import parse_metro
 
+_MARKERS = "erased"
+_PENDING_ERASURES = "erasing"
 _CONTENT = b"erased\n"
 
 
 async def create_marker(objects: ObjectStore, request_id: str) -> None:
-    await objects.create_object(_get_marker_path(request_id), _CONTENT)
+    await objects.create_object(_get_path(_MARKERS, request_id), _CONTENT)
+
+
+async def request_erasure(objects: ObjectStore, request_id: str) -> None:
+    """The marker comes last, so that no request is reported as deleted while its bytes stay."""
+    await objects.create_object(_get_path(_PENDING_ERASURES, request_id), _CONTENT)
+    await create_marker(objects, request_id)
 
 
 async def has_marker(objects: ObjectStore, request_id: str) -> bool:
-    return await objects.get_object(_get_marker_path(request_id)) is not None
+    return await objects.get_object(_get_path(_MARKERS, request_id)) is not None
 
 
-def _get_marker_path(request_id: str) -> str:
-    return f"erased/{parse_metro(request_id)}/{request_id}"
+async def list_pending_erasures(
+    objects: ObjectStore, metro: str, after_id: str
+) -> dict[str, ObjectInfo]:
+    """Return one page, by request ID."""
+    directory = f"{_PENDING_ERASURES}/{metro}"
+    infos = await objects.list_objects(directory, after_id and f"{directory}/{after_id}")
+    return {each.path.rpartition("/")[2]: each for each in infos}
+
+
+async def finish_erasures(objects: ObjectStore, request_ids: list[str]) -> None:
+    paths = (_get_path(_PENDING_ERASURES, each) for each in request_ids)
+    await map_concurrently(objects.delete_object, paths)
+
+
+def _get_path(directory: str, request_id: str) -> str:
+    return f"{directory}/{parse_metro(request_id)}/{request_id}"

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 COMPLETED_STATUS = "completed"
 NEVER_FETCHED_STATUS = "never_fetched"
+LOST_STATUS = "request_lost"
 UNKNOWN_ATTEMPT = 0
 
 _COUNT_FIELDS = ("prompt_tokens", "completion_tokens", "cached_tokens", "gpu_ms")

@@ -16,10 +16,9 @@ from hearthline.cli._usage_totals import GROUP_FIELDS, TOTAL_NAMES, compute_tota
 from hearthline.router.admin.schema import MAX_USAGE_PAGE_RECORDS, Acknowledgement, UsagePage
 
 _PAGES_PER_ACKNOWLEDGEMENT = 5
-_RESTORE_WARNING = (
-    "its journal was restored or replaced. Records that were neither exported nor in the backup "
-    "are lost. The export skips the records of this file, and of the earlier files whose "
-    "checkpoints in its directory show acknowledged records"
+_RESET_WARNING = (
+    "this file's cursor is from another usage log, as after a change of the object store. "
+    "The export continues with the oldest unacknowledged record, which it may already have"
 )
 
 
@@ -30,10 +29,12 @@ def command() -> None:
 
 @command.command("export")
 @click.argument("output_path", metavar="FILE", type=Path)
-@click.option("--keep", is_flag=True, help="Do not acknowledge, so the journal keeps the records.")
+@click.option(
+    "--keep", is_flag=True, help="Do not acknowledge, so another export also gets the records."
+)
 @_admin.metro_options
 def export_usage(metros: list[MetroClient], output_path: Path, keep: bool) -> None:
-    """Append each new usage record to FILE exactly once, then delete it from the journal.
+    """Append each new usage record to FILE exactly once, then acknowledge it.
 
     After an interruption or a failure, run it again with the same FILE.
     """
@@ -58,9 +59,9 @@ def _export_metro(metro: MetroClient, usage_file: UsageFile, *, should_acknowled
         if page.corrupt_batch_count:
             usage_file.add_warning(
                 f"{metro.name}: skipped {page.corrupt_batch_count} corrupt batches before cursor "
-                f"{page.next_cursor}; the journal keeps them under the prefix corrupt/"
+                f"{page.next_cursor}; the router's log names their objects"
             )
-        record_count += usage_file.append_page(page, is_acknowledging=should_acknowledge)
+        record_count += usage_file.append_page(page)
         is_due = not page.has_more or page_number % _PAGES_PER_ACKNOWLEDGEMENT == 0
         if should_acknowledge and is_due:
             acknowledgement = Acknowledgement(page.next_cursor)
@@ -72,20 +73,13 @@ def _export_metro(metro: MetroClient, usage_file: UsageFile, *, should_acknowled
 
 
 def _fetch_page(metro: MetroClient, usage_file: UsageFile) -> UsagePage:
-    """A file that knows the journal's ID notices each restore itself, and so only once."""
     path, cursor = f"/usage?limit={MAX_USAGE_PAGE_RECORDS}", usage_file.get_cursor(metro.name)
     journal_id = usage_file.get_journal_id(metro.name)
-    query = "" if cursor is None else f"&cursor={cursor}&journal_id={journal_id or ''}"
+    query = "" if cursor is None else f"&cursor={cursor}&journal_id={journal_id}"
     try:
-        page = metro.call_any_router(path + query, UsagePage)
+        return metro.call_any_router(path + query, UsagePage)
     except ConflictError:
-        page = None
-    if page and (journal_id is not None or not page.was_restored):
-        return page
-    usage_file.add_warning(f"{metro.name}: {_RESTORE_WARNING}")
-    if page and not page.journal_id:  # A router of release 0.7.0 would say so after a reset too.
-        usage_file.skip_exported_records(metro.name)
-        return page
+        usage_file.add_warning(f"{metro.name}: {_RESET_WARNING}")
     usage_file.reset_cursor(metro.name)
     return metro.call_any_router(path, UsagePage)
 

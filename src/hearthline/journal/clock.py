@@ -4,9 +4,8 @@ A router advances it by compare-and-swap, by the monotonic time since it first s
 value, and by at most `MAX_STEP_S`. So it never runs fast, and it stops during a journal outage.
 """
 
-import math
+from typing import NamedTuple
 
-from hearthline.journal.batches import ExpiryBatch, get_batch_key, read_next_position
 from hearthline.journal.state import JournalState
 from hearthline.runtime import Runtime
 from hearthline.store import keys
@@ -23,6 +22,28 @@ class ClockReading(Stored, frozen=True):
     time_s: float
 
 
+class _ArchivedTime(Stored, frozen=True):
+    """A field of `ArchivePosition`."""
+
+    archived_journal_s: float = 0.0
+
+
+class ExpiryTime(NamedTuple):
+    """Journal time, with the time for which a full store has refused to advance it."""
+
+    time_s: float
+    unwritten_s: float = 0.0
+    revision: int = ABSENT
+    """Of the stored time. Only older values have aged by `unwritten_s`."""
+
+    @property
+    def latest_s(self) -> float:
+        return self.time_s + self.unwritten_s
+
+    def is_due(self, due_s: float, revision: int) -> bool:
+        return due_s <= (self.latest_s if revision <= self.revision else self.time_s)
+
+
 def decode_reading(entry: Entry | None) -> ClockReading | None:
     """Return None if the value is corrupt."""
     return decode_entry(entry, ClockReading) if entry else ClockReading(0.0)
@@ -32,12 +53,11 @@ class JournalClock:
     def __init__(self, store: Store, state: JournalState, runtime: Runtime) -> None:
         self.reading = ClockReading(0.0)
         self.unwritten_s = 0.0
-        """Time since `reading` and the last batch in which the store was too full for a put."""
+        """Time since `reading` in which the store was too full for a put."""
         self._store = store
         self._state = state
         self._get_time = runtime.get_time
         self._entry: Entry | None = None
-        self._batch_revision = ABSENT
         self._seen_at = runtime.get_time()
 
     async def advance_time(self, *, is_standby: bool = False) -> None:
@@ -60,21 +80,14 @@ class JournalClock:
         if result.is_applied:
             self._set_reading(Entry(keys.CLOCK, value, result.revision), reading)
 
-    async def read_expiry_time(self) -> tuple[float, float]:
-        """Return the stored reading plus `unwritten_s`, so that expiry can free a full store.
-
-        The second value is the highest revision of a batch that has aged by `unwritten_s`.
-        """
+    async def read_expiry_time(self) -> ExpiryTime:
+        """Return the time by which expiry can also free a full store."""
         await self._read_clock()
-        return (
-            self.reading.time_s + self.unwritten_s,
-            self._batch_revision if self.unwritten_s else math.inf,
-        )
+        revision = self._entry.revision if self._entry else ABSENT
+        return ExpiryTime(self.reading.time_s, self.unwritten_s, revision)
 
     async def _read_clock(self) -> None:
-        result = await self._store.transact(Transaction(reads=[keys.CLOCK, keys.NEXT_BATCH]))
-        if (revision := result.get_revision(keys.NEXT_BATCH)) != self._batch_revision:
-            self._batch_revision, self.unwritten_s = revision, 0.0
+        result = await self._store.transact(Transaction(reads=[keys.CLOCK]))
         if (entry := result.find_entry(keys.CLOCK)) != self._entry:
             self._set_reading(entry, decode_reading(entry) or await self._recover_reading())
 
@@ -83,9 +96,7 @@ class JournalClock:
         self.unwritten_s, self._seen_at = 0.0, self._get_time()
 
     async def _recover_reading(self) -> ClockReading:
-        """Replace a corrupt reading by the latest time known here or to the newest batch."""
-        key = get_batch_key(keys.EXPIRY_BATCH, (await read_next_position(self._store)).number - 1)
-        entry = (await self._store.transact(Transaction(reads=[key]))).find_entry(key)
-        batch = decode_entry(entry, ExpiryBatch) if entry else None
-        time_s = max(self._state.time_s, batch.created_journal_s if batch else 0.0)
-        return ClockReading(time_s)
+        """Replace a corrupt reading by the latest time known here or to the archiver."""
+        result = await self._store.transact(Transaction(reads=[keys.ARCHIVE_POSITION]))
+        position = decode_entry(result.entries[0], _ArchivedTime) if result.entries else None
+        return ClockReading(max(self._state.time_s, position.archived_journal_s if position else 0))

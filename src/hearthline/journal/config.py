@@ -1,17 +1,31 @@
 """A router's `[journal]` table."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 
 from hearthline.config import Config, PositiveFloat, PositiveInt
 from hearthline.store.etcd.security import check_url_security
 
-DEFAULT_RETENTION_S = 3600.0
+DEFAULT_RETENTION_S = 86_400.0
+DEFAULT_STORED_RETENTION_S = 30 * 86_400.0
 DEFAULT_QUOTA_BYTES = 12 << 30
 
+_MAX_RETENTION_S = 1000 * 365 * 86_400.0
+"""Stands for `inf`, because the names of objects and keys contain their expiry."""
+
 Url = Annotated[str, msgspec.Meta(pattern=r"^https?://[^\s/]+:\d{1,5}$")]
+
+
+class Retention(NamedTuple):
+    outcome_s: float = DEFAULT_RETENTION_S
+    stored_s: float = DEFAULT_STORED_RETENTION_S
+    """Of stored responses and background requests."""
+
+    @property
+    def max_s(self) -> float:
+        return max(self)
 
 
 class JournalConfig(Config, frozen=True):
@@ -25,12 +39,21 @@ class JournalConfig(Config, frozen=True):
     """Where the router stores what must outlast a restore. `state_directory` has the default."""
     retention_s: PositiveFloat = DEFAULT_RETENTION_S
     quota_bytes: PositiveInt = DEFAULT_QUOTA_BYTES
+    stored_retention_s: PositiveFloat | None = None
+    """By default 30 days. A `retention_s` below its default, or above this, replaces that."""
 
     def __post_init__(self) -> None:
         if bool(self.sqlite_path) == bool(self.etcd_endpoints):
             raise ValueError("set exactly one of `sqlite_path` and `etcd_endpoints`")
         for url in self.etcd_endpoints:
             check_url_security(url, self.credentials_directory)
+
+    @property
+    def retention(self) -> Retention:
+        is_lowered = self.retention_s < DEFAULT_RETENTION_S
+        default_s = max(self.retention_s, 0.0 if is_lowered else DEFAULT_STORED_RETENTION_S)
+        durations_s = self.retention_s, self.stored_retention_s or default_s
+        return Retention(*(min(each, _MAX_RETENTION_S) for each in durations_s))
 
     @property
     def state_directory(self) -> Path | None:

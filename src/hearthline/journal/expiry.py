@@ -1,59 +1,43 @@
-"""Deletion of outcomes after their retention. It puts nothing, so a full store allows it."""
+"""Deletion of archived outcomes and unstored texts. It puts nothing, so a full disk allows it."""
 
 import asyncio
 import math
 from collections.abc import Sequence
-from typing import NamedTuple
 
-from hearthline.journal.batches import (
-    ExpiryBatch,
-    find_first_batch,
-    get_batch_key,
-    parse_batch_number,
-)
+from hearthline.journal.archive_position import read_journal_view
+from hearthline.journal.clock import ExpiryTime
 from hearthline.journal.generation import predates_restore
-from hearthline.journal.queue import Put, format_time_key
+from hearthline.journal.queue import Put, format_time_key, parse_time_s
 from hearthline.store import keys
 from hearthline.store.corruption import decode_entry
-from hearthline.store.interface import KeyRange, Store, Transaction, select_prefix
+from hearthline.store.interface import Entry, KeyRange, Store, Transaction, select_prefix
 from hearthline.store.scans import PAGE_SIZE, read_pages
-from hearthline.store.values import encode_value
+from hearthline.store.values import Stored, encode_value
 
-_TEXT_PAGE_SIZE = 16
-"""A text can have megabytes."""
-
-
-class ExpiryBound(NamedTuple):
-    journal_time_s: float
-    """Values that committed before this have expired."""
-    max_batch_revision: float = math.inf
-    margin_s: float = 0.0
-    """Of the present retention. New turns rely on it, also if a batch stored a shorter one."""
+_LARGE_PAGE_SIZE = 16
+"""For values of up to megabytes."""
 
 
-async def expire_batches(store: Store, bound: ExpiryBound) -> None:
-    """Delete the outcomes and claims of the oldest batches, up to the first that is not due."""
-    entry, _ = await find_first_batch(store, keys.EXPIRY_BATCH)
-    while entry and entry.revision <= bound.max_batch_revision:
-        batch = decode_entry(entry, ExpiryBatch) or ExpiryBatch([], -math.inf)
-        margin_s = batch.margin_s and max(batch.margin_s, bound.margin_s)
-        if batch.created_journal_s > bound.journal_time_s - margin_s:
+class ExpiringKeys(Stored, frozen=True):
+    keys: list[bytes]
+    due_journal_s: float
+
+
+def get_archived_key(entry_number: int) -> bytes:
+    return b"%b%016d" % (keys.ARCHIVED, entry_number)
+
+
+async def remove_archived_outcomes(store: Store, time: ExpiryTime) -> None:
+    """Delete the outcomes of the oldest indexed log entries, up to the first that is not due."""
+    view = await read_journal_view(store)
+    if not (view.position and view.is_current):
+        return
+    indexed = KeyRange(keys.ARCHIVED, get_archived_key(view.position.indexed_number), 1)
+    while entries := (await store.transact(Transaction(reads=[indexed], is_bulk=True))).entries:
+        expiring = decode_entry(entries[0], ExpiringKeys) or ExpiringKeys([], 0.0)
+        if not time.is_due(expiring.due_journal_s, entries[0].revision):
             return
-        # A bucket that still has the batch's revision holds no claim of a later batch.
-        bucket_deletes = [
-            Transaction([(key, entry.revision)], deletes=[key], is_bulk=True)
-            for key in batch.bucket_keys
-        ]
-        await asyncio.gather(*map(store.transact, bucket_deletes))
-        result = await store.transact(
-            Transaction(
-                conditions=[(entry.key, entry.revision)],
-                deletes=[entry.key, *batch.expiring_keys],
-                reads=[get_batch_key(keys.EXPIRY_BATCH, parse_batch_number(entry) + 1)],
-                is_bulk=True,
-            )
-        )
-        entry = next(iter(result.entries), None)
+        await _delete_keys(store, entries[0], expiring.keys)
 
 
 def encode_expiry(expiring_keys: Sequence[bytes], due_journal_s: float, name: str) -> Put:
@@ -62,15 +46,17 @@ def encode_expiry(expiring_keys: Sequence[bytes], due_journal_s: float, name: st
     return key, encode_value(expiring_keys)
 
 
-async def expire_texts(store: Store, journal_time_s: float) -> None:
+async def expire_texts(store: Store, time: ExpiryTime) -> None:
     """Delete the texts of `store: false` requests that are due, which uncovers their tombstones."""
-    end = format_time_key(keys.TEXT_EXPIRY, math.floor(journal_time_s) + 1)
+    end = format_time_key(keys.TEXT_EXPIRY, math.floor(time.latest_s) + 1)
     async for page in read_pages(store, KeyRange(keys.TEXT_EXPIRY, end, PAGE_SIZE)):
-        deletes = [
-            Transaction(deletes=[e.key, *(decode_entry(e, list[bytes]) or ())], is_bulk=True)
-            for e in page
-        ]
-        await asyncio.gather(*map(store.transact, deletes))
+        await asyncio.gather(
+            *(
+                _delete_keys(store, entry, decode_entry(entry, list[bytes]) or ())
+                for entry in page
+                if time.is_due(parse_time_s(entry), entry.revision)
+            )
+        )
 
 
 async def drop_restored_texts(store: Store) -> None:
@@ -79,9 +65,19 @@ async def drop_restored_texts(store: Store) -> None:
     Their IDs sort before the later ones, so this ends at the first page without any.
     """
     while True:
-        reads: list[bytes | KeyRange] = [select_prefix(keys.TEXT, _TEXT_PAGE_SIZE), keys.GENERATION]
+        reads: list[bytes | KeyRange] = [
+            select_prefix(keys.TEXT, _LARGE_PAGE_SIZE),
+            keys.GENERATION,
+        ]
         result = await store.transact(Transaction(reads=reads, is_bulk=True))
         texts = [each for each in result.entries if each.key != keys.GENERATION]
         if not (deletes := [each.key for each in texts if predates_restore(each, result)]):
             return
         await store.transact(Transaction(deletes=deletes, is_bulk=True))
+
+
+async def _delete_keys(store: Store, holder: Entry, listed_keys: Sequence[bytes]) -> None:
+    """Delete `listed_keys`, and then the `holder` of that list."""
+    deletes = [*listed_keys, holder.key]
+    for index in range(0, len(deletes), PAGE_SIZE):
+        await store.transact(Transaction(deletes=deletes[index : index + PAGE_SIZE], is_bulk=True))

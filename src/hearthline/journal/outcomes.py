@@ -1,35 +1,41 @@
 """Stored outcomes. An outcome is written once, and only its erasure replaces it."""
 
-from collections.abc import Mapping, Sequence
+import math
+from collections.abc import Callable, Mapping, Sequence
 
 from msgspec.structs import replace
 
-from hearthline.archive.markers import create_marker, has_marker
+from hearthline.archive.archive import INDEX_MARGIN_S, Absence
+from hearthline.archive.markers import request_erasure
 from hearthline.billing.bills import Bill
-from hearthline.billing.usage import Delivery, OutcomeSummary
+from hearthline.billing.usage import LOST_STATUS, Delivery, OutcomeSummary
+from hearthline.journal.archive_position import ArchivePosition, open_archive
 from hearthline.journal.clock import MAX_STEP_S
-from hearthline.journal.config import DEFAULT_RETENTION_S
+from hearthline.journal.config import Retention
 from hearthline.journal.expiry import encode_expiry
 from hearthline.journal.generation import predates_restore
 from hearthline.journal.queue import (
+    TEXT_RETENTION_S,
     NewOutcome,
     Put,
     StoredBill,
     encode_deliveries,
     encode_outcome_entry,
 )
-from hearthline.journal.records import Mode, Outcome, RequestInfo
+from hearthline.journal.records import HISTORY_MARGIN_FRACTION, Mode, Outcome, RequestInfo
 from hearthline.journal.sessions import SESSION_TIMEOUT_S
 from hearthline.journal.space import JournalSpace
 from hearthline.journal.state import JournalState
 from hearthline.objects.interface import ObjectStore
 from hearthline.protocol.errors import Failure
+from hearthline.protocol.request_ids import parse_creation_time
 from hearthline.store import keys
 from hearthline.store.corruption import decode_entry
 from hearthline.store.interface import (
     ABSENT,
     BATCH_DELAY_S,
     PRESENT,
+    Entry,
     Result,
     Store,
     StoreUnavailableError,
@@ -37,14 +43,15 @@ from hearthline.store.interface import (
 )
 from hearthline.store.values import encode_value
 
-TEXT_RETENTION_S = 60.0
-"""From the delivery of a `store: false` outcome."""
+UNDELIVERED_RETENTION_S = 3600.0
+"""Of a `store: false` text that nobody receives, and of the open bill of a failure."""
 LOST = Failure(
-    410, "request_lost", "The request was lost in a recovery of the journal. Send a new request."
+    410, LOST_STATUS, "The request was lost in a recovery of the journal. Send a new request."
 )
 
 _MAX_TIME_LAG_S = MAX_STEP_S + SESSION_TIMEOUT_S
 """How far `JournalState.time_s` can be behind during a session."""
+_MAX_CLOCK_SKEW_S = 60.0
 
 
 def build_unknown_info(request_id: str, tenant: str) -> RequestInfo:
@@ -75,6 +82,21 @@ def build_tombstone(outcome: Outcome) -> Outcome:
     )
 
 
+def encode_outcome(outcome: Outcome, bill: Bill, retention_s: float, time_s: float) -> list[Put]:
+    """Return the puts of a new outcome at the journal time `time_s`, its `OUTCOME` key's first."""
+    name, value = outcome.info.request_id.encode(), encode_value(outcome)
+    text_puts = []
+    if not (outcome.info.is_stored or outcome.is_deleted):
+        text_puts, value = [(keys.TEXT + name, value)], encode_value(build_tombstone(outcome))
+    stored_bill = StoredBill(bill, NewOutcome(len(value), retention_s, bool(text_puts)))
+    return [
+        (keys.OUTCOME + name, value),
+        *text_puts,
+        (keys.BILL + name, encode_value(stored_bill)),
+        encode_outcome_entry(outcome.info.request_id, time_s),
+    ]
+
+
 class OutcomeStore:
     """Its methods can also raise `ObjectStoreUnavailableError`, but not for a recent outcome."""
 
@@ -83,44 +105,50 @@ class OutcomeStore:
         store: Store,
         objects: ObjectStore,
         state: JournalState,
-        retention_s: float = DEFAULT_RETENTION_S,
+        retention: Retention,
+        get_wall_time: Callable[[], float],
     ) -> None:
         self.state = state
-        self.space = JournalSpace(state, retention_s)
+        self.space = JournalSpace(state)
+        self.retention = retention
+        self.get_tenant_retention_s: Callable[[str], float | None] = lambda tenant: None
+        """An upper bound on the retention of a tenant's new outcomes."""
+        self.unwritten_s = 0.0
+        """For how long a full disk has stopped journal time. Outcomes expire meanwhile."""
         self._store = store
         self._objects = objects
-        self._retention_s = retention_s
+        self._get_wall_time = get_wall_time
 
     async def read_outcome(self, request_id: str, tenant: str) -> Outcome | None:
-        """`tenant` must own `request_id`, because it stands in for that of a corrupt value."""
+        """Return the outcome of a request without a record, or None if it has expired.
+
+        `tenant` must own `request_id`, because it stands in for that of a corrupt value.
+        """
         result = await self._select_outcome(request_id, tenant)
-        if not result.entries or (entry := result.entries[0]).key == keys.GENERATION:
-            return None
+        unknown_info = build_unknown_info(request_id, tenant)
         if self.state.cluster_id not in (0, result.cluster_id):
             raise StoreUnavailableError("the journal was restored after the last heartbeat")
-        outcome = decode_entry(entry, Outcome)
-        if not (outcome and outcome.info.tenant):
-            return build_corrupt_outcome(build_unknown_info(request_id, tenant))
-        is_lost = outcome.failure and outcome.failure.code == LOST.code
-        if outcome.is_deleted or not (is_lost or predates_restore(entry, result)):
+        if not result.entries or (entry := result.entries[0]).key == keys.GENERATION:
+            return await self._read_archived_outcome(unknown_info, None)
+        outcome = _decode_outcome(entry, unknown_info)
+        if outcome.failure and outcome.failure.code == LOST_STATUS:
+            return await self._read_archived_outcome(unknown_info, outcome)
+        if outcome.is_deleted or not predates_restore(entry, result):
             return outcome
         # The lost commits may have included its delete, or the delivery that erases its text.
-        is_unstored = not (outcome.info.is_stored or is_lost)
-        is_erased = is_unstored or await has_marker(self._objects, request_id)
-        return build_tombstone(outcome) if is_erased else outcome
+        if not outcome.info.is_stored:
+            return build_tombstone(outcome)
+        return await self._read_archived_outcome(unknown_info, outcome)
 
-    async def erase_request(self, request_id: str, outcome: Outcome | None) -> None:
-        """Erase a finished request's text. `outcome` is None if only a backup may have it."""
-        await create_marker(self._objects, request_id)
-        if not outcome:
-            return
+    async def erase_request(self, request_id: str, outcome: Outcome) -> None:
+        """Hide a finished request's text at once, and have every copy of it erased."""
+        await request_erasure(self._objects, request_id)
         name, tenant = request_id.encode(), outcome.info.tenant
         write = Transaction(deletes=[keys.TEXT + name], tenant=tenant)
         if outcome.info.is_stored:
             put = keys.OUTCOME + name, encode_value(build_tombstone(outcome))
             write = replace(write, conditions=[(put[0], PRESENT)], puts=[put], is_quota_exempt=True)
-        await self._store.transact(write)
-        if not outcome.is_deleted:
+        if (await self._store.transact(write)).is_applied and not outcome.is_deleted:
             self.space.free_outcome(outcome.info, len(encode_value(outcome)))
 
     async def append_deliveries(
@@ -138,23 +166,48 @@ class OutcomeStore:
             puts.append(encode_expiry(text_keys, time_s + _MAX_TIME_LAG_S + TEXT_RETENTION_S, name))
         write = Transaction(puts=puts, max_delay_s=BATCH_DELAY_S, is_quota_exempt=True)
         await self._store.transact(write)
-        for request_id in unstored_ids:
-            self.space.record_text_delivery(request_id)
+        for request_id, delivery in deliveries.items():
+            if delivery.is_complete:
+                self.space.record_delivery(request_id)
 
-    def _encode_outcome(
-        self, outcome: Outcome, summary: OutcomeSummary, idempotency_hash: bytes
-    ) -> list[Put]:
+    def _encode_outcome(self, outcome: Outcome, summary: OutcomeSummary) -> list[Put]:
         info, time_s = outcome.info, self.state.time_s
-        name, value = info.request_id.encode(), encode_value(outcome)
-        puts = [(keys.OUTCOME + name, value)]
-        has_text_key = not info.is_stored
-        if has_text_key:
-            tombstone = encode_value(build_tombstone(outcome))
-            puts = [(keys.OUTCOME + name, tombstone), (keys.TEXT + name, value)]
-        bill = Bill(summary, time_s + _MAX_TIME_LAG_S + self._retention_s)
-        new_outcome = NewOutcome(has_text_key, bool(outcome.history), idempotency_hash)
-        puts.append((keys.BILL + name, encode_value(StoredBill(bill, new_outcome))))
-        return [*puts, encode_outcome_entry(info.request_id, time_s)]
+        is_kept = info.is_stored and (outcome.history or info.mode is Mode.BACKGROUND)
+        retention_s = self.retention.stored_s if is_kept else self.retention.outcome_s
+        if outcome.history:
+            retention_s *= 1 + HISTORY_MARGIN_FRACTION
+        retention_s = min(retention_s, self.get_tenant_retention_s(info.tenant) or math.inf)
+        # A later fetch raises the bill only of a completion whose text is still there.
+        open_s = min(retention_s, self.retention.outcome_s)
+        if outcome.failure or not info.is_stored:
+            open_s = min(open_s, UNDELIVERED_RETENTION_S)
+        bill = Bill(summary, time_s + _MAX_TIME_LAG_S + open_s)
+        return encode_outcome(outcome, bill, retention_s + MAX_STEP_S, time_s)
+
+    async def _read_archived_outcome(
+        self, unknown_info: RequestInfo, restored: Outcome | None
+    ) -> Outcome | None:
+        """`restored` is what a recovered journal holds, which the archive overrides."""
+        archive, view = await open_archive(self._store, self._objects)
+        request_id, position = unknown_info.request_id, view.require_position()
+        time_s = view.convert_to_archive_time(view.time_s + self.unwritten_s)
+        found = await archive.read_outcome(request_id, time_s)
+        if isinstance(found, bytes):
+            return _decode_outcome(Entry(request_id.encode(), found, ABSENT), unknown_info)
+        if found is Absence.ERASED:
+            return build_tombstone(restored or Outcome(unknown_info, 1, None, 0.0))
+        if found is Absence.LOST:
+            return restored or build_lost_outcome(unknown_info, 0.0)
+        if found is Absence.EXPIRED or self._predates_index(request_id):
+            return None
+        if not restored and _predates_recovery(request_id, position):
+            return build_lost_outcome(unknown_info, 0.0)
+        return restored
+
+    def _predates_index(self, request_id: str) -> bool:
+        """Return whether the request is so old that the index may no longer have it."""
+        age_s = self._get_wall_time() - (parse_creation_time(request_id) or math.inf)
+        return age_s > self.retention.max_s + INDEX_MARGIN_S
 
     async def _select_outcome(self, request_id: str, tenant: str) -> Result:
         """The first entry is the `TEXT` key if that exists, or else the `OUTCOME` key."""
@@ -167,3 +220,13 @@ class OutcomeStore:
             tenant=tenant,
         )
         return await self._store.transact(read)
+
+
+def _decode_outcome(entry: Entry, unknown_info: RequestInfo) -> Outcome:
+    outcome = decode_entry(entry, Outcome)
+    return outcome if outcome and outcome.info.tenant else build_corrupt_outcome(unknown_info)
+
+
+def _predates_recovery(request_id: str, position: ArchivePosition) -> bool:
+    created_at = parse_creation_time(request_id) or math.inf
+    return bool(position.recovered_at) and created_at < position.recovered_at + _MAX_CLOCK_SKEW_S

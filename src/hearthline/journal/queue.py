@@ -4,30 +4,37 @@ Its three kinds of entries are all appended without a read: an outcome's, a rout
 deliveries, and a timer of open bills. Reading an entry twice changes no bill.
 """
 
-import asyncio
 import math
-from collections.abc import Iterable, Mapping, Sequence
-from typing import NamedTuple, TypeAlias
+from collections.abc import Awaitable, Iterable, Mapping, Sequence
+from typing import NamedTuple, Protocol, TypeAlias
 
 from hearthline.billing.bills import Bill, advance_bill
-from hearthline.billing.usage import Delivery, UsageRecord
+from hearthline.billing.usage import Delivery, OutcomeSummary, UsageRecord
 from hearthline.store import keys
 from hearthline.store.corruption import decode_entry
-from hearthline.store.interface import Entry, KeyRange, Store, Transaction
+from hearthline.store.interface import ABSENT, Entry, KeyRange, Result, Transaction
 from hearthline.store.scans import PAGE_SIZE, SLICE_DURATION_S
 from hearthline.store.values import Stored, encode_value
 
 Put: TypeAlias = tuple[bytes, bytes]
 
+TEXT_RETENTION_S = 60.0
+"""From the delivery of a `store: false` outcome."""
+
 _NO_DELIVERY = Delivery()
+
+
+class Transactor(Protocol):
+    def transact(self, transaction: Transaction) -> Awaitable[Result]: ...
 
 
 class NewOutcome(Stored, frozen=True):
     """What the queue's reader must know about an outcome without decoding it."""
 
+    size_bytes: int
+    """Of the value of its `OUTCOME` key."""
+    retention_s: float
     has_text_key: bool = False
-    has_history: bool = False
-    idempotency_hash: bytes = b""
 
 
 class StoredBill(Stored, frozen=True):
@@ -50,7 +57,6 @@ class BillUpdate(Stored, frozen=True):
     """The effect of one `QueuePage` on the journal."""
 
     queue_keys: list[bytes] = []
-    usage: list[UsageRecord] = []
     bills: dict[str, Bill | None] = {}
     """The changed ones by request ID, with None for one that is closed."""
     early_deliveries: dict[str, Delivery | None] = {}
@@ -59,11 +65,26 @@ class BillUpdate(Stored, frozen=True):
     """Request IDs by journal time."""
 
 
+class QueuedRequest(NamedTuple):
+    """What the journal holds about a request of a `QueuePage`."""
+
+    stored: StoredBill | None
+    revision: int
+    """Of `stored`."""
+    early_delivery: Delivery | None
+    is_unfinished: bool
+
+    @property
+    def is_new(self) -> bool:
+        return bool(self.stored and self.stored.new_outcome)
+
+
 class BillPlan(NamedTuple):
     update: BillUpdate
+    usage: list[UsageRecord]
     new_outcomes: dict[str, NewOutcome]
-    undelivered_ids: list[str]
-    """Of the new outcomes whose `TEXT` key no delivery has given an expiry yet."""
+    text_expiries: dict[int, list[str]]
+    """By journal time: the new outcomes whose `TEXT` key no delivery has given an expiry."""
 
 
 def format_time_key(prefix: bytes, time_s: float, name: str = "") -> bytes:
@@ -80,7 +101,7 @@ def encode_deliveries(deliveries: Mapping[str, Delivery], time_s: float, name: s
     return format_time_key(keys.QUEUE, time_s, name), encode_value(deliveries)
 
 
-async def find_queue_start(store: Store, time_s: float, start_s: int = 0) -> int | None:
+async def find_queue_start(store: Transactor, time_s: float, start_s: int = 0) -> int | None:
     """Return the time of the oldest entry from `start_s` that is due at `time_s`.
 
     etcd visits every key of the range, so a backlog is read with `read_queue_page` instead.
@@ -88,10 +109,12 @@ async def find_queue_start(store: Store, time_s: float, start_s: int = 0) -> int
     if start_s > time_s:
         return None
     entries = await _read_entries(store, start_s, math.floor(time_s) + 1, limit=1)
-    return _parse_time_s(entries[0]) if entries else None
+    return parse_time_s(entries[0]) if entries else None
 
 
-async def read_queue_page(store: Store, start_s: int, time_s: float, max_count: int) -> QueuePage:
+async def read_queue_page(
+    store: Transactor, start_s: int, time_s: float, max_count: int
+) -> QueuePage:
     """Read due entries from `start_s`, with up to `max_count` requests, but at least one entry."""
     end_s = math.floor(min(start_s + SLICE_DURATION_S, time_s + 1))
     entries = await _read_entries(store, start_s, end_s, max_count)
@@ -105,15 +128,19 @@ async def read_queue_page(store: Store, start_s: int, time_s: float, max_count: 
         queue_keys.append(entry.key)
         for request_id, delivery in batch.items():
             deliveries[request_id] = deliveries.get(request_id, _NO_DELIVERY).merge(delivery)
-    last_s = _parse_time_s(entries[len(queue_keys) - 1]) if entries else start_s
+    last_s = parse_time_s(entries[len(queue_keys) - 1]) if entries else start_s
     if len(queue_keys) < len(entries) or len(entries) == max_count:
         return QueuePage(queue_keys, deliveries, last_s, last_s)
+    if entries and end_s <= time_s:
+        return QueuePage(queue_keys, deliveries, last_s, end_s)
     return QueuePage(queue_keys, deliveries, last_s, await find_queue_start(store, time_s, end_s))
 
 
-async def plan_bill_update(store: Store, page: QueuePage) -> BillPlan:
-    """Read the bills that `page` names. The plan is valid until any other update is applied."""
-    plan, request_ids = BillPlan(BillUpdate(page.keys), {}, []), list(page.deliveries)
+async def read_queued_requests(
+    store: Transactor, page: QueuePage, default_retention_s: float
+) -> dict[str, QueuedRequest]:
+    """`default_retention_s` is for an outcome whose bill is corrupt."""
+    requests, request_ids = {}, list(page.deliveries)
     for index in range(0, len(request_ids), PAGE_SIZE):
         chunk = request_ids[index : index + PAGE_SIZE]
         # One transaction, so that a request is seen either as unfinished or with its bill.
@@ -121,12 +148,32 @@ async def plan_bill_update(store: Store, page: QueuePage) -> BillPlan:
         reads = [prefix + request_id.encode() for request_id in chunk for prefix in prefixes]
         result = await store.transact(Transaction(reads=reads, is_bulk=True))
         entries = {entry.key: entry for entry in result.entries}
-        corrupt_entries = [
-            entry
-            for request_id in chunk
-            if (entry := _plan_request(plan, request_id, page, entries))
-        ]
-        await _save_corrupt_entries(store, corrupt_entries)
+        for request_id in chunk:
+            bill, early, record = (entries.get(each + request_id.encode()) for each in prefixes)
+            stored = decode_entry(bill, StoredBill) if bill else None
+            if bill and not stored:
+                stored = await _replace_corrupt_bill(store, bill, page, default_retention_s)
+            delivery = (decode_entry(early, Delivery) or _NO_DELIVERY) if early else None
+            revision = bill.revision if bill else ABSENT
+            requests[request_id] = QueuedRequest(stored, revision, delivery, bool(record))
+    return requests
+
+
+def plan_bill_update(
+    page: QueuePage, requests: Mapping[str, QueuedRequest], discarded_ids: Iterable[str]
+) -> BillPlan:
+    """The bills of `discarded_ids` are closed without a record."""
+    plan = BillPlan(BillUpdate(page.keys, dict.fromkeys(discarded_ids)), [], {}, {})
+    for request_id, (stored, _, early_delivery, is_unfinished) in requests.items():
+        delivery = (early_delivery or _NO_DELIVERY).merge(page.deliveries[request_id])
+        if is_unfinished and not stored:
+            if delivery != (early_delivery or _NO_DELIVERY):
+                plan.update.early_deliveries[request_id] = delivery
+        elif early_delivery is not None:
+            plan.update.early_deliveries[request_id] = None
+        # Without a bill or a record, the request's bill is closed, and its delivery is free.
+        if stored and request_id not in plan.update.bills:
+            _plan_bill(plan, request_id, stored, delivery, page.time_s)
     return plan
 
 
@@ -138,56 +185,51 @@ def list_update_writes(update: BillUpdate, name: str) -> tuple[list[Put], list[b
         **{keys.EARLY_DELIVERY + k.encode(): each for k, each in update.early_deliveries.items()},
         **dict.fromkeys(update.queue_keys),
     }
-    puts = [(key, encode_value(value)) for key, value in values.items() if value is not None]
-    for due_s, request_ids in update.timers.items():
-        puts.append(encode_deliveries(dict.fromkeys(request_ids, _NO_DELIVERY), due_s, name))
+    puts = [
+        encode_deliveries(dict.fromkeys(request_ids, _NO_DELIVERY), due_s, name)
+        for due_s, request_ids in update.timers.items()
+    ]
+    puts += [(key, encode_value(value)) for key, value in values.items() if value is not None]
     return puts, [key for key, value in values.items() if value is None]
 
 
-def _plan_request(
-    plan: BillPlan, request_id: str, page: QueuePage, entries: Mapping[bytes, Entry]
-) -> Entry | None:
-    """Add one request to `plan`. Return its bill's entry if that is corrupt."""
-    update, name, delivery = plan.update, request_id.encode(), page.deliveries[request_id]
-    early_entry, bill_entry = entries.get(keys.EARLY_DELIVERY + name), entries.get(keys.BILL + name)
-    early_delivery = (decode_entry(early_entry, Delivery) if early_entry else None) or _NO_DELIVERY
-    delivery = early_delivery.merge(delivery)
-    if not bill_entry:  # If it has no record either, its bill is closed.
-        if keys.RECORD + name in entries and delivery != early_delivery:
-            update.early_deliveries[request_id] = delivery
-        return None
-    if early_entry:
-        update.early_deliveries[request_id] = None
-    if not (stored := decode_entry(bill_entry, StoredBill)):
-        update.bills[request_id] = None
-        plan.new_outcomes[request_id] = NewOutcome(has_text_key=True)
-        plan.undelivered_ids.append(request_id)
-        return bill_entry
-    bill, record = advance_bill(stored.bill, delivery, page.time_s)
+def _plan_bill(
+    plan: BillPlan, request_id: str, stored: StoredBill, delivery: Delivery, time_s: float
+) -> None:
+    bill, record = advance_bill(stored.bill, delivery, time_s)
     if record:
-        update.usage.append(record)
+        plan.usage.append(record)
     if new_outcome := stored.new_outcome:
         plan.new_outcomes[request_id] = new_outcome
         if new_outcome.has_text_key and not delivery.is_complete:
-            plan.undelivered_ids.append(request_id)
+            due_s = math.ceil(stored.bill.closes_journal_s)
+            plan.text_expiries.setdefault(due_s, []).append(request_id)
     if new_outcome or bill != stored.bill:
-        update.bills[request_id] = bill
+        plan.update.bills[request_id] = bill
     if bill and (new_outcome or bill.due_journal_s != stored.bill.due_journal_s):
-        update.timers.setdefault(math.ceil(bill.due_journal_s), []).append(request_id)
-    return None
+        plan.update.timers.setdefault(math.ceil(bill.due_journal_s), []).append(request_id)
 
 
-async def _save_corrupt_entries(store: Store, entries: Iterable[Entry]) -> None:
-    copies = [(keys.CORRUPT + entry.key, entry.value) for entry in entries]
-    writes = [Transaction(puts=[copy], is_quota_exempt=True) for copy in copies]
-    await asyncio.gather(*map(store.transact, writes))
+async def _replace_corrupt_bill(
+    store: Transactor, entry: Entry, page: QueuePage, retention_s: float
+) -> StoredBill:
+    """Keep the value for the operator, and return a bill that yields no record."""
+    name = entry.key.removeprefix(keys.BILL)
+    copy = keys.CORRUPT + entry.key, entry.value
+    write = Transaction(puts=[copy], reads=[keys.OUTCOME + name], is_quota_exempt=True)
+    outcomes = (await store.transact(write)).entries
+    usage = UsageRecord(name.decode(errors="replace"), "", "", None, 0.0, "")
+    bill = Bill(OutcomeSummary(usage), page.time_s + TEXT_RETENTION_S, first_record=usage)
+    if not outcomes:
+        return StoredBill(bill)
+    return StoredBill(bill, NewOutcome(len(outcomes[0].value), retention_s, has_text_key=True))
 
 
-async def _read_entries(store: Store, start_s: int, end_s: int, limit: int) -> Sequence[Entry]:
+async def _read_entries(store: Transactor, start_s: int, end_s: int, limit: int) -> Sequence[Entry]:
     start, end = (format_time_key(keys.QUEUE, each) for each in (start_s, end_s))
     read = Transaction(reads=[KeyRange(start, end, limit)], is_bulk=True)
     return (await store.transact(read)).entries
 
 
-def _parse_time_s(entry: Entry) -> int:
+def parse_time_s(entry: Entry) -> int:
     return int(entry.key.split(b"/")[1])

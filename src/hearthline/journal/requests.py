@@ -19,7 +19,8 @@ import msgspec
 from msgspec.structs import replace
 
 from hearthline.billing.usage import OutcomeSummary, UsageRecord
-from hearthline.journal import claims
+from hearthline.journal.clock import MAX_STEP_S
+from hearthline.journal.expiry import encode_expiry
 from hearthline.journal.generation import check_registration, predates_restore
 from hearthline.journal.outcomes import (
     OutcomeStore,
@@ -36,6 +37,7 @@ from hearthline.journal.records import (
     RequestInfo,
     Work,
 )
+from hearthline.journal.sessions import SESSION_TIMEOUT_S
 from hearthline.store import keys
 from hearthline.store.corruption import decode_entry
 from hearthline.store.interface import (
@@ -44,9 +46,7 @@ from hearthline.store.interface import (
     MAX_BATCH_DELAY_FACTOR,
     PRESENT,
     Entry,
-    QueueTimeoutError,
     Result,
-    StoreUnavailableError,
     Transaction,
     select_prefix,
 )
@@ -92,22 +92,15 @@ class RequestJournal(OutcomeStore):
         body_hash: bytes,
         max_delay_s: float = 0.0,
         conditions: Sequence[tuple[bytes, int]] = (),
-        bucket_read: asyncio.Future[Result] | None = None,
         canonical_hash: bytes = b"",
     ) -> asyncio.Future[VersionedRecord]:
         """Commit a new request, and claim its idempotency key if it has one.
 
         `conditions` are further pairs of a key and its required revision, or `ABSENT`.
-        `bucket_read` is from `prefetch_bucket`. The write checks that it is still current.
         """
         claim = IdempotencyClaim(work.info.request_id, body_hash, canonical_hash)
-        operation = self._create_request(work, record, claim, max_delay_s, conditions, bucket_read)
+        operation = self._create_request(work, record, claim, max_delay_s, conditions)
         return start_operation(self._store, operation)
-
-    def prefetch_bucket(self, idempotency_hash: bytes) -> asyncio.Future[Result]:
-        """Start the read that must precede the creation of a request with this idempotency key."""
-        read = Transaction(reads=[claims.get_bucket_key(idempotency_hash)])
-        return asyncio.ensure_future(self._store.transact(read))
 
     def update_record(
         self, current: VersionedRecord, record: Record, *, is_forced: bool = False
@@ -139,10 +132,15 @@ class RequestJournal(OutcomeStore):
         deletes = [keys.RECORD + name, keys.WORK + name]
         if current.record.abandoned_attempts:
             deletes.append(keys.ABANDONED_OUTPUTS + name)
-        if should_release_key and idempotency_hash:
-            deletes.append(keys.IDEMPOTENCY + idempotency_hash)
-            idempotency_hash = b""  # This outcome's expiry must not delete the key's next claim.
-        puts = self._encode_outcome(outcome, summary, idempotency_hash)
+        puts, claim_key = (
+            self._encode_outcome(outcome, summary),
+            keys.IDEMPOTENCY + idempotency_hash,
+        )
+        if idempotency_hash and should_release_key:
+            deletes.append(claim_key)
+        elif idempotency_hash:
+            due_s = self.state.time_s + SESSION_TIMEOUT_S + MAX_STEP_S + self.retention.outcome_s
+            puts.append(encode_expiry([claim_key], due_s, current.request_id))
         delay_factor = (outcome.finished_at - outcome.info.created_at) / _SHORT_REQUEST_S
         write = Transaction(
             [_require_session(current.record), (keys.RECORD + name, current.revision)],
@@ -151,6 +149,7 @@ class RequestJournal(OutcomeStore):
             max_delay_s=BATCH_DELAY_S * min(max(1.0, delay_factor), MAX_BATCH_DELAY_FACTOR),
             is_quota_exempt=True,
             tenant=outcome.info.tenant,
+            needs_confirmation=False,
         )
         return start_operation(self._store, self._commit_outcome(current, outcome, write))
 
@@ -213,23 +212,15 @@ class RequestJournal(OutcomeStore):
 
     async def read_claim(self, idempotency_hash: bytes) -> IdempotencyClaim | None:
         key = keys.IDEMPOTENCY + idempotency_hash
-        bucket_key = claims.get_bucket_key(idempotency_hash)
-        result = await self._store.transact(Transaction(reads=[key, bucket_key]))
-        await self._check_cluster(result)
+        await self._check_cluster(result := await self._store.transact(Transaction(reads=[key])))
         if not (entry := result.find_entry(key)):
-            bucket = claims.decode_bucket(entry := result.find_entry(bucket_key))
-            if entry and bucket is None:
-                await claims.delete_corrupt_bucket(self._store, entry)
-            moved = claims.find_bucket_claim(bucket or {}, idempotency_hash)
-            if moved and await self._is_claim_current(moved):
-                return IdempotencyClaim(moved.request_id, moved.body_hash, moved.canonical_hash)
             return None
         if claim := decode_entry(entry, IdempotencyClaim):
             return claim
         raise CorruptValueError("the idempotency claim is corrupt")
 
     async def has_claims(self) -> bool:
-        reads = [select_prefix(prefix, 1) for prefix in (keys.IDEMPOTENCY, keys.CLAIM_BUCKET)]
+        reads = [select_prefix(keys.IDEMPOTENCY, 1)]
         await self._check_cluster(result := await self._store.transact(Transaction(reads=reads)))
         return bool(result.entries)
 
@@ -242,13 +233,6 @@ class RequestJournal(OutcomeStore):
         if result.cluster_id != self.state.cluster_id:
             await check_registration(self._store, self.state.metro, self.state.cluster_id)
 
-    async def _is_claim_current(self, claim: claims.BucketClaim) -> bool:
-        if self.state.time_s < claim.expires_journal_s:
-            return True
-        if not (key := claim.expiry_key):
-            return False
-        return (await self._store.transact(Transaction([(key, PRESENT)]))).is_applied
-
     def _create_request(
         self,
         work: Work,
@@ -256,7 +240,6 @@ class RequestJournal(OutcomeStore):
         claim: IdempotencyClaim,
         max_delay_s: float,
         other_conditions: Sequence[tuple[bytes, int]],
-        bucket_read: asyncio.Future[Result] | None,
     ) -> Operation[VersionedRecord]:
         info, value, work_value = work.info, encode_value(record), encode_value(work)
         name, key_hash = info.request_id.encode(), info.idempotency_hash
@@ -267,52 +250,27 @@ class RequestJournal(OutcomeStore):
         puts = [(record_key, value), (keys.WORK + name, work_value)]
         reads = [record_key, *dict(other_conditions)]
         if key_hash:
-            bucket_key = claims.get_bucket_key(key_hash)
             puts.append((claim_key, encode_value(claim)))
-            reads += claim_key, bucket_key
-            try:
-                result = yield bucket_read or self.prefetch_bucket(key_hash)
-            except StoreUnavailableError as error:
-                error.__traceback__ = None  # It would keep this frame, with the prompt.
-                raise QueueTimeoutError(f"the request was not sent: {error}") from None
-            expected |= {claim_key: ABSENT, **self._check_key(result, key_hash, reads)}
-        while True:
-            conditions = list(expected.items())
-            result = yield Transaction(
-                conditions, puts, (), (), reads, max_delay_s, tenant=info.tenant
-            )
-            if result.is_applied or result.find_entry(record_key):
-                revision = _get_own_revision(result, value)
-                self.space.record_prompt_write(len(work_value))
-                return VersionedRecord(info.request_id, record, revision, len(work_value))
-            if key_hash:
-                expected |= self._check_key(result, key_hash, reads)
-            if any(result.get_revision(key) != revision for key, revision in other_conditions):
-                raise ConditionFailedError
-            if conditions == list(expected.items()):
-                raise OwnershipLostError
-
-    def _check_key(
-        self, result: Result, idempotency_hash: bytes, reads: list[bytes]
-    ) -> dict[bytes, int]:
-        """Return the conditions on which the key is free, or raise `DuplicateKeyError`.
-
-        Adds to `reads` what the next check needs.
-        """
-        bucket_key = claims.get_bucket_key(idempotency_hash)
-        conditions = {bucket_key: result.get_revision(bucket_key)}
-        if (bucket := claims.decode_bucket(result.find_entry(bucket_key))) is None:
-            raise DuplicateKeyError  # It may hold the key. `read_claim` decides.
-        claim = claims.find_bucket_claim(bucket, idempotency_hash)
-        is_claimed = claim and self.state.time_s < claim.expires_journal_s
-        if is_claimed or result.find_entry(keys.IDEMPOTENCY + idempotency_hash):
+            reads.append(claim_key)
+            expected[claim_key] = ABSENT
+        conditions = list(expected.items())
+        result = yield Transaction(
+            conditions,
+            puts,
+            conflict_reads=reads,
+            max_delay_s=max_delay_s,
+            tenant=info.tenant,
+            needs_confirmation=bool(key_hash),
+        )
+        if result.is_applied or result.find_entry(record_key):
+            revision = _get_own_revision(result, value)
+            self.space.record_prompt_write(len(work_value))
+            return VersionedRecord(info.request_id, record, revision, len(work_value))
+        if key_hash and result.find_entry(claim_key):
             raise DuplicateKeyError
-        if claim and (expiry_key := claim.expiry_key):
-            if result.find_entry(expiry_key):
-                raise DuplicateKeyError
-            conditions[expiry_key] = ABSENT
-            reads.append(expiry_key)
-        return conditions
+        if any(result.get_revision(key) != revision for key, revision in other_conditions):
+            raise ConditionFailedError
+        raise OwnershipLostError
 
     def _commit_outcome(
         self, current: VersionedRecord, outcome: Outcome, write: Transaction

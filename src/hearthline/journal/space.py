@@ -31,10 +31,13 @@ _MAX_GROWTH_FRACTION = 1 / 16
 _DECAY_STEP_COUNT = 20
 """The counts decay this many times in one lifetime."""
 _MIN_COUNTED_BYTES = 256
-_DELIVERED_TEXT_LIFETIME_S = 80.0
-"""`TEXT_RETENTION_S`, and the delay of the erasure."""
-_MAX_REMEMBERED_TEXTS = 10_000
-"""A text that is delivered after this many later ones counts as undelivered."""
+_RECENT_LIFETIME_S = 150.0
+"""From its archiving until an outcome has left the journal, or a delivered text is erased."""
+_UNDELIVERED_LIFETIME_S = 3600.0
+_BILL_BYTES = 500
+"""Of an open bill and its timer."""
+_MAX_REMEMBERED_OUTCOMES = 10_000
+"""An outcome that is delivered after this many later ones counts as undelivered."""
 
 
 class _Ledger:
@@ -70,13 +73,14 @@ class _Ledger:
 
 
 class JournalSpace:
-    def __init__(self, state: JournalState, retention_s: float) -> None:
-        self.outcomes = _Ledger(retention_s)
-        self.delivered_texts = _Ledger(_DELIVERED_TEXT_LIFETIME_S)
-        """Of `store: false` requests. They have left `outcomes`, and await their erasure."""
-        self._undelivered_texts = OrderedDict[str, tuple[str, float]]()
-        """By request ID: the tenant and the bytes that `outcomes` counts for the text."""
-        self._flex_growth = _Ledger(retention_s)
+    def __init__(self, state: JournalState) -> None:
+        self.outcomes = _Ledger(_RECENT_LIFETIME_S)
+        """It does not decay while the archiver is behind."""
+        self._undelivered = _Ledger(_UNDELIVERED_LIFETIME_S)
+        """Open bills, and the texts of `store: false` requests."""
+        self._undelivered_by_id = OrderedDict[str, tuple[str, float]]()
+        """The tenant and the bytes of the latest additions to `_undelivered`."""
+        self._flex_growth = _Ledger(_RECENT_LIFETIME_S)
         """Above `_MAX_GROWTH_FRACTION`, of the flex requests that have ended beyond the share."""
         self._prompt_bytes: dict[str, int] = {}
         """By tenant, of the unfinished requests that this router has created and owns."""
@@ -99,7 +103,7 @@ class JournalSpace:
         )
 
     def _get_outcome_bytes(self, tenant: str) -> float:
-        return self.outcomes.get_bytes(tenant) + self.delivered_texts.get_bytes(tenant)
+        return self.outcomes.get_bytes(tenant) + self._undelivered.get_bytes(tenant)
 
     def _get_owned_prompt_bytes(self, tenant: str) -> int:
         return self._prompt_bytes.get(tenant, 0) + self._adopted_prompt_bytes.get(tenant, 0)
@@ -112,18 +116,19 @@ class JournalSpace:
     ) -> None:
         """`text_bytes` is the size of the `TEXT` key of a `store: false` request."""
         share = 1 / self._router_count if is_adopted else 1
-        self.outcomes.add_bytes(info.tenant, share * (size_bytes + text_bytes))
-        self.outcomes.added_bytes += (1 - share) * (size_bytes + text_bytes)
-        if text_bytes:
-            self._undelivered_texts[info.request_id] = info.tenant, share * text_bytes
-            if len(self._undelivered_texts) > _MAX_REMEMBERED_TEXTS:
-                self._undelivered_texts.popitem(last=False)
+        self.outcomes.add_bytes(info.tenant, share * size_bytes)
+        self.outcomes.added_bytes += (1 - share) * size_bytes + text_bytes
+        undelivered_bytes = share * (text_bytes + _BILL_BYTES)
+        self._undelivered.add_bytes(info.tenant, undelivered_bytes)
+        self._undelivered_by_id[info.request_id] = info.tenant, undelivered_bytes
+        if len(self._undelivered_by_id) > _MAX_REMEMBERED_OUTCOMES:
+            self._undelivered_by_id.popitem(last=False)
 
-    def record_text_delivery(self, request_id: str) -> None:
-        if text := self._undelivered_texts.pop(request_id, None):
-            tenant, size_bytes = text
-            self.outcomes.add_bytes(tenant, -size_bytes)
-            self.delivered_texts.add_bytes(tenant, size_bytes)
+    def record_delivery(self, request_id: str) -> None:
+        if undelivered := self._undelivered_by_id.pop(request_id, None):
+            tenant, size_bytes = undelivered
+            self._undelivered.add_bytes(tenant, -size_bytes)
+            self.outcomes.add_bytes(tenant, max(0.0, size_bytes - _BILL_BYTES))
 
     def add_prompt_bytes(self, tenant: str, size_bytes: int, *, is_adopted: bool = False) -> None:
         """`size_bytes` is negative when this router stops owning the request."""
@@ -171,12 +176,14 @@ class JournalSpace:
         return self._get_outcome_bytes(tenant) + reserved_bytes < limit_bytes
 
     def free_outcome(self, info: RequestInfo, size_bytes: int) -> None:
-        text = self._undelivered_texts.pop(info.request_id, None)
-        ledger = self.outcomes if info.is_stored or text else self.delivered_texts
-        decay = ledger.compute_decay(info.created_journal_s or 0.0)
-        ledger.add_bytes(info.tenant, -decay * size_bytes)
+        if not info.is_stored:
+            self.record_delivery(info.request_id)
+        decay = self.outcomes.compute_decay(info.created_journal_s or 0.0)
+        self.outcomes.add_bytes(info.tenant, -decay * size_bytes)
 
-    def update_limit(self, status: StoreStatus, router_count: int) -> None:
+    def update_limit(
+        self, status: StoreStatus, router_count: int, archive_lag_s: float = 0.0
+    ) -> None:
         self._router_count = router_count = max(1, router_count)
         free_bytes = ADMISSION_QUOTA_FRACTION * status.quota_bytes - status.used_bytes
         added_bytes = self._added_prompt_bytes + self.outcomes.added_bytes
@@ -188,5 +195,7 @@ class JournalSpace:
         self._max_free_bytes = max_free_bytes / router_count
         self._added_prompt_bytes = self.outcomes.added_bytes = 0
         # Another router's delete or delivery is not counted here, but shows in the space in use.
-        for ledger in (self.outcomes, self.delivered_texts, self._flex_growth):
-            ledger.apply_decay(self._state.time_s, max_bytes=status.used_bytes)
+        time_s, max_bytes = self._state.time_s, status.used_bytes
+        self._undelivered.apply_decay(time_s, max_bytes)
+        for ledger in (self.outcomes, self._flex_growth):
+            ledger.apply_decay(time_s - archive_lag_s, max_bytes)

@@ -8,6 +8,7 @@ from hearthline.migrations.migration import OLD_KEYS, Change, Migration
 from hearthline.migrations.outcomes import migrate_outcomes
 from hearthline.migrations.requests import migrate_requests
 from hearthline.migrations.router_files import upload_erasures
+from hearthline.migrations.usage import discard_superseded_requests, migrate_usage
 from hearthline.store import keys
 from hearthline.store.interface import Entry
 
@@ -15,10 +16,9 @@ Step: TypeAlias = Callable[[Migration], Awaitable[None]]
 
 _UNCHANGED_PREFIXES = (
     *(origin.CLOCK, b"roster", b"corrupt/"),
-    *(origin.NEXT_BATCH, b"usage/", b"exported-cluster"),
     *(b"registry", b"verified-cluster", b"idempotency/", b"claims/"),
 )
-_USAGE_PREFIXES = (b"receipt/", b"deferred-usage/")
+_USAGE_PREFIXES = (b"receipt/", b"deferred-usage/", origin.USAGE_BATCH)
 
 
 async def _remove_remaining_entries(migration: Migration) -> None:
@@ -43,9 +43,11 @@ CHECKS: tuple[Step, ...] = (origin.check_metro,)
 
 STEPS: tuple[Step, ...] = (
     fence.end_old_sessions,
-    # First, because an old router that was paused could still turn a request into an outcome.
+    discard_superseded_requests,
+    # Before the outcomes, because a paused old router could still turn a request into one.
     migrate_requests,
     migrate_outcomes,
+    migrate_usage,
     _remove_remaining_entries,
 )
 """Run in this order, and all of them again after any error or crash."""

@@ -9,16 +9,16 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from hearthline.billing.bills import Bill
 from hearthline.billing.usage import UsageRecord
+from hearthline.journal.config import DEFAULT_RETENTION_S
 from hearthline.journal.expiry import encode_expiry
 from hearthline.journal.outcomes import (
-    TEXT_RETENTION_S,
     build_corrupt_outcome,
     build_tombstone,
     build_unknown_info,
+    encode_outcome,
 )
-from hearthline.journal.queue import NewOutcome, Put, StoredBill, encode_outcome_entry
+from hearthline.journal.queue import TEXT_RETENTION_S, StoredBill, encode_outcome_entry
 from hearthline.journal.records import Outcome
 from hearthline.migrations import origin
 from hearthline.migrations.bills import (
@@ -39,6 +39,8 @@ from hearthline.store.values import encode_value
 _TEXT, _OUTCOME, _PACK = b"text/", b"outcome/", b"pack/"
 _PENDING, _DEFERRED = b"receipt/", b"deferred-usage/"
 _PENDING_SUFFIXES = (b"", b"/late", b"/delivery")
+_OLD_DEFAULT_RETENTION_S = 3600.0
+"""An old outcome may hold a copy of a deleted turn, so it does not get today's longer default."""
 
 
 async def migrate_outcomes(migration: Migration) -> None:
@@ -130,6 +132,8 @@ class _Converter:
         if deferred := decode_old(entries.get(_DEFERRED + name), DeferredUsage):
             old_entries.append(entries[_DEFERRED + name])
         retention_s, time_s = self.migration.retention_s, self.time_s
+        if retention_s == DEFAULT_RETENTION_S:
+            retention_s = _OLD_DEFAULT_RETENTION_S
         bill = convert_bill(outcome, unbilled, [*pending.values()], deferred, time_s, retention_s)
         outcome = replace(outcome, info=origin.convert_info(self.migration, outcome.info, time_s))
         is_restored_text = (
@@ -137,7 +141,7 @@ class _Converter:
         )
         if is_restored_text or request_id in self.erased_ids:
             outcome = build_tombstone(outcome)
-        puts = _encode_outcome(outcome, bill, time_s)
+        puts = encode_outcome(outcome, bill, retention_s, time_s)
         is_delivered = deferred.is_billed if deferred else not unbilled.adjustment
         if is_delivered and not outcome.info.is_stored:
             puts.append(encode_expiry([keys.TEXT + name], time_s + TEXT_RETENTION_S, request_id))
@@ -152,15 +156,3 @@ def _decode_pending_usage(name: bytes, entries: dict[bytes, Entry]) -> dict[Entr
         if (entry := entries.get(_PENDING + name + suffix))
         and (pending := decode_old(entry, PendingUsage))
     }
-
-
-def _encode_outcome(outcome: Outcome, bill: Bill, time_s: float) -> list[Put]:
-    info, value = outcome.info, encode_value(outcome)
-    name, has_text_key = info.request_id.encode(), not (info.is_stored or outcome.is_deleted)
-    new_outcome = NewOutcome(has_text_key, bool(outcome.history), info.idempotency_hash)
-    return [
-        (keys.OUTCOME + name, encode_value(build_tombstone(outcome)) if has_text_key else value),
-        *([(keys.TEXT + name, value)] if has_text_key else []),
-        (keys.BILL + name, encode_value(StoredBill(bill, new_outcome))),
-        encode_outcome_entry(info.request_id, time_s),
-    ]

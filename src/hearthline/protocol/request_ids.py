@@ -41,6 +41,11 @@ def parse_metro(request_id: str) -> str | None:
     return match[1] if match else None
 
 
+def parse_creation_time(request_id: str) -> float | None:
+    match = _PATTERN.fullmatch(request_id)
+    return int(match[2], 16) / 1000 if match else None
+
+
 def truncate_id(request_id: str, interval_ms: int) -> str:
     """Return the ID prefix of the `interval_ms` in which it was made, or a malformed ID whole."""
     match = _PATTERN.fullmatch(request_id)

@@ -107,13 +107,18 @@ class Router:
         )
         self.registry.add_listener(self._apply_registry)
         self.tenants = Tenants(self.registry, lambda: membership.is_journal_available)
-        self._journal = RequestJournal(
-            store, self.objects, membership.journal_state, config.journal.retention_s
+        self.journal = RequestJournal(
+            store,
+            self.objects,
+            membership.journal_state,
+            config.journal.retention,
+            runtime.get_wall_time,
         )
+        self.journal.get_tenant_retention_s = self._get_tenant_retention_s
         self.placer = create_placer(fleet, runtime, self.tenants.get_weight)
         rate_limits = RateLimits(self.tenants.get_rate_limit)
         self._counters = MetroCounters(
-            fleet, self.placer.shares_by_model, rate_limits, self._journal.space
+            fleet, self.placer.shares_by_model, rate_limits, self.journal.space
         )
         commit_lag = CommitLag()
         self.readiness = Readiness(runtime, membership, commit_lag, fleet, self.tenants)
@@ -141,7 +146,7 @@ class Router:
         )
         dependencies = Dependencies(
             runtime,
-            self._journal,
+            self.journal,
             membership,
             fleet,
             self.placer,
@@ -156,7 +161,7 @@ class Router:
         )
         self.placer.is_tenant_blocked = lambda tenant, now: (
             dependencies.blame.is_tenant_blocked(tenant, now)
-            or not self._journal.space.has_outcome_space(
+            or not self.journal.space.has_outcome_space(
                 tenant, allocations.output_bytes.get(tenant, 0)
             )
         )
@@ -170,7 +175,7 @@ class Router:
         self.forwarding = TableReplica(
             config.metro,
             membership,
-            self._journal,
+            self.journal,
             store,
             key_lifetime_s,
         )
@@ -183,7 +188,7 @@ class Router:
             self.peers,
             self._metros,
             recovery,
-            config.journal.retention_s,
+            config.journal.retention.stored_s,
         )
         limits = TenantLimits(
             member.link_address, membership, self.peers, rate_limits, self.tenants, runtime
@@ -229,9 +234,9 @@ class Router:
             JournalMaintenance(
                 self.runtime,
                 self.membership,
-                self._journal,
+                self.journal,
                 self.store,
-                self.config.journal.retention_s,
+                self.objects,
             ).run(),
             record_certificates(
                 self.config.metro,
@@ -340,6 +345,10 @@ class Router:
     def _has_fixed_metro(self, tenant: str) -> bool:
         routing = self.forwarding.routing
         return routing is not None and tenant in routing.tenant_metros
+
+    def _get_tenant_retention_s(self, name: str) -> float | None:
+        tenant = self.registry.current.tenants.get(name)
+        return tenant.retention_s if tenant and tenant.retention_s else None
 
     def _handle_session_end(self) -> None:
         self.requests.disown_requests()

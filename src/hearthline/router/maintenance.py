@@ -1,21 +1,27 @@
-"""Periodic maintenance of the journal: its time, usage batches, expiry, compaction and quota."""
+"""Periodic maintenance of the journal: its time, archiving, expiry, compaction and quota."""
 
 import asyncio
 import contextlib
 import logging
 from collections.abc import Awaitable, Callable, Iterator
 
-from hearthline.journal.batching import UsageBatcher
+from hearthline.archive import janitor
+from hearthline.archive.archive import INDEX_MARGIN_S
+from hearthline.archive.usage import read_acknowledged_number
+from hearthline.journal.archive_position import open_archive, read_journal_view
+from hearthline.journal.archiver import Archiver, FencedError
 from hearthline.journal.checked_store import CheckedStore
 from hearthline.journal.clock import MAX_STEP_S, JournalClock
-from hearthline.journal.expiry import ExpiryBound, drop_restored_texts, expire_batches, expire_texts
+from hearthline.journal.expiry import drop_restored_texts, expire_texts, remove_archived_outcomes
 from hearthline.journal.outcomes import OutcomeStore
-from hearthline.journal.records import HISTORY_MARGIN_FRACTION
 from hearthline.journal.sessions import Membership
+from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableError
 from hearthline.runtime import Runtime
 from hearthline.store.interface import Store, StoreUnavailableError
 
 _INTERVAL_S = 1.0
+_ARCHIVE_INTERVAL_S = 2.0
+_JANITOR_INTERVAL_S = 15.0
 _CLOCK_INTERVAL_S = MAX_STEP_S / 2
 _STANDBY_INTERVAL_S = MAX_STEP_S / 4
 """Journal time loses the duration of each write, and a standby's delay in seeing the last one."""
@@ -34,22 +40,30 @@ class JournalMaintenance:
         membership: Membership,
         outcomes: OutcomeStore,
         store: Store,
-        retention_s: float,
+        objects: ObjectStore,
     ) -> None:
         self._membership = membership
         self._outcomes = outcomes
         self._store = store = CheckedStore(store, membership.journal_state)
-        self._retention_s = retention_s
+        self._objects = objects
+        self._runtime = runtime
         self._clock = JournalClock(store, membership.journal_state, runtime)
-        self._batcher = UsageBatcher(store, retention_s)
+        metro = membership.journal_state.metro
+        self._archiver = Archiver(metro, runtime, store, objects, outcomes.retention)
+        self._archive_error: str | None = None
+        """Empty after a successful pass, and None before the first pass."""
         self._swept_cluster_id = 0
         """Of the journal in which this router has looked for restored texts."""
 
     async def run(self) -> None:
         """Each step has its own loop, because a compaction can take a minute."""
-        steps = self._check_quota, self._batch_usage, self._expire_outcomes, self._reclaim_space
+        steps = self._check_quota, self._expire_outcomes, self._reclaim_space
         async with asyncio.TaskGroup() as group:
             group.create_task(self._repeat_step(self._advance_clock, self._get_clock_interval_s))
+            group.create_task(
+                self._repeat_step(self._archive_outcomes, self._get_archive_interval_s)
+            )
+            group.create_task(self._repeat_step(self._clean_archive, lambda: _JANITOR_INTERVAL_S))
             for step in steps:
                 group.create_task(self._repeat_step(step, lambda: _INTERVAL_S))
 
@@ -61,11 +75,15 @@ class JournalMaintenance:
     def _get_clock_interval_s(self) -> float:
         return _CLOCK_INTERVAL_S if self._should_free_space else _STANDBY_INTERVAL_S
 
+    def _get_archive_interval_s(self) -> float:
+        """A new journal answers no lookup of an unknown request before its first pass."""
+        return _STANDBY_INTERVAL_S if self._archive_error is None else _ARCHIVE_INTERVAL_S
+
     async def _repeat_step(
         self, step: Callable[[], Awaitable[None]], get_interval_s: Callable[[], float]
     ) -> None:
         while True:
-            with contextlib.suppress(StoreUnavailableError), _log_unexpected_error():
+            with _contain_errors():
                 await step()
             await asyncio.sleep(self._membership.get_poll_delay_s(get_interval_s()))
 
@@ -73,14 +91,43 @@ class JournalMaintenance:
         membership, is_primary = self._membership, self._should_free_space
         if is_primary or membership.session_id in list(membership.members)[:_CLOCK_ROUTER_COUNT]:
             await self._clock.advance_time(is_standby=not is_primary)
+        self._outcomes.unwritten_s = self._clock.unwritten_s if is_primary else 0.0
 
     async def _check_quota(self) -> None:
         status = await self._store.get_status()
-        self._outcomes.space.update_limit(status, len(self._membership.members))
+        lag_s = (await read_journal_view(self._store)).archive_lag_s
+        self._outcomes.space.update_limit(status, len(self._membership.members), lag_s)
 
-    async def _batch_usage(self) -> None:
-        if self._membership.is_first_member:
-            await self._batcher.batch_usage()
+    async def _archive_outcomes(self) -> None:
+        if not self._membership.is_first_member:
+            return
+        try:
+            await self._archiver.archive_outcomes()
+        except (ObjectStoreUnavailableError, FencedError) as error:
+            if not self._archive_error:
+                _logger.warning("outcomes are not archived", extra={"error": str(error)})
+            self._archive_error = str(error)
+        else:
+            if self._archive_error:
+                _logger.info("outcomes are archived again")
+            self._archive_error = ""
+
+    async def _clean_archive(self) -> None:
+        if not self._should_free_space:
+            return
+        archive, view = await open_archive(self._store, self._objects)
+        time_s = view.convert_to_archive_time((await self._clock.read_expiry_time()).latest_s)
+        metro, retention_s = self._membership.journal_state.metro, self._outcomes.retention.max_s
+        with _contain_errors():
+            await janitor.delete_expired_segments(archive, time_s)
+        with _contain_errors():
+            wall_time = self._runtime.get_wall_time()
+            await janitor.erase_deleted_outcomes(archive, metro, wall_time, retention_s)
+        with _contain_errors():
+            await archive.index.delete_expired_minutes(time_s)
+        exported_number = await read_acknowledged_number(archive)
+        end_number = min(exported_number, view.require_position().indexed_number) - 1
+        await janitor.delete_old_entries(archive, end_number, time_s - retention_s - INDEX_MARGIN_S)
 
     async def _expire_outcomes(self) -> None:
         if not self._should_free_space:
@@ -88,12 +135,10 @@ class JournalMaintenance:
         if (cluster_id := self._membership.journal_state.cluster_id) != self._swept_cluster_id:
             await drop_restored_texts(self._store)
             self._swept_cluster_id = cluster_id
-        time_s, max_batch_revision = await self._clock.read_expiry_time()
-        with _log_unexpected_error():
-            await expire_texts(self._store, time_s)
-        margin_s = HISTORY_MARGIN_FRACTION * self._retention_s
-        bound = ExpiryBound(time_s - self._retention_s, max_batch_revision, margin_s)
-        await expire_batches(self._store, bound)
+        time = await self._clock.read_expiry_time()
+        with _contain_errors():
+            await expire_texts(self._store, time)
+        await remove_archived_outcomes(self._store, time)
 
     async def _reclaim_space(self) -> None:
         if self._should_free_space:
@@ -101,11 +146,13 @@ class JournalMaintenance:
 
 
 @contextlib.contextmanager
-def _log_unexpected_error() -> Iterator[None]:
-    """The data that caused it stays in the journal, so an exit would repeat in every router."""
+def _contain_errors() -> Iterator[None]:
+    """An outage ends one pass. The data that causes any other error stays, so an exit would repeat
+    in every router.
+    """
     try:
         yield
-    except StoreUnavailableError:
-        raise
+    except (StoreUnavailableError, ObjectStoreUnavailableError):
+        pass
     except Exception:
         _logger.exception("a step of the journal's maintenance failed")

@@ -40,13 +40,10 @@ TEXT = PREFIX + b"text/"
 """By request ID: the `Outcome` of a `store: false` request, which hides its tombstone."""
 
 TEXT_EXPIRY = PREFIX + b"text-expiry/"
-"""By journal time: the `TEXT` keys to delete."""
+"""By journal time: the `TEXT` and `IDEMPOTENCY` keys to delete."""
 
 IDEMPOTENCY = PREFIX + b"idempotency/"
-"""By `RequestInfo.idempotency_hash`: an `IdempotencyClaim` that is not in a bucket."""
-
-CLAIM_BUCKET = PREFIX + b"claims/"
-"""Format 2, by the first bytes of that hash: the claims of batched outcomes. See `claims.py`."""
+"""By `RequestInfo.idempotency_hash`: an `IdempotencyClaim`."""
 
 BILL = PREFIX + b"bill/"
 """By request ID: the `StoredBill` of a finished request, until it is closed."""
@@ -54,17 +51,11 @@ BILL = PREFIX + b"bill/"
 QUEUE = PREFIX + b"queue/"
 """By journal time: the `Delivery` of each request whose bill needs an update. See `queue.py`."""
 
-USAGE_BATCH = PREFIX + b"usage/"
-"""By batch number: a `UsageBatch`."""
+ARCHIVE_POSITION = PREFIX + b"archive-position"
+"""One key: the `ArchivePosition`, on which each write of an archiver is conditional."""
 
-EXPIRY_BATCH = PREFIX + b"expiry/"
-"""By batch number: an `ExpiryBatch`."""
-
-NEXT_BATCH = PREFIX + b"next-batch"
-"""One key: the `BatchPosition` of the next batch."""
-
-EXPORTED_CLUSTER = PREFIX + b"exported-cluster"
-"""One key: the cluster ID under which usage was last acknowledged."""
+ARCHIVED = PREFIX + b"archived/"
+"""By number of a log entry: the `ExpiringKeys` of its outcomes, which the journal still has."""
 
 FORWARDING = PREFIX + b"forwarding/"
 """Two keys: the metro's `ForwardingTable`, and which of its routings have settled."""
@@ -90,6 +81,3 @@ COMPACTION_DUE_TIME = b"\0compacted-at"
 FORMAT_1_REGISTRY = PREFIX + b"registry"
 """One key: the whole registry. Format 2 keeps the key with version byte 2, on which a router of
 release 0.6.0 exits. Without the key, that router would accept the revoked keys in its file."""
-
-PACK = PENDING_USAGE = FORMAT_1_DEFERRED_USAGE = EARLY_RECEIPT = OUTCOME
-"""Only `checksums.py` names these."""

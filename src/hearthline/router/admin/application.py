@@ -10,7 +10,8 @@ from aiohttp.typedefs import Handler
 from prometheus_client import ProcessCollector
 from prometheus_client.aiohttp import make_aiohttp_handler
 
-from hearthline.journal.usage_export import CursorDeletedError, CursorMismatchError
+from hearthline.archive.usage import CursorDeletedError, CursorMismatchError
+from hearthline.journal.checked_store import CheckedStore
 from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.protocol.pki.trust import TrustStore
 from hearthline.protocol.request_ids import parse_metro
@@ -64,7 +65,7 @@ def create_admin_application(router: Router, views: Views, trust: TrustStore) ->
 class _Endpoints:
     def __init__(self, router: Router, views: Views, trust: TrustStore) -> None:
         self._router = router
-        self._store = router.store
+        self._store = CheckedStore(router.store, router.membership.journal_state)
         self._views = views
         self._monitor = views.monitor
         registry = router.metrics.registry
@@ -90,7 +91,9 @@ class _Endpoints:
             web.get("/forwarding", self._get_forwarding),
             *RegistryRoutes(self._router).list_routes(),
             web.get("/requests/{request_id}", self._get_history),
-            *list_usage_routes(self._store, self._router.config.metro, self._router.runtime),
+            *list_usage_routes(
+                self._store, self._router.objects, self._router.config.metro, self._router.runtime
+            ),
         ]
 
     async def _get_readiness(self, request: web.Request) -> web.Response:
@@ -163,10 +166,7 @@ class _Endpoints:
             raise web.HTTPServiceUnavailable(
                 text=f"the routers or the journal of {metro} do not answer"
             ) from None
-        raise web.HTTPNotFound(
-            text=f"the journal of {metro} has no such request; "
-            f"outcomes expire after {self._router.config.journal.retention_s:g} s"
-        )
+        raise web.HTTPNotFound(text=f"{metro} has no such request; it may have expired")
 
 
 def _create_response(body: object) -> web.Response:

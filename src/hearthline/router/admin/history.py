@@ -1,20 +1,24 @@
-"""One request's history, read from the journal so that any router of its metro can give it."""
+"""One request's history, from the journal or the archive, so that any router can give it."""
 
 import msgspec
 
+from hearthline.journal.outcomes import OutcomeStore
 from hearthline.journal.records import Outcome, Record, RequestInfo, Work
+from hearthline.protocol.request_ids import parse_metro
 from hearthline.router.admin.schema import RequestHistory
 from hearthline.store import keys
 from hearthline.store.interface import Store, Transaction
 from hearthline.store.values import decode_value
 
 
-async def read_history(store: Store, request_id: str) -> RequestHistory | None:
-    name = request_id.encode(errors="replace")
-    reads = [keys.RECORD + name, keys.WORK + name, keys.OUTCOME + name]
-    entries = (result := await store.transact(Transaction(reads=reads))).entries
-    if stored := result.find_entry(reads[-1]):
-        outcome = decode_value(stored.value, Outcome)
+async def read_history(
+    store: Store, outcomes: OutcomeStore, request_id: str
+) -> RequestHistory | None:
+    if not parse_metro(request_id):
+        return None
+    reads = [keys.RECORD + request_id.encode(), keys.WORK + request_id.encode()]
+    entries = (await store.transact(Transaction(reads=reads))).entries
+    if not entries and (outcome := await outcomes.read_outcome(request_id, tenant="")):
         status = "deleted" if outcome.is_deleted else "completed"
         history = _build_history(
             outcome.info, outcome, outcome.failure.code if outcome.failure else status

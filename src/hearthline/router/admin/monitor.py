@@ -1,6 +1,7 @@
 """A router's state for operators. It is computed on demand, so requests do not pay for it."""
 
 import asyncio
+import contextlib
 import math
 from collections.abc import Iterator, Mapping
 
@@ -8,7 +9,9 @@ from prometheus_client import Metric
 from prometheus_client.core import GaugeMetricFamily
 from prometheus_client.registry import Collector
 
-from hearthline.journal.usage_export import read_backlog_age_s, read_usage_backlog
+from hearthline.archive.usage import UsageBacklog
+from hearthline.journal.archive_position import open_usage_export, read_journal_view
+from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.protocol.messages import SlotLimit
 from hearthline.protocol.pki.authority import read_certificate
 from hearthline.router.admin.schema import (
@@ -27,6 +30,8 @@ from hearthline.store.interface import StoreUnavailableError
 
 _JOURNAL_SAMPLE_MAX_AGE_S = 2.0
 """`/metrics` needs no token, so its callers must not be able to load the journal."""
+_BACKLOG_WAIT_S = 0.5
+"""After this, a sample has the previous backlog, so that a slow object store hides no metric."""
 _REASON_BY_LIMIT = {
     SlotLimit.NONE: "not reported",
     SlotLimit.POWER: "power cut",
@@ -45,6 +50,8 @@ class Monitor(Collector):
     def __init__(self, router: Router) -> None:
         self._router = router
         self._journal_usage: JournalUsage | None = None
+        self._backlog = UsageBacklog(0, 0.0)
+        self._backlog_read: asyncio.Task[None] | None = None
         self._sampled_at = -math.inf
         self._sample_lock = asyncio.Lock()
         self._releases: dict[str, str] = {}
@@ -66,20 +73,26 @@ class Monitor(Collector):
         async with self._sample_lock:
             if runtime.get_time() - self._sampled_at < _JOURNAL_SAMPLE_MAX_AGE_S:
                 return self._journal_usage
+            if not self._backlog_read or self._backlog_read.done():
+                self._backlog_read = runtime.spawn_task(self._read_backlog())
             try:
-                status, backlog = await store.get_status(), await read_usage_backlog(store)
-                age_s = await read_backlog_age_s(store, backlog, runtime.get_wall_time())
+                status, view = await store.get_status(), await read_journal_view(store)
             except StoreUnavailableError:
                 self._journal_usage = None
             else:
+                await asyncio.wait([self._backlog_read], timeout=_BACKLOG_WAIT_S)
                 self._journal_usage = JournalUsage(
-                    status.used_bytes,
-                    status.quota_bytes,
-                    backlog.end_number - backlog.start_number,
-                    age_s,
+                    status.used_bytes, status.quota_bytes, *self._backlog, view.archive_lag_s
                 )
             self._sampled_at = runtime.get_time()
             return self._journal_usage
+
+    async def _read_backlog(self) -> None:
+        with contextlib.suppress(StoreUnavailableError, ObjectStoreUnavailableError):
+            export, view = await open_usage_export(self._router.store, self._router.objects)
+            self._backlog = await export.measure_backlog(
+                view.require_position().next_number, view.convert_to_archive_time(view.time_s)
+            )
 
     def describe_readiness(self) -> Readiness:
         router = self._router
@@ -255,6 +268,7 @@ def _list_scalars(overview: Overview) -> Iterator[tuple[str, str, float]]:
         batch_count, age_s = journal.unexported_batch_count, journal.unexported_age_s
         yield "usage_unexported_batches", "Usage batches that are not acknowledged.", batch_count
         yield "usage_unexported_age_seconds", "Age of the oldest of those batches.", age_s
+        yield "archive_lag_seconds", "How far the archiver is behind.", journal.archive_lag_s
 
 
 def _build_gauge(name: str, description: str, label: str, values: Mapping[str, float]) -> Metric:

@@ -65,6 +65,7 @@ class JournalUsage(msgspec.Struct):
     unexported_batch_count: int
     unexported_age_s: float
     """The age of the oldest usage batch that is not acknowledged, or 0."""
+    archive_lag_s: float = 0.0
 
 
 class Overview(msgspec.Struct):
@@ -176,10 +177,8 @@ class UsagePage(msgspec.Struct):
     has_more: bool
     corrupt_batch_count: int = 0
     """Batches that the page skips because they cannot be decoded."""
-    was_restored: bool = False
-    """The records may have been exported before the journal was restored from a backup."""
     journal_id: str = ""
-    """Changes with each restore and bootstrap. Pass it back together with `next_cursor`."""
+    """Names the usage log. Pass it back together with `next_cursor`."""
 
 
 class Acknowledgement(msgspec.Struct, forbid_unknown_fields=True):

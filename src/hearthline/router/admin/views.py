@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from hearthline.journal.checked_store import CheckedStore
 from hearthline.journal.stores import get_witness
+from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.router.admin import summaries
 from hearthline.router.admin.history import read_history
 from hearthline.router.admin.monitor import Monitor
@@ -275,14 +276,14 @@ class Views:
         return await self.describe_metro(has_history=query.has_history)
 
     async def _list_histories(self, query: _FindRequest) -> list[RequestHistory]:
-        history = await read_history(self._router.store, query.request_id)
+        history = await read_history(self._router.store, self._router.journal, query.request_id)
         return [history] if history else []
 
     def _register_handler(
         self, method: Method[_Query, _T], handler: Callable[[_Query], Awaitable[_T]]
     ) -> None:
         async def answer_peer(query: _Query) -> _T:
-            with contextlib.suppress(StoreUnavailableError):
+            with contextlib.suppress(StoreUnavailableError, ObjectStoreUnavailableError):
                 if query.metro == self._metro:
                     return await handler(query)
             raise PeerUnavailableError

@@ -1,7 +1,6 @@
 """Appends the receipts of this metro's requests to its journal, many in one write."""
 
 import asyncio
-import itertools
 import logging
 from dataclasses import dataclass, field
 
@@ -40,7 +39,7 @@ class DeliveryWriter:
         self._is_sending = False
 
     def list_pending_ids(self) -> list[str]:
-        return list(itertools.chain.from_iterable(each.deliveries for each in self._batches))
+        return list({request_id: None for each in self._batches for request_id in each.deliveries})
 
     def add_receipt(self, request_id: str, receipt: Receipt) -> asyncio.Event:
         """Return the event that is set by the commit of `receipt`."""

@@ -28,7 +28,6 @@ from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.driver import OwnedRequest
 from hearthline.router.requests.interfaces import Sink
 from hearthline.router.requests.readers import Stream, find_cursor_conflict
-from hearthline.router.requests.state import REQUEST_TIMEOUT_S
 from hearthline.router.requests.table import RequestTable
 from hearthline.router.rpc.methods import PeerUnavailableError
 from hearthline.router.rpc.peers import Peers
@@ -264,16 +263,7 @@ class Resolver:
         """Memory is not enough: another router may have taken over, served or deleted it."""
         if found := await self._journal.read_request(query.request_id, query.tenant):
             return found
-        if query.operation is Operation.DELETE and self._may_be_restored(query):
-            await self._journal.erase_request(query.request_id, None)
         raise RequestError(failures.EXPIRED)  # A client learns an ID only after its commit.
-
-    def _may_be_restored(self, query: Query) -> bool:
-        """Return whether the request is recent, and may be of a journal that was replaced since."""
-        origin, runtime = parse_request_id(query.request_id, query.tenant), self._runtime
-        age_s = runtime.get_wall_time() - origin.created_at if origin else math.inf
-        session_age_s = runtime.get_time() - self._membership.session_started_at
-        return session_age_s < age_s < 2 * (REQUEST_TIMEOUT_S + self.retention_s)
 
     async def _query_owner(
         self, current: VersionedRecord, query: Query, sink: Sink | None

@@ -16,7 +16,6 @@ from hearthline.protocol.messages import Confirm
 from hearthline.router import failures
 from hearthline.router.admission.permits import AdmissionPermit
 from hearthline.router.placement.demand import Demand
-from hearthline.router.policy import CommitOrder
 from hearthline.router.requests import events
 from hearthline.router.requests.abandoned_outputs import select_abandoned_outputs
 from hearthline.router.requests.attempt_effects import AttemptEffects
@@ -75,8 +74,6 @@ class OwnedRequest:
 
     def start(self) -> None:
         """Start a new request."""
-        if self.state.policy.commit_order is CommitOrder.BEFORE_GRANT:
-            self._journal.prefetch_claims()
         self.handle_event(events.Submitted())
 
     def resume(self, current: VersionedRecord) -> None:

@@ -24,7 +24,7 @@ from hearthline.router.requests.outcomes import (
 )
 from hearthline.router.requests.readers import Readers
 from hearthline.router.requests.writer import Write
-from hearthline.store.interface import BATCH_DELAY_S, MAX_BATCH_DELAY_FACTOR, Result
+from hearthline.store.interface import BATCH_DELAY_S, MAX_BATCH_DELAY_FACTOR
 
 _T = TypeVar("_T")
 _NO_PROGRESS = Progress()
@@ -46,7 +46,6 @@ class JournalEffects:
 
     __slots__ = (
         "_attempts",
-        "_bucket_read",
         "_creation",
         "_grant_due_at",
         "_grant_timer",
@@ -83,12 +82,6 @@ class JournalEffects:
         self._write: Write[Any] | None = None
         self._grant_timer: asyncio.TimerHandle | None = None
         self._grant_due_at = math.inf
-        self._bucket_read: asyncio.Future[Result] | None = None
-
-    def prefetch_claims(self) -> None:
-        """Start the read that a keyed creation needs, so that it overlaps the search."""
-        journal, info = self.context.dependencies.journal, self.context.work.info
-        self._bucket_read = journal.prefetch_bucket(info.idempotency_hash)
 
     def set_work_bytes(self, size_bytes: int) -> None:
         space, tenant = self.context.dependencies.journal.space, self.context.work.info.tenant
@@ -118,7 +111,6 @@ class JournalEffects:
             creation.body_hash,
             delay_s,
             creation.conditions,
-            self._bucket_read,
             creation.canonical_hash,
         )
         self._start_write(send, self._handle_creation)
@@ -176,8 +168,6 @@ class JournalEffects:
         self.set_work_bytes(0)
         if self._write:
             self._write.stop()
-        if self._bucket_read:
-            self._bucket_read.cancel()
         self._write = None
 
     def _start_write(

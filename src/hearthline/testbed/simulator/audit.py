@@ -65,8 +65,9 @@ class Audit:
         self._lost_receipts: set[tuple[str, str]] = set()
         """The router ID and the request ID of each receipt that was pending at a router's exit."""
         self._usage: dict[str, list[UsageRecord]] | None = None
-        """The result of `predict_usage`, until the next transaction."""
+        """The result of `predict_usage`, until the next call of either store."""
         cluster.fabric.observers.append(self._observe_message)
+        cluster.object_service.observers.append(lambda *_: setattr(self, "_usage", None))
         for journal in cluster.journals.values():
             journal.observers.append(self._observe_transaction)
 

@@ -2,10 +2,13 @@
 
 import math
 
+from hearthline.archive.encoding import decode_object
+from hearthline.archive.log import LogEntry
 from hearthline.billing.bills import advance_bill
 from hearthline.billing.usage import Delivery, UsageRecord
-from hearthline.journal.batches import decode_usage_batch
-from hearthline.journal.queue import StoredBill
+from hearthline.journal.archive_position import ArchivePosition
+from hearthline.journal.archiver import JournalUpdate
+from hearthline.journal.queue import BillUpdate, StoredBill
 from hearthline.store import keys
 from hearthline.store.values import decode_value
 from hearthline.testbed.simulator.cluster import SimulatedCluster
@@ -13,11 +16,7 @@ from hearthline.testbed.simulator.cluster import SimulatedCluster
 
 def list_written_usage(cluster: SimulatedCluster, metro: str) -> list[UsageRecord]:
     """Return the records that an export of `metro` would yield now."""
-    entries = sorted(cluster.journals[metro].database.entries.items())
-    batches = (
-        decode_usage_batch(each) for key, each in entries if key.startswith(keys.USAGE_BATCH)
-    )
-    return [record for batch in batches if batch for record in batch.records]
+    return [record for entry in _read_log(cluster, metro).values() for record in entry.usage]
 
 
 def predict_usage(cluster: SimulatedCluster) -> dict[str, list[UsageRecord]]:
@@ -36,7 +35,13 @@ def predict_usage(cluster: SimulatedCluster) -> dict[str, list[UsageRecord]]:
                 batch = decode_value(entry.value, dict[str, Delivery])
             for request_id, delivery in batch.items():
                 deliveries[request_id] = deliveries.get(request_id, Delivery()).merge(delivery)
-        for request_id, bill in bills.items():
+        update = _find_unapplied_update(cluster, metro)
+        for request_id, early in update.early_deliveries.items():
+            if early:
+                deliveries[request_id] = deliveries.get(request_id, Delivery()).merge(early)
+        for request_id, bill in (bills | update.bills).items():
+            if not bill:
+                continue
             if record := advance_bill(
                 bill, deliveries.get(request_id, Delivery()), math.inf
             ).record:
@@ -44,3 +49,20 @@ def predict_usage(cluster: SimulatedCluster) -> dict[str, list[UsageRecord]]:
         for record in records:
             usage.setdefault(record.request_id, []).append(record)
     return usage
+
+
+def _read_log(cluster: SimulatedCluster, metro: str) -> dict[int, LogEntry]:
+    return {
+        int(path.rpartition("/")[2]): decode_object(path, stored.data, LogEntry)
+        for path, stored in sorted(cluster.object_service.database.objects.items())
+        if path.startswith(f"log/{metro}/")
+    }
+
+
+def _find_unapplied_update(cluster: SimulatedCluster, metro: str) -> BillUpdate:
+    """Return the update of the newest log entry, unless the journal has applied all of it."""
+    stored = cluster.journals[metro].database.entries.get(keys.ARCHIVE_POSITION)
+    number = decode_value(stored.value, ArchivePosition).next_number if stored else 0
+    if not ((entry := _read_log(cluster, metro).get(number)) and entry.journal_update):
+        return BillUpdate()
+    return decode_object(metro, entry.journal_update, JournalUpdate).bills

@@ -51,6 +51,12 @@ class InternalFaults:
         enabled = self._rng.sample(faults, self._rng.randint(1, 4))
         chosen = self._rng.choices(enabled, k=self._rng.randint(0, 8))
         chosen += [self._change_weights] * 3 * self._cluster.plan.scenario.forwarding
+        archive_faults = (
+            self._degrade_object_store,
+            self._stop_object_store,
+            self._interrupt_archiver,
+        )
+        chosen += self._rng.choices(archive_faults, k=self._rng.randint(0, 3))
         await asyncio.gather(*map(self._run_fault, chosen))
 
     async def _run_fault(self, fault: Callable[[float], Coroutine[Any, Any, None]]) -> None:
@@ -92,13 +98,33 @@ class InternalFaults:
                 senders.put_nowait(sender)
 
         journal.observers.append(observe_write)
+        await self._stop_sender(
+            senders, lambda: journal.observers.remove(observe_write), duration_s
+        )
+
+    async def _interrupt_archiver(self, duration_s: float) -> None:
+        """Stop a router at a write to the object store. Paused, it wakes beside its successor."""
+        senders: asyncio.Queue[Process] = asyncio.Queue()
+        observers = self._cluster.object_service.observers
+        prefix = self._rng.choice(("log/", "outcomes/", "index/", "eras"))
+
+        def observe_write(sender: Process, operation: str, path: str) -> None:
+            if operation == "write" and path.startswith(prefix):
+                senders.put_nowait(sender)
+
+        observers.append(observe_write)
+        await self._stop_sender(senders, lambda: observers.remove(observe_write), duration_s)
+
+    async def _stop_sender(
+        self, senders: asyncio.Queue[Process], stop_observing: Callable[[], None], duration_s: float
+    ) -> None:
         try:
             async with asyncio.timeout(_WRITE_TIMEOUT_S):
                 process = await senders.get()
         except TimeoutError:
             return
         finally:
-            journal.observers.remove(observe_write)
+            stop_observing()
         if process.state is not ProcessState.RUNNING:
             return
         if self._rng.random() < 0.5:
@@ -148,6 +174,17 @@ class InternalFaults:
         journal.fault_probability = self._rng.choice((0.05, 0.3, 0.8))
         await asyncio.sleep(duration_s)
         journal.fault_probability = 0.0
+
+    async def _degrade_object_store(self, duration_s: float) -> None:
+        self._cluster.object_service.fault_probability = self._rng.choice((0.05, 0.3, 0.8))
+        await asyncio.sleep(duration_s)
+        self._cluster.object_service.fault_probability = 0.0
+
+    async def _stop_object_store(self, duration_s: float) -> None:
+        service = self._cluster.object_service
+        service.state = self._rng.choice((ProcessState.DEAD, ProcessState.PAUSED))
+        await asyncio.sleep(duration_s)
+        service.state = ProcessState.RUNNING
 
     async def _fill_store(self, duration_s: float) -> None:
         journal = self._rng.choice(list(self._quotas))

@@ -1,0 +1,41 @@
+"""The encoding of the archive's structured objects: msgpack in a zstd frame with a checksum."""
+
+import logging
+from typing import TypeVar
+
+import msgspec
+import zstandard
+
+from hearthline.objects.interface import ObjectStoreUnavailableError
+
+_MAX_DECODED_BYTES = 256 << 20
+_compressor = zstandard.ZstdCompressor(level=1, write_checksum=True)
+_decompressor = zstandard.ZstdDecompressor()
+
+_T = TypeVar("_T")
+_logger = logging.getLogger(__name__)
+
+
+class DamagedObjectError(ObjectStoreUnavailableError):
+    """An object is absent or cannot be decoded. Like an outage, that never gives an answer."""
+
+
+def encode_object(value: object) -> bytes:
+    return _compressor.compress(msgspec.msgpack.encode(value))
+
+
+def decode_object(path: str, data: bytes | None, value_type: type[_T]) -> _T:
+    """`data` is all or a part of the object `path`, or None if that is absent."""
+    try:
+        if data is None:
+            raise ValueError("it is absent")
+        if (size_bytes := zstandard.frame_content_size(data)) > _MAX_DECODED_BYTES:
+            raise ValueError(f"it has {size_bytes} bytes, limit {_MAX_DECODED_BYTES}")
+        return msgspec.msgpack.decode(_decompressor.decompress(data), type=value_type)
+    except (ValueError, zstandard.ZstdError) as error:
+        raise report_damage(path, str(error)) from error
+
+
+def report_damage(path: str, cause: str) -> DamagedObjectError:
+    _logger.warning("archived object is damaged", extra={"path": path, "error": cause})
+    return DamagedObjectError(f"the object {path} is damaged: {cause}")

@@ -1,0 +1,97 @@
+"""How far a journal has been archived."""
+
+from typing import NamedTuple
+
+from hearthline.archive.archive import Archive
+from hearthline.archive.usage import UsageExport
+from hearthline.journal.clock import decode_reading
+from hearthline.journal.generation import is_restored
+from hearthline.journal.queue import Transactor
+from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableError
+from hearthline.store import keys
+from hearthline.store.corruption import decode_entry
+from hearthline.store.interface import Transaction
+from hearthline.store.values import CorruptValueError, Stored
+
+
+class ArchivePosition(Stored, frozen=True):
+    archive_name: str
+    """The metro's name when its archive was started. A renamed metro keeps its archive."""
+    cluster_id: int = 0
+    """Of the journal that has written the latest fence, and has indexed everything before it."""
+    next_number: int = 0
+    """Of the first log entry that the journal has not applied."""
+    indexed_number: int = 0
+    """Of the first log entry that may be missing from the index."""
+    index_due_s: float = 0.0
+    """The journal time before which nothing is indexed, so that a minute has few runs."""
+    archived_journal_s: float = 0.0
+    """The queue has been read up to this journal time."""
+    time_offset_s: float = 0.0
+    """Archive time less journal time. A recovery moves journal time back, and raises this."""
+    stale_revision: int = 0
+    """A bill up to this revision may have been settled by log entries that were not applied."""
+    recovered_at: float = 0.0
+    """The wall time of the latest recovery. Only an older request can have been lost."""
+
+
+class JournalView(NamedTuple):
+    """The result of one read of the journal."""
+
+    cluster_id: int
+    is_restored: bool
+    time_s: float
+    position: ArchivePosition | None
+    """None in a new journal, or if the value is corrupt."""
+    position_revision: int
+
+    @property
+    def is_current(self) -> bool:
+        return self.position is not None and self.position.cluster_id == self.cluster_id
+
+    @property
+    def archive_lag_s(self) -> float:
+        """How long ago the oldest outcome that is only in the journal may have been committed."""
+        return max(0.0, self.time_s - (self.position.archived_journal_s if self.position else 0.0))
+
+    def convert_to_archive_time(self, journal_time_s: float) -> float:
+        return journal_time_s + self.require_position().time_offset_s
+
+    def require_position(self) -> ArchivePosition:
+        """Until a recovered journal has caught up, a request that the index lacks may be there."""
+        if not (self.position and self.is_current):
+            raise ArchiveNotReadyError("the journal has not caught up with its archive")
+        return self.position
+
+
+class ArchiveNotReadyError(ObjectStoreUnavailableError):
+    """The journal is new or restored, and its archiver has not yet read the object store."""
+
+
+async def read_journal_view(store: Transactor) -> JournalView:
+    result = await store.transact(
+        Transaction(reads=[keys.ARCHIVE_POSITION, keys.CLOCK, keys.GENERATION])
+    )
+    if not (clock := decode_reading(result.find_entry(keys.CLOCK))):
+        raise CorruptValueError("journal time is corrupt, and is being repaired")
+    entry = result.find_entry(keys.ARCHIVE_POSITION)
+    return JournalView(
+        result.cluster_id,
+        is_restored(result),
+        clock.time_s,
+        decode_entry(entry, ArchivePosition) if entry else None,
+        result.get_revision(keys.ARCHIVE_POSITION),
+    )
+
+
+async def open_archive(store: Transactor, objects: ObjectStore) -> tuple[Archive, JournalView]:
+    """Return the journal's archive, or raise `ArchiveNotReadyError`."""
+    view = await read_journal_view(store)
+    return Archive(objects, view.require_position().archive_name), view
+
+
+async def open_usage_export(
+    store: Transactor, objects: ObjectStore
+) -> tuple[UsageExport, JournalView]:
+    archive, view = await open_archive(store, objects)
+    return UsageExport(archive, f"{view.cluster_id:x}"), view

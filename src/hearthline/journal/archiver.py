@@ -1,0 +1,360 @@
+"""Moves finished requests and their usage from the journal to the archive.
+
+1. Plan the next log entry from a page of the queue, and create it. Another archiver may be first.
+2. Upload the segments that the stored entry names.
+3. Apply the stored entry to the journal, on condition of the position, and advance that.
+4. Now and then, add the latest entries to the index. Only then do their outcomes leave the journal.
+
+Each step can be repeated, so an archiver may die anywhere, and several may run at once.
+"""
+
+import asyncio
+import math
+from collections.abc import Mapping, Sequence
+
+from msgspec.structs import replace
+
+from hearthline.archive.archive import INDEX_MARGIN_S, Archive
+from hearthline.archive.concurrency import map_concurrently
+from hearthline.archive.encoding import DamagedObjectError, decode_object, encode_object
+from hearthline.archive.log import LogEntry
+from hearthline.archive.segments import Location, Segment, parse_expiry_s, plan_segments
+from hearthline.billing.usage import LOST_STATUS
+from hearthline.journal.archive_position import ArchivePosition, JournalView, read_journal_view
+from hearthline.journal.config import Retention
+from hearthline.journal.expiry import ExpiringKeys, encode_expiry, get_archived_key
+from hearthline.journal.queue import (
+    BillUpdate,
+    Put,
+    QueuedRequest,
+    QueuePage,
+    find_queue_start,
+    list_update_writes,
+    plan_bill_update,
+    read_queue_page,
+    read_queued_requests,
+)
+from hearthline.objects.interface import ObjectStore
+from hearthline.protocol.request_ids import parse_creation_time
+from hearthline.runtime import Runtime
+from hearthline.store import keys
+from hearthline.store.interface import Result, Store, StoreUnavailableError, Transaction
+from hearthline.store.scans import PAGE_SIZE
+from hearthline.store.values import Stored, encode_value
+
+MAX_ENTRY_REQUESTS = 2000
+JOURNAL_RETENTION_S = 120.0
+"""How long an archived outcome stays in the journal, so that a resume needs no object store."""
+INDEX_INTERVAL_S = 30.0
+MAX_REPLAYED_ENTRIES = 150
+"""A recovered journal that lacks more of the log drops its open bills instead."""
+
+_MAX_INDEXED_ENTRIES = 32
+_IDLE_INTERVAL_S = 5.0
+_ALL_REVISIONS = 1 << 62
+
+
+class FencedError(StoreUnavailableError):
+    """The archive belongs to another journal."""
+
+
+class JournalUpdate(Stored, frozen=True):
+    """`LogEntry.journal_update`."""
+
+    bills: BillUpdate = BillUpdate()
+    time_s: float = 0.0
+    """The journal time up to which the queue was read."""
+    text_expiries: dict[int, list[str]] = {}
+    """By journal time: the requests whose undelivered `TEXT` key is deleted then."""
+    discarded_ids: list[str] = []
+    """Of a backup's requests whose outcomes the archive has already, or has had."""
+    removal_s: float = 0.0
+    """The journal time from which the entry's outcomes may leave the journal."""
+
+
+class Archiver:
+    def __init__(
+        self, metro: str, runtime: Runtime, store: Store, objects: ObjectStore, retention: Retention
+    ) -> None:
+        self._metro = metro
+        self._runtime = runtime
+        self._store = store
+        self._objects = objects
+        self._retention = retention
+        self._is_interrupted = True
+        """Whether the last pass has failed, which may have left an entry to apply."""
+
+    async def archive_outcomes(self) -> None:
+        """Archive everything that is due. Any error leaves the rest for the next call."""
+        view = await read_journal_view(self._store)
+        name = view.position.archive_name if view.position else self._metro
+        run = _Pass(self._runtime, self._store, Archive(self._objects, name), self._retention, view)
+        was_interrupted, self._is_interrupted = self._is_interrupted, True
+        if not view.is_current:
+            await run.recover_journal()
+        elif was_interrupted:
+            # This also keeps an outage of the object store from repeating the reads of a backlog.
+            await run.replay_entries()
+        await run.archive_queue()
+        self._is_interrupted = False
+
+
+class _Pass:
+    """Every read is from one cluster, and every write is conditional on the position."""
+
+    def __init__(
+        self,
+        runtime: Runtime,
+        store: Store,
+        archive: Archive,
+        retention: Retention,
+        view: JournalView,
+    ) -> None:
+        self._runtime = runtime
+        self._store = store
+        self._archive = archive
+        self._retention = retention
+        self._view = view
+        self._position = view.position or ArchivePosition(archive.name)
+        self._revision = view.position_revision
+
+    async def transact(self, transaction: Transaction) -> Result:
+        result = await self._store.transact(transaction)
+        if result.cluster_id != self._view.cluster_id:
+            raise StoreUnavailableError("the journal was restored during its archiving")
+        return result
+
+    async def archive_queue(self) -> None:
+        log, time_s = self._archive.log, self._view.time_s
+        start_s = await find_queue_start(self, time_s)
+        while start_s is not None:
+            page = await read_queue_page(self, start_s, time_s, MAX_ENTRY_REQUESTS)
+            if page.keys:
+                entry = await self._plan_entry(page)
+                await self._apply_entry(stored := await log.create_entry(self._number, entry))
+                if stored is not entry:
+                    return
+                await self._index_due_entries()
+            start_s = page.next_start_s
+        await self._index_due_entries()
+        if time_s >= self._position.archived_journal_s + _IDLE_INTERVAL_S:
+            await self._save_position(archived_journal_s=time_s)
+
+    async def replay_entries(self, uploaded_number: int = 0) -> None:
+        """Apply the entries that the journal lacks. Those below `uploaded_number` are complete."""
+        while entry := await self._archive.log.find_entry(self._number):
+            await self._apply_entry(entry, should_upload=self._number >= uploaded_number)
+
+    async def recover_journal(self) -> None:
+        """Bring a new or restored journal to the log's end, and fence every earlier one."""
+        log, view = self._archive.log, self._view
+        end_number = await log.find_end_number()
+        if end_number < self._number:
+            raise DamagedObjectError(
+                f"the log of {self._archive.name} has {end_number} entries, and the journal has "
+                f"applied {self._number}; the object store must never be rolled back"
+            )
+        if view.position and end_number - self._number <= MAX_REPLAYED_ENTRIES:
+            await self.replay_entries(uploaded_number=end_number - 1)
+        if self._number < end_number:
+            tail = await log.read_entry(end_number - 1)
+            await self._upload_segments(tail.segments)
+            await self._save_position(
+                next_number=end_number,
+                indexed_number=tail.indexed_number,
+                stale_revision=_ALL_REVISIONS,
+            )
+        fence, is_recovery = await self._plan_fence()
+        while (stored := await log.create_entry(self._number, fence)) is not fence:
+            await self._apply_entry(stored)  # An earlier journal is still running.
+            fence, is_recovery = await self._plan_fence()
+        await self._save_position(next_number=self._number + 1)
+        while self._position.indexed_number < self._number:
+            await self._index_entries()
+        self._view = await read_journal_view(self)
+        await self._save_position(
+            cluster_id=view.cluster_id,
+            index_due_s=0.0,
+            time_offset_s=fence.time_s - self._view.time_s,
+            stale_revision=min(self._position.stale_revision, self._revision),
+            recovered_at=fence.written_at if is_recovery else 0.0,
+        )
+
+    @property
+    def _number(self) -> int:
+        return self._position.next_number
+
+    @property
+    def _archive_time_s(self) -> float:
+        return self._view.time_s + self._position.time_offset_s
+
+    async def _plan_fence(self) -> tuple[LogEntry, bool]:
+        """Return the fence, and whether an earlier journal may have lost requests.
+
+        Archive time continues by the time since the last entry, on which two clocks must agree.
+        """
+        time_s, is_recovery = self._view.time_s, self._view.is_restored
+        if self._number:
+            tail = await self._archive.log.read_entry(self._number - 1)
+            age_s = await self._archive.log.measure_age_s(self._number - 1)
+            age_s = min(age_s, self._runtime.get_wall_time() - tail.written_at)
+            time_s = tail.time_s + max(0.0, age_s)
+            is_recovery |= tail.cluster_id != 0
+        return self._build_entry(time_s), is_recovery
+
+    def _build_entry(self, time_s: float) -> LogEntry:
+        wall_time = self._runtime.get_wall_time()
+        return LogEntry(self._view.cluster_id, time_s, wall_time, self._position.indexed_number)
+
+    async def _plan_entry(self, page: QueuePage) -> LogEntry:
+        requests = await read_queued_requests(self, page, self._retention.outcome_s)
+        discarded_ids = await self._find_settled_ids(requests)
+        plan, time_s = plan_bill_update(page, requests, discarded_ids), self._archive_time_s
+        layout = [
+            (request_id, each.size_bytes, math.ceil(time_s + each.retention_s))
+            for request_id, each in plan.new_outcomes.items()
+        ]
+        retention_s = min((each.retention_s for each in plan.new_outcomes.values()), default=0.0)
+        update = JournalUpdate(
+            plan.update,
+            page.time_s,
+            plan.text_expiries,
+            [each for each in discarded_ids if requests[each].is_new],
+            self._view.time_s + min(JOURNAL_RETENTION_S, retention_s),
+        )
+        return replace(
+            self._build_entry(time_s),
+            usage=plan.usage,
+            segments=plan_segments(layout, self._number),
+            journal_update=encode_object(update),
+        )
+
+    async def _find_settled_ids(self, requests: Mapping[str, QueuedRequest]) -> list[str]:
+        """Return the requests of a backup that the lost part of the journal may have billed."""
+        suspects = {
+            request_id: each
+            for request_id, each in requests.items()
+            if each.stored
+            and (
+                each.revision <= self._position.stale_revision
+                or each.stored.bill.summary.total.status == LOST_STATUS
+            )
+        }
+        new_ids = [request_id for request_id, each in suspects.items() if each.is_new]
+        locations = await self._archive.index.find_locations(new_ids)
+        indexed_since = self._runtime.get_wall_time() - self._retention.max_s - INDEX_MARGIN_S
+        return [
+            request_id
+            for request_id, each in suspects.items()
+            if not each.is_new
+            or request_id in locations
+            or (parse_creation_time(request_id) or math.inf) < indexed_since
+        ]
+
+    async def _apply_entry(self, entry: LogEntry, *, should_upload: bool = True) -> None:
+        cluster_id, number = self._position.cluster_id, self._number
+        if cluster_id == self._view.cluster_id != entry.cluster_id:
+            raise FencedError(
+                f"the journal {entry.cluster_id:x} has taken over the archive of "
+                f"{self._archive.name} from this one, {cluster_id:x}"
+            )
+        if not entry.journal_update:  # A fence.
+            await self._save_position(next_number=number + 1)
+            return
+        if should_upload:
+            await self._upload_segments(entry.segments)
+        if entry.cluster_id != cluster_id or self._position.stale_revision == _ALL_REVISIONS:
+            # The entry changes other bills than this recovered journal has.
+            await self._save_position(next_number=number + 1, stale_revision=_ALL_REVISIONS)
+            return
+        update = decode_object(f"log entry {number}", entry.journal_update, JournalUpdate)
+        puts, deletes = _list_writes(update, entry.segments, number)
+        while len(puts) + len(deletes) > PAGE_SIZE:
+            # The queue's entries are deleted last, so that they lead a later pass to this entry.
+            put_count = min(len(puts), PAGE_SIZE)
+            await self._write(puts[:put_count], deletes[: PAGE_SIZE - put_count])
+            puts, deletes = puts[put_count:], deletes[PAGE_SIZE - put_count :]
+        index_due_s = self._position.index_due_s
+        if entry.segments:
+            index_due_s = min(index_due_s, update.removal_s)
+        await self._save_position(
+            puts,
+            deletes,
+            next_number=number + 1,
+            archived_journal_s=update.time_s,
+            index_due_s=index_due_s,
+        )
+
+    async def _upload_segments(self, segments: Sequence[Segment]) -> None:
+        """Only one reads the journal at a time, because large reads delay its commits."""
+        lock = asyncio.Lock()
+
+        async def upload_segment(segment: Segment) -> None:
+            outcome_keys, values = [keys.OUTCOME + each.encode() for each in segment.sizes], {}
+            async with lock:
+                for index in range(0, len(outcome_keys), PAGE_SIZE):
+                    read = Transaction(reads=outcome_keys[index : index + PAGE_SIZE], is_bulk=True)
+                    for entry in (await self.transact(read)).entries:
+                        values[entry.key.removeprefix(keys.OUTCOME).decode()] = entry.value
+            await self._archive.segments.create_segment(segment, values)
+
+        await map_concurrently(upload_segment, segments)
+
+    async def _index_due_entries(self) -> None:
+        position = self._position
+        entry_count = position.next_number - position.indexed_number
+        is_due = entry_count and self._view.time_s >= position.index_due_s
+        if is_due or entry_count >= _MAX_INDEXED_ENTRIES:
+            await self._index_entries()
+
+    async def _index_entries(self) -> None:
+        start = self._position.indexed_number
+        end = min(self._number, start + _MAX_INDEXED_ENTRIES)
+        entries = await map_concurrently(self._archive.log.read_entry, range(start, end))
+        rows: dict[str, Location] = {}
+        expires_s = 0.0
+        for entry in entries:
+            await asyncio.sleep(0)  # Lets streams proceed.
+            for segment in entry.segments:
+                rows.update(segment.iterate_locations())
+                retention_end_s = entry.time_s + self._retention.max_s
+                expires_s = max(expires_s, retention_end_s, parse_expiry_s(segment.name))
+        await self._archive.index.add_locations(rows, expires_s + INDEX_MARGIN_S)
+        is_finished = rows and end == self._number
+        index_due_s = self._view.time_s + INDEX_INTERVAL_S if is_finished else 0.0
+        await self._save_position(indexed_number=end, index_due_s=index_due_s)
+
+    async def _save_position(
+        self, puts: Sequence[Put] = (), deletes: Sequence[bytes] = (), **changes: object
+    ) -> None:
+        position = replace(self._position, **changes)
+        put = keys.ARCHIVE_POSITION, encode_value(position)
+        self._revision, self._position = await self._write([*puts, put], deletes), position
+
+    async def _write(self, puts: Sequence[Put], deletes: Sequence[bytes]) -> int:
+        conditions = [(keys.ARCHIVE_POSITION, self._revision)]
+        result = await self.transact(
+            Transaction(conditions, puts, deletes, is_quota_exempt=True, is_bulk=True)
+        )
+        if not result.is_applied:
+            raise StoreUnavailableError("another archiver has changed the position")
+        return result.revision
+
+
+def _list_writes(
+    update: JournalUpdate, segments: Sequence[Segment], number: int
+) -> tuple[list[Put], list[bytes]]:
+    """The expiries come first, because a backup can be taken between any two of the writes."""
+    puts = []
+    for due_s, request_ids in update.text_expiries.items():
+        text_keys = [keys.TEXT + each.encode() for each in request_ids]
+        puts.append(encode_expiry(text_keys, due_s, str(number)))
+    if outcome_keys := [keys.OUTCOME + key.encode() for each in segments for key in each.sizes]:
+        expiring_keys = ExpiringKeys(outcome_keys, update.removal_s)
+        puts.append((get_archived_key(number), encode_value(expiring_keys)))
+    prefixes = keys.OUTCOME, keys.TEXT
+    discarded_keys = [
+        prefix + each.encode() for each in update.discarded_ids for prefix in prefixes
+    ]
+    bill_puts, deletes = list_update_writes(update.bills, str(number))
+    return [*puts, *bill_puts], [*discarded_keys, *deletes]

@@ -1,0 +1,75 @@
+"""Turns the usage batches that no exporter has acknowledged into entries of the archive's log.
+
+An entry keeps its batch's number, and the log keeps the journal's ID. So an exporter's cursor stays
+valid, also if its file has batches that it did not acknowledge.
+"""
+
+import functools
+
+from hearthline.archive.archive import Archive
+from hearthline.archive.log import LogEntry
+from hearthline.archive.usage import ExportState, create_export_state
+from hearthline.journal.archive_position import ArchivePosition
+from hearthline.migrations import origin
+from hearthline.migrations.migration import Change, Migration, call_concurrently
+from hearthline.store import keys
+from hearthline.store.interface import Entry, select_prefix
+from hearthline.store.values import encode_value
+
+_REQUEST_PREFIXES = (b"work/", b"text/", b"outcome/", b"pack/", b"receipt/", b"deferred-usage/")
+
+
+async def discard_superseded_requests(migration: Migration) -> None:
+    """Drop the requests of a backup that is older than the metro's log.
+
+    The log has billed them, and the archive has those whose text has not expired or been erased.
+    """
+    if await _is_superseded(migration):
+        for prefix in _REQUEST_PREFIXES:
+            await migration.delete_entries(prefix)
+
+
+async def migrate_usage(migration: Migration) -> None:
+    """The batches of a superseded backup are left, so that they are kept for the operator."""
+    if await _is_superseded(migration):
+        return
+    archive = Archive(migration.objects, migration.metro)
+    end_number = (await origin.read_batch_position(migration)).number
+    first_keys = await migration.read_entries([select_prefix(origin.USAGE_BATCH, 1)])
+    start_number = min(map(_parse_number, first_keys), default=end_number)
+    export_state = ExportState(f"{migration.cluster_id:x}", start_number)
+    await create_export_state(archive, export_state)
+    time_s, wall_time = await origin.read_journal_time(migration), migration.runtime.get_wall_time()
+
+    async def create_entry(number: int, batch: Entry | None) -> None:
+        entry = LogEntry(0, time_s, wall_time, number, origin.decode_usage_batch(batch) or [])
+        await archive.log.create_entry(number, entry)
+
+    async for batches in migration.read_pages(origin.USAGE_BATCH):
+        await call_concurrently(
+            functools.partial(create_entry, _parse_number(each.key), each) for each in batches
+        )
+        await migration.apply_changes(Change(_keep_if_corrupt(each), [each]) for each in batches)
+    if end_number:  # The log's end must be found even if every batch was acknowledged.
+        await create_entry(end_number - 1, None)
+    # Without a position, the archiver would take the bills for those of a restored backup.
+    position = ArchivePosition(archive.name, next_number=end_number, indexed_number=end_number)
+    await migration.apply_changes([Change([(keys.ARCHIVE_POSITION, encode_value(position))])])
+
+
+async def _is_superseded(migration: Migration) -> bool:
+    log = Archive(migration.objects, migration.metro).log
+    if not (end_number := await log.find_end_number()):
+        return False
+    if end_number > (await origin.read_batch_position(migration)).number:
+        return True
+    return (await log.read_entry(end_number - 1)).cluster_id != 0
+
+
+def _keep_if_corrupt(batch: Entry) -> list[tuple[bytes, bytes]]:
+    is_corrupt = origin.decode_usage_batch(batch) is None
+    return [(keys.CORRUPT + batch.key, batch.value)] if is_corrupt else []
+
+
+def _parse_number(key: bytes) -> int:
+    return int(key.removeprefix(origin.USAGE_BATCH))

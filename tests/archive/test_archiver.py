@@ -1,0 +1,432 @@
+"""Archivers that fail at any call, beside deletes, deliveries and recoveries of the journal."""
+
+import asyncio
+import contextlib
+import copy
+import itertools
+import random
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from hearthline.archive import janitor
+from hearthline.archive.archive import Archive
+from hearthline.archive.usage import UsageExport
+from hearthline.billing.usage import BillingCondition, Delivery
+from hearthline.journal import archiver as archiver_module
+from hearthline.journal.archive_position import read_journal_view
+from hearthline.journal.archiver import JOURNAL_RETENTION_S, Archiver, FencedError
+from hearthline.journal.clock import ClockReading, ExpiryTime
+from hearthline.journal.expiry import expire_texts, remove_archived_outcomes
+from hearthline.journal.generation import encode_generation
+from hearthline.journal.records import Mode, Outcome
+from hearthline.journal.requests import OwnershipLostError, RequestJournal
+from hearthline.journal.state import JournalState
+from hearthline.objects.interface import ObjectStoreUnavailableError
+from hearthline.runtime import Runtime
+from hearthline.store import keys
+from hearthline.store.interface import StoreUnavailableError, Transaction
+from hearthline.store.values import encode_value
+from hearthline.testbed.simulator.database import MemoryDatabase
+from hearthline.testbed.simulator.objects import MemoryObjectStore, ObjectDatabase
+from tests.support.records import NOW, RECORD, RETENTION, build_ending, build_id, build_work
+
+OUTAGES = (StoreUnavailableError, ObjectStoreUnavailableError)
+TOKEN_COUNT = 100
+
+
+class Client(MemoryObjectStore):
+    """One process's connection to both stores. A call can fail before, or after, it is applied."""
+
+    def __init__(self, metro, fault_probability=0.0, database=None):
+        super().__init__(metro.objects)
+        self._metro, self._fault_probability, self._database = metro, fault_probability, database
+
+    async def transact(self, transaction):
+        def apply():
+            return (self._database or self._metro.database).apply_transaction(transaction)
+
+        return await self._call_store(apply, StoreUnavailableError)
+
+    async def _run_call(self, operation, path, apply):
+        return await self._call_store(apply, ObjectStoreUnavailableError)
+
+    async def _call_store(self, apply, error_type):
+        rng = self._metro.rng
+        for _ in range(rng.choice([1, 1, 3, 30])):
+            await asyncio.sleep(0)
+        if rng.random() >= self._fault_probability:
+            return apply()
+        self._metro.late_calls += rng.choice([[], [apply], [apply]])
+        if rng.random() < 0.5:
+            self._metro.apply_late_calls()
+        raise error_type("injected")
+
+
+class Metro:
+    def __init__(self, seed=0):
+        self.rng, self.late_calls = random.Random(seed), []
+        self.wall_time, self.time_s = NOW, 0.0
+        self.objects = ObjectDatabase(lambda: self.wall_time)
+        self.runtime = Runtime(get_wall_time=lambda: self.wall_time)
+        self.client = Client(self)
+        self.journal = self.create_journal(self.client)
+        self._counter = itertools.count()
+        self._cluster_ids = itertools.count(1)
+        self.recover_journal(None, is_restored=False)
+
+    def create_journal(self, client):
+        return RequestJournal(client, client, JournalState(), RETENTION, self.runtime.get_wall_time)
+
+    def create_archiver(self, *arguments):
+        client = Client(self, *arguments)
+        return Archiver("denver", self.runtime, client, client, RETENTION)
+
+    def apply_late_calls(self):
+        while self.late_calls:
+            self.late_calls.pop()()
+
+    def advance_time(self, duration_s):
+        self.wall_time, self.time_s = self.wall_time + duration_s, self.time_s + duration_s
+        self.journal.state.time_s = self.time_s
+        put = keys.CLOCK, encode_value(ClockReading(self.time_s))
+        self.database.apply_transaction(Transaction(puts=[put]))
+
+    def back_up_journal(self):
+        return copy.deepcopy(self.database), self.time_s
+
+    def recover_journal(self, backup, *, is_restored=True):
+        """Restore `backup`, or with None bootstrap an empty journal."""
+        self.database, self.time_s = copy.deepcopy(backup) or (MemoryDatabase(1 << 30), 0.0)
+        self.database.cluster_id = cluster_id = next(self._cluster_ids)
+        generation = encode_generation(cluster_id, is_restored=is_restored and bool(backup))
+        self.database.apply_transaction(Transaction(puts=[generation, (keys.SESSION + b"a", b"")]))
+        self.advance_time(0)
+
+    async def start_request(self, **fields):
+        index = round(1000 * (self.wall_time - NOW)) + next(self._counter) % 1000
+        work = build_work(build_id(index))
+        work = replace(work, info=replace(work.info, **fields))
+        return work, await self.journal.create_request(work, RECORD, b"")
+
+    async def finish_request(self, work, current, **fields):
+        """Its text is not compressed, so that a search of the stores finds it."""
+        outcome, summary = build_ending(work, f"text of {work.info.request_id}")
+        total = replace(summary.total, completion_tokens=TOKEN_COUNT)
+        summary = replace(summary, total=total, condition=BillingCondition.CALL)
+        summary = replace(summary, ordered_tokens=0, max_tokens=TOKEN_COUNT)
+        await self.journal.finalize_request(current, replace(outcome, **fields), summary)
+        return work.info.request_id
+
+    async def add_outcome(self, history=b"", **fields):
+        return await self.finish_request(*await self.start_request(**fields), history=history)
+
+    async def deliver_tokens(self, request_id, token_count):
+        deliveries = {request_id: Delivery({1: token_count})}
+        await self.journal.append_deliveries(deliveries, [], str(next(self._counter)))
+
+    async def delete_request(self, request_id):
+        await self.journal.erase_request(request_id, await self.read_outcome(request_id))
+
+    async def read_outcome(self, request_id):
+        return await self.journal.read_request(request_id, "acme")
+
+    async def read_result(self, request_id):
+        outcome = await self.read_outcome(request_id)
+        if not isinstance(outcome, Outcome):
+            return "running" if outcome else "request_expired"
+        if outcome.failure or outcome.is_deleted:
+            return outcome.failure.code if outcome.failure else "request_deleted"
+        assert outcome.events == [f"text of {request_id}"]
+        return "completed"
+
+    async def end_orphans(self):
+        async for page in self.journal.scan_records("denver", self.wall_time):
+            for orphan in page:
+                with pytest.raises(OwnershipLostError):
+                    await self.journal.claim_request(orphan, "a", self.wall_time)
+
+    async def clean_stores(self, client):
+        await expire_texts(client, ExpiryTime(self.time_s))
+        await remove_archived_outcomes(client, ExpiryTime(self.time_s))
+        view, archive = await read_journal_view(client), Archive(client, "denver")
+        await janitor.delete_expired_segments(archive, view.convert_to_archive_time(view.time_s))
+        await janitor.erase_deleted_outcomes(archive, "denver", self.wall_time, RETENTION.max_s)
+
+    async def run_maintenance(self, *durations_s):
+        for duration_s in durations_s:
+            self.advance_time(duration_s)
+            await self.create_archiver().archive_outcomes()
+            await self.clean_stores(self.client)
+
+    async def read_usage(self):
+        reader = await UsageExport(Archive(self.client, "denver"), "1").open_reader(None)
+        records = []
+        while reader.has_more:
+            records += await reader.read_records()
+        assert not reader.damaged_entry_count
+        return records
+
+    def has_text(self, request_id):
+        values = [each.data for each in self.objects.objects.values()]
+        values += [each.value for each in self.database.entries.values()]
+        return any(f"text of {request_id}".encode() in value for value in values)
+
+    def list_request_keys(self):
+        prefixes = keys.OUTCOME, keys.TEXT, keys.BILL, keys.QUEUE, keys.ARCHIVED, keys.TEXT_EXPIRY
+        return [key for key in self.database.entries if key.startswith(prefixes)]
+
+
+@pytest.fixture(autouse=True)
+def use_small_limits(monkeypatch):
+    monkeypatch.setattr("hearthline.store.values._MIN_COMPRESSED_BYTES", 1 << 30)
+    monkeypatch.setattr(archiver_module, "MAX_ENTRY_REQUESTS", 6)
+    monkeypatch.setattr(archiver_module, "PAGE_SIZE", 4)
+    monkeypatch.setattr(archiver_module, "MAX_REPLAYED_ENTRIES", 4)
+
+
+class RandomHistory:
+    """Clients of a `Metro`, which check each answer against what they were told before."""
+
+    def __init__(self, metro):
+        self.finished_ids, self.deleted_ids, self.delivered_counts = [], set(), Counter()
+        self.safe_ids = set()
+        """Read from the archive alone, or finished since the last recovery."""
+        self.archived_ids = set()
+        self._metro, self._running = metro, []
+
+    async def make_call(self):
+        metro, rng = self._metro, self._metro.rng
+        draw, request_id = rng.random(), rng.choice(self.finished_ids or [None])
+        if draw < 0.2 or not request_id:
+            self._running.append(await metro.start_request())
+        if (draw < 0.4 or not request_id) and self._running:
+            index = rng.randrange(len(self._running))
+            if rng.random() < 0.8:
+                self.finished_ids.append(await metro.finish_request(*self._running.pop(index)))
+                self.safe_ids.add(self.finished_ids[-1])
+        elif request_id and draw < 0.65:
+            await metro.deliver_tokens(request_id, count := rng.choice([10, 50, TOKEN_COUNT]))
+            self.delivered_counts[request_id] = max(count, self.delivered_counts[request_id])
+        elif request_id:
+            with contextlib.suppress(*OUTAGES):
+                await self.check_result(request_id)
+                if draw > 0.93:
+                    await metro.delete_request(request_id)
+                    self.deleted_ids.add(request_id)
+
+    async def check_result(self, request_id):
+        is_archived = keys.OUTCOME + request_id.encode() not in self._metro.database.entries
+        result = await self._metro.read_result(request_id)
+        if request_id in self.deleted_ids:
+            assert result == "request_deleted"
+        elif request_id in self.safe_ids:
+            assert result == "completed"
+        else:
+            assert result in ("completed", "request_lost")
+        if is_archived and result == "completed":
+            self.archived_ids.add(request_id)
+
+    async def recover_journal(self, backup):
+        self._metro.recover_journal(backup)
+        self._running.clear()
+        self.safe_ids = set(self.archived_ids)
+        await self._metro.end_orphans()
+
+
+@pytest.mark.parametrize("has_recoveries", [False, True])
+@pytest.mark.parametrize("seed", [*range(12), 25, 214, 589])
+async def test_random_faults_lose_repeat_and_revive_nothing(seed, has_recoveries):
+    metro = Metro(seed)
+    rng, history, backups = metro.rng, RandomHistory(metro), [None]
+    archivers = [metro.create_archiver(0.03) for _ in range(2)]
+
+    async def repeat_step(step):
+        while True:
+            with contextlib.suppress(*OUTAGES):
+                await step()
+
+    steps = [each.archive_outcomes for each in archivers]
+    steps.append(lambda: metro.clean_stores(Client(metro, 0.03)))
+    tasks = [asyncio.create_task(repeat_step(step)) for step in steps]
+    for _ in range(200):
+        await history.make_call()
+        metro.advance_time(rng.choice([0, 0, 1, 1, 3, 40]))
+        if has_recoveries and rng.random() < 0.05:
+            backups.append(metro.back_up_journal())
+        if has_recoveries and rng.random() < 0.02:
+            if rng.random() < 0.3:  # The old replicas go on, cut off from the routers.
+                old_archiver = metro.create_archiver(0.03, metro.database)
+                tasks.append(asyncio.create_task(repeat_step(old_archiver.archive_outcomes)))
+                while not (await read_journal_view(metro.client)).is_current:
+                    await asyncio.sleep(0)
+            await history.recover_journal(rng.choice(backups))
+    for task in tasks:
+        assert not task.done(), task.exception()
+        task.cancel()
+    await asyncio.wait(tasks)
+    metro.apply_late_calls()
+    await metro.run_maintenance(0, 40, JOURNAL_RETENTION_S, 1)
+    for request_id in history.finished_ids:
+        await history.check_result(request_id)
+    assert not [each for each in history.deleted_ids if metro.has_text(each)]
+    await metro.run_maintenance(2 * RETENTION.outcome_s, 40, JOURNAL_RETENTION_S, RETENTION.max_s)
+    assert not metro.list_request_keys()
+    assert not [each for each in history.finished_ids if metro.has_text(each)]
+    records = await metro.read_usage()
+    assert max(Counter((each.request_id, each.is_adjustment) for each in records).values()) == 1
+    billed_counts = Counter()
+    for record in records:
+        billed_counts[record.request_id] += record.completion_tokens
+    assert billed_counts <= history.delivered_counts
+    if not has_recoveries:
+        assert billed_counts == history.delivered_counts
+        assert {each.request_id for each in records} == set(history.finished_ids)
+
+
+async def test_each_kind_of_outcome_lasts_its_retention():
+    metro = Metro()
+    request_ids = [
+        await metro.add_outcome(is_stored=False),
+        await metro.add_outcome(),
+        await metro.add_outcome(mode=Mode.BACKGROUND),
+        await metro.add_outcome(history=b"[]"),
+    ]
+
+    async def read_results_at(time_s):
+        await metro.run_maintenance(time_s - metro.time_s)
+        results = [await metro.read_result(each) for each in request_ids]
+        assert [metro.has_text(each) for each in request_ids] == [r == "completed" for r in results]
+        return results
+
+    await metro.run_maintenance(0)
+    assert await read_results_at(RETENTION.outcome_s) == ["completed"] * 4
+    later_results = ["request_expired"] * 2 + ["completed"] * 2
+    assert await read_results_at(RETENTION.outcome_s + 5) == later_results
+    assert not metro.list_request_keys()
+    assert await read_results_at(RETENTION.stored_s) == later_results
+    assert await read_results_at(1.2 * RETENTION.stored_s) == ["request_expired"] * 4
+
+
+async def test_raising_a_tenants_retention_prolongs_no_earlier_outcome():
+    metro = Metro()
+    metro.journal.get_tenant_retention_s = {"acme": 300.0}.get
+    request_ids = [await metro.add_outcome(history=b"[]")]
+    metro.journal.get_tenant_retention_s = {}.get
+    request_ids.append(await metro.add_outcome(history=b"[]"))
+    await metro.run_maintenance(0, 300)
+    assert await metro.read_result(request_ids[0]) == "completed"
+    await metro.run_maintenance(2)
+    assert [await metro.read_result(each) for each in request_ids] == [
+        "request_expired",
+        "completed",
+    ]
+    assert not metro.has_text(request_ids[0])
+
+
+async def test_unstored_text_never_reaches_the_object_store():
+    metro = Metro()
+    request_id = await metro.add_outcome(is_stored=False)
+    await metro.run_maintenance(0, 40, JOURNAL_RETENTION_S)
+    assert await metro.read_result(request_id) == "completed"
+    metro.recover_journal(None)
+    await metro.run_maintenance(0)
+    assert await metro.read_result(request_id) == "request_deleted"
+    assert not metro.has_text(request_id)
+
+
+@pytest.mark.parametrize("entry_count", [1, 10])
+async def test_request_that_runs_in_the_backup_keeps_its_archived_outcome(entry_count):
+    metro = Metro()
+    await metro.run_maintenance(0)
+    archived, unarchived = await metro.start_request(), await metro.start_request()
+    backup = metro.back_up_journal()
+    request_ids = [await metro.finish_request(*archived)]
+    await metro.deliver_tokens(request_ids[0], TOKEN_COUNT)
+    for _ in range(entry_count):
+        await metro.deliver_tokens(await metro.add_outcome(), TOKEN_COUNT)
+        await metro.run_maintenance(1)
+    request_ids += await metro.finish_request(*unarchived), await metro.add_outcome()
+    metro.recover_journal(backup)
+    await metro.end_orphans()
+    with pytest.raises(ObjectStoreUnavailableError):
+        await metro.read_result(request_ids[0])
+    for duration_s in (0, 40, JOURNAL_RETENTION_S):
+        await metro.run_maintenance(duration_s)
+        results = [await metro.read_result(each) for each in request_ids]
+        assert results == ["completed", "request_lost", "request_lost"]
+    statuses = [each.status for each in await metro.read_usage() if each.request_id in request_ids]
+    assert statuses == ["completed", "request_lost"]
+
+
+async def test_recovery_that_loses_nothing_keeps_the_open_bills():
+    metro = Metro()
+    await metro.deliver_tokens(request_id := await metro.add_outcome(), 10)
+    await metro.run_maintenance(0, 40)
+    metro.recover_journal(metro.back_up_journal())
+    await metro.deliver_tokens(request_id, TOKEN_COUNT)
+    await metro.run_maintenance(1)
+    assert [each.completion_tokens for each in await metro.read_usage()] == [10, 90]
+
+
+@pytest.mark.parametrize("age_s", [2 * RETENTION.outcome_s, 400 * 86_400])
+async def test_old_backup_revives_and_bills_no_expired_outcome(age_s):
+    metro = Metro()
+    await metro.run_maintenance(0)
+    await metro.deliver_tokens(request_id := await metro.add_outcome(), TOKEN_COUNT)
+    backup = metro.back_up_journal()
+    await metro.run_maintenance(0, 40)
+    for _ in range(10):
+        await metro.add_outcome()
+        await metro.run_maintenance(age_s / 10)
+    await Archive(metro.client, "denver").index.delete_expired_minutes(metro.time_s)
+    metro.recover_journal(backup)
+    await metro.run_maintenance(0)
+    assert await metro.read_result(request_id) == "request_expired"
+    assert not metro.has_text(request_id)
+    assert [each.request_id for each in await metro.read_usage()].count(request_id) == 1
+
+
+async def test_outcome_ages_while_every_disk_is_lost():
+    metro = Metro()
+    request_id = await metro.add_outcome()
+    await metro.run_maintenance(0)
+    for idle_s, expected in ((0.6, "completed"), (0.6, "request_expired")):
+        metro.wall_time += idle_s * RETENTION.outcome_s
+        metro.recover_journal(None)
+        await metro.run_maintenance(0)
+        assert await metro.read_result(request_id) == expected
+
+
+async def test_journal_that_a_recovery_has_replaced_archives_nothing():
+    metro = Metro()
+    await metro.run_maintenance(0)
+    await metro.deliver_tokens(await metro.add_outcome(), TOKEN_COUNT)
+    old_archiver = metro.create_archiver(0.0, metro.database)
+    metro.recover_journal(None)
+    await metro.run_maintenance(0)
+    for _ in range(2):
+        with pytest.raises(FencedError):
+            await old_archiver.archive_outcomes()
+    assert not await metro.read_usage()
+
+
+async def test_object_store_that_was_rolled_back_is_refused():
+    metro = Metro()
+    await metro.add_outcome()
+    await metro.run_maintenance(0)
+    metro.objects.delete_object(max(each for each in metro.objects.objects if each[:4] == "log/"))
+    metro.recover_journal(metro.back_up_journal())
+    with pytest.raises(ObjectStoreUnavailableError, match="never be rolled back"):
+        await metro.run_maintenance(0)
+
+
+async def test_outcome_with_a_corrupt_bill_is_archived():
+    metro = Metro()
+    key = keys.BILL + (request_id := await metro.add_outcome()).encode()
+    metro.database.apply_transaction(Transaction(puts=[(key, b"corrupt")]))
+    await metro.run_maintenance(0, 40, JOURNAL_RETENTION_S)
+    assert await metro.read_result(request_id) == "completed"
+    assert not metro.list_request_keys() and not await metro.read_usage()
+    assert metro.database.entries[keys.CORRUPT + key].value == b"corrupt"
