@@ -57,8 +57,9 @@ The signal goes to the process, so another thread can run until the scheduler de
 Reading bbolt's file ties us to a format that etcd does not promise. It is the same from 3.4 to 3.6, and the scan refuses another version.
 Through etcd's API, neither a lost entry nor a wrong revision shows, because the API hides the redundancy: the revision under which the tree stores an entry, and the offsets in a page.
 In `tests/journal/replicas/test_database_file.py`, each of 600 flipped bits is either found or changes no entry.
+Its first version failed on a flipped page ID that named an earlier copy of the same page. The scan now requires every revision since the last compaction.
 
 A running member's file changes during a scan, so the periodic scan reads a snapshot that `etcdctl` has saved.
 
-What no scan finds is a database that is valid and wrong: a lost write of a page, or a replica that has missed a write and has since deleted the damaged entry.
+What no scan finds is a database that is valid and wrong: an outdated page from before the last compaction, or a replica that has missed a write and has since deleted the damaged entry.
 The comparison of hashes finds those, and a copy still counts as no independent vote until it has equalled every other replica.

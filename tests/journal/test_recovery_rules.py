@@ -102,7 +102,7 @@ def test_replica_that_has_run_after_its_rollback_restarts_and_rejoins_last():
     c = receive_from(c, b.add_tick())
     assert receive_from(b.add_incarnation(draw_entropy()), c).stale_reason
     b = receive_from(restart_behind_gate(b), c)
-    assert (b.stale_reason, b.should_rejoin) == ("", True)
+    assert (b.stale_reason, b.has_forked) == ("", True)
     a = receive_from(a, b)
     assert decide_action(receive_from(c, a, b), [a, b], serving_names={"a"}).should_archive
 
@@ -112,16 +112,6 @@ def test_stopped_learner_rejoins_given_a_leader_and_otherwise_restarts():
     a = a.join_group(10, b.build_report(is_voter=True), draw_entropy())
     assert isinstance(decide_action(a, [b, c], serving_names={"b"}), rules.Rejoin)
     assert decide_action(a, [b, c], check=rules.Check.VERIFIED) == rules.Run()
-
-
-def test_disk_of_release_0_6_rejoins_given_a_leader_and_otherwise_restarts():
-    a, b = ReplicaState("a"), ReplicaState("b")
-    decision = decide_action(a, [], legacy_names={"b", "c"}, serving_names={"b"})
-    assert decision == rules.Rejoin("b", "it has no history", should_archive=False)
-    assert "upgrade b, c" in decide_action(a, [], legacy_names={"b", "c"}).reason
-    assert isinstance(decide_action(a, [b], legacy_names={"c"}), rules.Wait)  # For an election.
-    assert decide_action(a, [b], legacy_names={"c"}, uptime_s=5) == rules.Announce(needs_gate=True)
-    assert receive_from(a, receive_from(b, a.add_incarnation(draw_entropy()))).stale_reason
 
 
 @pytest.mark.parametrize(

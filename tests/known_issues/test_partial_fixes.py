@@ -1,32 +1,14 @@
 """The cases that a fix has left open. `journal/bugs/` has a file for each ID."""
 
 import asyncio
-import contextlib
-import sqlite3
 
 from msgspec.structs import replace
 
-from hearthline.replica.backups import back_up_sqlite, restore_sqlite
 from hearthline.testbed.scenario import GpuClass, Journal, Metro
 from tests.support.router_parts import estimate_request
 from tests.support.simulation.limits import run_logprob_batch
 from tests.support.simulation.requests import expect_failure, submit_background
 from tests.support.simulator import METRO, create_cluster, create_request, submit_request
-from tests.support.sqlite_journal import open_journal
-
-
-@expect_failure("K273: a restore replaces the file, which release 0.7.0 opens only once")
-async def test_connection_that_is_never_reopened_reads_a_restored_sqlite_journal(tmp_path):
-    path, rows = tmp_path / "journal.db", []
-    async with open_journal(path):
-        back_up_sqlite(path, tmp_path / "backup")
-    with contextlib.closing(sqlite3.connect(path)) as connection:
-        query = "SELECT revision, cluster_id FROM counter, identity"
-        connection.execute(query).fetchall()
-        restore_sqlite(tmp_path / "backup", path, may_replace=True)
-        with contextlib.suppress(sqlite3.Error):
-            rows = connection.execute(query).fetchall()
-    assert rows
 
 
 @expect_failure("K183: the outputs of interactive requests are not reserved in the journal")

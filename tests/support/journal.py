@@ -78,14 +78,12 @@ class ReplicaGroup:
         self.commands: dict[str, Sequence[str]] = {}
         """The `hearthline` command of each replica that does not run this release's."""
         self._ports = PortReservations()
-        self.admin_port = self._ports.reserve_free_port()
         self.config_path = directory / "journal.toml"
         self.config_paths = dict.fromkeys(self.names, self.config_path)
         table = {
             "name": "a",
             "data_directory": "a",
             "etcd_command": os.environ.get("HEARTHLINE_TEST_ETCD", "etcd"),
-            "router_admin_urls": [f"http://{LOOPBACK_HOST}:{self.admin_port}"],
             "replicas": [self.describe_replica(name) for name in self.names],
             **settings,
         }

@@ -394,7 +394,6 @@ class RecoveryModel:
             uptime_s=memory.uptime_s,
             failed_start_count=memory.failed_start_count,
             reports=self._get_reports(replica),
-            legacy_names=set(),
             router_machines=memory.router_machines,
             serving_names=serving_names,
             log_check=memory.log_check,

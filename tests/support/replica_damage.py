@@ -108,6 +108,8 @@ async def start_lagging_group(tmp_path):
         group = stack.enter_context(contextlib.closing(ReplicaGroup(tmp_path, 3)))
         group.commands["a"] = NO_PERIODIC_CHECKS_COMMAND
         group.wrap_etcd("a", 'set -- "$@" --snapshot-count=50')
+        # A busy machine would otherwise let `b` take over, and send its intact database.
+        group.wrap_etcd("b", 'set -- "$@" --election-timeout=2000')
         await group.bootstrap()
         load = await start_router_load(group, max_delay_s=0)
         stack.push_async_callback(load.close)

@@ -94,7 +94,6 @@ def decide_action(state, others, **changes):
         uptime_s=0,
         failed_start_count=0,
         reports={other.name: other.build_report(is_voter=True) for other in others},
-        legacy_names=set(),
         router_machines=set(),
         serving_names=set(),
     )

@@ -10,6 +10,8 @@ import click
 
 from hearthline.cli.credentials import Holder
 from hearthline.config import ConfigError, load_config
+from hearthline.migrations.replica_directory import migrate_replica_directory
+from hearthline.migrations.sqlite_backup import is_backup_entry_intact
 from hearthline.objects.atomicity import check_atomicity
 from hearthline.objects.config import ObjectStoreConfig
 from hearthline.objects.interface import ObjectStoreUnavailableError
@@ -108,15 +110,13 @@ def back_up_journal(load: _ConfigLoader, output_path: Path, sqlite_path: Path | 
 def restore_journal(
     load: _ConfigLoader, backup_path: Path, sqlite_path: Path | None, accept_data_loss: bool
 ) -> None:
-    """Replace the journal with the backup at BACKUP_PATH.
-
-    Routers may keep running. On SQLite, restart those of release 0.7.0 or earlier afterwards.
-    """
+    """Replace the journal with the backup at BACKUP_PATH. Routers may keep running."""
     try:
         if sqlite_path:
-            backups.restore_sqlite(backup_path, sqlite_path, accept_data_loss)
+            backups.restore_sqlite(
+                backup_path, sqlite_path, accept_data_loss, is_backup_entry_intact
+            )
             click.echo(f"Restored {sqlite_path}")
-            click.echo("Restart each router of release 0.7.0 or earlier; it answers 503 until then")
         else:
             config = load()
             asyncio.run(operations.restore_group(config, backup_path, accept_data_loss))
@@ -190,5 +190,6 @@ def _format_status(status: SupervisorStatus, is_leader: bool) -> str:
 
 
 async def _serve_replica(config: SupervisorConfig) -> None:
+    await migrate_replica_directory(config)
     if not await serve_replica(config):
         raise click.ClickException("etcd was ended by a signal")

@@ -5,7 +5,7 @@ import hashlib
 import secrets
 import sqlite3
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import BinaryIO
 
@@ -19,15 +19,16 @@ from hearthline.replica.programs import find_tool
 from hearthline.replica.restore_marker import encode_restore_marker
 from hearthline.replica.snapshots import save_snapshot
 from hearthline.store import keys
-from hearthline.store.checksums import remove_checksum
+from hearthline.store.checksums import has_checksum
 from hearthline.store.interface import StoreUnavailableError, select_prefix
 from hearthline.store.sqlite.file import replace_journal
-from hearthline.store.values import CorruptValueError, decode_value
 
 _BACKUP_APPLICATION_ID = int.from_bytes(b"HLBK")
 """In the database header. It tells a backup that has lost its digest from one that had none."""
 _DIGEST_BYTES = 32
 _READ_BYTES = 1 << 20
+
+_EntryCheck = Callable[[bytes, bytes], bool]
 
 
 async def back_up_etcd(config: SupervisorConfig, output_path: Path) -> None:
@@ -62,13 +63,21 @@ def back_up_sqlite(sqlite_path: Path, output_path: Path) -> None:
             file.write(_compute_digest(file, path.stat().st_size))
 
 
-def restore_sqlite(backup_path: Path, sqlite_path: Path, may_replace: bool) -> None:
-    """Replace the journal's file, also a damaged one. Running routers then open the new one."""
+def restore_sqlite(
+    backup_path: Path,
+    sqlite_path: Path,
+    may_replace: bool,
+    is_entry_intact: _EntryCheck = has_checksum,
+) -> None:
+    """Replace the journal's file, also a damaged one. Running routers then open the new one.
+
+    A file without a digest, such as a copy of a closed journal, must pass `is_entry_intact`.
+    """
     if sqlite_path.exists() and not may_replace:
         raise ConfigError(
             f"{sqlite_path} exists; pass --accept-data-loss to discard every write since the backup"
         )
-    _verify_backup(backup_path)
+    _verify_backup(backup_path, is_entry_intact)
     with tempfile.TemporaryDirectory(dir=sqlite_path.parent, prefix=".restore-") as directory:
         path = Path(directory) / "journal"
         _copy_sqlite_journal(backup_path, path, application_id=0)
@@ -90,8 +99,7 @@ def _record_restore(copy: sqlite3.Connection) -> None:
     copy.execute("REPLACE INTO entries VALUES (?, ?, ?)", (keys.GENERATION, revision, value))
 
 
-def _verify_backup(path: Path) -> None:
-    """A backup of release 0.7.0 has no digest, so its size and each of its values are checked."""
+def _verify_backup(path: Path, is_entry_intact: _EntryCheck) -> None:
     size_bytes = path.stat().st_size
     with _open_database(path, "rw") as backup:
         application_id, page_bytes = (
@@ -103,12 +111,11 @@ def _verify_backup(path: Path) -> None:
                 if _compute_digest(file, size_bytes - _DIGEST_BYTES) != file.read():
                     raise sqlite3.DatabaseError("it is truncated, or differs from its checksum")
             return
-        for key, value in backup.execute("SELECT key, value FROM entries"):
-            try:
-                if not key.startswith(keys.CORRUPT) and remove_checksum(key, value) is None:
-                    decode_value(value, object)
-            except (CorruptValueError, TypeError, AttributeError) as error:
-                raise sqlite3.DatabaseError(f"key {key!r} of table entries: {error}") from error
+        for key, value in backup.execute(
+            "SELECT CAST(key AS BLOB), CAST(value AS BLOB) FROM entries"
+        ):
+            if not (key and value and is_entry_intact(key, value)):
+                raise sqlite3.DatabaseError(f"key {key!r} of table entries is damaged")
 
 
 def _compute_digest(file: BinaryIO, size_bytes: int) -> bytes:

@@ -3,7 +3,6 @@
 from pathlib import Path
 
 from hearthline.config import Address, Config, Name, PositiveInt
-from hearthline.journal.config import Url
 from hearthline.objects.config import ObjectStoreConfig
 from hearthline.store.etcd.security import check_url_security
 
@@ -24,8 +23,6 @@ class SupervisorConfig(Config, frozen=True):
     """Which of `replicas` this is."""
     data_directory: Path
     replicas: tuple[ReplicaConfig, ...]
-    router_admin_urls: tuple[Url, ...] = ()
-    """Ignored, and accepted so that a file of release 0.6.0 loads."""
     credentials_directory: Path | None = None
     """A journal credential. Without one, every address must be on loopback."""
     etcd_command: str = "etcd"

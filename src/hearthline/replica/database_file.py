@@ -9,6 +9,7 @@ The file is a bbolt B+ tree, version 2. Its bucket `key` maps each revision to a
 | A revision            | The revision under which the tree has the entry      |
 | A missing entry       | The offset of its page's data, which follows a table |
 | A misplaced page      | The page's own ID, or the order of the revisions     |
+| An outdated page      | The sequence of the revisions since the compaction   |
 | The key of a deletion | The keys that exist before it                        |
 """
 
@@ -32,8 +33,8 @@ _BUCKET_HEADER = struct.Struct("=Q8x")
 _MAGIC_AND_VERSION = 0xED0CDAED, 2
 _BRANCH_TYPE, _LEAF_TYPE = 1, 2
 _MAX_TREE_DEPTH = 16
-_REVISION_BYTES = 17
-"""The key of a deletion has one more."""
+_REVISION = struct.Struct(">QxQ")
+"""The transaction, and the write's index in it. The key of a deletion has one more byte."""
 _KEY_HEADER = re.compile(rb"\x0a(%b)" % VARINT_PATTERN)
 _VALUE_HEADER = re.compile(rb"\x10%b\x18(%b)\x20%b(?:\x2a(%b))?" % ((VARINT_PATTERN,) * 4))
 _UNMIGRATED_KEY = re.compile(rb"[\0a-z][a-z]")
@@ -66,29 +67,39 @@ def find_damage(file: BinaryIO) -> Damage:
         tree = _Tree(file.fileno())
         buckets = dict(tree.list_items(tree.read_page(tree.root_id)))
         metadata = dict(tree.list_bucket(buckets[b"meta"]))
-        compacted_revision = metadata.get(b"scheduledCompactRev", b"")
-        _check_entries(tree.list_bucket(buckets[b"key"]), compacted_revision[:8], damage)
+        compacted_revision = int.from_bytes(metadata.get(b"scheduledCompactRev", b"\1")[:8])
+        _check_entries(tree.list_bucket(buckets[b"key"]), compacted_revision, damage)
     except (_StructureError, struct.error, KeyError, OSError) as error:
         damage.structure_error = f"its structure is damaged: {error}"
     return damage
 
 
 def _check_entries(
-    items: Iterator[tuple[bytes, bytes]], compacted_revision: bytes, output_damage: Damage
+    items: Iterator[tuple[bytes, bytes]], compacted_revision: int, output_damage: Damage
 ) -> None:
     """`items` are oldest first, so a later version of a key replaces a damaged one."""
     damaged_entries, key_hashes = output_damage.entries, set[int]()
-    main_revision = expected_varint = b""
+    previous_main, previous_sub, expected_varint = 0, 0, b""
     for revision, record in items:
+        main, sub = _REVISION.unpack_from(revision)
+        expected = (
+            (previous_main, previous_sub + 1),
+            (max(previous_main, compacted_revision) + 1, 0),
+        )
+        if main > compacted_revision and (main, sub) not in expected:
+            raise _StructureError(f"the revision before {revision.hex()} is missing")
+        if main != previous_main:
+            expected_varint = encode_varint(main)
+        previous_main, previous_sub = main, sub
         if not (header := _KEY_HEADER.match(record)):
             raise _StructureError(f"revision {revision.hex()} has no key")
         key_end = header.end() + decode_varint(header[1])
         key = record[header.end() : key_end]
         if damaged_entries:
             damaged_entries.pop(key, None)
-        if len(revision) > _REVISION_BYTES:
+        if len(revision) > _REVISION.size:
             # An unfinished compaction has removed the versions before a deletion first.
-            is_orphan = hash(key) not in key_hashes and revision[:8] > compacted_revision
+            is_orphan = hash(key) not in key_hashes and main > compacted_revision
             if is_orphan or key_end != len(record):
                 raise _StructureError(f"revision {revision.hex()} deletes no existing key")
             key_hashes.discard(hash(key))
@@ -96,9 +107,6 @@ def _check_entries(
         key_hashes.add(hash(key))
         if not (header := _VALUE_HEADER.match(record, key_end)):
             raise _StructureError(f"revision {revision.hex()} is not a key and a value")
-        if revision[:8] != main_revision:
-            main_revision = revision[:8]
-            expected_varint = encode_varint(int.from_bytes(main_revision))
         value = record[header.end() :]
         if (
             header[1] != expected_varint

@@ -19,8 +19,6 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from hearthline.config import ConfigError
 from hearthline.protocol.files import sync_directory
 from hearthline.replica.state import ReplicaState
@@ -64,8 +62,6 @@ class ReplicaDisk:
 
     def read_state(self, initial: ReplicaState) -> ReplicaState:
         """Return the stored state, or `initial` if there is none."""
-        # Release 0.6.0 marks a learner's data with this file.
-        initial = replace(initial, is_learner=(self._data_directory / "learner").exists())
         try:
             state = self.state_file.read_value() or initial
         except CorruptStateError as error:
@@ -130,7 +126,4 @@ class ReplicaDisk:
         sync_directory(self._data_directory)
 
     def delete_replaced_data(self) -> None:
-        """Release 0.6.0 can have left `incoming/` and `learner`."""
-        for directory in (self._replaced_directory, self._data_directory / "incoming"):
-            shutil.rmtree(directory, ignore_errors=True)
-        (self._data_directory / "learner").unlink(missing_ok=True)
+        shutil.rmtree(self._replaced_directory, ignore_errors=True)

@@ -17,7 +17,7 @@ from hearthline.replica.config import SupervisorConfig
 from hearthline.replica.disk import ReplicaDisk
 from hearthline.replica.peer_tls import prepare_peer_credentials
 from hearthline.replica.programs import build_environment, find_etcd
-from hearthline.replica.state import ReplicaState
+from hearthline.replica.state import PeerEpoch
 from hearthline.store.interface import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS
 
 RESTART_FLAGS = ("--initial-cluster-state=existing",)
@@ -74,8 +74,8 @@ def format_listen_flag(config: SupervisorConfig, client_address: str) -> dict[st
     return {"listen-client-urls": config.format_url(resolve_address(client_address))}
 
 
-def format_peer_url(address: str, is_plain: bool = False) -> str:
-    return f"{'http' if is_plain else 'https'}://{address}"
+def format_peer_url(address: str) -> str:
+    return f"https://{address}"
 
 
 def format_membership_flags(cluster_state: str, peer_urls: Mapping[str, str]) -> list[str]:
@@ -88,11 +88,10 @@ def format_membership_flags(cluster_state: str, peer_urls: Mapping[str, str]) ->
 async def run_etcd(
     config: SupervisorConfig,
     disk: ReplicaDisk,
-    state: ReplicaState,
+    epoch: PeerEpoch,
     extra_flags: Sequence[str],
     overrides: Overrides = NO_OVERRIDES,
 ) -> AsyncIterator[asyncio.subprocess.Process]:
-    """Run etcd in the epoch of `state`."""
     supervisor_pid = os.getpid()
     set_process_option = ctypes.CDLL(None).prctl
 
@@ -103,7 +102,7 @@ async def run_etcd(
 
     process = await asyncio.create_subprocess_exec(
         find_etcd(config.etcd_command),
-        *await asyncio.to_thread(_prepare_flags, config, disk, state, overrides),
+        *await asyncio.to_thread(_prepare_flags, config, disk, epoch, overrides),
         *extra_flags,
         env={**_TUNING_VARIABLES, **build_environment(), **overrides.environment},
         preexec_fn=bind_to_supervisor,
@@ -144,16 +143,16 @@ async def run_watchdog(etcd_pid: int) -> AsyncIterator[Callable[[], None]]:
 
 
 def _prepare_flags(
-    config: SupervisorConfig, disk: ReplicaDisk, state: ReplicaState, overrides: Overrides
+    config: SupervisorConfig, disk: ReplicaDisk, epoch: PeerEpoch, overrides: Overrides
 ) -> list[str]:
-    replica, is_plain = config.own_replica, state.has_plain_peer_url
+    replica = config.own_replica
     flags: dict[str, object] = {
         "name": replica.name,
         "data-dir": disk.etcd_directory,
         **format_listen_flag(config, replica.client_address),
         "advertise-client-urls": config.format_url(replica.client_address),
-        "listen-peer-urls": format_peer_url(resolve_address(replica.peer_address), is_plain),
-        "initial-advertise-peer-urls": format_peer_url(replica.peer_address, is_plain),
+        "listen-peer-urls": format_peer_url(resolve_address(replica.peer_address)),
+        "initial-advertise-peer-urls": format_peer_url(replica.peer_address),
         "heartbeat-interval": config.heartbeat_interval_ms,
         "election-timeout": config.election_timeout_ms,
         "pre-vote": "true",
@@ -167,7 +166,7 @@ def _prepare_flags(
         "log-level": "error",
     }
     peer_directory = prepare_peer_credentials(
-        config, state.epoch, disk.peer_tls_directory, overrides.peer_hosts
+        config, epoch, disk.peer_tls_directory, overrides.peer_hosts
     )
     for prefix, directory in (("", config.credentials_directory), ("peer-", peer_directory)):
         if directory:

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from msgspec.structs import replace
 
 from hearthline.replica.config import ReplicaConfig, SupervisorConfig
-from hearthline.replica.group import REQUEST_TIMEOUT_S, Group, LegacySupervisorError
+from hearthline.replica.group import REQUEST_TIMEOUT_S, Group
 from hearthline.replica.rules import Check
 from hearthline.replica.state import PeerReport, ReplicaState
 from hearthline.store.witness.messages import TICK_INTERVAL_S, WitnessRequest
@@ -38,7 +38,6 @@ class StateExchange:
         self.state = state
         """The latest state, which may not be on disk yet."""
         self.check = Check.COMPARING
-        self.legacy_names: set[str] = set()
         self.router_revisions: dict[int, int] = {}
         """By cluster ID, the highest revision that a router has reported."""
         self._config = config
@@ -102,7 +101,6 @@ class StateExchange:
         # A replaced machine that runs again is a witness, but does not speak for its successor.
         if not report.is_stale or report.peer_addresses.get(report.name, address) == address:
             self._reports[report.name] = report, self._loop.time()
-        self.legacy_names.discard(report.name)
         await self._save_unless_only_ticks()
 
     async def receive_witness_request(self, request: WitnessRequest) -> None:
@@ -135,14 +133,9 @@ class StateExchange:
         has_news = self._has_news[replica.name]
         while True:
             has_news.clear()
-            try:
-                report = await group.exchange_reports(replica, self.build_own_report())
-                self.legacy_names.discard(replica.name)
-                if report and report.name == replica.name:
-                    await self.receive_report(report)
-            except LegacySupervisorError:
-                self.legacy_names.add(replica.name)
-                self._reports.pop(replica.name, None)
+            report = await group.exchange_reports(replica, self.build_own_report())
+            if report and report.name == replica.name:
+                await self.receive_report(report)
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(1.5 * TICK_INTERVAL_S):
                     await has_news.wait()

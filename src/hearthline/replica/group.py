@@ -30,10 +30,6 @@ _COMMAND_TIMEOUT = aiohttp.ClientTimeout(total=3600.0, connect=10.0)
 _REQUEST_ERRORS = (aiohttp.ClientError, TimeoutError, msgspec.DecodeError)
 
 
-class LegacySupervisorError(Exception):
-    """The supervisor answers, but is of release 0.6.0."""
-
-
 class RevocationStatus(msgspec.Struct, frozen=True):
     trust_list: bytes
     is_voter: bool
@@ -167,12 +163,9 @@ class Group:
             return None
 
     async def exchange_reports(self, replica: ReplicaConfig, own: PeerReport) -> PeerReport | None:
-        """May raise `LegacySupervisorError`."""
         url, body = self._format_url(replica, "exchange"), msgspec.json.encode(own)
         try:
             async with self._session.post(url, data=body, headers=_JSON_HEADERS) as response:
-                if response.status == 404:
-                    raise LegacySupervisorError(replica.name)
                 return msgspec.json.decode(await response.read(), type=PeerReport)
         except _REQUEST_ERRORS:
             return None

@@ -24,7 +24,7 @@ from hearthline.replica.etcd_process import (
     run_etcd,
 )
 from hearthline.replica.group import Group
-from hearthline.replica.state import PeerEpoch, ReplicaState
+from hearthline.replica.state import PeerEpoch
 
 POLL_INTERVAL_S = 0.05
 
@@ -92,8 +92,7 @@ async def run_isolated_etcd(
         # etcd's JSON gateway dials the client address.
         environment = {"NO_PROXY": resolve_address(client_address), **overrides.environment}
         overrides = Overrides(flags, environment, overrides.peer_hosts)
-        state = ReplicaState(config.name, epoch=epoch)
-        async with run_etcd(config, disk, state, extra_flags, overrides) as process:
+        async with run_etcd(config, disk, epoch, extra_flags, overrides) as process:
             yield IsolatedEtcd(process, client_address, metrics_url)
 
 

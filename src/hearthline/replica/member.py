@@ -112,7 +112,7 @@ class MemberRunner:
         async with contextlib.AsyncExitStack() as stack:
             gate = stack.enter_context(open_snapshot_gate(replica.disk.database_path))
             process = await stack.enter_async_context(
-                run_etcd(replica.config, replica.disk, state, flags, overrides)
+                run_etcd(replica.config, replica.disk, state.epoch, flags, overrides)
             )
             gate.attach_process(process.pid)
             report_tick = await stack.enter_async_context(run_watchdog(process.pid))
@@ -439,8 +439,8 @@ class MemberRunner:
             return self._start_elapsed_s >= self._start_timeout_s
 
     async def _publish_addresses(self, member_id: int) -> None:
-        config, is_plain = self._replica.config, self._exchange.state.has_plain_peer_url
-        peer_url = format_peer_url(config.own_replica.peer_address, is_plain)
+        config = self._replica.config
+        peer_url = format_peer_url(config.own_replica.peer_address)
         timeout_s = self._replica.compute_write_timeout_s()
         await membership.update_peer_url(self._endpoint, member_id, peer_url, timeout_s)
         if self._replica.is_private:

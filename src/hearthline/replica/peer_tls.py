@@ -15,7 +15,7 @@ from hearthline.protocol.addresses import split_address
 from hearthline.protocol.pki.authority import generate_key, write_credentials
 from hearthline.replica.config import SupervisorConfig
 from hearthline.replica.credentials import read_alternative_names
-from hearthline.replica.state import CREDENTIAL_EPOCH, PeerEpoch
+from hearthline.replica.state import PeerEpoch
 
 LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
 
@@ -25,14 +25,12 @@ _PEER_NAME = x509.Name.from_rfc4514_string("CN=Hearthline replica")
 
 def prepare_peer_credentials(
     config: SupervisorConfig, epoch: PeerEpoch, output_directory: Path, hosts: Set[str]
-) -> Path | None:
-    """Return the credentials directory for `epoch`, or None if its peers use plain HTTP.
+) -> Path:
+    """Return the credentials directory for `epoch`.
 
     Each replica derives the authority's key from the epoch's secret, and signs its own certificate.
     That is for `hosts`, or if there are none, for this replica's own names.
     """
-    if epoch == CREDENTIAL_EPOCH:
-        return config.credentials_directory
     # The shift keeps the scalar below the order of the curve.
     scalar = 1 + (int.from_bytes(hashlib.sha256(epoch.secret).digest()) >> 1)
     authority_key, key = ec.derive_private_key(scalar, ec.SECP256R1()), generate_key()

@@ -35,8 +35,7 @@ class Replica:
         self.config = config
         self.disk = disk
         self.group = group
-        initial = ReplicaState(config.name, has_plain_peer_url=not config.credentials_directory)
-        state = disk.read_state(initial)
+        state = disk.read_state(ReplicaState(config.name))
         self.exchange = StateExchange(config, disk.state_file, state, self._build_report)
         fingerprints = state.authority_fingerprints | group.authority_fingerprints
         self.exchange.state = replace(state, authority_fingerprints=fingerprints)
@@ -146,7 +145,6 @@ class Replica:
             uptime_s=asyncio.get_running_loop().time() - self._started_at,
             failed_start_count=self.failed_start_count,
             reports=self.exchange.get_reports(),
-            legacy_names=set(self.exchange.legacy_names),
             router_machines=self.exchange.get_router_machines(),
             serving_names=statuses.keys(),
             revoked_serial_numbers=trust.revoked_serial_numbers if trust else frozenset(),

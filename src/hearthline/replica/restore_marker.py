@@ -27,10 +27,9 @@ class _RangeResponse(msgspec.Struct):
 
 
 def encode_restore_marker(stored: bytes, cluster_id: int, revision: int) -> bytes:
-    """Return the bytes that replace `stored` under `GENERATION`, which a backup of 0.7.0 lacks.
+    """Return the bytes that replace `stored` under `GENERATION`, or that add the key.
 
-    They leave `cluster_id` unregistered. They do not apply to any other cluster, because release
-    0.7.0 can restore a backup that contains them.
+    They leave `cluster_id` unregistered, and apply to no other cluster.
     """
     metro = ""
     with contextlib.suppress(CorruptValueError):

@@ -20,7 +20,7 @@ import enum
 from collections.abc import Mapping, Sequence, Set
 from dataclasses import dataclass
 
-from hearthline.replica.state import CREDENTIAL_EPOCH, PeerReport, ReplicaState
+from hearthline.replica.state import PeerReport, ReplicaState
 from hearthline.store.witness.histories import get_generation, list_forks
 
 WITNESS_TIMEOUT_S = 5.0
@@ -71,8 +71,6 @@ class View:
     """Runs of etcd since it was last a voter that failed because of its data."""
     reports: Mapping[str, PeerReport]
     """Of the other supervisors that answer now."""
-    legacy_names: Set[str]
-    """The supervisors of release 0.6.0 that answer now. They are no witnesses."""
     router_machines: Set[str]
     """The machines from which a router has sent its histories, and has forgotten none."""
     serving_names: Set[str]
@@ -148,7 +146,7 @@ def decide_action(state: ReplicaState, view: View) -> Decision:
         if address := _find_successor_address(state, view, source):
             return Wait(f"the replica at {address} has replaced this one; stop this service")
         is_replaced = state.generation < get_generation(state.histories)
-        has_forked = state.has_forked or _is_gated(state, view.reports.get(source))
+        has_forked = state.has_forked or _is_gated(state, view.reports[source])
         return Rejoin(source, reason, view.has_data and (is_replaced or has_forked))
     if needs_log_check(state, view):
         return CheckLog()
@@ -164,13 +162,10 @@ def decide_action(state: ReplicaState, view: View) -> Decision:
         return Wait("a majority of the supervisors has yet to store this start")
     if not view.revoked_serial_numbers.isdisjoint(state.peer_serial_numbers):
         return AdvanceEpoch()  # With the secret of this one, a revoked replica can reach etcd.
-    is_authority_retired = not state.authority_fingerprints <= view.authority_fingerprints
-    if is_authority_retired and state.epoch != CREDENTIAL_EPOCH:
+    if not state.authority_fingerprints <= view.authority_fingerprints:
         return AdvanceEpoch()
     if not source and _should_await_election(state, view):
         return Wait("a majority that is running or more advanced is electing a leader")
-    if state.has_plain_peer_url and state.epoch == CREDENTIAL_EPOCH and _do_others_vote(view):
-        return AdvanceEpoch() if all(state.name < name for name in view.reports) else Run()
     return Run()
 
 
@@ -193,7 +188,7 @@ def needs_revision_check(view: View) -> bool:
 
 def needs_leader_probe(state: ReplicaState, reports: Mapping[str, PeerReport]) -> bool:
     """Return whether `View.serving_names` can change the decision for a running etcd."""
-    return state.should_rejoin or bool(list_gated_names(state, reports))
+    return state.has_forked or bool(list_gated_names(state, reports))
 
 
 def list_gated_names(state: ReplicaState, reports: Mapping[str, PeerReport]) -> list[str]:
@@ -203,10 +198,7 @@ def list_gated_names(state: ReplicaState, reports: Mapping[str, PeerReport]) -> 
 
 def should_remove_learner(name: str, state: ReplicaState, view: View) -> bool:
     """Return whether a rejoining replica removes the learner `name`. etcd allows one learner."""
-    is_present = name in view.reports or (
-        name in view.legacy_names and state.epoch == CREDENTIAL_EPOCH
-    )
-    is_dead = not is_present and view.uptime_s >= WITNESS_TIMEOUT_S
+    is_dead = name not in view.reports and view.uptime_s >= WITNESS_TIMEOUT_S
     return name == state.name or is_dead
 
 
@@ -230,8 +222,7 @@ def may_stop(name: str, reports: Sequence[PeerReport], replica_count: int, waite
 
 def _find_successor_address(state: ReplicaState, view: View, source: str) -> str | None:
     """Return the address of a machine that has taken over this replica's name from this one."""
-    report = view.reports.get(source)
-    address = report.peer_addresses.get(state.name) if report else None
+    address = view.reports[source].peer_addresses.get(state.name)
     is_elsewhere = view.has_data and state.is_superseded and address != view.peer_address
     return address if is_elsewhere else None
 
@@ -239,43 +230,38 @@ def _find_successor_address(state: ReplicaState, view: View, source: str) -> str
 def _choose_source(state: ReplicaState, view: View) -> str | None:
     """Return a serving replica of the latest generation, whose epoch is known."""
     for name in sorted(view.serving_names):
-        if report := view.reports.get(name):
-            if not report.is_stale and report.epoch.generation == get_generation(state.histories):
-                return name
-        elif name in view.legacy_names and state.epoch == CREDENTIAL_EPOCH:
+        report = view.reports.get(name)
+        if (
+            report
+            and not report.is_stale
+            and report.epoch.generation == get_generation(state.histories)
+        ):
             return name
     return None
 
 
 def _find_rejoin_reason(state: ReplicaState, view: View, source: str) -> str | None:
     """Return why a disk that is not stale is replaced, given that the group has a leader."""
-    if _is_gated(state, view.reports.get(source)):
+    if _is_gated(state, view.reports[source]):
         return "the group has continued from a rolled-back disk without it"
     if view.failed_start_count >= MAX_FAILED_STARTS:
         return "etcd does not start from it"
     if state.is_learner and not view.is_etcd_running:
         # A new etcd takes its member ID from any peer. With an outdated one, a restart hangs.
         return "its previous rejoin was interrupted"
-    if not state.history:
-        return "it has no history"
-    if view.check is not Check.VERIFIED and 2 * len(view.legacy_names) > view.replica_count:
-        return "most supervisors are of release 0.6.0, and store no history"
     if (
-        state.should_rejoin
+        state.has_forked
         and _do_others_vote(view)
         and not any(r.should_rejoin for name, r in view.reports.items() if name < state.name)
     ):
-        return "it ran after a rollback" if state.has_forked else "its peer URL has no TLS"
+        return "it ran after a rollback"
     return None
 
 
 def _decide_announcement(state: ReplicaState, view: View, has_leader: bool) -> Wait | Announce:
     present_count = 1 + len(view.reports)
     if present_count < count_majority(view.replica_count):
-        reason = f"{present_count} of {view.replica_count} replicas are reachable"
-        if view.legacy_names:
-            reason += f"; upgrade {', '.join(sorted(view.legacy_names))} from release 0.6.0"
-        return Wait(reason)
+        return Wait(f"{present_count} of {view.replica_count} replicas are reachable")
     machines = state.router_machines.union(*(r.router_machines for r in view.reports.values()))
     answered = set(view.router_machines)
     if any(report.has_voted for report in view.reports.values()):
@@ -284,11 +270,10 @@ def _decide_announcement(state: ReplicaState, view: View, has_leader: bool) -> W
     elif sum(not r.is_stale for r in view.reports.values()) < count_majority(view.replica_count):
         answered -= view.crashed_machines
     silent = sorted(machines - answered)
-    is_replica_silent = present_count + len(view.legacy_names) < view.replica_count
-    # A replica of release 0.6.0 never passes a gate, so an election gets the same time.
-    needs_gate = not has_leader and present_count < view.replica_count
+    is_replica_silent = present_count < view.replica_count
+    needs_gate = is_replica_silent and not has_leader
     is_router_silent = not view.forgetful_machines >= set(silent)
-    if (is_router_silent or is_replica_silent or needs_gate) and view.uptime_s < WITNESS_TIMEOUT_S:
+    if (is_router_silent or is_replica_silent) and view.uptime_s < WITNESS_TIMEOUT_S:
         return Wait("comparing this disk with every replica and router")
     is_overdue = answered and view.uptime_s >= ROUTER_QUORUM_TIMEOUT_S
     if needs_gate and 2 * len(silent) > len(machines) and not is_overdue:
@@ -329,10 +314,8 @@ def _is_incarnation_stored(state: ReplicaState, view: View) -> bool:
     return 1 + stored_count >= count_majority(view.replica_count)
 
 
-def _is_gated(state: ReplicaState, report: PeerReport | None) -> bool:
-    if not report or report.epoch == state.epoch:
-        return False
-    return bool(list_forks(state.histories, report.histories))
+def _is_gated(state: ReplicaState, report: PeerReport) -> bool:
+    return report.epoch != state.epoch and bool(list_forks(state.histories, report.histories))
 
 
 def _do_others_vote(view: View) -> bool:

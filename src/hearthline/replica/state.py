@@ -24,9 +24,8 @@ class PeerEpoch(NamedTuple):
     secret: bytes
 
 
-CREDENTIAL_EPOCH = PeerEpoch(0, 0, b"")
-"""As in release 0.6.0, peers use their journal credentials, or plain HTTP if they have none."""
-
+NO_EPOCH = PeerEpoch(0, 0, b"")
+"""That of a replica that has neither data nor a report from another."""
 
 MAX_PEER_SERIAL_NUMBERS = 64
 
@@ -56,10 +55,11 @@ class PeerReport(msgspec.Struct, frozen=True):
     router_machines: frozenset[str]
     is_stale: bool
     should_rejoin: bool
+    """Whether the sender's disk may vote, but should be replaced once the group can spare it."""
     is_voter: bool
     fsync_samples_s: tuple[float, ...] = ()
     peer_addresses: dict[str, str] = {}
-    """By replica name, as in the sender's configuration. Empty from release 0.7.0."""
+    """By replica name, as in the sender's configuration."""
     has_voted: bool = False
     """Whether the sender's etcd has been a voter since its supervisor started."""
     is_private: bool = False
@@ -85,9 +85,9 @@ class PeerReport(msgspec.Struct, frozen=True):
 class ReplicaState(msgspec.Struct, frozen=True):
     name: str
     history: History | None = None
-    """None for an empty disk, and for one that only release 0.6.0 has used."""
+    """None for an empty disk."""
     witnessed: Histories = ()
-    epoch: PeerEpoch = CREDENTIAL_EPOCH
+    epoch: PeerEpoch = NO_EPOCH
     router_machines: frozenset[str] = frozenset()
     """The machines whose routers have recently asked for this replica's history."""
     peer_serial_numbers: tuple[int, ...] = ()
@@ -96,8 +96,6 @@ class ReplicaState(msgspec.Struct, frozen=True):
     """Why etcd must never again start from this disk."""
     has_forked: bool = False
     """Whether etcd ran from this disk after a rollback that no witness had reported."""
-    has_plain_peer_url: bool = False
-    """Whether etcd's membership lists this replica under HTTP, where no epoch excludes a peer."""
     is_learner: bool = False
     position: tuple[int, int] | None = None
     """The Raft term and commit index that etcd last reported as a voter."""
@@ -132,11 +130,6 @@ class ReplicaState(msgspec.Struct, frozen=True):
         return self.regression if is_current else ""
 
     @property
-    def should_rejoin(self) -> bool:
-        """Whether the disk may vote, but should be replaced once the group can spare it."""
-        return self.has_forked or (self.has_plain_peer_url and self.epoch != CREDENTIAL_EPOCH)
-
-    @property
     def is_superseded(self) -> bool:
         """Whether another disk has joined under this name since this one did."""
         own = self.history
@@ -150,7 +143,7 @@ class ReplicaState(msgspec.Struct, frozen=True):
             self.epoch,
             self.router_machines,
             bool(self.stale_reason),
-            self.should_rejoin,
+            self.has_forked,
             is_voter,
             tuple(fsync_samples_s),
             is_unconfirmed_copy=self.is_unconfirmed_copy,
@@ -208,8 +201,8 @@ class ReplicaState(msgspec.Struct, frozen=True):
         return replace(self, history=self.history and self.history.add_tick())
 
     def add_incarnation(self, entropy: Entropy) -> Self:
-        history = self.history or History(MemberKey(0, 0, self.name))
-        return replace(self, history=history.add_incarnation(entropy.incarnation_id))
+        history = self.history and self.history.add_incarnation(entropy.incarnation_id)
+        return replace(self, history=history)
 
     def advance_epoch(self, entropy: Entropy) -> Self:
         return replace(self, epoch=entropy.create_epoch(self.generation, self.epoch.number))
@@ -224,14 +217,12 @@ class ReplicaState(msgspec.Struct, frozen=True):
         remaining = (each for each in self.peer_serial_numbers if each not in serial_numbers)
         return replace(self, peer_serial_numbers=tuple(remaining))
 
-    def join_group(
-        self, join_index: int, source: PeerReport | None, entropy: Entropy
-    ) -> "ReplicaState":
-        """Return the state of a new learner. `source` is None for a supervisor of release 0.6.0."""
-        witnessed = merge_histories(source.histories if source else (), self.histories)
+    def join_group(self, join_index: int, source: PeerReport, entropy: Entropy) -> "ReplicaState":
+        """Return the state of a new learner."""
+        witnessed = merge_histories(source.histories, self.histories)
         # A branch of the log that the group has lost can have a later join.
         lower_bounds = (h.member.join_index + 1 for h in witnessed if h.member.name == self.name)
-        epoch = source.epoch if source else CREDENTIAL_EPOCH
+        epoch = source.epoch
         history = History(MemberKey(epoch.generation, max([join_index, *lower_bounds]), self.name))
         state = self._start_member(history, epoch, entropy)
         return replace(state, witnessed=witnessed, is_learner=True)

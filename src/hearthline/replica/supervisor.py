@@ -36,7 +36,6 @@ from hearthline.replica.log_file import read_log_end
 from hearthline.replica.member import MemberRunner
 from hearthline.replica.replica import Replica
 from hearthline.replica.state import (
-    CREDENTIAL_EPOCH,
     Entropy,
     PeerEpoch,
     ReplicaState,
@@ -239,8 +238,6 @@ class Supervisor:
         self, stall_timeout_s: float, should_stop: Callable[[], bool] = lambda: False
     ) -> isolation.Replay:
         replica, state = self._replica, self._exchange.state
-        if state.has_plain_peer_url:  # No epoch isolates a member whose peers use plain HTTP.
-            return isolation.Replay(is_complete=True)
         if replica.revocations:
             await replica.revocations.prepare_start()
         return await isolation.replay_log(
@@ -295,10 +292,7 @@ class Supervisor:
         voter = group.get_endpoint(decision.source)
         should_remove = partial(rules.should_remove_learner, state=exchange.state, view=view)
         await membership.prepare_join(voter, config, should_remove, group.get_write_timeout_s())
-        source = view.reports.get(decision.source)
-        has_epoch = source and source.epoch != CREDENTIAL_EPOCH
-        is_plain = not (has_epoch or config.credentials_directory)
-        peer_url = format_peer_url(config.own_replica.peer_address, is_plain)
+        peer_url = format_peer_url(config.own_replica.peer_address)
         join_index, flags = await membership.add_learner(
             voter, config, peer_url, group.get_write_timeout_s()
         )
@@ -309,8 +303,8 @@ class Supervisor:
         if decision.should_archive:
             fields = {"reason": decision.reason}
             _logger.warning("archived data that may hold lost commits", extra=fields)
-        state = exchange.state.join_group(join_index, source, draw_entropy())
-        await self._start_member(replace(state, has_plain_peer_url=is_plain), flags)
+        state = exchange.state.join_group(join_index, view.reports[decision.source], draw_entropy())
+        await self._start_member(state, flags)
 
     async def _install_generation(self, data_directory: Path) -> str:
         """Return a warning, or "". A damaged entry would stop each replica that copies it."""

@@ -23,6 +23,10 @@ def remove_checksum(key: bytes, stored: bytes) -> bytes | None:
     return value if stored[-_CHECKSUM_BYTES:] == _compute_checksum(key, value) else None
 
 
+def has_checksum(key: bytes, stored: bytes) -> bool:
+    return remove_checksum(key, stored) is not None
+
+
 def verify_result(result: Result) -> tuple[Result, list[Entry]]:
     """Return `result` with its original values, and its damaged entries as they are stored."""
     if not result.entries:

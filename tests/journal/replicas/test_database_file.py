@@ -36,6 +36,13 @@ def read_current_entries(file):
     return {key: entry for key, entry in entries.items() if entry and key.startswith(b"KEY/")}
 
 
+def clear_free_pages(file, used_page_ids):
+    """A damaged page ID can name an earlier copy of its page, which only a later revision shows."""
+    for page_id in set(range(2, os.fstat(file.fileno()).st_size // BLOCK_BYTES)) - used_page_ids:
+        if os.pread(file.fileno(), 8, page_id * BLOCK_BYTES) == struct.pack("=Q", page_id):
+            os.pwrite(file.fileno(), bytes(8), page_id * BLOCK_BYTES)
+
+
 async def test_flipped_bit_is_found_or_changes_no_entry(start_group, monkeypatch):
     (group, load), rng = await start_group(1), random.Random(0)
     await load.close()
@@ -44,14 +51,15 @@ async def test_flipped_bit_is_found_or_changes_no_entry(start_group, monkeypatch
     await load.wait_for_writes(100)
     group.kill("a")
     with (group.directory / "a/etcd/member/snap/db").open("r+b", buffering=0) as file:
-        assert not find_damage(file)
         read_page, page_ids = database_file._Tree.read_page, set()
         with monkeypatch.context() as patch:
             patch.setattr(
                 database_file._Tree, "read_page", lambda t, i: page_ids.add(i) or read_page(t, i)
             )
+            assert not find_damage(file)
             expected, found_count = read_current_entries(file), 0
         assert len(expected) > 50
+        clear_free_pages(file, page_ids)
         for _ in range(600):
             offset = rng.choice(sorted(page_ids)) * BLOCK_BYTES
             offset += rng.randrange(rng.choice((16, 100, 500, BLOCK_BYTES)))
@@ -65,6 +73,19 @@ async def test_flipped_bit_is_found_or_changes_no_entry(start_group, monkeypatch
         assert found_count > 200
         file.truncate(max(page_ids) * BLOCK_BYTES)
         assert find_damage(file).structure_error
+
+
+async def test_missing_revision_is_found(start_group, monkeypatch):
+    group, _ = await start_group(1)
+    group.kill("a")
+    list_bucket = database_file._Tree.list_bucket
+    monkeypatch.setattr(
+        database_file._Tree,
+        "list_bucket",
+        lambda *arguments: (e for e in list_bucket(*arguments) if e[0][:8] != (3).to_bytes(8)),
+    )
+    with (group.directory / "a/etcd/member/snap/db").open("rb") as file:
+        assert "is missing" in find_damage(file).structure_error
 
 
 async def test_only_keys_of_earlier_formats_need_no_checksum(start_group):

@@ -1,22 +1,15 @@
-"""A replica is paused with commits that no router saw, while the others recover from an old disk.
-
-With `HEARTHLINE_TEST_PREVIOUS_RELEASE=1` the replicas run release 0.6.0, and the tests fail.
-"""
+"""A replica is paused with commits that no router saw, while others recover from an old disk."""
 
 import asyncio
 import contextlib
 import functools
-import os
 import signal
 
-import msgspec
 import pytest
-from aiohttp import test_utils, web
 
 from hearthline.replica import operations
 from hearthline.store.interface import Transaction
 from tests.support.journal import WITNESS_DELAY_S, ReplicaGroup, WriteLoad, assert_recovered
-from tests.support.releases import extract_previous_release
 from tests.support.waiting import wait_for_result
 
 UNSEEN_COMMIT_COUNT = 200
@@ -25,21 +18,10 @@ UNSEEN_COMMIT_COUNT = 200
 @pytest.fixture
 async def group(tmp_path):
     """A group whose routers have seen one commit, and hear from no replica afterwards."""
-    marker = b"the last commit that a router saw"
-    watermark = msgspec.json.encode({"revision": 2, "marker": marker})
-
-    async def send_watermark(_):
-        return web.json_response(body=watermark)
-
     with contextlib.closing(ReplicaGroup(tmp_path, 3, has_tls=True)) as group:
-        if os.environ.get("HEARTHLINE_TEST_PREVIOUS_RELEASE"):
-            group.commands = dict.fromkeys(group.names, extract_previous_release())
         await group.bootstrap()
-        await commit_puts(group, marker, 1)
-        application = web.Application()
-        application.router.add_get("/journal/watermark", send_watermark)
-        async with test_utils.TestServer(application, port=group.admin_port):
-            yield group
+        await commit_puts(group, b"the last commit that a router saw", 1)
+        yield group
 
 
 @pytest.fixture

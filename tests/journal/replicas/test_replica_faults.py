@@ -36,7 +36,10 @@ async def test_intact_disk_restarts_and_an_old_disk_rejoins_and_then_counts(star
     member_id = (await group.fetch_status(leader)).member_id
     group.back_up_disk(leader)
     group.kill(leader)
-    addresses = group.config.get_replica(leader).peer_address, f"127.0.0.1:{group.admin_port}"
+    addresses = (
+        group.config.get_replica(leader).peer_address,
+        group.describe_replica(leader)["peer_address"],
+    )
     group.config_path.write_text(group.config_path.read_text().replace(*addresses))
     group.start(leader)
     assert (await group.wait_for_phase(leader, Phase.VOTER)).member_id == member_id

@@ -118,12 +118,6 @@ def replace_journal(new_path: Path, path: Path) -> None:
     new_path.chmod(0o600)
     sync_directory(new_path)  # It syncs a regular file too.
     with _lock_setup(path):
-        # Every transaction reads this table, also in release 0.7.0, which does not check inodes.
-        with (
-            contextlib.suppress(sqlite3.Error),
-            contextlib.closing(sqlite3.connect(f"{path.as_uri()}?mode=rw", uri=True)) as replaced,
-        ):
-            replaced.execute("DROP TABLE identity")
         _remove_files(path)
         new_path.replace(path)
         sync_directory(path.parent)

@@ -183,7 +183,6 @@ class Witness:
         state = self._state
         request = WitnessRequest(
             self._machine,
-            self.is_durable,
             state.histories,
             "" if state.cluster_id in self._replaced_cluster_ids else state.regression,
             self._is_router,

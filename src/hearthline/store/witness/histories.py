@@ -28,7 +28,7 @@ class MemberKey(NamedTuple):
     """Identifies one etcd member. Of two with the same `name`, the greater replaces the other."""
 
     generation: int
-    """Rises with each bootstrap, restore and forced recovery. A journal of release 0.6.0 has 0."""
+    """Rises with each bootstrap, restore and forced recovery."""
     join_index: int
     """The Raft index at which the member joined."""
     name: str

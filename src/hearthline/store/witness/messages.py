@@ -24,8 +24,6 @@ class Phase(enum.StrEnum):
 
 
 class SupervisorStatus(msgspec.Struct, frozen=True):
-    """A supervisor of release 0.6.0 sends only the fields without a default."""
-
     name: str
     phase: Phase
     reason: str
@@ -50,13 +48,11 @@ class SupervisorStatus(msgspec.Struct, frozen=True):
 
 class WitnessRequest(msgspec.Struct, frozen=True):
     machine: str
-    is_durable: bool
-    """Whether the router keeps `histories` on disk."""
     histories: Histories
     regression: str = ""
     """How the store was behind a commit that this router had seen, if it was."""
     is_router: bool = False
-    """False for a command's client, and for a router of release 0.7.0."""
+    """False for a command's client."""
     has_forgotten: bool = False
     """Whether `histories` may end before a commit that this router has acknowledged."""
     trust_version: int | None = None
