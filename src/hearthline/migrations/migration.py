@@ -15,6 +15,7 @@ from typing import NamedTuple
 
 from hearthline.migrations.old_values import remove_old_checksum
 from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableError
+from hearthline.registry.publisher import RouterCredentials
 from hearthline.runtime import Runtime
 from hearthline.store.interface import (
     ABSENT,
@@ -61,6 +62,7 @@ class Migration:
     router_id: str
     state_directory: Path
     """Of this router's own files."""
+    credentials: RouterCredentials
     cluster_id: int = 0
     format_revision: int = ABSENT
     """Of this router's write of `FORMAT_KEY`, which fences each of its later writes."""

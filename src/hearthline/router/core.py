@@ -9,6 +9,8 @@ from msgspec.structs import replace
 from hearthline.journal.checked_store import CheckedStore
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.sessions import SESSION_TIMEOUT_S, Member, Membership
+from hearthline.migrations.migration import Migration
+from hearthline.migrations.runner import MigratedStore
 from hearthline.objects.identity import VerifiedObjectStore
 from hearthline.objects.interface import ObjectStore
 from hearthline.protocol.link import Link, LinkHandler, Network, Role
@@ -80,8 +82,19 @@ class Router:
     ) -> None:
         self.config = config
         self.runtime = runtime
-        self.store = store
         self.objects = VerifiedObjectStore(objects, store, runtime)
+        self.store = store = MigratedStore(
+            Migration(
+                store,
+                self.objects,
+                runtime,
+                config.metro,
+                config.journal.retention_s,
+                config.router_id,
+                config.journal.state_directory or config.credentials_directory,
+                credentials,
+            )
+        )
         self.metrics = Metrics()
         member = Member(config.router_id, config.advertised_link_address or config.link_address)
         self.membership = membership = Membership(
@@ -225,6 +238,7 @@ class Router:
     def start(self, *process_loops: Coroutine[Any, Any, None]) -> None:
         """Start the background loops, among them `process_loops`, which a simulation lacks."""
         loops = (
+            self.store.run(),
             self.registry.run(),
             self.auditor.quarantines.run(),
             self.membership.run(),
@@ -255,8 +269,9 @@ class Router:
         self._loops = [self.runtime.spawn_task(loop) for loop in loops]
 
     async def wait_for_crash(self) -> None:
-        """Return when a background loop has ended, after which the router must not go on."""
-        await asyncio.wait(self._loops, return_when=asyncio.FIRST_COMPLETED)
+        """Return or raise when a background loop does, after which the router must not go on."""
+        ended, _ = await asyncio.wait(self._loops, return_when=asyncio.FIRST_COMPLETED)
+        ended.pop().result()
 
     def accept_link(self, link: Link) -> LinkHandler:
         if link.peer.role is Role.ROUTER:

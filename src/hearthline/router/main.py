@@ -102,6 +102,7 @@ async def _wait_for_stop(
     crash, first_signal = spawn_task(router.wait_for_crash()), spawn_task(stop_signals.get())
     await asyncio.wait([crash, first_signal], return_when=asyncio.FIRST_COMPLETED)
     if crash.done():
+        crash.result()
         raise RuntimeError("a background loop of the router ended")
     if first_signal.result() == signal.SIGTERM:
         _logger.info("router is draining")
