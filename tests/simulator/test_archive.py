@@ -21,9 +21,9 @@ ARCHIVED_S = 170
 STEP_COUNT = 8
 
 
-def count_outcome_keys(cluster):
+def list_outcome_keys(cluster):
     prefixes = keys.OUTCOME, keys.BILL, keys.QUEUE, keys.ARCHIVED
-    return sum(key.startswith(prefixes) for key in cluster.journals[METRO].database.entries)
+    return [key for key in cluster.journals[METRO].database.entries if key.startswith(prefixes)]
 
 
 def list_billed_ids(cluster):
@@ -69,7 +69,7 @@ def test_archiver_that_stops_after_any_write_loses_and_repeats_nothing(step_inde
             )
             await asyncio.sleep(8)
         await asyncio.sleep(ARCHIVED_S)
-        assert len(steps) >= STEP_COUNT and count_outcome_keys(cluster) == 0
+        assert len(steps) >= STEP_COUNT and list_outcome_keys(cluster) == []
         assert await fetch_results(cluster, request_ids) == ["completed"] * 2
         assert list_billed_ids(cluster) == request_ids
 
@@ -89,7 +89,7 @@ def test_outage_of_the_object_store_fails_no_stream_and_loses_nothing(state):
         assert await fetch_results(cluster, [early_id]) == ["archive_unavailable"]
         cluster.object_service.state = ProcessState.RUNNING
         await asyncio.sleep(ARCHIVED_S)
-        assert count_outcome_keys(cluster) == 0
+        assert list_outcome_keys(cluster) == []
         assert await fetch_results(cluster, [early_id]) == ["completed"]
 
     requests = [create_request(index, 180_000 + 2000 * index) for index in range(140)]

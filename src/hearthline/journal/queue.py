@@ -8,7 +8,7 @@ import math
 from collections.abc import Awaitable, Iterable, Mapping, Sequence
 from typing import NamedTuple, Protocol, TypeAlias
 
-from hearthline.billing.bills import Bill, advance_bill
+from hearthline.billing.bills import RESUME_HOLD_S, Bill, advance_bill
 from hearthline.billing.usage import Delivery, OutcomeSummary, UsageRecord
 from hearthline.store import keys
 from hearthline.store.corruption import decode_entry
@@ -41,6 +41,8 @@ class StoredBill(Stored, frozen=True):
     bill: Bill
     new_outcome: NewOutcome | None = None
     """Set until the bill's first update."""
+    timer_s: int = 0
+    """The journal time of the queue's entry that leads to the bill's next update."""
 
 
 class QueuePage(NamedTuple):
@@ -57,7 +59,7 @@ class BillUpdate(Stored, frozen=True):
     """The effect of one `QueuePage` on the journal."""
 
     queue_keys: list[bytes] = []
-    bills: dict[str, Bill | None] = {}
+    bills: dict[str, StoredBill | None] = {}
     """The changed ones by request ID, with None for one that is closed."""
     early_deliveries: dict[str, Delivery | None] = {}
     """Of unfinished requests, with None for one that a bill has taken over."""
@@ -179,9 +181,8 @@ def plan_bill_update(
 
 def list_update_writes(update: BillUpdate, name: str) -> tuple[list[Put], list[bytes]]:
     """Return the puts and the deletes of `update`. No other update may have `name`."""
-    bills = {key: bill and StoredBill(bill) for key, bill in update.bills.items()}
     values: dict[bytes, object] = {
-        **{keys.BILL + key.encode(): each for key, each in bills.items()},
+        **{keys.BILL + key.encode(): each for key, each in update.bills.items()},
         **{keys.EARLY_DELIVERY + k.encode(): each for k, each in update.early_deliveries.items()},
         **dict.fromkeys(update.queue_keys),
     }
@@ -204,10 +205,16 @@ def _plan_bill(
         if new_outcome.has_text_key and not delivery.is_complete:
             due_s = math.ceil(stored.bill.closes_journal_s)
             plan.text_expiries.setdefault(due_s, []).append(request_id)
-    if new_outcome or bill != stored.bill:
-        plan.update.bills[request_id] = bill
-    if bill and (new_outcome or bill.due_journal_s != stored.bill.due_journal_s):
-        plan.update.timers.setdefault(math.ceil(bill.due_journal_s), []).append(request_id)
+    if not bill:
+        plan.update.bills[request_id] = None
+        return
+    timer_s, due_s = stored.timer_s, math.ceil(bill.due_journal_s)
+    if timer_s <= time_s or due_s < timer_s:
+        # A timer outlasts its bill, and most new bills are only a moment ahead of their delivery.
+        timer_s = min(due_s, math.ceil(time_s + RESUME_HOLD_S)) if new_outcome else due_s
+        plan.update.timers.setdefault(timer_s, []).append(request_id)
+    if (updated := StoredBill(bill, timer_s=timer_s)) != stored:
+        plan.update.bills[request_id] = updated
 
 
 async def _replace_corrupt_bill(

@@ -28,7 +28,7 @@ def predict_usage(cluster: SimulatedCluster) -> dict[str, list[UsageRecord]]:
         for key, entry in journal.database.entries.items():
             name, batch = key.partition(b"/")[2].decode(errors="replace"), {}
             if key.startswith(keys.BILL):
-                bills[name] = decode_value(entry.value, StoredBill).bill
+                bills[name] = decode_value(entry.value, StoredBill)
             elif key.startswith(keys.EARLY_DELIVERY):
                 batch = {name: decode_value(entry.value, Delivery)}
             elif key.startswith(keys.QUEUE):
@@ -39,11 +39,11 @@ def predict_usage(cluster: SimulatedCluster) -> dict[str, list[UsageRecord]]:
         for request_id, early in update.early_deliveries.items():
             if early:
                 deliveries[request_id] = deliveries.get(request_id, Delivery()).merge(early)
-        for request_id, bill in (bills | update.bills).items():
-            if not bill:
+        for request_id, stored in (bills | update.bills).items():
+            if not stored:
                 continue
             if record := advance_bill(
-                bill, deliveries.get(request_id, Delivery()), math.inf
+                stored.bill, deliveries.get(request_id, Delivery()), math.inf
             ).record:
                 records.append(record)
         for record in records:
