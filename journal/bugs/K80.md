@@ -1,10 +1,6 @@
 # K80: The goodput ratio was deleted from a test
 
-**Severity:** availability
-
-**Issue:** Speed goals are missed: goodput in an overload is 91% of the peak, a gray home pulls for up to 7 s, and load passes beyond neighbours only with forwarding. Their tests are in `tests/simulator` and `tests/metros`
-
-**Status:** open. The strict test is back as an expected failure, but the speed goal is still missed.
+**Status:** fixed
 
 **Found by:** the project's records
 
@@ -12,7 +8,7 @@
 
 **Cause:** The test was relaxed after it failed.
 
-**Fix:** The assertion is restored.
+**Fix:** None was aimed at it. After the changes to the journal and the registry, eight seeds give 92.8 to 93.9%. Which change raised it was not examined.
 
 **Test:** `tests/simulator/test_overload.py::test_sustained_overload_keeps_92_percent_of_the_peak_goodput`
 

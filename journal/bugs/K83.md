@@ -2,7 +2,7 @@
 
 **Severity:** availability
 
-**Issue:** Speed goals are missed: goodput in an overload is 91% of the peak, a gray home pulls for up to 7 s, and load passes beyond neighbours only with forwarding. Their tests are in `tests/simulator` and `tests/metros`
+**Issue:** Speed goals are missed: a gray home pulls for up to 7 s, and load passes beyond neighbours only with forwarding. Their tests are in `tests/simulator` and `tests/metros`
 
 **Status:** open. The strict test is back as an expected failure, but the speed goal is still missed.
 

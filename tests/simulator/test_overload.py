@@ -80,7 +80,6 @@ def test_onset_of_an_overload_meets_the_busy_reply_target(figures):
     assert figures["onset"]["busy_p99_ms"] <= 150
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K80: a speed goal; it is 91%")
 def test_sustained_overload_keeps_92_percent_of_the_peak_goodput(figures, monkeypatch):
     monkeypatch.setattr(Placer, "sheds_load", False)
     peak_per_s = simulate_overload()["sustained"]["goodput_per_s"]

@@ -67,7 +67,10 @@ _logger = logging.getLogger(__name__)
 
 
 class Agent:
-    """`engines` are in the order of `config.engines`."""
+    """Handles the routers' messages, and runs their grants within the home's power lease.
+
+    `engines` are in the order of `config.engines`.
+    """
 
     def __init__(
         self,

@@ -14,6 +14,8 @@ _FIRST_POLL_INTERVAL_S = 0.01
 
 
 class TrackedEngine:
+    """Combines an engine's health with the watchdog's record, and counts its calls."""
+
     def __init__(
         self,
         engine: Engine,

@@ -46,6 +46,8 @@ _NO_MATCH = PrefixMatch()
 
 
 class CacheModel:
+    """Predicts which prefixes an engine still has cached, from its reported hits and misses."""
+
     def __init__(self, context_tokens: int) -> None:
         self.size_tokens = math.inf
         """The reuse distance from which a miss is expected."""

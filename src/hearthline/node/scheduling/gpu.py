@@ -25,6 +25,8 @@ _MIN_KEPT_SAMPLE_TOKENS = 2048
 
 
 class Gpu:
+    """One GPU's jobs, health and learned rates, as its agent knows them."""
+
     def __init__(self, index: int, config: EngineConfig, calls: ChargedCalls) -> None:
         self.index = index
         self.config = config

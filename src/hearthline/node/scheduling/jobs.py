@@ -10,7 +10,7 @@ from hearthline.protocol.messages import CrashHistory, Prefix
 
 @dataclass(slots=True, eq=False)
 class Job:
-    """It is a hold, then a granted prefill, and then a stream."""
+    """One request on a GPU: a hold, then a granted prefill, and then a stream."""
 
     prompt_tokens: int
     prefixes: Sequence[Prefix]

@@ -65,6 +65,8 @@ class Reservation:
 
 
 class SlotLedger:
+    """Answers reservations, and keeps holds and grants within the slots and the power lease."""
+
     def __init__(self, gpus: Sequence[Gpu], lease: PowerLease) -> None:
         self.gpus = gpus
         self.is_accepting = True

@@ -31,6 +31,8 @@ _MAX_PACING_DEBT_S = 0.5
 
 
 class PrefillScheduler:
+    """Orders one GPU's prefills by their due times, and predicts each first token."""
+
     def __init__(self, config: EngineConfig, can_cancel_prefill: Callable[[], bool]) -> None:
         self.prefill_model = PrefillModel(config)
         self.decode_model = DecodeModel(config)

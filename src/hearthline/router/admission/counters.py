@@ -24,6 +24,8 @@ _CRASH_HALF_LIFE_S = 300.0
 
 
 class MetroCounters:
+    """Merges this router's counts by tenant with the latest reports of the other routers."""
+
     def __init__(
         self,
         fleet: Fleet,

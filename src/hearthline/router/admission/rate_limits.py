@@ -34,7 +34,7 @@ class TokenBucket:
 
 
 class RateLimits:
-    """Each router keeps a tenant's whole bucket, and takes every router's requests from it.
+    """A token bucket for each tenant, from which this router takes every router's requests.
 
     A bucket holds one second of requests, plus one.
     """

@@ -42,6 +42,8 @@ def _is_queued_flex(record: Record) -> bool:
 
 
 class Recovery:
+    """Adopts the requests of ended sessions, and those that nodes report as unclaimed."""
+
     def __init__(self, metro: str, dependencies: Dependencies, requests: RequestTable) -> None:
         self._metro = metro
         self._runtime = dependencies.runtime

@@ -55,6 +55,8 @@ _OFFER_REQUEST = Method[_Offer, bool]("offer_request", _Offer, bool)
 
 
 class Transfers:
+    """Offers requests to other routers of the metro, and answers their offers."""
+
     def __init__(
         self, dependencies: Dependencies, requests: RequestTable, peers: Peers, recovery: Recovery
     ) -> None:

@@ -33,6 +33,8 @@ class HomeState(enum.StrEnum):
 
 
 class Homes:
+    """Applies the registry to links: it refuses revoked homes, and withholds drained ones."""
+
     def __init__(self, metro: str, fleet: Fleet) -> None:
         self.metros: dict[str, str] = {}
         """The metro of each unrevoked home that has linked since this router started, by ID."""

@@ -15,6 +15,8 @@ _MAX_STALL_COUNT = 32
 
 
 class LoopLag:
+    """Measures the delay of the router's event loop, and remembers its recent stalls."""
+
     def __init__(self) -> None:
         self.standing_lag_s = 0.0
         """The median of the last three samples, which a single stall does not raise."""

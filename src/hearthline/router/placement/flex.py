@@ -24,6 +24,8 @@ _RESERVATIONS_PER_REQUEST = 2
 
 
 class FlexQueue:
+    """Gives each GPU that pulls the next suitable flex request, by its tenant's turn."""
+
     def __init__(
         self,
         environment: Environment,

@@ -21,6 +21,8 @@ class ReservationOwner(Protocol):
 
 
 class Reservation:
+    """Receives a node's replies to one `Reserve`, and passes them to its owner."""
+
     __slots__ = (
         "_owner",
         "cost",

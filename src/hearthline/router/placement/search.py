@@ -45,6 +45,8 @@ class Environment(Protocol):
 
 
 class Search:
+    """Runs the rounds of reservations for one request, and delivers the cheapest offer."""
+
     def __init__(
         self,
         environment: Environment,

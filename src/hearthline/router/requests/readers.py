@@ -40,7 +40,7 @@ class Stream(msgspec.Struct, frozen=True, eq=False):
 
 
 class Readers:
-    """Each reader is a future for the outcome. One that follows the events also has a `Stream`."""
+    """A future for each client that awaits the outcome, with a `Stream` if it follows events."""
 
     def __init__(self) -> None:
         self.streams: dict[Stream, None] = {}

@@ -27,6 +27,8 @@ class ProgressStatus(enum.Enum):
 
 
 class StallDetector:
+    """Compares one attempt's progress with its prediction and its timeouts."""
+
     __slots__ = (
         "_due_at",
         "_event_count",
