@@ -3,7 +3,7 @@
 from collections.abc import Awaitable, Callable
 from typing import TypeAlias
 
-from hearthline.migrations import fence, origin
+from hearthline.migrations import fence, origin, registry
 from hearthline.migrations.migration import OLD_KEYS, Change, Migration
 from hearthline.migrations.outcomes import migrate_outcomes
 from hearthline.migrations.requests import migrate_requests
@@ -16,7 +16,7 @@ Step: TypeAlias = Callable[[Migration], Awaitable[None]]
 
 _UNCHANGED_PREFIXES = (
     *(origin.CLOCK, b"roster", b"corrupt/"),
-    *(b"registry", b"verified-cluster", b"idempotency/", b"claims/"),
+    *(b"idempotency/", b"claims/"),
 )
 _USAGE_PREFIXES = (b"receipt/", b"deferred-usage/", origin.USAGE_BATCH)
 
@@ -33,13 +33,13 @@ async def _remove_remaining_entries(migration: Migration) -> None:
 def _convert_remaining_entry(entry: Entry) -> list[tuple[bytes, bytes]]:
     """Usage that no step could convert is kept for the operator."""
     if entry.key.startswith(_UNCHANGED_PREFIXES):
-        return [(keys.PREFIX + entry.key.removesuffix(b"-format-1"), entry.value)]
+        return [(keys.PREFIX + entry.key, entry.value)]
     is_usage = entry.key.startswith(_USAGE_PREFIXES)
     return [(keys.CORRUPT + entry.key, entry.value)] if is_usage else []
 
 
-CHECKS: tuple[Step, ...] = (origin.check_metro,)
-"""Run before the fence. They write nothing, so old routers keep serving while one of them fails."""
+CHECKS: tuple[Step, ...] = (origin.check_metro, registry.check_import)
+"""Run before the fence. They change no journal, so old routers keep serving while one fails."""
 
 STEPS: tuple[Step, ...] = (
     fence.end_old_sessions,
@@ -48,9 +48,10 @@ STEPS: tuple[Step, ...] = (
     migrate_requests,
     migrate_outcomes,
     migrate_usage,
+    registry.migrate_registry,
     _remove_remaining_entries,
 )
 """Run in this order, and all of them again after any error or crash."""
 
-FILE_STEPS: tuple[Step, ...] = (upload_erasures,)
+FILE_STEPS: tuple[Step, ...] = (upload_erasures, registry.upload_revocations)
 """Run by each router at its start, once the journal is current and before the router uses it."""
