@@ -5,7 +5,8 @@ journal holds a valid but older copy, so the head counts only under the cluster 
 """
 
 import asyncio
-from collections.abc import Iterator, Sequence
+import itertools
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 import msgspec
@@ -14,7 +15,7 @@ from msgspec.structs import replace
 from hearthline.registry.entries import Position
 from hearthline.registry.log import RegistryLog
 from hearthline.registry.state import VALUE_TYPES, Registry
-from hearthline.registry.tables import Modification, Table
+from hearthline.registry.tables import Modification
 from hearthline.store import keys
 from hearthline.store.corruption import decode_entry
 from hearthline.store.interface import (
@@ -173,15 +174,15 @@ class RegistryCache:
         snapshot = Snapshot(
             slot=1 - previous.slot, writer_revision=result.revision, trust_hash=trust_hash
         )
-        registry, changed_names = log.current, dict[str, dict[str, None]]()
+        registry, changed_rows = log.current, dict[str, dict[str, object]]()
 
         def record_changes(modifications: list[Modification]) -> None:
             for table, name, _ in modifications:
-                changed_names.setdefault(table.kind, {})[name] = None
+                changed_rows.setdefault(table.kind, {})[name] = table.get(name)
 
-        async def write_pages(pages: Sequence[bytes]) -> None:
+        async def write_rows(kind: str, rows: Iterable[tuple[str, object]]) -> None:
             nonlocal snapshot
-            for page in pages:
+            for page in _encode_pages(kind, iter(rows), snapshot.writer_revision):
                 put = _get_page_key(snapshot.slot, snapshot.page_count), page
                 write = Transaction(conditions, [put], is_quota_exempt=True, is_bulk=True)
                 if not (await self._store.transact(write)).is_applied:
@@ -197,19 +198,14 @@ class RegistryCache:
             for table in registry.tables.values():
                 names: list[str] = []
                 while names := table.list_names("", names[-1] if names else "", _ROWS_PER_PAGE):
-                    await write_pages([*_encode_pages(table, names, result.revision)])
+                    await write_rows(table.kind, [(name, table[name]) for name in names])
         finally:
             log.observers.remove(record_changes)
         if log.current is not registry:
             return
         snapshot = replace(snapshot, position=log.position)
-        await write_pages(
-            [
-                page
-                for kind, changed in changed_names.items()
-                for page in _encode_pages(registry.tables[kind], [*changed], result.revision)
-            ]
-        )
+        for kind, rows in changed_rows.items():
+            await write_rows(kind, rows.items())
         await self._commit_snapshot(snapshot, state.cluster_id, is_repair=is_repair)
         await self._delete_replaced(previous, conditions)
 
@@ -270,13 +266,16 @@ class RegistryCache:
         return entries
 
 
-def _encode_pages(table: Table[Any], names: Sequence[str], writer_revision: int) -> Iterator[bytes]:
-    rows = msgspec.msgpack.encode({name: table.get(name) for name in names})
-    if len(names) > 1 and (len(rows) > _MAX_TRANSACTION_BYTES or len(names) > _ROWS_PER_PAGE):
-        for half in (names[: len(names) // 2], names[len(names) // 2 :]):
-            yield from _encode_pages(table, half, writer_revision)
-    else:
-        yield encode_value(_Page(writer_revision, table.kind, msgspec.Raw(rows)))
+def _encode_pages(
+    kind: str, rows: Iterator[tuple[str, object]], writer_revision: int, count: int | None = None
+) -> Iterator[bytes]:
+    """Yield pages of `count` rows, or of fewer if those exceed a transaction."""
+    while part := dict(itertools.islice(rows, count or _ROWS_PER_PAGE)):
+        encoded = msgspec.msgpack.encode(part)
+        if len(part) > 1 and len(encoded) > _MAX_TRANSACTION_BYTES:
+            yield from _encode_pages(kind, iter(part.items()), writer_revision, len(part) // 2)
+        else:
+            yield encode_value(_Page(writer_revision, kind, msgspec.Raw(encoded)))
 
 
 def _load_page(registry: Registry, entry: Entry, snapshot: Snapshot) -> None:
