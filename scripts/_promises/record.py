@@ -97,7 +97,7 @@ class Record(msgspec.Struct):
     old_homes: list[str] = []
     is_forwarding: bool = False
     ignores_cancels: bool = False
-    retention_s: float = 3600
+    retention_s: float = 86_400
     requests: list[Request] = []
     faults: list[Fault] = []
     failures: list[str] = []

@@ -276,6 +276,7 @@ SCENARIOS = {
     "sqlite": Scenario((Metro("denver", 3, 0, 4),), conditions.fail_sqlite_routers),
     "slow-paths": Scenario(ONE_METRO, conditions.slow_links_and_journal),
     "restores": Scenario(ONE_METRO, conditions.restore_journal),
+    "archive": Scenario(ONE_METRO, conditions.interrupt_archive),
     "floods": Scenario((Metro("denver", 1, 1, 5),), conditions.flood_router, VICTIM_LOADS),
     "full-journal": Scenario(
         (Metro("denver", 2, 1, 5, journal_settings={"quota_bytes": 8 << 20}),),

@@ -9,9 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 import tomli_w
 
-from hearthline.journal.records import (
-    UsageRecord,
-)
+from hearthline.billing.usage import UsageRecord
 from hearthline.testbed.cluster.entry_points import HEARTHLINE_COMMAND
 
 EXPORT_INTERVAL_S = 60

@@ -88,9 +88,9 @@ def fail_request_in_a_restore(run):
         for kind in ("data_loss", "kill")
     ]
     for call in run.record["requests"][0]["calls"]:
-        call.update(outcome="request_expired", error_code="request_expired", usage=None)
+        call.update(outcome="request_lost", error_code="request_lost", usage=None)
     run.fetch.update(status=410, text="")
-    run.usage[0].update(status="request_expired", prompt_tokens=0, completion_tokens=0)
+    run.usage[0].update(status="request_lost", prompt_tokens=0, completion_tokens=0)
 
 
 def lose_request_in_a_restore(run):

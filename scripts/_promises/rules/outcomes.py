@@ -46,6 +46,8 @@ def check_retention(verdicts, evidence, request):
     for call in calls:
         is_erased = call.error_code == "request_deleted"
         if is_erased and call.end < deleted_at and request.fields.get("store") is False:
+            if evidence.list_faults("", calls[0].start, call.end, ["data_loss"]):
+                continue  # A recovery drops all such text.
             # A delivery needs a call that was still open when the request finished.
             readers = [other for other in calls if other.start + UNSTORED_MINIMUM_S <= call.end]
             closed_at = max((other.end for other in readers), default=0)
@@ -252,7 +254,8 @@ def check_restored_request(verdicts, evidence, request):
         if any(call.outcome for call in calls) and all(call.end < fault.start for call in calls):
             continue
         label, rows = get_label(request), evidence.usage[request.get_id()]
-        if any(call.status == 200 and call.replied_at < fault.start for call in calls):
+        has_backup = fault.label != "bootstrap"
+        if has_backup and any(c.status == 200 and c.replied_at < fault.start for c in calls):
             is_kept = all(call.error_code not in LOSS_CODES for call in request.list_calls())
             # A request that is unfinished in the backup must not run again. Its failure has a
             # usage record, which a lost request lacks.
@@ -260,7 +263,7 @@ def check_restored_request(verdicts, evidence, request):
                 call.outcome and call.end < fault.start for call in calls
             )
             is_failed &= all(
-                call.status != 404 and call.outcome in ("", "request_expired", "request_lost")
+                call.status != 404 and call.outcome in ("", "request_lost")
                 for call in request.list_calls()
                 if call.start > fault.end
             )
