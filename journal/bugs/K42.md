@@ -1,20 +1,13 @@
 # K42: Some ports need no credentials
 
-**Severity:** security
-
-**Issue:** The admin port serves `/metrics`, with tenants' names, and `/status` without a token. Without a fleet file, the API, the admin port and etcd default to plain HTTP
-
-**Workaround:** Deploy from a fleet file, and firewall the admin port
-
-**Status:** open. A connection without TLS is a [limit](../../README.md#limits) of the design. The defaults and the routes without a token are not.
+**Status:** fixed
 
 **Found by:** the project's records
 
-**Why it remains:** A connection that an operator configures without TLS has no peer identity to check.
+**Symptom:** The admin port served `/metrics`, with tenants' names, and `/status` without a token. The API and the admin port defaulted to plain HTTP on any address.
 
-**What a design could avoid:** The admin port serves `/metrics`, with tenants' names, and `/status` without a token, also with TLS. Outside of `hearthline deploy generate`, the API, the admin port and etcd default to plain HTTP.
-Requiring a token and TLS would avoid both, but would break existing scrapers and configurations.
+**Fix:** Beyond loopback, a router refuses to start without `admin_tls`, and without an API certificate or `api_allows_plain_http`. Its `/metrics` and `/status` need a token there, and commands refuse an `http` admin URL. The journal already required TLS.
 
-**Expected failure:** `tests/known_issues/test_access_control.py`, for `/metrics`.
+**Test:** `tests/operations/test_exposure.py`
 
-**Failed attempts:** None was built; this is an argument, not a measurement.
+**Cost:** A scraper needs a token. A generated fleet has one for Prometheus.

@@ -77,7 +77,7 @@ def test_repeat_changes_only_what_an_edit_affects(directory):
     assert "--restart" in output
     regenerate_files(directory, 'support = "read"', "")
     tokens = load_router(directory, "denver/r1").admin_tokens
-    assert [token.name for token in tokens] == ["admin", "installers", "usage-export"]
+    assert [token.name for token in tokens] == ["admin", "installers", "prometheus", "usage-export"]
 
 
 def test_removed_machine_is_revoked_and_returns_with_new_credentials(directory):
@@ -110,7 +110,11 @@ def test_removed_machine_is_revoked_and_returns_with_new_credentials(directory):
             'authority_directory = "authorty"\n[admin_tokens]',
             "lacks the authority",
         ),
-        ("api/key.pem", "api/authority-key.pem", "cannot load the API's certificate"),
+        (
+            "api/{metro}/{machine}/key.pem",
+            "api/authority-key.pem",
+            "cannot load the API's certificate",
+        ),
     ],
 )
 def test_mistake_is_named_and_changes_nothing(directory, old, new, cause):

@@ -230,9 +230,13 @@ def test_entry_forwards_and_prometheus_can_verify_every_router(fleet):
     context = ssl.create_default_context(cafile=directory / job["tls_config"]["ca_file"])
     targets = [target for group in job["static_configs"] for target in group["targets"]]
     assert len(targets) == 4
+    token = (directory / job["authorization"]["credentials_file"]).read_text().strip()
     for target in targets:
-        with urllib.request.urlopen(f"https://{target}/metrics", context=context) as response:
-            assert b"hearthline_ready" in response.read()
+        for path, expected in [("metrics", b"hearthline_ready"), ("overview", b"router_id")]:
+            request = urllib.request.Request(f"https://{target}/{path}")
+            request.add_header("Authorization", f"Bearer {token}")
+            with urllib.request.urlopen(request, context=context) as response:
+                assert expected in response.read()
     with pytest.raises((OSError, HTTPException)):
         urllib.request.urlopen(f"http://{targets[0]}/metrics")
 

@@ -13,13 +13,15 @@ from pathlib import Path
 import openai
 import tomli_w
 
-from hearthline.config import ConfigError
+from hearthline.config import ConfigError, load_config
+from hearthline.deployment.fleet_file import FleetFile
 from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.pki.authority import Authority
 from hearthline.testbed.cluster.ports import PORT_RANGE, PortReservations
 from hearthline.testbed.fake_engine.config import MODEL
 from tests.support.commands import HEARTHLINE
 from tests.support.operations import invoke_command, run_program
+from tests.support.operator_commands import EXAMPLE_PATH
 from tests.support.s3 import write_credentials
 from tests.support.waiting import wait_until
 
@@ -36,6 +38,11 @@ def write_api_certificate(directory: Path) -> None:
     )
     (api_directory / "fullchain.pem").write_text(certificate)
     (api_directory / "key.pem").write_text(marker + key)
+    example = load_config(EXAMPLE_PATH, FleetFile)
+    for machine_id in (*example.machines, "denver/r3"):  # Tests add that machine.
+        (api_directory / machine_id).mkdir(parents=True, exist_ok=True)
+        for name in ("fullchain.pem", "key.pem"):
+            shutil.copy(api_directory / name, api_directory / machine_id)
     write_credentials(directory / "s3-credentials")
 
 

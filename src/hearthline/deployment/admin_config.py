@@ -7,6 +7,7 @@ import msgspec
 
 from hearthline.config import Address, Config, Name
 from hearthline.journal.config import Url
+from hearthline.protocol.addresses import is_loopback_address
 
 
 class MetroAddresses(Config, frozen=True):
@@ -15,6 +16,11 @@ class MetroAddresses(Config, frozen=True):
     link_addresses: tuple[Address, ...] = ()
     """With `enrolment_addresses`, for the configuration in a home's token."""
     enrolment_addresses: tuple[Address, ...] = ()
+
+    def __post_init__(self) -> None:
+        for url in self.admin_urls:
+            if url.startswith("http:") and not is_loopback_address(url.removeprefix("http://")):
+                raise ValueError(f"{url} is not loopback, so the admin token needs https")
 
 
 class AdminConfig(Config, frozen=True):

@@ -167,6 +167,7 @@ def format_prometheus_config(fleet: FleetFile) -> bytes:
         "scrape_interval": "15s",
         "scheme": "https",
         "tls_config": {"ca_file": "authority.pem"},
+        "authorization": {"credentials_file": ADMIN_TOKEN_FILE},
         "static_configs": [
             {"targets": site.admin_addresses, "labels": {"metro": site.name}}
             for site in fleet.sites

@@ -127,6 +127,7 @@ class FleetFile(Config, frozen=True):
     metros: Annotated[tuple[Metro, ...], msgspec.Meta(min_length=1)]
     api_certificate_path: Path
     api_key_path: Path
+    """In both paths, `{machine}` and `{metro}` are replaced."""
     object_store: ObjectStoreConfig | None = None
     """Required unless all routers have one `private_host`."""
     entries: tuple[Entry, ...] = ()
@@ -193,6 +194,13 @@ class FleetFile(Config, frozen=True):
             )
         default = ObjectStoreConfig(Path(machines[0].state_directory, DEFAULT_SQLITE_NAME))
         return self.object_store or default
+
+    def get_api_paths(self, site: Entry, machine: Machine) -> list[Path]:
+        """Return the paths of the machine's API certificate and of its key."""
+        return [
+            Path(str(path).replace("{machine}", machine.name).replace("{metro}", site.name))
+            for path in (self.api_certificate_path, self.api_key_path)
+        ]
 
     def list_neighbours(self, name: str) -> set[str]:
         pairs = ({metro.name, other} for metro in self.metros for other in metro.neighbours)

@@ -216,15 +216,16 @@ class Generator:
             self._files[f"{directory}/admin.toml"] = admin_config
         self._files["prometheus/prometheus.yml"] = configs.format_prometheus_config(fleet)
         self._files["prometheus/alerts.yml"] = bundle.read_packaged_file("alerts.yml").encode()
-        api_pem, object_store_files = _read_api_certificate(fleet), _read_object_store_files(fleet)
+        object_store_files = _read_object_store_files(fleet)
         for machine_id, (site, machine) in fleet.machines.items():
-            files = _build_bundle(fleet, site, machine, tokens, api_pem)
+            files = _build_bundle(fleet, site, machine, tokens)
             if machine.router_count:
                 files |= object_store_files
             self._files |= {f"machines/{machine_id}/{name}": files[name] for name in files}
 
     def _list_token_directories(self) -> dict[str, tuple[str, Scope]]:
         tokens = {f"operators/{item[0]}": item for item in self._fleet.admin_tokens.items()}
+        tokens["prometheus"] = ("prometheus", "read")
         for machine_id, (_, machine) in self._fleet.machines.items():
             if machine.exports_usage:
                 tokens[f"machines/{machine_id}"] = ("usage-export", "usage")
@@ -234,7 +235,7 @@ class Generator:
         self.output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         root = Authority.load_or_create(self._authority_directory)
         root.allow_issuers()
-        for directory in ("prometheus", *self._list_token_directories()):
+        for directory in self._list_token_directories():
             self._write_trust_files(root, directory)
         for machine_id, (site, machine) in self._fleet.machines.items():
             journal = Authority.load_or_create(
@@ -325,7 +326,7 @@ class Generator:
 
 
 def _build_bundle(
-    fleet: FleetFile, site: Entry, machine: Machine, tokens: Sequence[AdminToken], api_pem: bytes
+    fleet: FleetFile, site: Entry, machine: Machine, tokens: Sequence[AdminToken]
 ) -> bundle.Bundle:
     files, units = {}, []
     if machine.is_replica:
@@ -337,7 +338,7 @@ def _build_bundle(
         units.append(f"{bundle.ROUTER_UNIT_PREFIX}{index}.service")
     if machine.router_count:
         files["haproxy/haproxy.cfg"] = configs.format_machine_haproxy_config(machine)
-        files["haproxy/certificate.pem"] = api_pem
+        files["haproxy/certificate.pem"] = _read_api_certificate(fleet.get_api_paths(site, machine))
         units.append(bundle.HAPROXY_UNIT)
     if machine.exports_usage:
         units.append(bundle.USAGE_UNIT)
@@ -352,10 +353,9 @@ def _read_object_store_files(fleet: FleetFile) -> bundle.Bundle:
     return {name: path.read_bytes() for name, path in paths.items() if path}
 
 
-def _read_api_certificate(fleet: FleetFile) -> bytes:
-    paths = fleet.api_certificate_path, fleet.api_key_path
+def _read_api_certificate(paths: Sequence[Path]) -> bytes:
     try:
-        ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(*paths, password=b"")
+        ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(paths[0], paths[1], password=b"")
     except OSError as error:
         message = f"cannot load the API's certificate from {paths[0]} and {paths[1]}: {error}"
         raise ConfigError(message) from error

@@ -28,3 +28,8 @@ def is_loopback(host: str) -> bool:
         return ipaddress.ip_address(host).is_loopback
     except ValueError:
         return host == "localhost"
+
+
+def is_loopback_address(address: str) -> bool:
+    """Return whether only this machine can reach the listener at HOST:PORT."""
+    return is_loopback(split_address(address)[0])

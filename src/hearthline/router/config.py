@@ -10,7 +10,7 @@ import msgspec
 from hearthline.config import Address, Config, Name, PositiveFloat, PositiveInt, SecretHash
 from hearthline.journal.config import JournalConfig
 from hearthline.objects.config import DEFAULT_SQLITE_NAME, ObjectStoreConfig
-from hearthline.protocol.addresses import check_addresses, split_address
+from hearthline.protocol.addresses import check_addresses, is_loopback_address, split_address
 from hearthline.protocol.engine_request import ModelName
 from hearthline.registry.models import Model
 from hearthline.registry.state import Scope
@@ -87,10 +87,12 @@ class RouterConfig(Config, frozen=True):
     api_certificate_path: Path | None = None
     """With `api_key_path`, serves the public API over TLS."""
     api_key_path: Path | None = None
+    api_allows_plain_http: bool = False
+    """Beyond loopback. Set it only on a private network, behind a proxy that terminates TLS."""
     cors_origins: tuple[str, ...] = ()
     """The origins whose pages may call the public API, or `*`."""
     admin_tls: bool = False
-    """Serves the admin port over TLS, with the credential in `credentials_directory`."""
+    """Serves the admin port over TLS, with the router's credential. Required beyond loopback."""
     admin_tokens: tuple[AdminToken, ...] = ()
     admin_token_hashes: tuple[SecretHash, ...] = ()
     """Tokens without a name, whose scope is `all`."""
@@ -122,10 +124,24 @@ class RouterConfig(Config, frozen=True):
                     "'https://app.example': in lower case, without a path or a default port"
                 )
         check_addresses(self.api_address, self.admin_address, self.link_address)
+        self._check_exposure()
         address = self.advertised_link_address or self.link_address
         check_addresses(address)
         if split_address(address)[0] in ("0.0.0.0", "::"):
             raise ValueError(f"homes cannot dial {address}; set `advertised_link_address`")
+
+    def _check_exposure(self) -> None:
+        is_api_protected = self.api_certificate_path or self.api_allows_plain_http
+        if not (is_api_protected or is_loopback_address(self.api_address)):
+            raise ValueError(
+                f"`api_address` {self.api_address} is not loopback, so API keys would travel in "
+                "plain HTTP; set `api_certificate_path` and `api_key_path`, or behind a proxy on a "
+                "private network `api_allows_plain_http = true`"
+            )
+        if not (self.admin_tls or is_loopback_address(self.admin_address)):
+            raise ValueError(
+                f"`admin_address` {self.admin_address} is not loopback, so set `admin_tls = true`"
+            )
 
     def resolve_object_store(self) -> ObjectStoreConfig:
         """Return `object_store`, which defaults to a file beside an embedded journal."""

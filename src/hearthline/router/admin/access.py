@@ -11,7 +11,7 @@ from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler, Middleware
 from yarl import URL
 
-from hearthline.protocol.addresses import is_loopback, split_address
+from hearthline.protocol.addresses import is_loopback, is_loopback_address
 from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.registry.changes import BaseChange
 from hearthline.registry.state import KEY_ID_LENGTH, Scope
@@ -19,6 +19,8 @@ from hearthline.router.config import AdminToken, RouterConfig
 
 TOKEN_KEY = web.RequestKey("admin_token", AdminToken)
 """The caller's token, in a request to a path that is not public."""
+_LOOPBACK_PATHS = frozenset({"/metrics", "/status"})
+"""They name tenants, so they are public only on loopback."""
 
 
 def create_access_middleware(
@@ -27,7 +29,9 @@ def create_access_middleware(
     hash_token: Callable[[str], str] = hash_secret,
 ) -> Middleware:
     """Require an admin token for every path that is not in `public_paths`."""
-    listens_on_loopback = is_loopback(split_address(get_config().admin_address)[0])
+    listens_on_loopback = is_loopback_address(get_config().admin_address)
+    if not listens_on_loopback:
+        public_paths = set(public_paths) - _LOOPBACK_PATHS
 
     @web.middleware
     async def check_access(request: web.Request, handler: Handler) -> web.StreamResponse:

@@ -9,7 +9,7 @@ from msgspec.structs import asdict, replace
 
 from hearthline.journal.config import JournalConfig
 from hearthline.node.config import NodeConfig
-from hearthline.protocol.addresses import split_address
+from hearthline.protocol.addresses import is_loopback_address, split_address
 from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.replica.config import ReplicaConfig, SupervisorConfig
 from hearthline.router.config import EnrolmentConfig, RouterConfig, TenantConfig, list_other_metros
@@ -64,7 +64,9 @@ class ConfigBuilder:
             object_store=self.settings.object_store
             or prepare_client_config(self.state, self.layout.object_store),
             api_address=router.api_address,
+            api_allows_plain_http=not is_loopback_address(router.api_address),
             admin_address=router.admin_address,
+            admin_tls=router.has_admin_tls,
             link_address=router.link_address,
             admin_token_hashes=(hash_secret(self.state.saved.admin_token),),
             enrolment=EnrolmentConfig(router.enrolment_address, self.state.path),

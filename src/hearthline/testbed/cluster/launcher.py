@@ -129,7 +129,9 @@ class Cluster:
     async def _wait_for_routers(self) -> None:
         for metro in self.layout.metros.values():
             if not self.settings.uses_proxies:
-                await readiness.wait_for_routers(metro, self._find_paused_homes())
+                await readiness.wait_for_routers(
+                    metro, self.configs.state, self._find_paused_homes()
+                )
                 continue
             for router in metro.routers:
                 config = self.configs.build_proxy_config(metro, router)

@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import TypeAlias
 
+from hearthline.protocol.addresses import is_loopback_address
 from hearthline.testbed.links import Endpoint
 from hearthline.testbed.plan import OBJECT_STORE_ID, Home, MetroPlan, Plan
 
@@ -26,7 +27,11 @@ class RouterLayout:
 
     @property
     def admin_url(self) -> str:
-        return f"http://{self.admin_address}"
+        return f"{'https' if self.has_admin_tls else 'http'}://{self.admin_address}"
+
+    @property
+    def has_admin_tls(self) -> bool:
+        return not is_loopback_address(self.admin_address)
 
 
 @dataclass(frozen=True, slots=True)

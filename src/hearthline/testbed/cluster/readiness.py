@@ -2,17 +2,20 @@
 
 import asyncio
 import contextlib
+import ssl
 from collections.abc import Awaitable, Callable, Container, Iterable
 from typing import TypeVar
 
 import aiohttp
 
 from hearthline.protocol.addresses import split_address
+from hearthline.protocol.pki.certificates import encode_certificates
 from hearthline.replica.config import ReplicaConfig, SupervisorConfig
 from hearthline.replica.group import Group
 from hearthline.replica.operations import bootstrap_group
 from hearthline.store.witness.messages import Phase, SupervisorStatus
 from hearthline.testbed.cluster.layout import MetroLayout, RouterLayout
+from hearthline.testbed.cluster.state import StateDirectory
 
 _T = TypeVar("_T")
 _POLL_INTERVAL_S = 0.05
@@ -50,7 +53,9 @@ async def wait_for_journal(config: SupervisorConfig) -> list[SupervisorStatus]:
     return list(statuses.values())
 
 
-async def wait_for_routers(metro: MetroLayout, paused_node_ids: Container[str] = ()) -> None:
+async def wait_for_routers(
+    metro: MetroLayout, state: StateDirectory, paused_node_ids: Container[str] = ()
+) -> None:
     """Wait until each router has a session and knows the other routers and the homes.
 
     A home that is paused, or whose link is too bad for a timely handshake, is not waited for.
@@ -61,9 +66,16 @@ async def wait_for_routers(metro: MetroLayout, paused_node_ids: Container[str] =
         if home.node_id not in paused_node_ids
     )
 
+    headers = {"Authorization": f"Bearer {state.saved.admin_token}"}
+    context = ssl.create_default_context(
+        cadata=encode_certificates([state.authority.certificate]).decode()
+    )
+    context.check_hostname = False  # The testbed's certificates name no host.
+
     async def is_ready(router: RouterLayout) -> bool:
+        url = f"{router.admin_url}/status"
         with contextlib.suppress(aiohttp.ClientError):
-            async with aiohttp.request("GET", f"{router.admin_url}/status") as response:
+            async with aiohttp.request("GET", url, headers=headers, ssl=context) as response:
                 status = await response.json()
             has_members = status["router_count"] >= len(metro.routers)
             return bool(

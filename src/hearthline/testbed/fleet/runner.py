@@ -147,7 +147,7 @@ class _Machine:
         """The first replica's machine creates the journal, but never once load may have come."""
         if self._own.has_first_replica and self._get_elapsed_s() < 0:
             await readiness.wait_for_journal(cluster.build_journal_config(self._metro.plan.name))
-            await readiness.wait_for_routers(self._metro)
+            await readiness.wait_for_routers(self._metro, cluster.configs.state)
             self._write_entry(records.MetroReady(time.time()))
             click.echo(f"The metro is ready at second {self._get_elapsed_s():.1f}", err=True)
 
