@@ -77,6 +77,8 @@ class PromptFeatures(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     max_tokens: int = 0
     """0 if the request sets no limit."""
     top_logprobs: int = 0
+    is_prewarm: bool = False
+    """The request only fills a cache. Its one token is neither returned nor billed."""
 
     @property
     def has_response_format(self) -> bool:

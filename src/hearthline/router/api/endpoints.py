@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable
 from typing import Any, NamedTuple, NotRequired, TypeAlias, TypedDict
 
 import msgspec
+from msgspec.structs import replace
 
 from hearthline.journal.records import Mode, Outcome, Prompt, Receipt, RequestInfo
 from hearthline.protocol.errors import Failure, RequestError
@@ -21,7 +22,7 @@ from hearthline.router.api.body_hashes import BodyHashes, hash_body
 from hearthline.router.api.connection import Request
 from hearthline.router.api.errors import INTERNAL_ERROR, attribute_failure
 from hearthline.router.api.event_stream import EventStream, Renderer, TokenOffsets
-from hearthline.router.api.parsing import ParsedRequest, build_engine_request
+from hearthline.router.api.parsing import ParsedRequest, build_engine_request, limit_to_prefill
 from hearthline.router.api.response import Response, create_error_response
 from hearthline.router.catalogue import Catalogue
 from hearthline.router.placement.prompts import build_prompt
@@ -309,7 +310,11 @@ class Endpoints(abc.ABC):
     def _build_prompt(self, tenant: str, parsed: ParsedRequest) -> Prompt:
         model = self._catalogue.get_model(parsed.options.model)
         engine_request = build_engine_request(parsed.chat_fields, model)
+        if is_prewarm := parsed.options.is_prewarm:
+            limit_to_prefill(engine_request)
         prompt = build_prompt(tenant, engine_request, msgspec.json.encode(engine_request))
+        if is_prewarm:
+            prompt = replace(prompt, features=replace(prompt.features, is_prewarm=True))
         stored_bytes = len(parsed.history) + len(parsed.api_context)
         if len(prompt.body) > _MAX_PROMPT_BYTES or stored_bytes > _MAX_STORED_INPUT_BYTES:
             raise RequestError(_ENCODING_TOO_LARGE)

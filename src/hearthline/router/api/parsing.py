@@ -85,6 +85,15 @@ def build_engine_request(chat_fields: dict[str, Any], model: Model) -> dict[str,
     return request
 
 
+def limit_to_prefill(request: dict[str, Any]) -> None:
+    """Leave the least output that every engine accepts, and all that affects the cached prompt."""
+    for name in ("logprobs", "top_logprobs", "min_tokens", "stop", "response_format"):
+        request.pop(name, None)
+    if request.get("tool_choice", "none") != "none":
+        request["tool_choice"] = "auto"
+    request["max_tokens"] = 1
+
+
 def _limit_logprob_output(request: dict[str, Any], param: str) -> None:
     """Make sure that the token limit ends the generation before `MAX_OUTPUT_BYTES` fails it."""
     top_count = request.get("top_logprobs", 0)

@@ -98,8 +98,8 @@ class AttemptEffects:
         node.link.send(Adopt(handle, info.request_id, record.attempt, state.revision))
 
     def start_relay(self, effect: events.StartRelay, now: float) -> None:
-        if attempt := self.current:
-            features = self.context.work.prompt.features
+        features = self.context.work.prompt.features
+        if (attempt := self.current) and not features.is_prewarm:
             attempt.streams = self._readers.streams
             attempt.number = self.context.state.record.attempt
             attempt.has_schema = features.has_tools or features.has_response_format

@@ -14,7 +14,7 @@ from hearthline.journal.records import (
     Work,
 )
 from hearthline.protocol.errors import Failure
-from hearthline.protocol.events import MAX_OUTPUT_BYTES, Event, TokenCounts, encode_usage
+from hearthline.protocol.events import MAX_OUTPUT_BYTES, Chunk, Event, TokenCounts, encode_usage
 from hearthline.router import failures
 from hearthline.router.placement.demand import Demand
 from hearthline.router.requests.events import Completed
@@ -28,6 +28,9 @@ _SPECIAL_TOKENS = 64
 """Allowance for generated tokens that have no text."""
 _MAX_REASONING_TOKENS_PER_S = 1000
 """Allowance for reasoning tokens that an engine declares but does not send."""
+_EMPTY_ANSWER = Chunk(
+    b'{"choices":[{"index":0,"delta":{"role":"assistant","content":""},"finish_reason":"stop"}]}'
+)
 _BILLABLE_FAILURES = (failures.CANCELLED, failures.CLIENT_GONE, failures.OUTPUT_TOO_LARGE)
 
 
@@ -82,6 +85,8 @@ def settle_request(
 ) -> Settlement:
     info, abandoned = work.info, record.abandoned_attempts
     common = (info, record.attempt, record.node_id, finished_at, record.was_restarted)
+    if work.prompt.features.is_prewarm:
+        result, progress = _discard_output(result), Progress(gpu_ms=progress.gpu_ms)
     billed = (info.request_id, info.tenant, info.model, record.node_id, finished_at)
     if isinstance(result, Failure):
         failure = msgspec.structs.replace(
@@ -141,6 +146,13 @@ def settle_request(
     ordered_tokens = token_count if info.mode is Mode.BACKGROUND else 0
     summary = OutcomeSummary(usage, record.attempt, condition, ordered_tokens, token_count)
     return Settlement(outcome, summary)
+
+
+def _discard_output(result: Completed | Failure) -> Completed | Failure:
+    if isinstance(result, Failure):
+        return result
+    counts = TokenCounts(result.counts.prompt_tokens, 0, result.counts.cached_tokens)
+    return Completed([_EMPTY_ANSWER], counts)
 
 
 def _find_failure_condition(

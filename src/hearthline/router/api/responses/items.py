@@ -168,13 +168,15 @@ class OutputBuilder:
     """
 
     def __init__(
-        self, request_id: str, attempt: int, tool_aliases: Mapping[str, ToolAlias]
+        self, request_id: str, attempt: int, tool_aliases: Mapping[str, ToolAlias], is_prewarm: bool
     ) -> None:
         self.finish_reason: str | None = None
         self.held_item_count = 0
         """The items for which `add_events` has returned no event yet."""
         self._attempt_id = f"{request_id}_{attempt}"
         self._tool_aliases = tool_aliases
+        self._is_prewarm = is_prewarm
+        """Then an empty answer has no item. Otherwise it is an empty message."""
         self._items: list[_Item] = []
         self._text_items: dict[type[_TextItem], _TextItem] = {}
         """Those that are not closed."""
@@ -189,7 +191,7 @@ class OutputBuilder:
             for choice in msgspec.json.decode(event.json)["choices"]:
                 self.finish_reason = choice.get("finish_reason")
                 self._add_delta(choice.get("delta", {}), output)
-                if self.finish_reason and not self._items:
+                if self.finish_reason and not (self._items or self._is_prewarm):
                     self._items.append(_MessageItem(self._attempt_id, 0))
         return output
 

@@ -164,7 +164,8 @@ def _decode_context(info: RequestInfo) -> Context:
 
 
 def _create_builder(info: RequestInfo, attempt: int) -> OutputBuilder:
-    return OutputBuilder(info.request_id, attempt, _decode_context(info).tool_aliases or {})
+    context = _decode_context(info)
+    return OutputBuilder(info.request_id, attempt, context.tool_aliases or {}, context.is_prewarm)
 
 
 def _render_failed(info: RequestInfo, failure: Failure) -> dict[str, Any]:

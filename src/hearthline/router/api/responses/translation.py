@@ -84,6 +84,7 @@ class Context(Settings, kw_only=True):
     prompt_cache_key: str | None = None
     previous_response_id: str | None = None
     tool_aliases: dict[str, ToolAlias] | None = None
+    is_prewarm: bool = False
 
 
 class ResponsesOptions(RouterOptions, kw_only=True):
@@ -168,7 +169,11 @@ def translate_request(
     for name in SAMPLING_SETTINGS:
         if getattr(settings, name) is None and sampling != DEFAULT_SAMPLING:
             setattr(settings, name, getattr(sampling, name))
-    context = Context(**msgspec.structs.asdict(settings), tool_aliases=tools.aliases or None)
+    context = Context(
+        **msgspec.structs.asdict(settings),
+        tool_aliases=tools.aliases or None,
+        is_prewarm=options.is_prewarm,
+    )
     return ParsedRequest(
         options,
         chat_fields,
