@@ -14,7 +14,7 @@ from hearthline.router.api.parsing import build_engine_request
 from tests.support.api import MESSAGES, OPENAI_SAMPLING
 from tests.support.api_calls import CALL, REQUEST
 
-ANSWER = {"role": "assistant", "content": "Yes"}
+ANSWER = {"role": "assistant", "content": "Yes."}
 EMPTY_ANSWER = {"role": "assistant", "content": ""}
 EMPTY_QUESTION = {"role": "user", "content": ""}
 PREFILL = {"continue_final_message": True, "add_generation_prompt": False}
@@ -66,9 +66,15 @@ CASES = [
         {"reasoning_effort": "low", "chat_template_kwargs": {"thinking": False}},
         build_switches(False),
     ),
-    (replace_messages(ANSWER), replace_messages(ANSWER, EMPTY_QUESTION)),
+    (replace_messages(ANSWER) | {"add_generation_prompt": True}, replace_messages(ANSWER, EMPTY_QUESTION)),
+    (replace_messages(build_call("{}")), replace_messages(build_call("{}"), EMPTY_QUESTION)),
     (replace_messages(ANSWER, {"role": "assistant"}), replace_messages(ANSWER, EMPTY_QUESTION)),
     (replace_messages(EMPTY_ANSWER) | PREFILL, {}),
+    (replace_messages(ANSWER), replace_messages(ANSWER) | PREFILL),
+    (
+        replace_messages(ANSWER) | {"continue_final_message": False},
+        replace_messages(ANSWER, EMPTY_QUESTION),
+    ),
     ({"messages": [EMPTY_ANSWER]}, {"messages": [EMPTY_QUESTION]}),
     (
         replace_messages(ANSWER) | {"continue_final_message": True},
@@ -81,7 +87,7 @@ CASES = [
         replace_messages({"role": "system", "content": "a\na"}),
     ),
     (
-        replace_messages({"role": "assistant", "refusal": "Yes", "tool_calls": []}, *MESSAGES),
+        replace_messages({"role": "assistant", "refusal": "Yes.", "tool_calls": []}, *MESSAGES),
         replace_messages(ANSWER, *MESSAGES),
     ),
     (
@@ -118,7 +124,7 @@ async def test_catalogue_supplies_only_the_sampling_fields_that_the_client_omits
         ),
         ({"continue_final_message": True}, "continue_final_message"),
         (replace_messages(build_call("{}")) | PREFILL, "continue_final_message"),
-        (replace_messages(ANSWER) | {"add_generation_prompt": False}, "add_generation_prompt"),
+        ({"add_generation_prompt": False}, "add_generation_prompt"),
         ({"reasoning_effort": "high"}, "reasoning_effort"),
         (build_switches(True), "chat_template_kwargs"),
     ],
@@ -136,8 +142,16 @@ def test_agent_changes_no_normalized_request(parts):
     try:
         request = rebuild_request(fields, (), Sampling(top_p=0.9, presence_penalty=1.5))
     except RequestError as error:
-        assert error.failure.param == "continue_final_message"
+        assert error.failure.param in PREFILL
         return
     assert decode_granted_request(json.dumps(request).encode()) == request
     is_prefill = request["messages"][-1]["role"] == "assistant"
     assert is_prefill == ("continue_final_message" in request)
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected"), [({}, ANSWER), ({"status": "completed"}, EMPTY_QUESTION)]
+)
+async def test_output_item_of_a_response_is_not_continued(sdk, service, fields, expected):
+    await sdk.responses.create(model=REQUEST["model"], input=[*MESSAGES, ANSWER | fields])
+    assert json.loads(service.submissions[0].prompt.body)["messages"][-1] == expected

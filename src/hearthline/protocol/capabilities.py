@@ -34,7 +34,7 @@ class Capability(enum.StrEnum):
 CAPABILITIES_OF_0_8_0 = frozenset(
     {
         *(Capability.TOOLS, Capability.TOOL_HISTORY, Capability.STRUCTURED_OUTPUT),
-        *(Capability.LOGPROBS, Capability.REASONING),
+        *(Capability.LOGPROBS, Capability.REASONING, Capability.ASSISTANT_PREFILL),
         *(Capability.IMAGE, Capability.AUDIO, Capability.VIDEO),
         *(Capability.STOP, Capability.LOGIT_BIAS, Capability.MIN_TOKENS),
         *(Capability.IGNORE_EOS, Capability.TYPICAL_P, Capability.PENALTIES),

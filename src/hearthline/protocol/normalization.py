@@ -157,14 +157,17 @@ def _normalize_last_message(request: _JsonObject) -> None:
     """Make the last message the assistant's if and only if the answer continues it.
 
     After such a message, some engines start a new answer and others continue it. An empty message
-    of the user makes all of them start a new one, as OpenAI's API does.
+    of the user makes all of them start a new one.
     """
     messages = request["messages"]
-    is_prefill = request.pop("continue_final_message", False)
+    can_continue = messages[-1]["role"] == "assistant" and "tool_calls" not in messages[-1]
+    is_prefill = request.pop("continue_final_message", None)
+    if is_prefill is None:
+        is_prefill = can_continue and not request.get("add_generation_prompt")
     if request.pop("add_generation_prompt", not is_prefill) == is_prefill:
         advice = "It must be the opposite of `continue_final_message`."
         raise create_unsupported_error("add_generation_prompt", advice)
-    if is_prefill and (messages[-1]["role"] != "assistant" or "tool_calls" in messages[-1]):
+    if is_prefill and not can_continue:
         message = (
             "`continue_final_message` requires a last message of the assistant, without tool calls."
         )

@@ -157,6 +157,8 @@ def translate_request(
         messages.append(translate_item(item, path))
     chat_fields = {key: value for key, value in fields.items() if key not in _CONSUMED_FIELDS}
     chat_fields |= _translate_settings(settings, tools)
+    if items and items[-1].get("status"):  # An earlier response's output is a finished answer.
+        chat_fields.setdefault("continue_final_message", False)
     if reasoning.effort:
         chat_fields["reasoning_effort"] = reasoning.effort
     is_current_only = reasoning.context == "current_turn"
