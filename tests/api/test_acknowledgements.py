@@ -189,9 +189,13 @@ async def test_pipelining_client_that_reads_nothing_holds_few_replies(api_server
     service.events = build_text_events("a" * 400)
     service.is_finished.set()
     client.sendall(encode_head(line=FETCH) * 120)
-    await asyncio.sleep(0.5)
-    counts = [len(each._unacknowledged) for each in api_server.list_connections()]
-    assert max(counts) == channel.MAX_UNACKNOWLEDGED_REPLY_COUNT
+
+    def count_replies():
+        return max(len(each._unacknowledged) for each in api_server.list_connections())
+
+    await wait_for_result(lambda: count_replies() >= channel.MAX_UNACKNOWLEDGED_REPLY_COUNT, 0.01)
+    await asyncio.sleep(0.3)
+    assert count_replies() <= channel.MAX_UNACKNOWLEDGED_REPLY_COUNT
     received = b""
     while received.count(END_OF_BODY) < 120:
         received += await asyncio.to_thread(client.recv, 65536)

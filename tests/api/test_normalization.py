@@ -66,7 +66,10 @@ CASES = [
         {"reasoning_effort": "low", "chat_template_kwargs": {"thinking": False}},
         build_switches(False),
     ),
-    (replace_messages(ANSWER) | {"add_generation_prompt": True}, replace_messages(ANSWER, EMPTY_QUESTION)),
+    (
+        replace_messages(ANSWER) | {"add_generation_prompt": True},
+        replace_messages(ANSWER, EMPTY_QUESTION),
+    ),
     (replace_messages(build_call("{}")), replace_messages(build_call("{}"), EMPTY_QUESTION)),
     (replace_messages(ANSWER, {"role": "assistant"}), replace_messages(ANSWER, EMPTY_QUESTION)),
     (replace_messages(EMPTY_ANSWER) | PREFILL, {}),

@@ -35,6 +35,7 @@ async def wait_for_handlers(api_server):
             for connection in api_server.list_connections()
         ):
             await asyncio.sleep(0.01)
+    await asyncio.sleep(0.01)  # An aborted connection is gone before its handler has ended.
 
 
 BODY = json.dumps(REQUEST).encode()
