@@ -10,7 +10,7 @@
 
 **Fix:** That part is undone: the seed and the first `forwarding set` name every metro, as in 0.7.0. A metro that joins an existing table is the open part of [K202](K202.md).
 
-**Test:** `tests/simulator/test_metro_changes.py::test_first_table_keeps_the_keys_of_a_metro_of_weight_0`.
+**Test:** `tests/simulator/test_keys.py::test_key_runs_once_while_metros_join`
 
 **Cost:** K302 is open again for the first table: keyed requests get 503 until each of its metros has answered, or is declared lost.
 

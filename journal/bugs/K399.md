@@ -8,8 +8,8 @@
 
 **Cause:** The new router applied its seed at its first read of the empty journal, before it had pulled the fleet's table. The seed named the other entry, and spread.
 
-**Fix:** A file's weights are imported into the [registry log](../registry-log.md) only if it has no table, and a router reads the log before it imports.
+**Fix:** A metro becomes a voter only after its journal has registered in the object store, which precedes its first key. So a metro that is down can be told from one that has never run.
 
-**Test:** `tests/simulator/test_registry_staleness.py::test_weights_in_the_file_of_a_new_isolated_metro_do_not_replace_the_fleets`
+**Test:** `tests/simulator/test_keys.py::test_metro_that_has_never_had_a_journal_blocks_no_key`
 
 **Failed attempts:** None.

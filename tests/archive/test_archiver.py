@@ -108,7 +108,7 @@ class Metro:
         index = round(1000 * (self.wall_time - NOW)) + next(self._counter) % 1000
         work = build_work(build_id(index))
         work = replace(work, info=replace(work.info, **fields))
-        return work, await self.journal.create_request(work, RECORD, b"")
+        return work, await self.journal.create_request(work, RECORD)
 
     async def finish_request(self, work, current, **fields):
         """Its text is not compressed, so that a search of the stores finds it."""

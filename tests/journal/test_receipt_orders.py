@@ -138,7 +138,7 @@ async def test_receipt_that_a_delete_overtakes_is_billed(journal, store):
 
 
 async def test_receipt_of_an_unfinished_request_waits_for_its_outcome(journal, store):
-    await journal.create_request(build_work(build_id(0)), RECORD, b"")
+    await journal.create_request(build_work(build_id(0)), RECORD)
     await send_receipt(journal, build_id(0), Receipt(1, 40))
     await run_maintenance(store, 0)
     assert await list_keys(store, keys.QUEUE) == []

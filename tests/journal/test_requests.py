@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from hearthline.journal.config import JournalConfig
 from hearthline.journal.records import Outcome, Record
-from hearthline.journal.requests import DuplicateKeyError, OwnershipLostError
+from hearthline.journal.requests import ClaimChangedError, ClaimWrite, OwnershipLostError
 from hearthline.journal.stores import open_store
 from hearthline.store import keys
 from hearthline.store.interface import StoreFullError, Transaction
@@ -29,8 +29,8 @@ async def end_session(store, name):
 
 async def test_each_repeated_write_recognizes_its_first_try(journal):
     work = build_work(idempotency_hash=b"key")
-    created = await journal.create_request(work, RECORD, b"body")
-    assert await journal.create_request(work, RECORD, b"body") == created
+    created = await journal.create_request(work, RECORD)
+    assert await journal.create_request(work, RECORD) == created
     moved = await journal.update_record(created, replace(RECORD, attempt=2))
     assert await journal.update_record(created, moved.record) == moved
     revision = await journal.finalize_request(moved, *build_ending(work))
@@ -39,7 +39,7 @@ async def test_each_repeated_write_recognizes_its_first_try(journal):
 
 async def test_outcome_is_written_once_and_removes_the_prompt(journal, store):
     work = build_work()
-    created = await journal.create_request(work, RECORD, b"")
+    created = await journal.create_request(work, RECORD)
     await journal.finalize_request(created, *build_ending(work, "first"))
     with pytest.raises(OwnershipLostError):
         await journal.finalize_request(created, *build_ending(work, "second"))
@@ -50,16 +50,16 @@ async def test_outcome_is_written_once_and_removes_the_prompt(journal, store):
 async def test_delayed_create_does_not_revive_a_finished_request(journal):
     await finish_request(journal, build_work())
     with pytest.raises(OwnershipLostError):
-        await journal.create_request(build_work(), RECORD, b"")
+        await journal.create_request(build_work(), RECORD)
     assert isinstance(await journal.read_request("r1", "acme"), Outcome)
 
 
 async def test_ended_session_can_write_nothing(journal, store):
     work = build_work()
-    created = await journal.create_request(work, RECORD, b"")
+    created = await journal.create_request(work, RECORD)
     await end_session(store, b"a")
     with pytest.raises(OwnershipLostError):
-        await journal.create_request(build_work("r2"), RECORD, b"")
+        await journal.create_request(build_work("r2"), RECORD)
     with pytest.raises(OwnershipLostError):
         await journal.update_record(created, replace(RECORD, attempt=2))
     with pytest.raises(OwnershipLostError):
@@ -67,7 +67,7 @@ async def test_ended_session_can_write_nothing(journal, store):
 
 
 async def test_only_a_dead_session_loses_its_request(journal, store):
-    created = await journal.create_request(build_work(), RECORD, b"")
+    created = await journal.create_request(build_work(), RECORD)
     with pytest.raises(OwnershipLostError):
         await journal.claim_request(created, "b", 0.0)
     await end_session(store, b"a")
@@ -76,24 +76,27 @@ async def test_only_a_dead_session_loses_its_request(journal, store):
     assert claimed.revision > created.revision
 
 
-async def test_idempotency_key_belongs_to_the_first_request_even_after_a_delete(journal):
-    await finish_request(journal, build_work("r1", b"key"))
-    await journal.erase_request("r1", await journal.read_request("r1", "acme"))
-    with pytest.raises(DuplicateKeyError):
-        await journal.create_request(build_work("r2", b"key"), RECORD, b"body")
-    tombstone = await journal.read_request((await journal.read_claim(b"key")).request_id, "acme")
-    assert (tombstone.is_deleted, tombstone.events) == (True, [])
+async def test_record_and_claim_commit_together_or_not_at_all(journal, store):
+    written = await store.transact(Transaction(puts=[(b"state", b"")]))
+    claim = ClaimWrite(
+        [(b"state", written.revision), (b"key", 0)], (b"key", b"r1"), written.cluster_id
+    )
+    created = await journal.create_request(build_work("r1"), RECORD, claim=claim)
+    assert await journal.create_request(build_work("r1"), RECORD, claim=claim) == created
+    with pytest.raises(ClaimChangedError):
+        await journal.create_request(build_work("r2"), RECORD, claim=claim)
+    assert await journal.read_record("r2") is None
+    assert (await store.transact(Transaction(reads=[b"key"]))).entries[0].value == b"r1"
 
 
-async def test_outcome_and_key_expire_together_and_usage_stays(journal, store):
+async def test_outcome_expires_and_usage_stays(journal, store):
     await finish_request(journal, build_work("r1", b"key"), finished_at=200.0)
-    await journal.create_request(build_work("unfinished"), RECORD, b"")
+    await journal.create_request(build_work("unfinished"), RECORD)
     for time_s in (0, RETENTION_S):
         await run_maintenance(store, time_s)
     assert await journal.read_request("r1", "acme")
     await run_maintenance(store, RETENTION_S + 5)
     assert await journal.read_request("r1", "acme") is None
-    assert await journal.read_claim(b"key") is None
     assert (await journal.read_request("unfinished", "acme")).record == RECORD
     records, _ = await read_usage(store)
     assert [usage.request_id for usage in records] == ["r1"]
@@ -106,11 +109,11 @@ def test_unknown_format_version_is_named():
 
 async def test_accepted_request_finishes_in_a_store_that_is_above_its_quota(journal, tmp_path):
     work = build_work()
-    current = await journal.create_request(work, RECORD, b"")
+    current = await journal.create_request(work, RECORD)
     full_store = await open_store(JournalConfig(tmp_path / "journal.db", quota_bytes=1))
     full_journal = create_journal(full_store)
     with pytest.raises(StoreFullError):
-        await full_journal.create_request(build_work("r2"), RECORD, b"")
+        await full_journal.create_request(build_work("r2"), RECORD)
     current = await full_journal.update_record(current, replace(RECORD, attempt=2))
     await full_journal.finalize_request(current, *build_ending(work))
     for time_s in (0, RETENTION_S):
@@ -136,7 +139,7 @@ def test_damaged_value_decodes_or_raises_only_corrupt_value_error(text):
 
 async def test_owner_recognizes_its_outcome_after_a_delete(journal):
     """Otherwise a repeated commit of a cancel fails, and nobody tells the node to stop."""
-    current = await journal.create_request(work := build_work(), RECORD, b"")
+    current = await journal.create_request(work := build_work(), RECORD)
     revision = await journal.finalize_request(current, *build_ending(work))
     await journal.erase_request("r1", build_ending(work)[0])
     assert await journal.finalize_request(current, *build_ending(work)) > revision

@@ -1,21 +1,15 @@
-"""The forwarding table's hashes and merges."""
+"""The forwarding table's hashes and rankings."""
 
 import random
 from collections import Counter
 
 import pytest
-from hypothesis import given, settings
-from hypothesis import strategies as st
 
-from hearthline.registry.routing import ForwardingTable, Route, Routing, hash_conversation
+from hearthline.registry.routing import Route, Routing, hash_conversation
 
 ROUTES = [Route(random.Random(seed).randbytes(16)) for seed in range(4000)]
 WEIGHTS = {"entry": 0.0, "small": 150.0, "medium": 250.0, "large": 600.0}
 SYSTEM, USER = {"role": "system", "content": "Be brief."}, {"role": "user", "content": "Grüße"}
-
-
-def create_table(*routings):
-    return ForwardingTable({routing.compute_id(): routing for routing in routings})
 
 
 def list_owners(routing):
@@ -48,63 +42,6 @@ def test_fixed_metro_overrides_an_id_and_an_id_overrides_the_digest():
     routing = Routing(1, WEIGHTS, {"fixed": "small"})
     assert routing.rank_metros("fixed", Route(b"", "large")) == ["small"]
     assert routing.rank_metros("acme", Route(b"", "medium")) == ["medium"]
-
-
-def test_earlier_owners_are_asked_until_they_settle():
-    first, second = Routing(1, {"a": 1.0, "b": 0.0, "c": 0.0}), Routing(2, {"b": 1.0})
-    table, route = create_table(first, second), ROUTES[0]
-    settled_ids = dict.fromkeys("abc", first.compute_id())
-    assert table.list_earlier_owners("acme", route, {}) == ["a", "c"]
-    assert table.list_earlier_owners("acme", route, settled_ids) == ["a"]
-    assert table.list_earlier_owners("acme", route, settled_ids | {"a": table.current_id}) == []
-    third = Routing(3, {"a": 0.0, "b": 1.0}, lost_metros=("a",))
-    assert table.add_routing(third, settled_ids).list_earlier_owners("acme", route, {}) == []
-    pruned = table.add_routing(third, dict.fromkeys("bc", table.current_id))
-    assert list(pruned.routings.values()) == [second, third]
-
-
-def test_metro_that_joins_later_is_asked_for_the_keys_that_it_had_before():
-    first = Routing(1, {"a": 1.0})
-    settled_ids = {"a": first.compute_id()}
-    table = create_table(first).add_routing(Routing(2, {"a": 1.0, "new": 0.0}), settled_ids)
-    assert table.list_earlier_owners("acme", ROUTES[0], settled_ids) == ["new"]
-    own_seed = {"new": ForwardingTable.from_seed({"new": 1.0}).current_id}
-    assert table.list_earlier_owners("acme", ROUTES[0], settled_ids | own_seed) == ["new"]
-    settled_ids["new"] = table.current_id
-    assert table.list_earlier_owners("acme", ROUTES[0], settled_ids) == []
-
-
-@pytest.mark.parametrize("weight", range(1, 20))
-def test_seed_never_outranks_an_operators_table(weight):
-    routing = Routing(1, {"a": 1.0}, {"acme": "a"})
-    seed = ForwardingTable.from_seed({"a": float(weight), "b": 1.0})
-    assert create_table(routing).merge(seed).current == routing
-
-
-def test_removed_metro_does_not_keep_earlier_routings():
-    table = create_table(Routing(1, {"a": 1.0, "removed": 0.0}))
-    removed_id = table.current_id
-    for version in range(2, 40):
-        settled_ids = {"a": table.current_id, "removed": removed_id}
-        table = table.add_routing(Routing(version, {"a": float(version)}), settled_ids)
-        assert table.list_earlier_owners("acme", ROUTES[0], settled_ids) == []
-    assert len(table.routings) == 2
-
-
-routings = st.builds(
-    Routing,
-    st.integers(1, 3),
-    st.dictionaries(st.sampled_from("abc"), st.just(1.0), min_size=1),
-    st.just({}),
-    st.just(()),
-)
-tables = st.lists(routings, min_size=1, max_size=3).map(lambda each: create_table(*each))
-
-
-@settings(derandomize=True, max_examples=50, deadline=None)
-@given(tables, tables, tables)
-def test_tables_merge_in_any_order(first, second, third):
-    assert first.merge(second).merge(third) == third.merge(first).merge(second).merge(first)
 
 
 @pytest.mark.parametrize(

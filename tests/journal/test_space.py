@@ -1,5 +1,6 @@
 """A tenant's share of the journal follows what it holds."""
 
+import itertools
 import random
 
 import pytest
@@ -54,7 +55,7 @@ async def test_delivered_unstored_text_counts_until_its_erasure(journal, store, 
     rng = random.Random(0)
     for index in range(19):
         work = build_work(f"r{index}", api_context=rng.randbytes(150_000), is_stored=False)
-        current = await journal.create_request(work, RECORD, b"")
+        current = await journal.create_request(work, RECORD)
         await journal.finalize_request(current, *build_ending(work))
         await send_receipt(journal, work.info.request_id, UNSTORED_RECEIPT)
         if is_deleted:
@@ -87,7 +88,7 @@ async def test_stored_flex_responses_with_short_outputs_run_on_a_full_journal(
         work = replace(
             build_work(build_id(index), is_flex=True), history=rng.randbytes(input_bytes)
         )
-        current = await journal.create_request(work, RECORD, b"")
+        current = await journal.create_request(work, RECORD)
         space.add_prompt_bytes("acme", current.work_bytes)
         requests.append((work, current))
     space.update_limit(StoreStatus(QUOTA_BYTES, QUOTA_BYTES), router_count=1)
@@ -101,7 +102,7 @@ async def test_stored_flex_responses_with_short_outputs_run_on_a_full_journal(
 
 async def test_flex_queue_resumes_on_a_full_journal_after_its_outcomes_expire(journal):
     space, status = journal.space, StoreStatus(QUOTA_BYTES, QUOTA_BYTES)
-    current = await journal.create_request(work := build_work(is_flex=True), RECORD, b"")
+    current = await journal.create_request(work := build_work(is_flex=True), RECORD)
     space.add_prompt_bytes("acme", 100_000)
     space.update_limit(status, router_count=1)
     outcome, usage = build_ending(work)
@@ -122,3 +123,15 @@ async def test_outcomes_stay_in_the_share_until_they_are_archived(
     status = StoreStatus(round(0.75 * QUOTA_BYTES), QUOTA_BYTES)
     journal.space.update_limit(status, 1, archive_lag_s)
     assert journal.space.has_space("acme") == has_space
+
+
+async def test_tenant_with_large_outcomes_cannot_fill_the_journal(journal, store):
+    rng, quota_bytes = random.Random(1), 4_000_000
+    for index in itertools.count():
+        used_bytes = (await store.get_status()).used_bytes
+        journal.space.update_limit(StoreStatus(used_bytes, quota_bytes), router_count=1)
+        if not journal.space.has_space("acme"):
+            break
+        await finish_request(journal, build_work(f"r{index}", api_context=rng.randbytes(50_000)))
+    assert journal.space.has_space("other")
+    assert 0.6 < used_bytes / quota_bytes < 0.7

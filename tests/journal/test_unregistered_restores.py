@@ -32,10 +32,10 @@ def restore_own_backup(directory):
 
 async def test_registration_ends_only_the_requests_of_an_sqlite_backup(tmp_path):
     async with open_store_with_sessions(tmp_path) as store:
-        restored = await create_journal(store).create_request(build_work(build_id(0)), RECORD, b"")
+        restored = await create_journal(store).create_request(build_work(build_id(0)), RECORD)
     restore_own_backup(tmp_path)
     async with open_store_with_sessions(tmp_path) as store:
-        later = await create_journal(store).create_request(build_work(build_id(1)), RECORD, b"")
+        later = await create_journal(store).create_request(build_work(build_id(1)), RECORD)
         await register_generation(store, SESSIONS, 0, "denver")
         assert len(await list_keys(store, keys.SESSION)) == 2
         assert [await is_adopted(store, each) for each in (restored, later)] == [False, True]
@@ -46,7 +46,7 @@ async def test_marker_of_an_earlier_restore_is_ignored(tmp_path):
     async with open_store_with_sessions(tmp_path):
         restore_own_backup(tmp_path)
     async with open_store_with_sessions(tmp_path) as store:
-        restored = await create_journal(store).create_request(build_work(build_id(0)), RECORD, b"")
+        restored = await create_journal(store).create_request(build_work(build_id(0)), RECORD)
     with contextlib.closing(sqlite3.connect(tmp_path / "journal.db")) as database, database:
         database.execute("UPDATE identity SET cluster_id = 7")
     async with open_store_with_sessions(tmp_path) as store:
@@ -55,21 +55,15 @@ async def test_marker_of_an_earlier_restore_is_ignored(tmp_path):
 
 
 @pytest.mark.parametrize("known_cluster_id", [0, 7])
-async def test_unregistered_journal_denies_no_request_and_no_key(tmp_path, known_cluster_id):
+async def test_unregistered_journal_denies_no_request(tmp_path, known_cluster_id):
     async with open_store_with_sessions(tmp_path):
         restore_own_backup(tmp_path)
     async with open_store_with_sessions(tmp_path) as store:
         journal = create_journal(store)
         journal.state.cluster_id = known_cluster_id
-        reads = (
-            lambda: journal.read_request(build_id(0), "acme"),
-            lambda: journal.read_claim(bytes(32)),
-            journal.has_claims,
-        )
-        for read in reads:
-            with pytest.raises((StoreUnavailableError, ArchiveNotReadyError)):
-                await read()
+        with pytest.raises((StoreUnavailableError, ArchiveNotReadyError)):
+            await journal.read_request(build_id(0), "acme")
         await register_generation(store, SESSIONS, known_cluster_id, "denver")
         await archive_outcomes(store)
         journal.state.cluster_id = 0  # As the next heartbeat would, it forgets the old one.
-        assert [await read() for read in reads] == [LOST_OUTCOME, None, False]
+        assert await journal.read_request(build_id(0), "acme") == LOST_OUTCOME

@@ -121,6 +121,13 @@ def test_repeat_attaches_although_the_catalogue_now_refuses_it(cluster, client):
         send_long_chat("other")
 
 
+def test_key_that_is_reused_with_another_first_message_is_refused(client):
+    send_chat(client, "First", key="reused")
+    for index in range(6):
+        with expect_error(422, "idempotency_key_reused"):
+            send_chat(client, f"Topic {index}", key="reused")
+
+
 def test_concurrent_commands_all_take_effect(cluster):
     def set_metro(tenant, metro):
         arguments = "forwarding", "set", "--tenant", f"{tenant}={metro}", "--state-dir"
@@ -143,13 +150,18 @@ def test_keys_keep_their_request_when_the_operator_moves_all_weight(cluster, cli
     administer_cluster(cluster, "forwarding", "set", "east=0")
     assert send_all() == first_ids
     assert {parse_metro(send_chat(client, f"Topic {index}")) for index in range(6)} == {"west"}
-    assert "has earlier keys" in administer_cluster(cluster, "forwarding", "show").stdout
 
     cluster.kill_member("router", "east-router-0")
     with expect_error(503, "metro_unavailable"):
         send_all()
+    assert parse_metro(send_chat(client, "Keyed", key="beside the outage")) == "west"
     administer_cluster(cluster, "forwarding", "set", "--lost", "east", exit_code=1)
-    assert set(map(parse_metro, send_all())) == {"west"}
+    for index, first_id in enumerate(first_ids):
+        if parse_metro(first_id) == "west":
+            assert send_chat(client, f"Keyed {index}", key=str(index)) == first_id
+            continue
+        with expect_error(410, "request_expired"):
+            send_chat(client, f"Keyed {index}", key=str(index))
 
 
 def test_metro_is_not_settled_while_it_stores_requests_or_has_fixed_tenants(tmp_path):

@@ -14,7 +14,7 @@ from hearthline.router.admission.refusals import MAX_RETRY_AFTER_S, RefusalHisto
 from hearthline.router.admission.saturation import WorkLimiter
 from hearthline.router.decay import DecayingSums
 from hearthline.router.placement.shares import MAX_SHARED_TENANT_COUNT, SlotShares
-from hearthline.router.requests.idempotency import LookupBudget
+from hearthline.router.submission.key_lookup import LookupBudget
 from hearthline.runtime import Runtime
 
 

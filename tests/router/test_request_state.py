@@ -140,12 +140,27 @@ def test_unconfirmed_request_is_stopped():
     assert "StopAttempt" in feed_events(state, events.Committed(2))
 
 
-def test_keyed_request_waits_for_its_confirmation_and_then_runs_without_one():
+@pytest.mark.parametrize(
+    ("is_lost", "expected_effects", "expected_failure"),
+    [
+        (False, ["StartRelay", "CommitOutcome"], None),
+        (True, ["CommitOutcome"], failures.NEVER_ACKNOWLEDGED),
+    ],
+)
+def test_keyed_request_relays_nothing_before_its_key_is_decided(
+    is_lost, expected_effects, expected_failure
+):
     state = create_state(is_keyed=True, needs_confirmation=True)
     feed_events(state, events.Offered("a", 1), events.Committed(1), events.GrantSent())
-    assert feed_events(state, COMPLETED, events.Tick(0, False)) == []
-    effects = feed_events(state, events.Tick(0, False), now=READER_TIMEOUT_S + 1)
-    assert (effects, state.failure) == (["StartRelay", "CommitOutcome"], None)
+    assert feed_events(state, COMPLETED, events.Tick(0, False), now=READER_TIMEOUT_S + 1) == []
+    effects = feed_events(state, events.KeyDecided(is_lost))
+    assert (effects, state.failure) == (expected_effects, expected_failure)
+
+
+def test_keyed_request_that_a_client_has_seen_is_never_cancelled_as_a_loser():
+    state = create_state(is_keyed=True, needs_confirmation=True)
+    feed_events(state, events.Offered("a", 1), events.Committed(1), events.GrantSent())
+    assert feed_events(state, events.ClientSeen(), events.KeyDecided(True)) == ["StartRelay"]
 
 
 def test_adoption_waits_for_the_link_of_its_node_and_then_offers_the_request():

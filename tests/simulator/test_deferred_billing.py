@@ -32,8 +32,7 @@ def run_with_owner_fault(fail_owner, later_call=None, seed=1, **options):
         if later_call:
             records.append(await later_call(cluster, other_id, records[0]))
         await asyncio.sleep(15)
-        prefixes = keys.OUTCOME, keys.IDEMPOTENCY
-        assert [key for key in journal.database.entries if key.startswith(prefixes)] == []
+        assert [key for key in journal.database.entries if key.startswith(keys.OUTCOME)] == []
         await asyncio.sleep(SEALING_S)
 
     journal.observers.append(observe_transaction)

@@ -11,7 +11,7 @@ from hearthline.testbed.simulator.random_faults import trial
 
 RETENTION_S = 400
 MAX_EXPIRY_DELAY_S = 70
-EXPIRING_PREFIXES = keys.OUTCOME, keys.TEXT, keys.IDEMPOTENCY
+EXPIRING_PREFIXES = keys.OUTCOME, keys.TEXT
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -12,6 +12,7 @@ from hearthline.router.fleet.node_link import NodeLink
 from hearthline.router.requests.context import RequestContext
 from hearthline.router.requests.events import Offered
 from hearthline.router.requests.table import RequestTable
+from hearthline.router.submission.key_lookup import KeyLookup
 from hearthline.router.submitter import Submitter
 from hearthline.store import keys
 from hearthline.testbed.scenario import Journal, Metro
@@ -219,7 +220,7 @@ def test_stall_shortens_the_key_lookup_before_a_refusal(
 ):
     add_backlog_wait(monkeypatch, 0.5)
     monkeypatch.setattr(RequestTable, "submit_request", lambda *_: failure)
-    monkeypatch.setattr(RequestJournal, "read_claim", lambda *_: asyncio.sleep(2))
+    monkeypatch.setattr(KeyLookup, "_read_claim", lambda _: asyncio.sleep(2))
     _, (record,) = run_submissions(create_cluster(), "key", 0)
     (call,) = record.calls
     assert call.error_code == expected_code

@@ -6,7 +6,7 @@ import pytest
 
 from hearthline.protocol import capabilities
 from hearthline.registry.models import Model
-from hearthline.router.requests.idempotency import LookupBudget
+from hearthline.router.submission.key_lookup import LookupBudget
 from tests.support.simulation.forwarding import (
     ENTRY_ROUTER,
     create_fleet,

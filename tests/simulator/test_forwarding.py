@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import re
 from collections import Counter
-from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -45,7 +44,7 @@ def test_entry_spreads_requests_over_the_metros():
     ("action", "role", "count"),
     [("kill", "journal", 3), ("kill", "router", 2), ("partition", "router", 2)],
 )
-def test_requests_without_a_key_avoid_a_failed_metro(action, role, count):
+def test_requests_avoid_a_failed_metro(action, role, count):
     cluster = create_fleet(Event(2, action, metro="east", role=role, count=count, for_s=12))
     keyed = []
 
@@ -56,9 +55,8 @@ def test_requests_without_a_key_avoid_a_failed_metro(action, role, count):
     run = run_requests(cluster, create_requests(40), send_keyed)
     assert (run.violations, run.leaks) == ([], {})
     assert all(map(is_on_time, run.history.requests[16:]))
-    calls = [record.calls[0] for record in keyed]
-    assert {call.http_status for call in calls} == {200, 503}
-    assert max(call.ended_at - call.started_at for call in calls) < 0.8
+    assert len(keyed) == 8
+    assert all(map(is_on_time, keyed))
 
 
 @pytest.mark.parametrize(("action", "max_pause_s"), [("kill", 0.5), ("partition", 2)])
@@ -113,53 +111,6 @@ def test_keyed_request_avoids_an_overloaded_router_of_its_metro():
     assert sum(record.calls[0].result != "completed" for record in records) <= 2
 
 
-@pytest.mark.parametrize("informed_router", [ENTRY_ROUTER, "east-router-0", "west-router-0"])
-def test_key_runs_once_through_changes_of_weights(informed_router):
-    cluster, requests, rounds = create_fleet(), create_requests(8, output_tokens=2), []
-
-    async def repeat_requests():
-        rounds.append(await submit_keyed(cluster, requests))
-        for version, east in enumerate((0.0, 1.0), start=2):
-            set_weights(cluster, informed_router, version, east=east, west=1 - east)
-            for router_id in cluster.routers:
-                rounds.append(await submit_keyed(cluster, requests, router_id))
-
-    run = run_requests(cluster, [], repeat_requests)
-    assert (run.violations, run.leaks) == ([], {})
-    assert len({tuple(record.request_id for record in each) for each in rounds}) == 1
-    assert len(run.audit.traces) == 8
-
-
-def test_table_reaches_a_metro_that_forwards_nothing():
-    metros = (Metro("east", nodes=1, routers=1), Metro("west", nodes=1, routers=2))
-    cluster = create_cluster(metros=metros)
-
-    async def set_table():
-        await cluster.wait_until_ready()
-        set_weights(cluster, "east-router-0", 1, east=1.0)
-        await asyncio.sleep(10)
-
-    cluster.scheduler.run(set_table())
-    assert len({each.router.forwarding.digest for each in cluster.routers.values()}) == 1
-
-
-def test_metro_that_the_table_does_not_name_finds_its_own_keys():
-    metros = (Metro("east", nodes=2, routers=1), Metro("west", nodes=2, routers=1))
-    cluster, requests = create_cluster(metros=metros), create_requests(2, output_tokens=2)
-
-    async def repeat_requests():
-        await cluster.wait_until_ready()
-        first = await submit_keyed(cluster, requests, "west-router-0")
-        set_weights(cluster, "east-router-0", 1, east=1.0)
-        await asyncio.sleep(10)
-        return first, await submit_keyed(cluster, requests, "west-router-0")
-
-    first, repeats = cluster.scheduler.run(repeat_requests())
-    assert (
-        [each.request_id for each in repeats] == [each.request_id for each in first] != [None] * 2
-    )
-
-
 def test_draining_entry_names_itself_and_not_the_metro():
     cluster = create_fleet()
 
@@ -171,13 +122,13 @@ def test_draining_entry_names_itself_and_not_the_metro():
     assert cluster.scheduler.run(submit_while_draining()).calls[0].error_code == "router_draining"
 
 
-def test_owner_without_clients_asks_an_earlier_owner_again_after_its_failure():
+def test_repeat_attaches_again_after_the_failure_of_its_requests_metro():
     cluster = create_fleet(Event(2, "kill", metro="west", role="router", count=1, for_s=3))
     requests, rounds = create_requests(16, output_tokens=2), []
 
     async def repeat_requests():
         rounds.append(await submit_keyed(cluster, requests))
-        set_weights(cluster, ENTRY_ROUTER, 2, east=1.0, west=0.0)
+        await set_weights(cluster, east=1.0, west=0.0)
         for delay_s in (2.5, 12):
             await asyncio.sleep(delay_s)
             rounds.append(await submit_keyed(cluster, requests))
@@ -188,42 +139,6 @@ def test_owner_without_clients_asks_an_earlier_owner_again_after_its_failure():
     assert None in during
     assert None not in before
     assert after == before
-
-
-def race_two_owners(delay_s):
-    """Send one key to its old and its new owner, while only the new one has the new table."""
-    cluster, requests = create_fleet(), create_requests(8, output_tokens=2)
-
-    async def submit_at_old_owner():
-        await asyncio.sleep(delay_s)
-        await submit_keyed(cluster, requests, "east-router-0")
-
-    async def submit_twice():
-        # Otherwise a heartbeat or a call could show the old owner the new table before the race.
-        old_owner = cluster.routers["east-router-0"].router
-        old_owner.membership.registry_listeners.clear()
-        old_owner.peers.handlers.clear()
-        set_weights(cluster, "west-router-0", 2, east=0.0, west=1.0)
-        await asyncio.gather(
-            submit_at_old_owner(), submit_keyed(cluster, requests, "west-router-0")
-        )
-
-    return run_requests(cluster, [], submit_twice).violations
-
-
-RACE_DELAYS_S = (0.0, 0.15, 0.22, 0.26, 0.3)
-
-
-def test_earlier_owner_is_fenced():
-    assert [race_two_owners(delay_s) for delay_s in RACE_DELAYS_S] == [[]] * len(RACE_DELAYS_S)
-
-
-def test_audit_finds_a_key_that_ran_twice_without_the_fence(monkeypatch):
-    monkeypatch.setattr(
-        "hearthline.router.metros.table.TableReplica.commit_table",
-        AsyncMock(return_value=(b"none", 0)),
-    )
-    assert any("key_used_twice" in str(race_two_owners(delay_s)) for delay_s in RACE_DELAYS_S)
 
 
 def test_overloaded_fleet_refuses_at_once():
@@ -288,7 +203,7 @@ def test_idle_entries_keep_their_links_and_do_not_poll_each_other():
     cluster, counts = create_cluster(metros=metros, forwarding=True), Counter()
 
     def count_message(link, message):
-        if isinstance(message, Call) and message.method == "forward":
+        if isinstance(message, Call) and message.method == "get_status":
             counts[link] += 1
 
     async def observe_links():

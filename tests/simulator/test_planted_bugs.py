@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.billing.usage import BillingCondition
+from hearthline.claims.table import ClaimSlot
 from hearthline.journal import outcomes, requests
 from hearthline.node.attempts import AttemptTable
 from hearthline.node.scheduling.ledger import SlotLedger
@@ -53,7 +54,7 @@ def drop_condition(monkeypatch, prefix, revision):
 
 
 def ignore_idempotency_key(monkeypatch):
-    drop_condition(monkeypatch, keys.IDEMPOTENCY, ABSENT)
+    monkeypatch.setattr(ClaimSlot, "accepts_claim", lambda *_: True)
 
 
 def ignore_session_end(monkeypatch):

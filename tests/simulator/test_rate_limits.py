@@ -10,7 +10,6 @@ from msgspec.structs import replace
 from hearthline.router.admission.rate_limits import RateLimits
 from hearthline.router.admission.tenants import Tenants
 from hearthline.router.failures import ROUTER_BUSY
-from hearthline.router.forwarding.owner import Owner
 from tests.support.simulation.blame import submit_labelled_request
 from tests.support.simulation.forwarding import (
     create_fleet,
@@ -119,27 +118,6 @@ def test_lower_limit_does_not_prolong_the_debt_of_earlier_requests():
     assert rate_limits.get_wait_s("tenant", 11.0) == 1
 
 
-def test_denied_grant_outlasts_a_wait_before_admission(monkeypatch):
-    monkeypatch.setattr(Tenants, "get_rate_limit", lambda self, name: 5.0)
-    cluster, commit_table = create_metro(4, 6), Owner._commit_table
-
-    async def commit_slowly(owner):
-        await asyncio.sleep(0.25)
-        return await commit_table(owner)
-
-    async def send_burst():
-        await cluster.wait_until_ready()
-        calls = (
-            submit_request(cluster, router_id, 1, idempotency_key=str(index), is_background=True)
-            for index, router_id in enumerate([*cluster.routers] * 6)
-        )
-        return await asyncio.gather(*calls)
-
-    monkeypatch.setattr(Owner, "_commit_table", commit_slowly)
-    codes = Counter(map(get_error_code, cluster.scheduler.run(send_burst())))
-    assert codes == {None: 6, "rate_limit_exceeded": 30}
-
-
 @pytest.mark.parametrize("metro", ["east", "west"])
 def test_request_that_overflows_to_another_metro_counts_once(monkeypatch, metro):
     monkeypatch.setattr(Tenants, "get_rate_limit", lambda self, name: 0.1)
@@ -147,7 +125,7 @@ def test_request_that_overflows_to_another_metro_counts_once(monkeypatch, metro)
 
     async def send_request():
         await cluster.wait_until_ready()
-        set_weights(cluster, router_id, 2, **{"east": 1.0, "west": 1.0, metro: 1e6})
+        await set_weights(cluster, **{"east": 1.0, "west": 1.0, metro: 1e6})
         placer = cluster.routers[router_id].router.placer
         monkeypatch.setattr(placer, "start_search", lambda _, handle_result: handle_result(None))
         request = replace(create_requests(1)[0], deadline_ms=5000)
@@ -169,8 +147,7 @@ def run_keyed_calls(monkeypatch, router_ids, schedule):
 
     async def send_requests():
         await cluster.wait_until_ready()
-        for router_id in router_ids:
-            set_weights(cluster, router_id, 2, east=1.0, west=0.0)
+        await set_weights(cluster, east=1.0, west=0.0)
         for (delay_s, key), router_id in zip(schedule, itertools.cycle(router_ids)):
             await asyncio.sleep(delay_s)
             records.append(

@@ -24,8 +24,7 @@ def test_request_runs_once_if_its_refused_record_is_adopted(router_id):
 
     async def submit_to_full_journal():
         await cluster.wait_until_ready()
-        for each in cluster.routers:
-            set_weights(cluster, each, 2, east=1000.0, west=0.001)
+        await set_weights(cluster, east=1000.0, west=0.001)
         await asyncio.sleep(3)
         quota_bytes, database.quota_bytes, database.is_quota_hard = database.quota_bytes, 1, True
         (request,) = create_requests(1, output_tokens=3000)

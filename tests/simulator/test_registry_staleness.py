@@ -15,7 +15,7 @@ from hearthline.registry.entries import encode_entry
 from hearthline.registry.imports import ImportEntries
 from hearthline.registry.routing import Routing
 from hearthline.registry.segments import get_entry_path
-from hearthline.registry.state import ApiKey
+from hearthline.registry.state import CURRENT, ApiKey
 from hearthline.router.submitter import Submitter
 from hearthline.store import keys
 from hearthline.store.interface import StoreUnavailableError
@@ -308,7 +308,7 @@ def test_router_without_a_registry_is_not_ready():
     cluster = create_fleet()
 
     async def run_steps():
-        table = cluster.routers[ENTRY_ROUTER].router.forwarding.table
+        routing = cluster.routers[ENTRY_ROUTER].router.get_routing()
         for replica_id in cluster.journals["entry"].replicas:
             await cluster.kill("journal", replica_id)
         await asyncio.sleep(4)
@@ -316,7 +316,7 @@ def test_router_without_a_registry_is_not_ready():
         assert check_key(cluster, ENTRY_ROUTER, "created during the outage") == 503
         await cluster.restart("router", ENTRY_ROUTER, "intact")
         router = cluster.routers[ENTRY_ROUTER].router
-        router.forwarding.merge_table(table)
+        router.registry.current.routings[CURRENT] = routing
         assert await sample_values(lambda: router.service.is_ready, 8) == {False}
 
     run_script(cluster, run_steps)

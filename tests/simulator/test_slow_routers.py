@@ -6,8 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.journal.records import Mode
-from hearthline.journal.requests import RequestJournal
 from hearthline.protocol.messages import Finish
+from hearthline.router.submission.key_lookup import KeyLookup
 from hearthline.router.submitter import Submitter
 from hearthline.store import keys
 from hearthline.store.interface import QueueTimeoutError
@@ -156,7 +156,7 @@ def submit_keyed_requests(cluster, *delays_s):
 )
 def test_slow_lookup_of_a_key_does_not_delay_a_refusal(monkeypatch, event, lookup_s, expected_code):
     """A reclaim ends the search at once, and a partition makes it use all of its 800 ms."""
-    monkeypatch.setattr(RequestJournal, "read_claim", lambda *_: asyncio.sleep(lookup_s))
+    monkeypatch.setattr(KeyLookup, "_read_claim", lambda _: asyncio.sleep(lookup_s))
     (call,) = submit_keyed_requests(create_cluster(events=(event,)), 3)[0].calls
     assert call.error_code == expected_code
     assert call.ended_at - call.started_at < 0.81

@@ -107,9 +107,7 @@ class ScriptedService:
     def get_journal_time_s(self, metro: str | None) -> float | None:
         return None
 
-    def select_turn_metro(
-        self, tenant: str, model: str, parent_metro: str, *, is_keyed: bool
-    ) -> str | None:
+    def select_turn_metro(self, tenant: str, model: str, parent_metro: str) -> str | None:
         return parent_metro
 
     def authenticate(self, api_key: str) -> str:

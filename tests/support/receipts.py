@@ -35,7 +35,7 @@ async def finish_request(journal, index, result, receipt=None, *, is_adopted=Fal
         has_reader=False,
         is_adopted=is_adopted,
     )
-    current = await journal.create_request(work, RECORD, b"")
+    current = await journal.create_request(work, RECORD)
     if receipt:
         await send_receipt(journal, work.info.request_id, receipt)
     await journal.finalize_request(current, settlement.outcome, settlement.summary)

@@ -108,7 +108,7 @@ async def list_keys(store, prefix):
 
 
 async def finish_request(journal, work, finished_at=200.0):
-    current = await journal.create_request(work, RECORD, b"body")
+    current = await journal.create_request(work, RECORD)
     await journal.finalize_request(current, *build_ending(work, finished_at=finished_at))
 
 

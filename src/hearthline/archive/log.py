@@ -12,6 +12,14 @@ from hearthline.billing.usage import UsageRecord
 from hearthline.objects.interface import ObjectInfo, ObjectStore, ObjectStoreUnavailableError
 
 
+class KeyEvidence(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What a recovered journal needs in order to rebuild the claim of an idempotency key."""
+
+    key_hash: bytes
+    body_hash: bytes
+    retention_s: float
+
+
 class LogEntry(msgspec.Struct, frozen=True, omit_defaults=True):
     cluster_id: int = 0
     """Of the journal that it was made from. The first entry of each cluster is its fence.
@@ -29,6 +37,8 @@ class LogEntry(msgspec.Struct, frozen=True, omit_defaults=True):
     """They are uploaded after this entry is created, and before the next one is."""
     journal_update: bytes = b""
     """Opaque to the archive: what the entry changes in the journal."""
+    keys: dict[str, KeyEvidence] = {}
+    """By request ID, of the new outcomes that have an idempotency key."""
 
 
 class Log:

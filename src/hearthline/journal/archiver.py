@@ -227,6 +227,7 @@ class _Pass:
             usage=plan.usage,
             segments=plan_segments(layout, self._number),
             journal_update=encode_object(update),
+            keys={name: each.key for name, each in plan.new_outcomes.items() if each.key},
         )
 
     async def _find_settled_ids(self, requests: Mapping[str, QueuedRequest]) -> list[str]:

@@ -6,6 +6,7 @@ from collections.abc import Callable, Mapping, Sequence
 from msgspec.structs import replace
 
 from hearthline.archive.archive import INDEX_MARGIN_S, Absence
+from hearthline.archive.log import KeyEvidence
 from hearthline.archive.markers import request_erasure
 from hearthline.billing.bills import Bill
 from hearthline.billing.usage import LOST_STATUS, Delivery, OutcomeSummary
@@ -88,7 +89,10 @@ def encode_outcome(outcome: Outcome, bill: Bill, retention_s: float, time_s: flo
     text_puts = []
     if not (outcome.info.is_stored or outcome.is_deleted):
         text_puts, value = [(keys.TEXT + name, value)], encode_value(build_tombstone(outcome))
-    stored_bill = StoredBill(bill, NewOutcome(len(value), retention_s, bool(text_puts)))
+    info, key = outcome.info, None
+    if info.body_hash:
+        key = KeyEvidence(info.idempotency_hash, info.body_hash, info.key_retention_s)
+    stored_bill = StoredBill(bill, NewOutcome(len(value), retention_s, bool(text_puts), key))
     return [
         (keys.OUTCOME + name, value),
         *text_puts,

@@ -8,6 +8,7 @@ import math
 from collections.abc import Awaitable, Iterable, Mapping, Sequence
 from typing import NamedTuple, Protocol, TypeAlias
 
+from hearthline.archive.log import KeyEvidence
 from hearthline.billing.bills import RESUME_HOLD_S, Bill, advance_bill
 from hearthline.billing.usage import Delivery, OutcomeSummary, UsageRecord
 from hearthline.store import keys
@@ -35,6 +36,7 @@ class NewOutcome(Stored, frozen=True):
     """Of the value of its `OUTCOME` key."""
     retention_s: float
     has_text_key: bool = False
+    key: KeyEvidence | None = None
 
 
 class StoredBill(Stored, frozen=True):

@@ -51,6 +51,9 @@ class RequestInfo(Stored, frozen=True):
     """False for `store: false`: the outcome's text is erased a minute after its delivery."""
     is_streamed_background: bool = False
     """A background request with `stream: true`."""
+    body_hash: bytes = b""
+    key_retention_s: float = 0.0
+    """This and `body_hash` are those of the claim of its idempotency key."""
 
 
 class Prompt(Stored, frozen=True):
@@ -171,12 +174,6 @@ class Receipt(Stored, frozen=True):
         has_count = self.token_count or not self.is_complete
         token_counts = {self.attempt or UNKNOWN_ATTEMPT: self.token_count} if has_count else {}
         return Delivery(token_counts, self.is_complete, wall_time)
-
-
-class IdempotencyClaim(Stored, frozen=True):
-    request_id: str
-    body_hash: bytes
-    canonical_hash: bytes = b""
 
 
 def extend_history(

@@ -19,8 +19,6 @@ import msgspec
 from msgspec.structs import replace
 
 from hearthline.billing.usage import OutcomeSummary, UsageRecord
-from hearthline.journal.clock import MAX_STEP_S
-from hearthline.journal.expiry import encode_expiry
 from hearthline.journal.generation import check_registration, predates_restore
 from hearthline.journal.outcomes import (
     OutcomeStore,
@@ -31,13 +29,11 @@ from hearthline.journal.outcomes import (
 )
 from hearthline.journal.records import (
     AttemptOutput,
-    IdempotencyClaim,
     Outcome,
     Record,
     RequestInfo,
     Work,
 )
-from hearthline.journal.sessions import SESSION_TIMEOUT_S
 from hearthline.store import keys
 from hearthline.store.corruption import decode_entry
 from hearthline.store.interface import (
@@ -48,11 +44,10 @@ from hearthline.store.interface import (
     Entry,
     Result,
     Transaction,
-    select_prefix,
 )
 from hearthline.store.operations import Operation, start_operation
 from hearthline.store.scans import read_slices, split_prefix
-from hearthline.store.values import CorruptValueError, encode_value
+from hearthline.store.values import encode_value
 
 _SHORT_REQUEST_S = 0.25
 """The outcome of a longer request may wait proportionally longer for its batch."""
@@ -64,12 +59,21 @@ class OwnershipLostError(Exception):
     """This router no longer owns the request: its session ended, or the record changed."""
 
 
-class ConditionFailedError(OwnershipLostError):
-    """A request was not created, because one of the caller's `conditions` does not hold."""
+class ClaimChangedError(Exception):
+    """A request was not created, because a condition of its `ClaimWrite` does not hold."""
 
 
 class DuplicateKeyError(Exception):
     """Another request holds the idempotency key."""
+
+
+class ClaimWrite(msgspec.Struct, frozen=True):
+    """The part of a creation that claims the request's idempotency key."""
+
+    conditions: Sequence[tuple[bytes, int]]
+    put: tuple[bytes, bytes]
+    cluster_id: int
+    """Of the journal from which the conditions were read."""
 
 
 class VersionedRecord(msgspec.Struct, frozen=True):
@@ -89,18 +93,11 @@ class RequestJournal(OutcomeStore):
         self,
         work: Work,
         record: Record,
-        body_hash: bytes,
         max_delay_s: float = 0.0,
-        conditions: Sequence[tuple[bytes, int]] = (),
-        canonical_hash: bytes = b"",
+        claim: ClaimWrite | None = None,
     ) -> asyncio.Future[VersionedRecord]:
-        """Commit a new request, and claim its idempotency key if it has one.
-
-        `conditions` are further pairs of a key and its required revision, or `ABSENT`.
-        """
-        claim = IdempotencyClaim(work.info.request_id, body_hash, canonical_hash)
-        operation = self._create_request(work, record, claim, max_delay_s, conditions)
-        return start_operation(self._store, operation)
+        """Commit a new request, with the claim of its idempotency key if it has one."""
+        return start_operation(self._store, self._create_request(work, record, max_delay_s, claim))
 
     def update_record(
         self, current: VersionedRecord, record: Record, *, is_forced: bool = False
@@ -124,23 +121,13 @@ class RequestJournal(OutcomeStore):
         current: VersionedRecord,
         outcome: Outcome,
         summary: OutcomeSummary,
-        *,
-        should_release_key: bool = False,
     ) -> asyncio.Future[int]:
         """Commit the one outcome of a request, and delete its prompt. Return the revision."""
-        name, idempotency_hash = _encode_id(current.request_id), outcome.info.idempotency_hash
+        name = _encode_id(current.request_id)
         deletes = [keys.RECORD + name, keys.WORK + name]
         if current.record.abandoned_attempts:
             deletes.append(keys.ABANDONED_OUTPUTS + name)
-        puts, claim_key = (
-            self._encode_outcome(outcome, summary),
-            keys.IDEMPOTENCY + idempotency_hash,
-        )
-        if idempotency_hash and should_release_key:
-            deletes.append(claim_key)
-        elif idempotency_hash:
-            due_s = self.state.time_s + SESSION_TIMEOUT_S + MAX_STEP_S + self.retention.outcome_s
-            puts.append(encode_expiry([claim_key], due_s, current.request_id))
+        puts = self._encode_outcome(outcome, summary)
         delay_factor = (outcome.finished_at - outcome.info.created_at) / _SHORT_REQUEST_S
         write = Transaction(
             [_require_session(current.record), (keys.RECORD + name, current.revision)],
@@ -210,66 +197,36 @@ class RequestJournal(OutcomeStore):
         work = decode_entry(entry, Work) if entry and not predates_restore(entry, result) else None
         return work.info if work else None
 
-    async def read_claim(self, idempotency_hash: bytes) -> IdempotencyClaim | None:
-        key = keys.IDEMPOTENCY + idempotency_hash
-        await self._check_cluster(result := await self._store.transact(Transaction(reads=[key])))
-        if not (entry := result.find_entry(key)):
-            return None
-        if claim := decode_entry(entry, IdempotencyClaim):
-            return claim
-        raise CorruptValueError("the idempotency claim is corrupt")
-
-    async def has_claims(self) -> bool:
-        reads = [select_prefix(keys.IDEMPOTENCY, 1)]
-        await self._check_cluster(result := await self._store.transact(Transaction(reads=reads)))
-        return bool(result.entries)
-
     async def scan_records(self, metro: str, now: float) -> AsyncIterator[list[VersionedRecord]]:
         """Yield every unfinished request, a page at a time. `now` is a wall time."""
         async for entries in read_slices(self._store, split_prefix(keys.RECORD, metro, now)):
             yield [_decode_record(entry) for entry in entries]
 
-    async def _check_cluster(self, result: Result) -> None:
-        if result.cluster_id != self.state.cluster_id:
-            await check_registration(self._store, self.state.metro, self.state.cluster_id)
-
     def _create_request(
-        self,
-        work: Work,
-        record: Record,
-        claim: IdempotencyClaim,
-        max_delay_s: float,
-        other_conditions: Sequence[tuple[bytes, int]],
+        self, work: Work, record: Record, max_delay_s: float, claim: ClaimWrite | None
     ) -> Operation[VersionedRecord]:
         info, value, work_value = work.info, encode_value(record), encode_value(work)
-        name, key_hash = info.request_id.encode(), info.idempotency_hash
-        record_key, claim_key = keys.RECORD + name, keys.IDEMPOTENCY + key_hash
+        name = info.request_id.encode()
+        record_key, claim_conditions = keys.RECORD + name, claim.conditions if claim else ()
         # The outcome's absence keeps a delayed copy of this write from reviving the request.
-        expected = {record_key: ABSENT, keys.OUTCOME + name: ABSENT}
-        expected.update((_require_session(record), *other_conditions))
+        conditions = [(record_key, ABSENT), (keys.OUTCOME + name, ABSENT), _require_session(record)]
         puts = [(record_key, value), (keys.WORK + name, work_value)]
-        reads = [record_key, *dict(other_conditions)]
-        if key_hash:
-            puts.append((claim_key, encode_value(claim)))
-            reads.append(claim_key)
-            expected[claim_key] = ABSENT
-        conditions = list(expected.items())
         result = yield Transaction(
-            conditions,
-            puts,
-            conflict_reads=reads,
+            [*conditions, *claim_conditions],
+            [*puts, claim.put] if claim else puts,
+            conflict_reads=[record_key, *(key for key, _ in claim_conditions)],
             max_delay_s=max_delay_s,
             tenant=info.tenant,
-            needs_confirmation=bool(key_hash),
+            needs_confirmation=claim is not None,
         )
+        if claim and result.cluster_id != claim.cluster_id:
+            raise OwnershipLostError
         if result.is_applied or result.find_entry(record_key):
             revision = _get_own_revision(result, value)
             self.space.record_prompt_write(len(work_value))
             return VersionedRecord(info.request_id, record, revision, len(work_value))
-        if key_hash and result.find_entry(claim_key):
-            raise DuplicateKeyError
-        if any(result.get_revision(key) != revision for key, revision in other_conditions):
-            raise ConditionFailedError
+        if any(result.get_revision(key) != revision for key, revision in claim_conditions):
+            raise ClaimChangedError
         raise OwnershipLostError
 
     def _commit_outcome(

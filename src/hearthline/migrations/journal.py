@@ -4,6 +4,7 @@ from collections.abc import Awaitable, Callable
 from typing import TypeAlias
 
 from hearthline.migrations import fence, origin, registry
+from hearthline.migrations.claims import migrate_claims
 from hearthline.migrations.migration import OLD_KEYS, Change, Migration
 from hearthline.migrations.outcomes import migrate_outcomes
 from hearthline.migrations.requests import migrate_requests
@@ -14,10 +15,7 @@ from hearthline.store.interface import Entry
 
 Step: TypeAlias = Callable[[Migration], Awaitable[None]]
 
-_UNCHANGED_PREFIXES = (
-    *(origin.CLOCK, b"roster", b"corrupt/"),
-    *(b"idempotency/", b"claims/"),
-)
+_UNCHANGED_PREFIXES = (origin.CLOCK, b"roster", b"corrupt/")
 _USAGE_PREFIXES = (b"receipt/", b"deferred-usage/", origin.USAGE_BATCH)
 
 
@@ -48,6 +46,7 @@ STEPS: tuple[Step, ...] = (
     migrate_requests,
     migrate_outcomes,
     migrate_usage,
+    migrate_claims,
     registry.migrate_registry,
     _remove_remaining_entries,
 )

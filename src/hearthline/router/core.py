@@ -6,6 +6,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from hearthline.claims.table import ClaimTable
 from hearthline.journal.checked_store import CheckedStore
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.sessions import SESSION_TIMEOUT_S, Member, Membership
@@ -16,6 +17,7 @@ from hearthline.objects.interface import ObjectStore
 from hearthline.protocol.link import Link, LinkHandler, Network, Role
 from hearthline.protocol.messages import LINK_TIMEOUT_S, Ping
 from hearthline.registry.publisher import RouterCredentials
+from hearthline.registry.routing import Routing
 from hearthline.router.admission.control import AdmissionControl
 from hearthline.router.admission.counters import MetroCounters
 from hearthline.router.admission.permits import TenantAllocations
@@ -27,6 +29,8 @@ from hearthline.router.audit.auditor import Auditor
 from hearthline.router.audit.examiner import Examiner
 from hearthline.router.audit.quarantines import Quarantines
 from hearthline.router.catalogue import Catalogue
+from hearthline.router.claims.maintenance import ClaimMaintenance
+from hearthline.router.claims.voting import Voting
 from hearthline.router.config import RouterConfig
 from hearthline.router.failover.recovery import Recovery
 from hearthline.router.failover.transfers import Transfers
@@ -35,14 +39,13 @@ from hearthline.router.fleet.homes import Homes
 from hearthline.router.fleet.node_link import TICK_INTERVAL_S
 from hearthline.router.fleet.session_reports import SessionReports
 from hearthline.router.forwarding.forwarder import Forwarder
+from hearthline.router.forwarding.owner import Owner
 from hearthline.router.limits import TenantLimits
 from hearthline.router.lookup.reader import RequestReader
 from hearthline.router.lookup.resolver import Resolver
 from hearthline.router.maintenance import JournalMaintenance
 from hearthline.router.metrics import Metrics
-from hearthline.router.metros.calls import FORWARD
 from hearthline.router.metros.metros import RemoteMetros
-from hearthline.router.metros.table import TableReplica
 from hearthline.router.placement.placer import Placer
 from hearthline.router.registry.follower import ChangedNames, RegistryFollower
 from hearthline.router.registry.home_certificates import record_certificates
@@ -50,13 +53,13 @@ from hearthline.router.registry.seeds import build_seeds
 from hearthline.router.requests.blame import Blame
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.flush_schedule import FlushSchedule
-from hearthline.router.requests.state import REQUEST_TIMEOUT_S
 from hearthline.router.requests.table import RequestTable
 from hearthline.router.rpc.load_exchange import send_counters
 from hearthline.router.rpc.peers import Peers
 from hearthline.router.rpc.queries import serve_queries
 from hearthline.router.service import RouterService
 from hearthline.router.submission.local import LocalSubmitter
+from hearthline.router.submission.repeats import Repeats
 from hearthline.router.submitter import Submitter
 from hearthline.runtime import Runtime
 from hearthline.store.interface import Store
@@ -183,16 +186,7 @@ class Router:
         self._recovery = recovery = Recovery(config.metro, dependencies, requests)
         self._transfers: Transfers = Transfers(dependencies, requests, self.peers, recovery)
         fleet.unclaimed_listeners.append(recovery.handle_unclaimed)
-        # Twice the usual lifetime, for a flex request's wait and for a late expiry.
-        key_lifetime_s = 2 * (REQUEST_TIMEOUT_S + config.journal.retention_s)
-        self.forwarding = TableReplica(
-            config.metro,
-            membership,
-            self.journal,
-            store,
-            key_lifetime_s,
-        )
-        self._metros = RemoteMetros(config.metro, runtime, self.peers, self.forwarding)
+        self._metros = RemoteMetros(config.metro, runtime, self.peers, self.get_routing)
         self.catalogue.list_remote_models = self._metros.list_models
         self._resolver: Resolver = Resolver(
             config.metro,
@@ -207,18 +201,31 @@ class Router:
             member.link_address, membership, self.peers, rate_limits, self.tenants, runtime
         )
         reader = RequestReader(config.metro, dependencies, self.tenants, self._resolver)
-        self.local_submitter = local = LocalSubmitter(
-            dependencies, requests, reader, self.catalogue
+        self.claims = ClaimTable(store, self.objects)
+        self._voting = Voting(config.metro, dependencies, self.claims, self.peers, self._metros)
+        self._claim_maintenance = ClaimMaintenance(
+            config.metro,
+            runtime,
+            membership,
+            store,
+            self.objects,
+            self.claims,
+            self.get_routing,
+            lambda: [each.name for each in self.config.metros],
         )
+        repeats = Repeats(dependencies, reader, self.claims, self._voting, self.get_routing)
+        self.local_submitter = local = LocalSubmitter(
+            dependencies, requests, reader, self.catalogue, repeats
+        )
+        owner = Owner(dependencies, self.tenants, self.peers, local)
         forwarder = Forwarder(
-            config.metro, dependencies, self.tenants, self.forwarding, self._metros, reader, local
+            config.metro, dependencies, self.get_routing, self._metros, reader, repeats, owner
         )
         submitter = Submitter(dependencies, limits, forwarder, local)
         self.service = RouterService(
-            dependencies, self.tenants, limits, submitter, forwarder, reader
+            dependencies, self.tenants, limits, submitter, forwarder, reader, repeats
         )
         self._metros.needs_forwarding = self.readiness.needs_forwarding
-        self.peers.register_handler(FORWARD, forwarder.owner.answer_invocation)
         serve_queries(self.peers, reader.answer_peer)
         self._loops: list[asyncio.Task[None]] = []
         self.apply_config(config)
@@ -234,6 +241,10 @@ class Router:
         self.registry.seeds = build_seeds(config)
         self._metros.set_addresses({each.name: each.link_addresses for each in config.metros})
         self._publish_directory()
+
+    def get_routing(self) -> Routing | None:
+        """Return the forwarding table, if the fleet has one."""
+        return self.registry.current.routing
 
     def start(self, *process_loops: Coroutine[Any, Any, None]) -> None:
         """Start the background loops, among them `process_loops`, which a simulation lacks."""
@@ -259,7 +270,9 @@ class Router:
                 self.membership,
                 self.registry,
             ),
-            self.forwarding.run(),
+            self._claim_maintenance.follow_homes(),
+            self._claim_maintenance.sweep_claims(),
+            self._voting.keep_links_open(),
             self._metros.run(),
             self._metros.discover_routers(),
             self._run_ticks(),
@@ -347,8 +360,6 @@ class Router:
 
     def _apply_registry(self, changes: ChangedNames) -> None:
         registry = self.registry.current
-        if "routings" in changes:
-            self.forwarding.apply_routing(registry.routing)
         if "models" in changes:
             self.catalogue.set_entries(registry.models)
         if "models" in changes or "quarantines" in changes:
@@ -358,7 +369,7 @@ class Router:
         self.homes.apply_registry(registry, None if None in home_ids else changed_ids)
 
     def _has_fixed_metro(self, tenant: str) -> bool:
-        routing = self.forwarding.routing
+        routing = self.get_routing()
         return routing is not None and tenant in routing.tenant_metros
 
     def _get_tenant_retention_s(self, name: str) -> float | None:

@@ -43,8 +43,10 @@ ARCHIVE_UNAVAILABLE = Failure(
 METRO_UNAVAILABLE = Failure(
     503, "metro_unavailable", "No router of the metro that accepted this request is reachable."
 )
-TABLE_CHANGED = Failure(
-    503, "table_changed", "The metro that owns this Idempotency-Key has changed. Send it again."
+KEY_UNAVAILABLE = Failure(
+    503,
+    "metro_unavailable",
+    "A metro that stores this Idempotency-Key or its request does not answer. Send it again.",
 )
 OWNER_UNREACHABLE = Failure(
     503, "owner_unreachable", "This router reaches neither the request's router nor its home."

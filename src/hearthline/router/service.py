@@ -7,6 +7,7 @@ from hearthline.router.forwarding.forwarder import Forwarder
 from hearthline.router.limits import TenantLimits
 from hearthline.router.lookup.reader import RequestReader
 from hearthline.router.requests.dependencies import Dependencies
+from hearthline.router.submission.repeats import Repeats
 from hearthline.router.submitter import Submitter
 
 
@@ -21,13 +22,14 @@ class RouterService:
         submitter: Submitter,
         forwarder: Forwarder,
         reader: RequestReader,
+        repeats: Repeats,
     ) -> None:
         self.get_rate_limit_headers = limits.build_headers
         self.check_headers = submitter.check_headers
         self.count_refusal = submitter.count_refusal
         self.submit = submitter.submit
         self.select_turn_metro = forwarder.select_turn_metro
-        self.find_repeat = forwarder.owner.find_repeat
+        self.find_repeat = repeats.find_repeat
         self.get_retention_s = reader.get_retention_s
         self.get_journal_time_s = reader.get_journal_time_s
         self.report_delivery = reader.report_delivery

@@ -5,7 +5,7 @@
 | Refuse it from its headers, if possible   | `Submitter`        |
 | Take a permit within its tenant's limits  | `TenantLimits`     |
 | Choose its metro, and forward it there    | `Forwarder`        |
-| Find an earlier request with the same key | `Owner`, `Repeats` |
+| Find an earlier request with the same key | `Repeats`          |
 | Admit it, and wait for its commit         | `LocalSubmitter`   |
 | Search, grant and commit                  | `OwnedRequest`     |
 """
@@ -61,8 +61,7 @@ class Submitter:
     async def submit(self, submission: Submission) -> RequestHandle:
         """Return a handle of the acknowledged request, or of the one that it repeats."""
         self._readiness.submitted_at = submission.received_at
-        is_routed = self._forwarder.is_active or submission.idempotency_key is not None
-        submit = self._forwarder.submit if is_routed else self._local.submit
+        submit = self._forwarder.submit if self._forwarder.is_active else self._local.submit
         try:
             if not self._limits.is_limited(submission.tenant):
                 return await submit(submission, UNLIMITED_PERMIT)

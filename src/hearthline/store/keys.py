@@ -40,10 +40,19 @@ TEXT = PREFIX + b"text/"
 """By request ID: the `Outcome` of a `store: false` request, which hides its tombstone."""
 
 TEXT_EXPIRY = PREFIX + b"text-expiry/"
-"""By journal time: the `TEXT` and `IDEMPOTENCY` keys to delete."""
+"""By journal time: the `TEXT` keys to delete."""
 
-IDEMPOTENCY = PREFIX + b"idempotency/"
-"""By `RequestInfo.idempotency_hash`: an `IdempotencyClaim`."""
+CLAIM = PREFIX + b"claim/"
+"""By the digest of an idempotency key: a `StoredClaim` that has not been archived."""
+
+CLAIM_FILTER = PREFIX + b"claim-filter/"
+"""By the first two bytes of that digest: the fingerprints of archived claims."""
+
+CLAIM_INDEX = PREFIX + b"claim-index/"
+"""By slice of those digests: the `SliceIndex` of the objects that hold archived claims."""
+
+CLAIM_STATE = PREFIX + b"claim-state"
+"""One key: the `TableState` of the claims."""
 
 BILL = PREFIX + b"bill/"
 """By request ID: the `StoredBill` of a finished request, until it is closed."""
@@ -57,8 +66,6 @@ ARCHIVE_POSITION = PREFIX + b"archive-position"
 ARCHIVED = PREFIX + b"archived/"
 """By number of a log entry: the `ExpiringKeys` of its outcomes, which the journal still has."""
 
-FORWARDING = PREFIX + b"forwarding/"
-"""Two keys: the metro's `ForwardingTable`, and which of its routings have settled."""
 
 REGISTRY_HEAD = PREFIX + b"registry-cache/head"
 """One key: the `CacheHead` of the metro's copy of the registry."""

@@ -78,7 +78,7 @@ async def test_registration_ends_only_the_requests_of_the_backup(start_group, tm
 
     async def create_request(index):
         await store.transact(Transaction(puts=[(keys.SESSION + b"a", b"")]))
-        return await create_journal(store).create_request(build_work(build_id(index)), RECORD, b"")
+        return await create_journal(store).create_request(build_work(build_id(index)), RECORD)
 
     await register_generation(store, SESSIONS, 0, "boulder")
     restored = await create_request(0)

@@ -3,16 +3,20 @@
 import asyncio
 import contextlib
 
+from msgspec.structs import replace
+
 from hearthline.protocol.errors import RequestError
-from hearthline.registry.routing import ForwardingTable, Routing
+from hearthline.registry.changes import SetRouting
+from hearthline.registry.routing import Routing
 from hearthline.router.failures import FLEET_BUSY
 from hearthline.testbed.history import Call, RequestRecord
 from hearthline.testbed.load.transport import CallRecorder
 from hearthline.testbed.plan import LinkState
 from hearthline.testbed.scenario import Links, Metro
+from hearthline.testbed.simulator.scheduler import ProcessState
 from hearthline.testbed.workload.bodies import Request
 from hearthline.testbed.workload.trace import TraceRow
-from tests.support.journal_simulation import restore_database
+from tests.support.simulation.restores import commit_change
 from tests.support.simulator import create_cluster
 
 ENTRY_ROUTER = "entry-router-0"
@@ -52,12 +56,25 @@ async def submit_keyed(cluster, requests, router_id=ENTRY_ROUTER):
     return await asyncio.gather(*calls)
 
 
-def set_weights(cluster, router_id, version, **weights):
-    routing = Routing(
-        version, ({"entry": 0.0} if ENTRY_ROUTER in cluster.routers else {}) | weights
-    )
-    table = ForwardingTable({routing.compute_id(): routing})
-    cluster.routers[router_id].router.forwarding.merge_table(table)
+async def set_routing(cluster, routing):
+    """Append `routing` to the registry as its next version, and wait until live routers have it."""
+    running = {
+        router_id: each
+        for router_id, each in cluster.routers.items()
+        if each.process.state is ProcessState.RUNNING and not each.host.is_partitioned
+    }
+    current = (each.router.get_routing() for each in running.values())
+    version = 1 + max((each.version for each in current if each), default=0)
+    await commit_change(cluster, next(iter(running)), SetRouting(replace(routing, version=version)))
+    while not all(
+        (r := each.router.get_routing()) and r.version == version for each in running.values()
+    ):
+        await asyncio.sleep(0.05)
+
+
+async def set_weights(cluster, **weights):
+    entry_weights = {"entry": 0.0} if ENTRY_ROUTER in cluster.routers else {}
+    await set_routing(cluster, Routing(1, entry_weights | weights))
 
 
 def submit_to_busy_metros(rtt_ms, request_count=1):
@@ -81,53 +98,3 @@ def submit_to_busy_metros(rtt_ms, request_count=1):
         return await asyncio.gather(*(submit_later(*each) for each in requests))
 
     return cluster.scheduler.run(submit_over_slow_links()), len(submissions)
-
-
-def repeat_keys_of_west(table, is_west_down=False):
-    """Return the IDs from west before any table, and those of the repeats through east."""
-    metros = (Metro("east", nodes=2, routers=1), Metro("west", nodes=2, routers=1))
-    cluster, requests = create_cluster(metros=metros), create_requests(2, output_tokens=2)
-
-    async def repeat_requests():
-        await cluster.wait_until_ready()
-        first = await submit_keyed(cluster, requests, "west-router-0")
-        cluster.routers["east-router-0"].router.forwarding.merge_table(table)
-        if is_west_down:
-            await cluster.kill("router", "west-router-0")
-        await asyncio.sleep(10)
-        return first, await submit_keyed(cluster, requests, "east-router-0")
-
-    records = cluster.scheduler.run(repeat_requests())
-    return [[record.request_id for record in each] for each in records]
-
-
-def repeat_keys_after_late_restore(*, is_empty, is_restarted, has_table=True, is_moved_late=False):
-    """Return the IDs from west, and those of the repeats after a wrong journal and the backup."""
-    metros = (Metro("east", nodes=2, routers=1), Metro("west", nodes=2, routers=1))
-    cluster, requests = create_cluster(metros=metros), create_requests(2, output_tokens=2)
-    database = cluster.journals["west"].database
-
-    async def repeat_requests():
-        await cluster.wait_until_ready()
-        if has_table:
-            set_weights(cluster, "east-router-0", 1, east=0.0, west=1.0)
-        await asyncio.sleep(10)
-        older_backup = dict(database.entries)
-        first = await submit_keyed(cluster, requests, "west-router-0")
-        if not is_moved_late:
-            set_weights(cluster, "west-router-0", 2, east=1.0, west=0.0)
-        await asyncio.sleep(5)
-        backup = dict(database.entries)
-        restore_database(database, {} if is_empty else older_backup)
-        if is_restarted:
-            await cluster.restart("router", "west-router-0", "intact")
-        await asyncio.sleep(30)
-        if is_moved_late:
-            set_weights(cluster, "west-router-0", 2, east=1.0, west=0.0)
-            await asyncio.sleep(15)
-        restore_database(database, backup)
-        await asyncio.sleep(15)
-        return first, await submit_keyed(cluster, requests, "east-router-0")
-
-    records = cluster.scheduler.run(repeat_requests())
-    return [[record.request_id for record in each] for each in records]

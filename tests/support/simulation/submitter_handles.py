@@ -11,7 +11,6 @@ from tests.support.simulation.forwarding import (
 
 async def start_fleet(cluster):
     await cluster.wait_until_ready()
-    for router_id in cluster.routers:
-        set_weights(cluster, router_id, 5, east=1.0, west=0.0)
+    await set_weights(cluster, east=1.0, west=0.0)
     await submit_once(cluster, create_requests(1, output_tokens=1)[0])
     await asyncio.sleep(2)

@@ -145,14 +145,12 @@ class _Endpoints:
 
     async def _get_forwarding(self, request: web.Request) -> web.Response:
         self._router.registry.check_loaded()
-        forwarding = self._router.forwarding
-        has_weight = forwarding.routing and forwarding.routing.weights.get(
-            self._router.config.metro
-        )
-        has_requests = not has_weight and await has_any_request(self._router.store)
-        return _create_response(
-            ForwardingState(forwarding.table, forwarding.settled_ids, has_requests)
-        )
+        router = self._router
+        routing, state = router.get_routing(), router.claims.state
+        unsettled_metros = state.homes.list_unsettled_metros(routing) if state and routing else []
+        has_weight = routing and routing.weights.get(router.config.metro)
+        has_requests = not has_weight and await has_any_request(router.store)
+        return _create_response(ForwardingState(routing, unsettled_metros, has_requests))
 
     async def _get_history(self, request: web.Request) -> web.Response:
         request_id = request.match_info["request_id"]

@@ -133,10 +133,8 @@ class Monitor(Collector):
     @property
     def is_entry(self) -> bool:
         """Whether the forwarding table gives this metro no requests, so that it needs no homes."""
-        routing, metro = self._router.forwarding.routing, self._router.config.metro
-        if routing is None:
-            return False
-        return not routing.weights.get(metro) and metro not in routing.tenant_metros.values()
+        routing, metro = self._router.get_routing(), self._router.config.metro
+        return routing is not None and not routing.is_serving(metro)
 
     def count_usable_slots(self) -> int:
         fleet = self._router.fleet

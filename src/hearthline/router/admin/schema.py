@@ -7,7 +7,7 @@ import msgspec
 from hearthline.billing.usage import UsageRecord
 from hearthline.journal.records import AbandonedAttempt
 from hearthline.registry.entries import Position
-from hearthline.registry.routing import ForwardingTable
+from hearthline.registry.routing import Routing
 from hearthline.registry.state import ApiKey, Tenant
 
 MAX_USAGE_PAGE_RECORDS = 30_000
@@ -209,8 +209,8 @@ class RequestHistory(msgspec.Struct):
 
 
 class ForwardingState(msgspec.Struct, frozen=True):
-    table: ForwardingTable | None
-    settled_ids: dict[str, str]
-    """By metro: the lowest routing of which it may hold an idempotency key."""
+    routing: Routing | None
+    unsettled_metros: list[str]
+    """Those that may hold idempotency keys which the present key homes would not find."""
     has_requests: bool
     """Whether a metro without weight still holds a request or an outcome."""

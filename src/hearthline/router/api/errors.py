@@ -30,7 +30,6 @@ _TRANSIENT_CODES = frozenset(
         failures.RATE_LIMITED,
         failures.REGISTRY_STALE,
         failures.ROUTER_STALLED,
-        failures.TABLE_CHANGED,
     )
 )
 _ERROR_TYPES = {401: "authentication_error", 429: "rate_limit_error"}

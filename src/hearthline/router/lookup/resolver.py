@@ -302,7 +302,6 @@ class Resolver:
         if not (addresses := self._metros.list_addresses(metro)):
             raise RequestError(failures.NOT_FOUND)
         self._metros.used_at = runtime.get_time()
-        self._metros.queried_metros.add(metro)
         # A client's new call would wait in one of its tenant's few query slots.
         if query.key_hash and all(map(peers.has_dial_timed_out, addresses)):
             peers.start_dials(addresses)

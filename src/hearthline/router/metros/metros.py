@@ -6,22 +6,22 @@ import math
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
+from typing import TypeVar
 
 from msgspec.structs import replace
 
+from hearthline.registry.routing import Routing
 from hearthline.router.metros.calls import (
-    FORWARD,
-    GetStatus,
-    Invocation,
-    Operation,
-    Response,
+    GET_STATUS,
+    SUBMIT,
+    ForwardedSubmission,
+    RouterReport,
     RouterStatus,
-    Submit,
+    SubmissionAnswer,
 )
 from hearthline.router.metros.load import RouterLoad
-from hearthline.router.metros.table import TableReplica
 from hearthline.router.requests.interfaces import Submission
-from hearthline.router.rpc.methods import PeerUnavailableError
+from hearthline.router.rpc.methods import Method, PeerUnavailableError, Request
 from hearthline.router.rpc.peers import Peers
 from hearthline.runtime import Runtime
 
@@ -35,6 +35,8 @@ _MAX_CLOCK_DRIFT = 0.001
 """Limit on the relative rate of two monotonic clocks."""
 _MAX_REPLY_DELAY_S = 0.3
 """One reply that was lost, or read after a stall, must leave the next requests time to search."""
+
+_Response = TypeVar("_Response", RouterStatus, SubmissionAnswer)
 
 
 @dataclass(slots=True, eq=False)
@@ -52,32 +54,33 @@ class RemoteRouter:
     """How much longer the latest reply travelled than a quick one."""
     round_trip_s: float = 0.0
     """Of the latest poll."""
-    table_digest: bytes = b""
-    sent_settled_ids: dict[str, str] | None = None
     is_polled: bool = False
     load: RouterLoad = field(default_factory=RouterLoad)
 
-    def record_clock(self, response: Response, now: float) -> None:
-        offset_s = response.sent_at - now
-        if response.clock_id == self.clock_id:
+    def record_report(self, report: RouterReport, now: float) -> None:
+        offset_s = report.sent_at - now
+        if report.clock_id == self.clock_id:
             drift_s = _MAX_CLOCK_DRIFT * (now - self.clock_read_at)
             offset_s = max(offset_s, self.clock_offset_s - drift_s)
-        self.clock_id, self.clock_offset_s, self.clock_read_at = response.clock_id, offset_s, now
-        self.reply_delay_s = min(offset_s - (response.sent_at - now), _MAX_REPLY_DELAY_S)
+        self.clock_id, self.clock_offset_s, self.clock_read_at = report.clock_id, offset_s, now
+        self.reply_delay_s = min(offset_s - (report.sent_at - now), _MAX_REPLY_DELAY_S)
+        self.load = report.load
 
 
 class RemoteMetros:
-    def __init__(self, metro: str, runtime: Runtime, peers: Peers, replica: TableReplica) -> None:
+    """Polls and calls the routers of other metros, and selects one for each submission."""
+
+    def __init__(
+        self, metro: str, runtime: Runtime, peers: Peers, get_routing: Callable[[], Routing | None]
+    ) -> None:
         self._metro = metro
         self._runtime = runtime
         self._peers = peers
-        self._replica = replica
+        self._get_routing = get_routing
         self._configured_addresses: Mapping[str, Sequence[str]] = {}
         self._reported_addresses: dict[str, Sequence[str]] = {}
         self._routers: dict[str, dict[str, RemoteRouter]] = {}
         """By metro and address."""
-        self.queried_metros: set[str] = set()
-        """The configured metros that a call by ID has named."""
         self.used_at = -math.inf
         """When this router last got a client's request, or queried another metro."""
         self.needs_forwarding: Callable[[], bool] = lambda: False
@@ -86,10 +89,9 @@ class RemoteMetros:
     @property
     def has_ready_router(self) -> bool:
         """Only a metro with a weight or a fixed tenant gets new conversations."""
-        if not (routing := self._replica.routing):
+        if not (routing := self._get_routing()):
             return False
-        metros = {metro for metro, weight in routing.weights.items() if weight}
-        metros.update(routing.tenant_metros.values())
+        metros = routing.list_serving_metros()
         routers = (router for each in metros for router in self._routers.get(each, {}).values())
         return any(router.is_ready and router.status for router in routers)
 
@@ -103,14 +105,6 @@ class RemoteMetros:
         """Return the configured addresses, and those that a router of `metro` has reported."""
         return list(self._routers.get(metro, ()))
 
-    def list_ready_joining_metros(self) -> list[str]:
-        """An unready one may have no journal yet, so waiting for it could block every key."""
-        return [
-            metro
-            for metro in self._list_joining_metros()
-            if any(router.is_ready and router.status for router in self._routers[metro].values())
-        ]
-
     def is_router_ready(self, metro: str, address: str) -> bool:
         router = self._routers.get(metro, {}).get(address)
         return router is not None and router.is_ready
@@ -120,19 +114,19 @@ class RemoteMetros:
         routers = (router for each in self._routers.values() for router in each.values())
         return {name for router in routers if router.status for name in router.status.models}
 
+    def is_unused(self, metro: str) -> bool:
+        """Return whether the forwarding table gives `metro` no weight and no fixed tenant."""
+        routing = self._get_routing()
+        return routing is not None and not routing.is_serving(metro)
+
     def lacks_model(self, metro: str, model: str) -> bool:
-        """An unused metro is not polled, and one without homes has no ready router."""
-        if self._replica.is_unused(metro):
-            return True
+        """A metro without homes has no ready router, but reports its models."""
         routers = self._routers.get(metro, {}).values()
         statuses = [router.status for router in routers if router.status]
         return bool(statuses) and all(model not in status.models for status in statuses)
 
-    def is_configured(self, metro: str) -> bool:
-        return metro == self._metro or metro in self._configured_addresses
-
     def select_router(
-        self, metro: str, model: str | None, excluded: Collection[RemoteRouter]
+        self, metro: str, model: str | None, excluded: Collection[RemoteRouter | None]
     ) -> RemoteRouter | None:
         """Return a random ready router that has `model`. A slow one is less likely.
 
@@ -168,22 +162,7 @@ class RemoteMetros:
             else None
         )
 
-    async def invoke(self, router: RemoteRouter, operation: Operation) -> Response:
-        """Call `router`, and merge the two tables. Raises `PeerUnavailableError` on silence."""
-        replica = self._replica
-        table = None if router.table_digest == replica.digest else replica.table
-        invocation = Invocation(operation, replica.digest, table)
-        try:
-            response = await self._peers.call(router.address, FORWARD, invocation)
-        except PeerUnavailableError:
-            router.is_ready, router.status, router.load = False, None, RouterLoad()
-            raise
-        router.record_clock(response, self._runtime.get_time())
-        router.table_digest, router.load = response.table_digest, response.load
-        replica.merge_table(response.table)
-        return response
-
-    async def submit(self, router: RemoteRouter, submission: Submission) -> Response:
+    async def submit(self, router: RemoteRouter, submission: Submission) -> SubmissionAnswer:
         """The deadline counts on the callee's clock, so it includes any delay on the way there."""
         if router.clock_id is None:
             await self._update_status(router)
@@ -194,7 +173,9 @@ class RemoteMetros:
             is_forwarded=True,
             reply_delay_s=router.reply_delay_s,
         )
-        return await self.invoke(router, Submit(forwarded, router.clock_id or 0))
+        return await self._call_router(
+            router, SUBMIT, ForwardedSubmission(forwarded, router.clock_id or 0)
+        )
 
     async def run(self) -> None:
         while True:
@@ -224,45 +205,28 @@ class RemoteMetros:
                 due_times[metro] = get_time() + _DISCOVERY_RETRY_S
 
     def _needs_discovery(self, metro: str) -> bool:
-        """A drained metro may still store responses. An entry has never had any."""
-        if (table := self._replica.table) and self._replica.is_unused(metro):
-            has_served = metro in self.queried_metros or bool(self._reported_addresses.get(metro))
-            return has_served or any(each.weights.get(metro) for each in table.routings.values())
-        return not self._is_forwarding()
+        """A metro that is not polled may still store responses, or vote on idempotency keys."""
+        return self.is_unused(metro) or not self._is_forwarding()
 
     async def _fetch_addresses(self, metro: str, address: str) -> bool:
-        """Return whether a ready router answered. Its status is not kept, as it would go stale."""
-        invocation = Invocation(GetStatus(), self._replica.digest)
+        """Return whether a router answered. Its status is not kept, as it would go stale."""
         with contextlib.suppress(PeerUnavailableError):
-            response = await self._peers.call(address, FORWARD, invocation)
-            if (status := response.status) and status.is_ready:
+            status = await self._peers.call(address, GET_STATUS, None)
+            if status.is_ready:
                 self._update_routers(metro, status.link_addresses)
-                return True
+            return status.is_ready or self.is_unused(metro)
         return False
 
     def _is_forwarding(self) -> bool:
-        routing = self._replica.routing
+        routing = self._get_routing()
         is_used = self._runtime.get_time() - self.used_at < _IDLE_TIMEOUT_S
         return routing is not None and (
-            is_used
-            or not routing.weights.get(self._metro)
-            or self.needs_forwarding()
-            or bool(self._list_joining_metros())
+            is_used or not routing.weights.get(self._metro) or self.needs_forwarding()
         )
-
-    def _list_joining_metros(self) -> list[str]:
-        """Return the configured metros outside the table that may hold idempotency keys."""
-        if not (table := self._replica.table):
-            return []
-        settled_ids, metros = (
-            self._replica.settled_ids,
-            self._routers.keys() - table.current.weights.keys(),
-        )
-        return sorted(each for each in metros if settled_ids.get(each, "") < min(table.routings))
 
     def _should_poll(self, router: RemoteRouter) -> bool:
         """A router of an unused metro, such as another entry, is polled only after a failure."""
-        if self._replica.is_unused(router.metro) and (router.is_ready or router.status):
+        if self.is_unused(router.metro) and (router.is_ready or router.status):
             return False
         return self._is_forwarding() and router in self._routers.get(router.metro, {}).values()
 
@@ -274,18 +238,23 @@ class RemoteMetros:
         router.is_polled, router.is_ready, router.status = False, True, None
 
     async def _update_status(self, router: RemoteRouter) -> None:
-        settled_ids, digest = self._replica.settled_ids, self._replica.digest
-        is_known = router.status and router.sent_settled_ids is settled_ids
         sent_at = self._runtime.get_time()
-        response = await self.invoke(router, GetStatus(None if is_known else settled_ids))
+        status = await self._call_router(router, GET_STATUS, None)
         router.round_trip_s = self._runtime.get_time() - sent_at
-        router.sent_settled_ids = settled_ids if response.table_digest == digest else None
-        if status := response.status:
-            router.status, router.is_ready = status, status.is_ready
-            if status.is_ready:
-                self._update_routers(router.metro, status.link_addresses)
-            # `invoke` has merged every routing that the metro knew when it settled.
-            self._replica.record_settlements({router.metro: status.settled_id})
+        router.status, router.is_ready = status, status.is_ready
+        if status.is_ready:
+            self._update_routers(router.metro, status.link_addresses)
+
+    async def _call_router(
+        self, router: RemoteRouter, method: Method[Request, _Response], request: Request
+    ) -> _Response:
+        try:
+            response = await self._peers.call(router.address, method, request)
+        except PeerUnavailableError:
+            router.is_ready, router.status, router.load = False, None, RouterLoad()
+            raise
+        router.record_report(response.report, self._runtime.get_time())
+        return response
 
     def _update_routers(self, metro: str, reported_addresses: Sequence[str]) -> None:
         if (known := self._routers.get(metro)) is not None:

@@ -23,7 +23,6 @@ from hearthline.router.requests.context import RequestContext, contain_errors
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.interfaces import Cursor, PartialOutput
 from hearthline.router.requests.journal_effects import (
-    UNKEYED_CREATION,
     JournalEffects,
     KeyedCreation,
 )
@@ -52,7 +51,7 @@ class OwnedRequest:
         work: Work,
         state: RequestState,
         permit: AdmissionPermit,
-        creation: KeyedCreation = UNKEYED_CREATION,
+        creation: KeyedCreation | None = None,
     ) -> None:
         self.info = work.info
         self.state = state

@@ -177,6 +177,13 @@ class ClientSeen(_Value, frozen=True):
     """A confirmation, or a query by ID or key, shows that a client knows the request."""
 
 
+class KeyDecided(_Value, frozen=True):
+    """The election of the request's idempotency key has ended, with or without a winner."""
+
+    is_lost: bool
+    """Another request has won."""
+
+
 class ClientLeft(_Value, frozen=True):
     """The submitter has left without learning the ID."""
 
@@ -209,6 +216,7 @@ RequestEvent: TypeAlias = (
     | Failed
     | ClientSeen
     | ClientLeft
+    | KeyDecided
     | Tick
 )
 

@@ -136,9 +136,7 @@ class RequestService(Protocol):
     def get_journal_time_s(self, metro: str | None) -> float | None:
         """Return None unless `metro` is this router's."""
 
-    def select_turn_metro(
-        self, tenant: str, model: str, parent_metro: str, *, is_keyed: bool
-    ) -> str | None:
+    def select_turn_metro(self, tenant: str, model: str, parent_metro: str) -> str | None:
         """Return the metro of a request that refers to `parent_metro`, or None for any metro."""
 
     @property

@@ -3,14 +3,14 @@
 import asyncio
 import functools
 import math
-from collections.abc import Awaitable, Callable, Sequence
-from typing import Any, NamedTuple, TypeVar
+from collections.abc import Awaitable, Callable
+from typing import Any, Protocol, TypeVar
 
 from msgspec.structs import replace
 
 from hearthline.billing.usage import UsageRecord
 from hearthline.journal.records import Outcome
-from hearthline.journal.requests import VersionedRecord
+from hearthline.journal.requests import ClaimWrite, VersionedRecord
 from hearthline.router import failures
 from hearthline.router.requests import events
 from hearthline.router.requests.abandoned_outputs import select_abandoned_outputs, set_claim_size
@@ -20,7 +20,6 @@ from hearthline.router.requests.outcomes import (
     Progress,
     measure_first_token,
     settle_request,
-    was_refused,
 )
 from hearthline.router.requests.readers import Readers
 from hearthline.router.requests.writer import Write
@@ -30,15 +29,25 @@ _T = TypeVar("_T")
 _NO_PROGRESS = Progress()
 
 
-class KeyedCreation(NamedTuple):
-    """What the creation of a request with an idempotency key stores and checks."""
+class KeyedCreation(Protocol):
+    """The claim that a request with an idempotency key commits with its record."""
 
-    body_hash: bytes = b""
-    canonical_hash: bytes = b""
-    conditions: Sequence[tuple[bytes, int]] = ()
+    key_hash: bytes
+    body_hash: bytes
+    retention_s: float
 
+    def start_read(self) -> None:
+        """Start the read that `commit_record` needs, so that it overlaps the search."""
 
-UNKEYED_CREATION = KeyedCreation()
+    def cancel_read(self) -> None: ...
+
+    async def commit_record(
+        self, request_id: str, create: Callable[[ClaimWrite], Awaitable[VersionedRecord]]
+    ) -> VersionedRecord:
+        """Call `create` while the key is free, or raise `DuplicateKeyError`."""
+
+    def start_election(self, handle_event: Callable[[events.RequestEvent], None]) -> None:
+        """After the commit: report one `KeyDecided`, at once if no other metro has a vote."""
 
 
 class JournalEffects:
@@ -65,7 +74,7 @@ class JournalEffects:
         context: RequestContext,
         attempts: AttemptEffects,
         readers: Readers,
-        creation: KeyedCreation,
+        creation: KeyedCreation | None,
     ) -> None:
         self.context = context
         self.outcome: Outcome | None = None
@@ -104,15 +113,11 @@ class JournalEffects:
             self._grant_timer = loop.call_later(
                 self._grant_due_at - now, self._report_overdue_grant
             )
-        send = functools.partial(
-            context.dependencies.journal.create_request,
-            context.work,
-            context.state.record,
-            creation.body_hash,
-            delay_s,
-            creation.conditions,
-            creation.canonical_hash,
+        send: Callable[..., Awaitable[VersionedRecord]] = functools.partial(
+            context.dependencies.journal.create_request, context.work, context.state.record, delay_s
         )
+        if creation:
+            send = functools.partial(creation.commit_record, context.work.info.request_id, send)
         self._start_write(send, self._handle_creation)
 
     def update_record(self, effect: events.UpdateRecord, now: float) -> None:
@@ -159,7 +164,6 @@ class JournalEffects:
             ),
             outcome,
             settlement.summary,
-            should_release_key=was_refused(outcome),
         )
         self._start_write(send, functools.partial(self._handle_outcome, outcome))
 
@@ -168,6 +172,8 @@ class JournalEffects:
         self.set_work_bytes(0)
         if self._write:
             self._write.stop()
+        if self._creation:
+            self._creation.cancel_read()
         self._write = None
 
     def _start_write(
@@ -197,6 +203,8 @@ class JournalEffects:
                 self._report_overdue_grant()
         self.set_work_bytes(current.work_bytes)
         self.context.permit.record_commit()
+        if self._creation:
+            self._creation.start_election(self.context.handle_event)
 
     def _handle_update(self, current: VersionedRecord) -> None:
         self.context.handle_event(events.Committed(current.revision))

@@ -274,15 +274,7 @@ def _refuse_stalled_creation(state: RequestState, event: RequestEvent, now: floa
         return ()
     if not state.policy.is_keyed:
         state.failure = failures.NEVER_ACKNOWLEDGED
-    return _refuse_unconfirmed_creation(state)
-
-
-def _refuse_unconfirmed_creation(state: RequestState) -> Effects:
-    """Only a request without a key could also run in another metro."""
-    failure = (
-        failures.JOURNAL_UNAVAILABLE if state.policy.is_keyed else failures.CREATION_UNCONFIRMED
-    )
-    return _refuse_request(state, failure)
+    return _refuse_request(state, failures.CREATION_UNCONFIRMED)
 
 
 def _refuse_overdue_grant(state: RequestState, event: events.GrantOverdue, now: float) -> Effects:
@@ -332,13 +324,14 @@ def _confirm_request(state: RequestState, event: RequestEvent, now: float) -> Ef
     return _run_attempt(state, now)
 
 
-def _check_confirmation(state: RequestState, tick: events.Tick, now: float) -> Effects:
-    """A keyed request runs without a confirmation, because its repeat must find it."""
-    if effects := _check_timeouts(state, tick, now):
-        return effects
-    if now - state.reader_seen_at <= READER_TIMEOUT_S:
+def _apply_key_decision(state: RequestState, decision: events.KeyDecided, now: float) -> Effects:
+    """A request that a repeat has already confirmed has won, whatever its own election says."""
+    if state.phase > Phase.CONFIRMING:
         return ()
-    return _confirm_request(state, tick, now)
+    if decision.is_lost:
+        return state.handle_event(events.Failed(failures.NEVER_ACKNOWLEDGED), now)
+    state.needs_confirmation = False
+    return _run_attempt(state, now) if state.phase is Phase.CONFIRMING else ()
 
 
 def _run_attempt(state: RequestState, now: float) -> Effects:
@@ -562,7 +555,7 @@ def _finish_request(state: RequestState, commit: events.Committed, now: float) -
 
 def _disown_request(state: RequestState, event: events.OwnershipLost, now: float) -> Effects:
     state.phase = Phase.DONE
-    return [*_refuse_unconfirmed_creation(state), events.Close()]
+    return [*_refuse_request(state, failures.CREATION_UNCONFIRMED), events.Close()]
 
 
 _Row: TypeAlias = dict[type[RequestEvent], Callable[[RequestState, Any, float], Effects]]
@@ -570,6 +563,7 @@ _Row: TypeAlias = dict[type[RequestEvent], Callable[[RequestState, Any, float], 
 _ANY_PHASE: _Row = {
     events.ClientSeen: _record_client,
     events.ClientLeft: _handle_departure,
+    events.KeyDecided: _apply_key_decision,
     events.FirstTokenOverdue: _decide_hedge,
     events.OwnershipLost: _disown_request,
     events.EffectFailed: _handle_failed_effect,
@@ -611,7 +605,6 @@ TRANSITIONS: dict[Phase, _Row] = {
     Phase.CONFIRMING: {
         **_BETWEEN_WRITES,
         events.ClientSeen: _confirm_request,
-        events.Tick: _check_confirmation,
         events.Completed: _keep_result,
         events.AttemptLost: _keep_result,
     },

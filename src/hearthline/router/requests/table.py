@@ -1,7 +1,6 @@
 """The requests that this router owns or is placing."""
 
 import math
-from collections.abc import Sequence
 
 from hearthline.journal.records import LARGE_WORK_BYTES, Record, RequestInfo, Work
 from hearthline.journal.requests import VersionedRecord
@@ -15,7 +14,7 @@ from hearthline.router.requests import events
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.driver import OwnedRequest
 from hearthline.router.requests.interfaces import Submission
-from hearthline.router.requests.journal_effects import UNKEYED_CREATION, KeyedCreation
+from hearthline.router.requests.journal_effects import KeyedCreation
 from hearthline.router.requests.state import REQUEST_TIMEOUT_S, RequestState
 
 _MAX_CLOCK_DIFFERENCE_S = 5.0
@@ -49,8 +48,7 @@ class RequestTable:
         self,
         submission: Submission,
         tenant_permit: TenantPermit,
-        idempotency_hash: bytes,
-        conditions: Sequence[tuple[bytes, int]] = (),
+        creation: KeyedCreation | None,
     ) -> OwnedRequest | Failure:
         """Start a request, unless admission refuses it. A refusal writes nothing."""
         dependencies, tenant = self._dependencies, submission.tenant
@@ -90,7 +88,9 @@ class RequestTable:
             submission.mode,
             submission.include_usage,
             submission.api_context,
-            idempotency_hash,
+            creation.key_hash if creation else b"",
+            body_hash=creation.body_hash if creation else b"",
+            key_retention_s=creation.retention_s if creation else 0.0,
             created_journal_s=self._dependencies.journal.state.time_s,
             key_id=submission.key_hash[:KEY_ID_LENGTH],
             is_flex=submission.is_flex,
@@ -116,14 +116,13 @@ class RequestTable:
         required, may_spill = submission.prompt.features.capabilities, permit.demand.may_spill
         context_tokens = pool.get_max_context_tokens(required, may_spill) if pool else 0
         work = Work(info, submission.prompt, submission.history, context_tokens)
-        creation = UNKEYED_CREATION
-        if policy.is_keyed:
-            creation = KeyedCreation(submission.body_hash, submission.canonical_hash, conditions)
         request = OwnedRequest(dependencies, self.by_id, work, state, permit, creation)
         if policy.commit_order is CommitOrder.BEFORE_SEARCH:
             permit.wait_for_commit_turn(lambda: self._start_queued_request(request))
-        else:
-            request.start()
+            return request
+        if creation:
+            creation.start_read()
+        request.start()
         return request
 
     def adopt_request(self, work: Work, current: VersionedRecord) -> None:

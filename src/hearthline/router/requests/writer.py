@@ -8,7 +8,7 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from typing import Generic, TypeVar
 
-from hearthline.journal.requests import ConditionFailedError, DuplicateKeyError, OwnershipLostError
+from hearthline.journal.requests import DuplicateKeyError, OwnershipLostError
 from hearthline.router import failures
 from hearthline.router.requests import events
 from hearthline.router.requests.dependencies import Dependencies
@@ -76,8 +76,6 @@ class Write(Generic[_T]):
             self._handle_commit(result.result())
         elif was_never_sent:
             self._handle_event(events.CreationDropped(failures.JOURNAL_UNAVAILABLE))
-        elif isinstance(error, ConditionFailedError):
-            self._handle_event(events.CreationDropped(failures.TABLE_CHANGED))
         elif isinstance(error, DuplicateKeyError):
             # It is reported only if the lookup that follows no longer finds the key.
             self._handle_event(events.CreationDropped(failures.KEY_EXPIRED))

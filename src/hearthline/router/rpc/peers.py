@@ -71,7 +71,7 @@ class _CallerLink:
         self._record_failure = record_failure
         self._last_handle = 0
         self._silent_tick_count = 0
-        self._idle_tick_count = 0
+        self.idle_tick_count = 0
         self._unsent_tick_count = 0
         """Since the last call or ping."""
         self.has_answered = asyncio.Event()
@@ -89,7 +89,7 @@ class _CallerLink:
         self._last_handle = handle = self._last_handle + 1
         reply = asyncio.get_running_loop().create_future()
         call = self._calls[handle] = _PendingCall(handle_item, reply, method.is_urgent)
-        self._unsent_tick_count = self._idle_tick_count = 0
+        self._unsent_tick_count = self.idle_tick_count = 0
         self.link.send(Call(handle, method.name, compressed or payload, bool(compressed)))
         try:
             return await call.reply
@@ -104,8 +104,8 @@ class _CallerLink:
     def handle_tick(self) -> None:
         self._unsent_tick_count += 1
         counters, self.unsent_counters = self.unsent_counters, None
-        self._idle_tick_count = 0 if self._calls or counters else self._idle_tick_count + 1
-        is_waiting = not (self._idle_tick_count and self.has_answered.is_set())
+        self.idle_tick_count = 0 if self._calls or counters else self.idle_tick_count + 1
+        is_waiting = not (self.idle_tick_count and self.has_answered.is_set())
         if is_waiting or self._silent_tick_count >= _PING_TICK_COUNT:
             self._silent_tick_count += 1
         for call in self._calls.values() if self.is_silent else ():
@@ -113,7 +113,7 @@ class _CallerLink:
                 call.reply.set_result(Reply(0))
         if self._silent_tick_count > _CALLER_TIMEOUT_TICK_COUNT:
             self.link.close("the peer is silent")
-        elif self._idle_tick_count > _IDLE_TICK_COUNT:
+        elif self.idle_tick_count > _IDLE_TICK_COUNT:
             self.link.close("the link is idle")
         elif (
             counters
@@ -140,7 +140,7 @@ class _CallerLink:
     def handle_close(self, reason: str) -> None:
         self.is_open = False
         self.has_answered.set()
-        if self._idle_tick_count <= _IDLE_TICK_COUNT:
+        if self.idle_tick_count <= _IDLE_TICK_COUNT:
             self._record_failure()
         for handle in list(self._calls):
             self.handle_message(Reply(handle))
@@ -291,6 +291,13 @@ class Peers:
         for address in addresses:
             if not self._get_open_caller(address):
                 self._start_dial(address)
+
+    def keep_link_open(self, address: str) -> None:
+        """Dial `address`, or restart its link's idle timeout."""
+        if caller := self._get_open_caller(address):
+            caller.idle_tick_count = 0
+        else:
+            self._start_dial(address)
 
     def send_counters(self, address: str, counters: Counters) -> None:
         """Add `counters` to this tick's ping, or to the first one on a new link."""

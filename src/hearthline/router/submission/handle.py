@@ -4,9 +4,7 @@ import asyncio
 
 from hearthline.journal.records import Outcome, Receipt, RequestInfo
 from hearthline.journal.requests import OwnershipLostError
-from hearthline.router import failures
 from hearthline.router.lookup.reader import RequestReader
-from hearthline.router.requests import events
 from hearthline.router.requests.driver import OwnedRequest
 from hearthline.router.requests.interfaces import Cursor, Sink
 from hearthline.router.requests.readers import Stream
@@ -30,16 +28,6 @@ class LocalHandle:
         self._reader = reader
         self._request = request
         self.is_repeat = request is None
-
-    def confirm(self) -> None:
-        """Let a request with `Submission.needs_confirmation` run. So does any read of it."""
-        if self._request:
-            self._request.handle_event(events.ClientSeen())
-
-    def reject(self) -> None:
-        """End an unconfirmed request, unbilled."""
-        if self._request:
-            self._request.handle_event(events.Failed(failures.NEVER_ACKNOWLEDGED))
 
     def abandon(self) -> None:
         if self._request:

@@ -1,11 +1,10 @@
 """The last step of a submission: admission at this router, and the wait for its answer."""
 
 import asyncio
-from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from hearthline.journal.records import IdempotencyClaim
+from hearthline.claims.records import Vote
 from hearthline.protocol.engine_request import check_extra_fields
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.router import failures
@@ -13,14 +12,17 @@ from hearthline.router.admission.control import check_context
 from hearthline.router.admission.rate_limits import TenantPermit
 from hearthline.router.capabilities import check_capabilities
 from hearthline.router.catalogue import Catalogue
+from hearthline.router.claims.creation import NewClaim
 from hearthline.router.lookup.reader import RequestReader
 from hearthline.router.requests.dependencies import Dependencies
-from hearthline.router.requests.idempotency import hash_idempotency_key
+from hearthline.router.requests.driver import OwnedRequest
 from hearthline.router.requests.interfaces import Submission
 from hearthline.router.requests.table import RequestTable
 from hearthline.router.submission.handle import LocalHandle
 from hearthline.router.submission.repeats import Repeats
 
+_MAX_CLAIM_COUNT = 3
+"""A submission may have to replace both an expired winner and this metro's cancelled loser."""
 _MIN_OUTAGE_S = 0.5
 _OUTAGE_RETRY_RANGE_S = (2.0, 3.0)
 
@@ -34,8 +36,9 @@ class LocalSubmitter:
         requests: RequestTable,
         reader: RequestReader,
         catalogue: Catalogue,
+        repeats: Repeats,
     ) -> None:
-        self.repeats = Repeats(dependencies, reader)
+        self.repeats = repeats
         self._runtime = dependencies.runtime
         self._readiness = dependencies.readiness
         self._fleet = dependencies.fleet
@@ -43,47 +46,81 @@ class LocalSubmitter:
         self._reader = reader
         self._catalogue = catalogue
 
-    async def submit(
-        self,
-        submission: Submission,
-        permit: TenantPermit,
-        conditions: Sequence[tuple[bytes, int]] = (),
-    ) -> LocalHandle:
+    async def submit(self, submission: Submission, permit: TenantPermit) -> LocalHandle:
         """Return once the request is committed or found to be a repeat, or raise its refusal."""
-        self._readiness.submitted_at, key = submission.received_at, submission.idempotency_key
-        idempotency_hash = b"" if key is None else hash_idempotency_key(submission.tenant, key)
-        result = (
-            submission.is_forwarded and self._check_catalogue(submission)
-        ) or self._requests.submit_request(submission, permit, idempotency_hash, conditions)
-        request, failure = (None, result) if isinstance(result, Failure) else (result, None)
-        lookup = None
-        if key is not None:
-            lookup = self.repeats.start_lookup(submission, idempotency_hash, failure)
-        try:
-            if request and not (failure := await request.answer):
-                return LocalHandle(self._reader, request.info, request.info, request)
-            assert failure
-            failure = self._readiness.classify_refusal(failure)
-            found: IdempotencyClaim | Failure = failure
-            if lookup:
-                refused_id = request.info.request_id if request else None
-                found = await self.repeats.resolve_refusal(lookup, submission, failure, refused_id)
-        except asyncio.CancelledError:
-            if request:
-                request.abandon()
-            raise
-        finally:
-            if lookup:
-                lookup.cancel()
-        if isinstance(found, IdempotencyClaim):
-            return await self.repeats.open_repeat(submission, found)
-        raise self.repeats.create_refusal(self._delay_retry(found), submission.tenant)
+        self._readiness.submitted_at = submission.received_at
+        if submission.idempotency_key is not None:
+            return await self._submit_keyed(submission, permit)
+        request = self._admit_request(submission, permit, None)
+        if isinstance(result := await self._wait_for_answer(request), Failure):
+            raise self.repeats.create_refusal(self._delay_retry(result), submission.tenant)
+        return result
 
     def list_served_models(self) -> list[str]:
         """Return the models that have a linked GPU, and that the catalogue allows."""
         catalogue, fleet = self._catalogue, self._fleet
         names = filter(fleet.get_pool, fleet.list_models())
         return [name for name in names if name in catalogue.entries or not catalogue.has_entries]
+
+    async def _submit_keyed(self, submission: Submission, permit: TenantPermit) -> LocalHandle:
+        submission, replaced_id = replace(submission, needs_confirmation=True), ""
+        for _ in range(_MAX_CLAIM_COUNT):
+            result = await self._claim_key(submission, permit, replaced_id)
+            if isinstance(result, LocalHandle):
+                return result
+            if isinstance(result, Failure):
+                raise self.repeats.create_refusal(self._delay_retry(result), submission.tenant)
+            if repeat := await self.repeats.open_repeat(submission, result):
+                return repeat
+            replaced_id = result.claim.request_id if result.claim else ""
+        raise self.repeats.create_refusal(failures.KEY_UNAVAILABLE, submission.tenant)
+
+    async def _claim_key(
+        self, submission: Submission, permit: TenantPermit, replaced_id: str
+    ) -> LocalHandle | Vote | Failure:
+        """Return a new request that has won the key, the vote for another one, or a refusal."""
+        claim = self.repeats.create_claim(submission, replaced_id)
+        request = self._admit_request(submission, permit, claim)
+        refusal = request if isinstance(request, Failure) else None
+        lookup = self.repeats.start_lookup(submission, claim.key_hash, refusal)
+        try:
+            handle = await self._wait_for_answer(request)
+            if isinstance(handle, Failure) and lookup:
+                refused_id = None if isinstance(request, Failure) else request.info.request_id
+                return await self.repeats.resolve_refusal(
+                    lookup, submission, handle, refused_id, replaced_id
+                )
+        finally:
+            if lookup:
+                lookup.cancel()
+        if isinstance(handle, Failure):
+            return handle
+        has_won = False
+        try:
+            vote = await claim.result
+            has_won = bool(vote and vote.claim and vote.claim.request_id == handle.info.request_id)
+        finally:
+            if not has_won:
+                handle.abandon()
+        return handle if has_won else vote or failures.KEY_UNAVAILABLE
+
+    def _admit_request(
+        self, submission: Submission, permit: TenantPermit, claim: NewClaim | None
+    ) -> OwnedRequest | Failure:
+        failure = self._check_catalogue(submission) if submission.is_forwarded else None
+        return failure or self._requests.submit_request(submission, permit, claim)
+
+    async def _wait_for_answer(self, request: OwnedRequest | Failure) -> LocalHandle | Failure:
+        if isinstance(request, Failure):
+            return self._readiness.classify_refusal(request)
+        try:
+            failure = await request.answer
+        except asyncio.CancelledError:
+            request.abandon()
+            raise
+        if failure:
+            return self._readiness.classify_refusal(failure)
+        return LocalHandle(self._reader, request.info, request.info, request)
 
     def _check_catalogue(self, submission: Submission) -> Failure | None:
         """The router that forwarded `submission` may have an older copy of the registry."""

@@ -1,34 +1,69 @@
 """Attaches a submission to the earlier request that holds its idempotency key."""
 
+import asyncio
+import contextlib
+import math
+from collections.abc import Callable
 from http import HTTPStatus
 
-from hearthline.journal.records import IdempotencyClaim, Outcome
+from hearthline.claims.records import HASH_BYTES, Claim, Vote, hash_idempotency_key
+from hearthline.claims.table import ClaimTable
+from hearthline.journal.records import Outcome
 from hearthline.protocol.errors import Failure, RequestError
+from hearthline.protocol.request_ids import parse_metro
+from hearthline.registry.routing import Routing
 from hearthline.router import failures
+from hearthline.router.claims.creation import NewClaim
+from hearthline.router.claims.voting import KeyAddress, Voting
 from hearthline.router.lookup.reader import RequestReader
+from hearthline.router.placement.demand import MAX_SEARCH_S
 from hearthline.router.requests.dependencies import Dependencies
-from hearthline.router.requests.idempotency import KeyLookup, LookupBudget
 from hearthline.router.requests.interfaces import Submission, get_info
 from hearthline.router.requests.outcomes import was_refused
 from hearthline.router.submission.handle import LocalHandle
+from hearthline.router.submission.key_lookup import KeyLookup, LookupBudget
 
 _FINAL_STATUSES = (HTTPStatus.BAD_REQUEST, HTTPStatus.NOT_FOUND)
 """No retry follows these, so the key is always looked up. The API limits refused bodies."""
 
 
 class Repeats:
-    """Looks up the keys of refused submissions, and opens the requests that it finds."""
+    """Creates the claims of keyed submissions, and finds and opens the requests that they repeat.
 
-    def __init__(self, dependencies: Dependencies, reader: RequestReader) -> None:
+    `replaced_id` names a request whose claim the submission may replace, as `open_repeat` found.
+    """
+
+    def __init__(
+        self,
+        dependencies: Dependencies,
+        reader: RequestReader,
+        table: ClaimTable,
+        voting: Voting,
+        get_routing: Callable[[], Routing | None],
+    ) -> None:
         self.lookup_budget = LookupBudget(dependencies.runtime)
         self._runtime = dependencies.runtime
-        self._journal = dependencies.journal
         self._loop_lag = dependencies.fleet.loop_lag
         self._metrics = dependencies.metrics
         self._reader = reader
+        self._table = table
+        self._voting = voting
+        self._get_routing = get_routing
+        self._journal = dependencies.journal
+
+    def create_claim(self, submission: Submission, replaced_id: str) -> NewClaim:
+        """Raises a refusal if the key's voters are known to be down, so that no GPU is used."""
+        if not self._voting.can_decide(key := _get_key(submission)):
+            raise self.create_refusal(failures.KEY_UNAVAILABLE, submission.tenant)
+        body_hash = (submission.canonical_hash or submission.body_hash)[:HASH_BYTES]
+        tenant_retention_s = self._journal.get_tenant_retention_s(submission.tenant)
+        retention_s = min(self._journal.retention.outcome_s, tenant_retention_s or math.inf)
+        return NewClaim(
+            self._runtime, self._table, self._voting, key, body_hash, retention_s, replaced_id
+        )
 
     def start_lookup(
-        self, submission: Submission, idempotency_hash: bytes, refusal: Failure | None
+        self, submission: Submission, key_hash: bytes, refusal: Failure | None
     ) -> KeyLookup | None:
         """Return None if admission's `refusal` has to stand without a lookup."""
         if refusal and not (refusal.status in _FINAL_STATUSES or self.lookup_budget.take_budget()):
@@ -37,35 +72,99 @@ class Repeats:
         loop_lag, received_at = self._loop_lag, submission.received_at
         delay_s = min(submission.waited_s, loop_lag.get_backlog_age_s(received_at))
         delay_s += 2 * loop_lag.standing_lag_s
-        return KeyLookup(self._runtime, self._journal, idempotency_hash, received_at - delay_s)
+        return KeyLookup(self._runtime, self._table, key_hash, received_at - delay_s)
 
     async def resolve_refusal(
-        self, lookup: KeyLookup, submission: Submission, failure: Failure, refused_id: str | None
-    ) -> IdempotencyClaim | Failure:
-        """Return the claim that `submission` repeats, or the failure to report."""
+        self,
+        lookup: KeyLookup,
+        submission: Submission,
+        failure: Failure,
+        refused_id: str | None,
+        replaced_id: str,
+    ) -> Vote | Failure:
+        """Return the vote for the request that `submission` repeats, or the failure to report."""
         is_shed = failure.code == failures.FLEET_BUSY.code and not refused_id
         if is_shed and self.lookup_budget.is_overloaded and not submission.is_retry:
-            return await lookup.resolve_overload(failure)
-        return await lookup.resolve_refusal(failure, refused_id)
+            found = await lookup.resolve_overload(failure)
+        else:
+            found = await lookup.resolve_refusal(failure, refused_id)
+        own_claim = found if isinstance(found, Claim) else None
+        if isinstance(found, Failure) and found.status not in _FINAL_STATUSES:
+            return found
+        vote = await self._elect_claim(submission, own_claim, replaced_id)
+        return vote if vote.claim and vote.claim.request_id != replaced_id else failure
 
-    async def open_repeat(self, submission: Submission, claim: IdempotencyClaim) -> LocalHandle:
-        """Return a handle of the request that holds `claim`."""
-        if not is_same_body(claim, submission):
-            raise self.create_refusal(failures.KEY_REUSED, submission.tenant)
-        state = await self._reader.describe(
-            submission.tenant, claim.request_id, key_hash=submission.key_hash
-        )
+    async def find_repeat(self, submission: Submission) -> LocalHandle | None:
+        """Return a handle of the request with this idempotency key and body hash, or None."""
+        vote = await self._elect_claim(submission, None, "")
+        is_repeat = vote.claim and _is_same_body(vote.claim, submission)
+        return await self.open_repeat(submission, vote) if is_repeat else None
+
+    async def find_refused_repeat(self, submission: Submission) -> LocalHandle | None:
+        """Look for the key within the lookup budget and the time for a refusal."""
+        vote, timeout_s = None, submission.received_at + MAX_SEARCH_S - self._runtime.get_time()
+        if timeout_s > 0 and self.lookup_budget.take_budget():
+            with contextlib.suppress(RequestError, TimeoutError):
+                async with asyncio.timeout(timeout_s):
+                    vote = await self._voting.elect_claim(_get_key(submission), None, "")
+        return await self.open_repeat(submission, vote) if vote and vote.claim else None
+
+    async def open_repeat(self, submission: Submission, vote: Vote) -> LocalHandle | None:
+        """Return a handle of the request that has won, or None if the key is free again.
+
+        That needs an outcome which no client has seen, or a request that is gone after its
+        retention. One that is gone earlier was deleted or lost, and must not run again.
+        """
+        claim, tenant = vote.claim, submission.tenant
+        assert claim, "open_repeat without a claim"
+        is_same_body = _is_same_body(claim, submission)
+        try:
+            if (routing := self._get_routing()) and (
+                parse_metro(claim.request_id) in routing.lost_metros
+            ):
+                raise RequestError(failures.EXPIRED)
+            state = await self._reader.describe(
+                tenant, claim.request_id, key_hash=submission.key_hash
+            )
+        except RequestError as error:
+            failure = error.failure
+            if failure.status == HTTPStatus.NOT_FOUND:  # Its metro has left the fleet.
+                failure = failures.EXPIRED
+            if failure.status == HTTPStatus.GONE and vote.is_past_retention:
+                return None
+            if failure.code == failures.METRO_UNAVAILABLE.code:
+                failure = failures.KEY_UNAVAILABLE
+            if not is_same_body and failure.status == HTTPStatus.GONE:
+                failure = failures.KEY_REUSED
+            raise self.create_refusal(failure, tenant) from None
         if isinstance(state, Outcome) and was_refused(state):
-            raise self.create_refusal(failures.KEY_RELEASED, submission.tenant)
-        return LocalHandle(self._reader, get_info(state), state, None)
+            return None
+        info = get_info(state)
+        # The request's own metro has the last word, because another may have forged the claim.
+        if not is_same_body or info.idempotency_hash not in (b"", _get_key(submission).key_hash):
+            raise self.create_refusal(failures.KEY_REUSED, tenant)
+        return LocalHandle(self._reader, info, state, None)
 
     def create_refusal(self, failure: Failure, tenant: str) -> RequestError:
         """Count `failure` in the metrics, and return it as the client's error."""
         self._metrics.record_refusal(failure, tenant)
         return failures.create_client_error(failure, self._runtime.add_jitter)
 
+    async def _elect_claim(
+        self, submission: Submission, claim: Claim | None, replaced_id: str
+    ) -> Vote:
+        try:
+            return await self._voting.elect_claim(_get_key(submission), claim, replaced_id)
+        except RequestError as error:
+            raise self.create_refusal(error.failure, submission.tenant) from None
 
-def is_same_body(claim: IdempotencyClaim, submission: Submission) -> bool:
-    """A claim that release 0.7.0 stored has no `canonical_hash`."""
-    first, repeat = (each.canonical_hash or each.body_hash for each in (claim, submission))
-    return first == repeat or claim.body_hash == submission.body_hash
+
+def _get_key(submission: Submission) -> KeyAddress:
+    key_hash = hash_idempotency_key(submission.tenant, submission.idempotency_key or "")
+    return KeyAddress(key_hash, submission.tenant, submission.route)
+
+
+def _is_same_body(claim: Claim, submission: Submission) -> bool:
+    """A migrated claim may have the literal hash of a body that also has a canonical one."""
+    hashes = submission.body_hash, submission.canonical_hash or submission.body_hash
+    return claim.body_hash in (each[:HASH_BYTES] for each in hashes)

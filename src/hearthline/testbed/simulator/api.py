@@ -54,7 +54,14 @@ class _Handler:
         self._cursor = Cursor()
         self._written_token_count = 0
 
-    async def submit(self, request: Request, body: bytes, mode: Mode, key: str | None) -> None:
+    async def submit(
+        self,
+        request: Request,
+        body: bytes,
+        mode: Mode,
+        key: str | None,
+        report_id: Callable[[str], None],
+    ) -> None:
         tenant = request.row.tenant
         is_retry = request.retry_count > 0
         if failure := self._service.check_headers(
@@ -77,6 +84,7 @@ class _Handler:
         )
         handle = await self._service.submit(submission)
         info = handle.info
+        report_id(info.request_id)
         if mode is Mode.STREAMING:
             await self._serve_stream(info, Cursor(is_fresh=True), handle)
         elif info.mode is Mode.BACKGROUND:
@@ -196,6 +204,8 @@ class RouterTransport:
     def __init__(self, fabric: Fabric, routers: Mapping[str, SimulatedRouter]) -> None:
         self._fabric = fabric
         self._routers = routers
+        self.key_observers: list[Callable[[str, str, str], None]] = []
+        """Called with the router's ID, the tenant and key, and each acknowledged request's ID."""
 
     async def submit(
         self,
@@ -211,7 +221,12 @@ class RouterTransport:
         mode = Mode.BACKGROUND if is_background or request.is_background else mode
         key = idempotency_key or request.idempotency_key
         arguments = request, build_body(request, MODEL, label), mode, key
-        await self._call_router(router_id, recorder, _Handler.submit, *arguments)
+
+        def report_id(request_id: str) -> None:
+            for observer in self.key_observers if key else ():
+                observer(router_id, f"{request.row.tenant}/{key}", request_id)
+
+        await self._call_router(router_id, recorder, _Handler.submit, *arguments, report_id)
 
     async def resume(
         self,

@@ -19,7 +19,7 @@ from hearthline.billing.usage import (
     UsageRecord,
 )
 from hearthline.journal.queue import StoredBill
-from hearthline.journal.records import Outcome, Record, RequestInfo, Work
+from hearthline.journal.records import Outcome, Record, Work
 from hearthline.protocol.link import Message
 from hearthline.protocol.messages import Grant
 from hearthline.router.requests.outcomes import was_refused
@@ -66,6 +66,8 @@ class Audit:
         """The router ID and the request ID of each receipt that was pending at a router's exit."""
         self._usage: dict[str, list[UsageRecord]] | None = None
         """The result of `predict_usage`, until the next call of either store."""
+        self._ids_by_key: dict[tuple[str, str], str] = {}
+        cluster.transport.key_observers.append(self._observe_key)
         cluster.fabric.observers.append(self._observe_message)
         cluster.object_service.observers.append(lambda *_: setattr(self, "_usage", None))
         for journal in cluster.journals.values():
@@ -125,6 +127,11 @@ class Audit:
             return False
         return self._count_billed_tokens(request_id) == summary.max_tokens
 
+    def forget_keys(self) -> None:
+        """Allow the idempotency keys that have been used so far to run again, as after expiry."""
+        self._idempotency_hashes.clear()
+        self._ids_by_key.clear()
+
     def add_violation(self, promise: Promise, kind: str, evidence: str) -> None:
         now = self._cluster.runtime.get_wall_time()
         self.violations.append(Violation(promise, kind, evidence, now))
@@ -152,6 +159,14 @@ class Audit:
         if self.is_billed_in_full(request_id):
             finding = f"was refused, but billed as {request_id}"
             yield create_violation("P1", "billed_refusal", record, call, finding)
+
+    def _observe_key(self, router_id: str, key: str, request_id: str) -> None:
+        """With forwarding, several metros may create a request, but clients learn only one."""
+        metro = self._cluster.hosts[router_id].metro
+        scope = "" if self._cluster.plan.scenario.forwarding else metro
+        if (first_id := self._ids_by_key.setdefault((scope, key), request_id)) != request_id:
+            evidence = f"clients got {first_id} and {request_id} for the key {key}"
+            self.add_violation("P1", "key_used_twice", evidence)
 
     def _observe_message(self, link: SimulatedLink, message: Message) -> None:
         if type(message) is not Grant:
@@ -181,7 +196,7 @@ class Audit:
                 trace.summary = decode_value(value, StoredBill).bill.summary
 
     def _observe_work(self, metro: str, work: Work) -> None:
-        request_id, claim = work.info.request_id, self._get_claim(metro, work.info)
+        request_id, claim = work.info.request_id, (metro, work.info.idempotency_hash)
         if not work.info.idempotency_hash:
             self._unkeyed_ids_by_label[msgspec.json.decode(work.prompt.body)["fake_label"]] = (
                 request_id
@@ -189,10 +204,6 @@ class Audit:
         elif claim in self._idempotency_hashes:
             self.add_violation("P1", "key_used_twice", f"{request_id} repeats a request")
         self._idempotency_hashes.add(claim)
-
-    def _get_claim(self, metro: str, info: RequestInfo) -> tuple[str, bytes]:
-        """With forwarding, a key may run only once in the whole fleet."""
-        return "" if self._cluster.plan.scenario.forwarding else metro, info.idempotency_hash
 
     def _observe_record(
         self, sender: Process, request_id: str, trace: RequestTrace, record: Record
@@ -214,7 +225,7 @@ class Audit:
             self._check_owner(sender, request_id, trace.metro, trace.records[-1][1])
             trace.outcome, trace.finished_at = outcome, self._cluster.runtime.get_wall_time()
             if was_refused(outcome):
-                self._idempotency_hashes.discard(self._get_claim(trace.metro, outcome.info))
+                self._idempotency_hashes.discard((trace.metro, outcome.info.idempotency_hash))
         elif not outcome.is_deleted and trace.outcome != outcome:
             self.add_violation(
                 "P1", "second_outcome", f"{sender.name} finalized {request_id} again"

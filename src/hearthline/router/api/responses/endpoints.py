@@ -28,7 +28,6 @@ from hearthline.router.api.endpoints import (
 from hearthline.router.api.inputs import (
     RetrieveQuery,
     decode_body,
-    parse_create_headers,
     parse_query,
 )
 from hearthline.router.api.response import Response
@@ -113,11 +112,7 @@ class ResponsesEndpoints(Endpoints):
             parsed = translate_request(fields, options, items, sampling)
             metro = None
             if conversation.metro:
-                headers = parse_create_headers(request.call.head.headers)
-                is_keyed = headers.idempotency_key is not None
-                metro = self._service.select_turn_metro(
-                    tenant, options.model, conversation.metro, is_keyed=is_keyed
-                )
+                metro = self._service.select_turn_metro(tenant, options.model, conversation.metro)
             parsed.metro = conversation.metro if metro else None
             if options.store is not False:
                 margin_s = HISTORY_MARGIN_FRACTION * self._service.get_retention_s(metro)

@@ -63,6 +63,11 @@ def generate_scenario(seed: int) -> Scenario:
         Metro(name, rng.randint(2, 5), 0.3, rng.choice((1, 2, 2, 3, 3)), rng.choice((3, 3, 5)))
         for name in ("east", "west")[: rng.choice((1, 1, 1, 2))]
     )
+    forwarding_rng = random.Random(f"{seed} forwarding")
+    is_forwarding = len(metros) > 1 and forwarding_rng.random() < 0.5
+    if is_forwarding:  # From three metros on, a majority decides an idempotency key.
+        names = ("north", "south")[: forwarding_rng.randint(0, 2)]
+        metros += tuple(Metro(name, 2, 0.3, forwarding_rng.randint(1, 2), 3) for name in names)
     return Scenario(
         name="random-faults",
         seed=seed,
@@ -73,7 +78,7 @@ def generate_scenario(seed: int) -> Scenario:
         events=tuple(_generate_events(metros, rng)),
         engines=Engines(rng.choice((1.0, 1.0, 0.7)), rng.choice((0.0, 0.2)), 4096),
         coalesce_ms=rng.choice((0, 400)),
-        forwarding=len(metros) > 1 and random.Random(f"{seed} forwarding").random() < 0.5,
+        forwarding=is_forwarding,
     )
 
 

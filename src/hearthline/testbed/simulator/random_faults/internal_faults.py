@@ -1,6 +1,7 @@
 """Faults that a scenario file cannot express."""
 
 import asyncio
+import contextlib
 import logging
 from collections import Counter
 from collections.abc import Callable, Coroutine
@@ -8,12 +9,16 @@ from typing import Any
 
 import msgspec
 
+from hearthline.objects.interface import ObjectStoreUnavailableError
+from hearthline.registry.changes import SetRouting
 from hearthline.registry.routing import Routing
+from hearthline.registry.state import Registry, RegistryError
 from hearthline.store import keys
-from hearthline.store.interface import Result, Transaction
+from hearthline.store.interface import Result, StoreUnavailableError, Transaction
 from hearthline.testbed.history import FaultRecord, ProcessAction
 from hearthline.testbed.simulator.cluster import SimulatedCluster
 from hearthline.testbed.simulator.network import cut_routes
+from hearthline.testbed.simulator.random_faults import claim_faults
 from hearthline.testbed.simulator.random_faults.generator import DURATION_S, draw_duration_s
 from hearthline.testbed.simulator.scheduler import Process, ProcessState
 
@@ -57,6 +62,9 @@ class InternalFaults:
             self._interrupt_archiver,
         )
         chosen += self._rng.choices(archive_faults, k=self._rng.randint(0, 3))
+        chosen += self._rng.choices(
+            (self._forget_votes, self._archive_claims), k=self._rng.randint(0, 3)
+        )
         await asyncio.gather(*map(self._run_fault, chosen))
 
     async def _run_fault(self, fault: Callable[[float], Coroutine[Any, Any, None]]) -> None:
@@ -67,14 +75,31 @@ class InternalFaults:
         await fault(duration_s)
 
     async def _change_weights(self, duration_s: float) -> None:
-        """Give one router a new routing, whose version may equal that of another."""
-        weights = self._rng.sample((0.0, 1.0, 3.0), len(self._cluster.plan.metros))
-        routing = Routing(
-            self._rng.randint(2, 3), dict(zip(self._cluster.plan.metros, weights, strict=True))
+        """Append a new table to the registry's log."""
+        metros = list(self._cluster.plan.metros)
+        weights = dict(
+            zip(metros, self._rng.sample((0.0, 1.0, 3.0, 1.0), len(metros)), strict=True)
         )
-        forwarding = self._rng.choice(list(self._cluster.routers.values())).router.forwarding
-        if forwarding.table:
-            forwarding.merge_table(forwarding.table.add_routing(routing, forwarding.settled_ids))
+        simulated = self._rng.choice(list(self._cluster.routers.values()))
+
+        def build_changes(registry: Registry) -> list[SetRouting]:
+            version = registry.routing.version + 1 if registry.routing else 1
+            return [SetRouting(Routing(version, weights))]
+
+        async def append_table() -> None:
+            with contextlib.suppress(
+                StoreUnavailableError, ObjectStoreUnavailableError, RegistryError
+            ):
+                await simulated.router.registry.append_changes(build_changes)
+
+        if simulated.process.state is ProcessState.RUNNING:
+            simulated.process.start_task(append_table())
+
+    async def _forget_votes(self, duration_s: float) -> None:
+        claim_faults.forget_votes(self._cluster, self._rng)
+
+    async def _archive_claims(self, duration_s: float) -> None:
+        await claim_faults.archive_claims(self._cluster, self._rng)
 
     async def _drain_router(self, duration_s: float) -> None:
         router = self._rng.choice(list(self._cluster.routers.values()))

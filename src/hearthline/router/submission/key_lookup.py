@@ -1,12 +1,11 @@
-"""The lookup of an idempotency key that precedes a refusal. A creation checks the key itself."""
+"""The lookup of an idempotency key in this metro's claims, which precedes a refusal."""
 
 import asyncio
-import hashlib
 import math
 from http import HTTPStatus
 
-from hearthline.journal.records import IdempotencyClaim
-from hearthline.journal.requests import RequestJournal
+from hearthline.claims.records import Claim
+from hearthline.claims.table import ClaimTable
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.parameters import TARGET_BUSY_REPLY_S
 from hearthline.router import failures
@@ -40,10 +39,6 @@ _ROUTER_FAILURES = (
 """They send the client to another router, so they are due as soon as a busy reply."""
 
 
-def hash_idempotency_key(tenant: str, key: str) -> bytes:
-    return hashlib.sha256(f"{tenant}\n{key}".encode(errors="surrogatepass")).digest()
-
-
 class LookupBudget:
     def __init__(self, runtime: Runtime) -> None:
         self._get_time = runtime.get_time
@@ -72,15 +67,15 @@ class KeyLookup:
     """Most requests are accepted before its read starts. The caller must call `cancel`."""
 
     def __init__(
-        self, runtime: Runtime, journal: RequestJournal, idempotency_hash: bytes, received_at: float
+        self, runtime: Runtime, table: ClaimTable, key_hash: bytes, received_at: float
     ) -> None:
         self._get_time = runtime.get_time
-        self._journal = journal
-        self._idempotency_hash = idempotency_hash
+        self._table = table
+        self._key_hash = key_hash
         self._refuse_at = received_at + MAX_SEARCH_S
         self._received_at = received_at
         self._started_at = math.inf
-        self._task: asyncio.Task[IdempotencyClaim | Failure | None] | None = None
+        self._task: asyncio.Task[Claim | Failure | None] | None = None
         delay_s = self._refuse_at - _LEAD_S - runtime.get_time()
         self._timer = asyncio.get_running_loop().call_later(delay_s, self._start_read)
 
@@ -90,9 +85,7 @@ class KeyLookup:
             self._task.cancel()
             self._task = None
 
-    async def resolve_refusal(
-        self, failure: Failure, refused_id: str | None
-    ) -> IdempotencyClaim | Failure:
+    async def resolve_refusal(self, failure: Failure, refused_id: str | None) -> Claim | Failure:
         """Return another request's claim of the key, or the failure to report."""
         if failure in (
             failures.JOURNAL_UNAVAILABLE,
@@ -110,29 +103,29 @@ class KeyLookup:
             await asyncio.wait([task], timeout=timeout_s if is_urgent else None)
         if task.done():
             found = task.result()
-            is_own = isinstance(found, IdempotencyClaim) and found.request_id == refused_id
+            is_own = isinstance(found, Claim) and found.request_id == refused_id
             return found if found and not is_own else failure
         if not is_busy:
             return failure
         had_time = self._refuse_at - self._started_at >= _MIN_TIMEOUT_S
         return failures.JOURNAL_UNAVAILABLE if had_time else failures.ROUTER_STALLED
 
-    async def resolve_overload(self, failure: Failure) -> IdempotencyClaim | Failure:
+    async def resolve_overload(self, failure: Failure) -> Claim | Failure:
         """Return the key's claim if it is found before a busy reply is due, or else `failure`."""
         timeout_s = self._received_at + _OVERLOAD_TIMEOUT_S - self._get_time()
         if timeout_s <= 0:
             return failure
         await asyncio.wait([task := self._start_read()], timeout=timeout_s)
         found = task.result() if task.done() else None
-        return found if isinstance(found, IdempotencyClaim) else failure
+        return found if isinstance(found, Claim) else failure
 
-    def _start_read(self) -> asyncio.Task[IdempotencyClaim | Failure | None]:
+    def _start_read(self) -> asyncio.Task[Claim | Failure | None]:
         if not self._task:
             self._started_at, self._task = self._get_time(), asyncio.create_task(self._read_claim())
         return self._task
 
-    async def _read_claim(self) -> IdempotencyClaim | Failure | None:
+    async def _read_claim(self) -> Claim | Failure | None:
         try:
-            return await self._journal.read_claim(self._idempotency_hash)
+            return (await self._table.read_slot(self._key_hash)).claim
         except StoreUnavailableError:
             return failures.JOURNAL_UNAVAILABLE

@@ -1,0 +1,20 @@
+# K640: A key can run again if its request and every copy of its claim are lost
+
+**Severity:** limit
+
+**Issue:** A repeat of an `Idempotency-Key` runs again if its request was lost with its journal before it was archived, and no other metro has its claim
+
+**Workaround:** Run three or more metros, which may include entries
+
+**Status:** open
+
+**Found by:** the design's review
+
+**Symptom:** None has been seen. It needs the loss of a journal within about 2 s of the request's end, or during an outage of the object store.
+
+**Cause:** A fleet of one metro has one copy of a claim until the archive has the request. In a fleet of three or more, both voters of the majority must lose their journals too.
+
+**Why no fix exists:** Nothing that survives knows of the key, so its repeat equals a first call. Writing each claim to the object store before the acknowledgement would make every keyed
+request depend on that store. The first request's usage is lost with it, so the key is still billed once.
+
+**Test:** `tests/simulator/test_keys.py` covers the cases in which a copy survives.

@@ -1,0 +1,125 @@
+"""Converts the idempotency claims of formats 1 and 2, and the record of which metro has each key.
+
+An old claim is in the metro that the forwarding table of its time ranked first. Those tables become
+the fleet's first sets of key homes, which the routers replace after the last metro's migration.
+"""
+
+import zlib
+from collections.abc import Iterable
+
+import msgspec
+from msgspec.structs import replace
+
+from hearthline.claims.homes import HomeSet, KeyHomes, read_homes, write_homes
+from hearthline.claims.records import HASH_BYTES, MAX_LIFETIME_S, RUN_MARGIN_S, Claim, StoredClaim
+from hearthline.claims.table import get_claim_key
+from hearthline.migrations.migration import Change, Migration
+from hearthline.migrations.old_values import OldValue, decode_old
+from hearthline.migrations.origin import read_journal_time
+from hearthline.registry.routing import Routing
+from hearthline.store.values import encode_value
+
+_CLAIM_PREFIX = b"idempotency/"
+_BUCKET_PREFIX = b"claims/"
+_REGISTRY_SHARD_COUNT = 256
+
+
+class _OldClaim(OldValue, frozen=True):
+    request_id: str
+    body_hash: bytes
+    canonical_hash: bytes = b""
+
+
+class _BucketClaim(msgspec.Struct, frozen=True, array_like=True):
+    request_id: str
+    body_hash: bytes
+    expires_journal_s: float
+    batch_number: int | None = None
+    canonical_hash: bytes = b""
+
+
+class _RegistryEntry(msgspec.Struct, frozen=True, array_like=True):
+    kind: str
+    name: str
+    version: int
+    value: bytes
+
+
+class _ForwardingTable(OldValue, frozen=True):
+    routings: dict[str, Routing]
+    """By an ID that sorts them by version."""
+
+
+async def migrate_claims(migration: Migration) -> None:
+    """This must precede the registry's step, which deletes the forwarding table."""
+    homes, time_s = await _publish_homes(migration), await read_journal_time(migration)
+
+    def build_put(
+        key_hash: bytes, old: _OldClaim | _BucketClaim | None, retained_until_s: float
+    ) -> tuple[bytes, bytes]:
+        stored = StoredClaim(None, time_s + MAX_LIFETIME_S)
+        if old:
+            body_hash = (old.canonical_hash or old.body_hash)[:HASH_BYTES]
+            claim = Claim(old.request_id, body_hash, migration.retention_s)
+            expiry_s = min(max(time_s, retained_until_s) + RUN_MARGIN_S, time_s + MAX_LIFETIME_S)
+            stored = StoredClaim(claim, expiry_s)
+        return get_claim_key(homes.compute_digest(key_hash)), encode_value(stored)
+
+    # A key of its own is newer than a bucket's claim, and so overwrites it.
+    async for entries in migration.read_pages(_BUCKET_PREFIX):
+        buckets = (decode_old(each, dict[bytes, _BucketClaim]) or {} for each in entries)
+        await migration.apply_changes(
+            Change(
+                [build_put(*item, item[1].expires_journal_s) for item in bucket.items()], [entry]
+            )
+            for entry, bucket in zip(entries, buckets, strict=True)
+        )
+    retained_until_s = time_s + migration.retention_s
+    async for entries in migration.read_pages(_CLAIM_PREFIX):
+        changes = []
+        for entry in entries:
+            key_hash, old = entry.key.removeprefix(_CLAIM_PREFIX), decode_old(entry, _OldClaim)
+            changes.append(Change([build_put(key_hash, old, retained_until_s)], [entry]))
+        await migration.apply_changes(changes)
+
+
+async def _publish_homes(migration: Migration) -> KeyHomes:
+    """Create the fleet's value if it is absent. Only the first migrated table becomes its sets."""
+    while True:
+        stored, object_version = await read_homes(migration.objects, migration.runtime)
+        is_first = not stored.sets and migration.metro not in stored.first_cluster_ids
+        homes = await _add_old_tables(migration, stored) if is_first else stored
+        if object_version and homes == stored:
+            return homes
+        if await write_homes(migration.objects, homes, object_version):
+            return homes
+
+
+async def _add_old_tables(migration: Migration, homes: KeyHomes) -> KeyHomes:
+    if not (value := (await _read_registry(migration, "forwarding", ["table"])).get("table")):
+        return homes
+    table = msgspec.msgpack.decode(value, type=_ForwardingTable)
+    current = table.routings[max(table.routings)]
+    metros = sorted(current.weights.keys() - current.lost_metros)
+    values = await _read_registry(migration, "settled_metros", metros)
+    # By metro: the ID of the lowest routing of which it may hold a key.
+    settled_ids = {name: msgspec.msgpack.decode(each, type=str) for name, each in values.items()}
+    oldest_id = min((settled_ids.get(metro, "") for metro in metros), default="")
+    routings = [table.routings[each] for each in sorted(table.routings) if each >= oldest_id]
+    return replace(
+        homes,
+        metros=tuple(metros),
+        sets={i: HomeSet((), each) for i, each in enumerate(routings or [current], start=1)},
+        independent_metros=tuple(m for m in metros if settled_ids.get(m, "") < min(table.routings)),
+    )
+
+
+async def _read_registry(migration: Migration, kind: str, names: Iterable[str]) -> dict[str, bytes]:
+    """Return the values of the old registry's entries, in msgpack and by name."""
+    entry_keys = [
+        f"registry/{zlib.crc32(name.encode()) % _REGISTRY_SHARD_COUNT:03d}/{kind}/{name}".encode()
+        for name in names
+    ]
+    entries = (await migration.read_entries(entry_keys)).values()
+    decoded = (decode_old(each, _RegistryEntry) for each in entries)
+    return {each.name: each.value for each in decoded if each and each.value}

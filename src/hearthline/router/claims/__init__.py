@@ -1,0 +1,1 @@
+"""A router's part in idempotency claims: votes, repeats and maintenance."""

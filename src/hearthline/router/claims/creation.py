@@ -1,0 +1,97 @@
+"""The claim of a new request: committed with its record, and then proposed to the key's voters."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable
+
+from hearthline.claims.records import Claim, Vote
+from hearthline.claims.table import ClaimSlot, ClaimTable
+from hearthline.journal.requests import (
+    ClaimChangedError,
+    ClaimWrite,
+    DuplicateKeyError,
+    VersionedRecord,
+)
+from hearthline.protocol.errors import RequestError
+from hearthline.router.claims.voting import KeyAddress, Voting
+from hearthline.router.requests import events
+from hearthline.runtime import Runtime
+from hearthline.store.interface import QueueTimeoutError, StoreUnavailableError
+
+
+class NewClaim:
+    """Implements `KeyedCreation`. The election does not depend on the submitter, which may leave.
+
+    The request is cancelled only if another has won. Without a result it runs, for its repeat.
+    """
+
+    def __init__(
+        self,
+        runtime: Runtime,
+        table: ClaimTable,
+        voting: Voting,
+        key: KeyAddress,
+        body_hash: bytes,
+        retention_s: float,
+        replaced_id: str,
+    ) -> None:
+        self.key_hash = key.key_hash
+        self.body_hash = body_hash
+        self.retention_s = retention_s
+        self.result: asyncio.Future[Vote | None] = asyncio.get_running_loop().create_future()
+        """The decisive vote, or None. It is set only if the record commits."""
+        self._runtime = runtime
+        self._table = table
+        self._voting = voting
+        self._key = key
+        self._replaced_id = replaced_id
+        self._first_read: asyncio.Task[ClaimSlot | None] | None = None
+        self._written: tuple[Claim, ClaimSlot] | None = None
+
+    def start_read(self) -> None:
+        self._first_read = self._runtime.spawn_task(self._read_slot())
+
+    def cancel_read(self) -> None:
+        if self._first_read:
+            self._first_read.cancel()
+
+    async def commit_record(
+        self, request_id: str, create: Callable[[ClaimWrite], Awaitable[VersionedRecord]]
+    ) -> VersionedRecord:
+        claim = Claim(request_id, self.body_hash, self.retention_s)
+        if not (slot := await (self._first_read or self._read_slot())):
+            raise QueueTimeoutError("the request was not sent, because its key cannot be read")
+        while slot.accepts_claim(self._replaced_id) or slot.claim == claim:
+            with contextlib.suppress(ClaimChangedError):
+                current = await create(slot.build_write(claim))
+                self._written = claim, slot
+                return current
+            slot = await self._table.read_slot(self.key_hash)
+        raise DuplicateKeyError
+
+    def start_election(self, handle_event: Callable[[events.RequestEvent], None]) -> None:
+        assert self._written, "start_election before commit_record"
+        claim, slot = self._written
+
+        def report_result(vote: Vote | None) -> None:
+            handle_event(events.KeyDecided(is_lost=vote is not None and vote.claim != claim))
+            if not self.result.done():
+                self.result.set_result(vote)
+
+        async def run_election() -> None:
+            try:
+                vote = await self._voting.elect_new_claim(self._key, claim, slot, self._replaced_id)
+            except RequestError:
+                vote = None
+            report_result(vote)
+
+        if vote := self._voting.decide_locally(self._key, claim, slot):
+            report_result(vote)
+        else:
+            self._runtime.spawn_task(run_election())
+
+    async def _read_slot(self) -> ClaimSlot | None:
+        try:
+            return await self._table.read_slot(self.key_hash)
+        except StoreUnavailableError:
+            return None

@@ -1,0 +1,169 @@
+"""Keeps a metro's table of claims usable: its copy of the key homes, its recovery and its size."""
+
+import asyncio
+import contextlib
+import logging
+import math
+from collections.abc import Awaitable, Callable, Collection
+
+from msgspec.structs import replace
+
+from hearthline.archive.log import Log
+from hearthline.claims.archive import SLICE_COUNT
+from hearthline.claims.homes import KeyHomes, read_homes, write_homes
+from hearthline.claims.rebuild import ClaimRebuild
+from hearthline.claims.records import MAX_LIFETIME_S
+from hearthline.claims.sweep import SWEEP_DURATION_S, ClaimSweeper
+from hearthline.claims.table import ClaimTable, TableState, decode_journal_time
+from hearthline.journal.archive_position import JournalView, read_journal_view
+from hearthline.journal.sessions import Membership
+from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableError
+from hearthline.registry.routing import Routing
+from hearthline.runtime import Runtime
+from hearthline.store import keys
+from hearthline.store.interface import Result, Store, StoreUnavailableError, Transaction
+from hearthline.store.values import encode_value
+
+_CHECK_INTERVAL_S = 0.1
+_SYNC_INTERVAL_S = 2.0
+_CHANGE_DURATION_S = 5.0
+"""For this long after a change of the table or the homes, a metro syncs at each check."""
+
+_LOG_NUMBER_STEP = 30
+"""Each write of the state makes the claims that are in progress read again."""
+
+_logger = logging.getLogger(__name__)
+
+
+class ClaimMaintenance:
+    """Every router reads the table's state. The first member of the metro does the rest."""
+
+    def __init__(
+        self,
+        metro: str,
+        runtime: Runtime,
+        membership: Membership,
+        store: Store,
+        objects: ObjectStore,
+        table: ClaimTable,
+        get_routing: Callable[[], Routing | None],
+        list_known_metros: Callable[[], Collection[str]],
+    ) -> None:
+        self._metro = metro
+        self._runtime = runtime
+        self._membership = membership
+        self._store = store
+        self._objects = objects
+        self._table = table
+        self._get_routing = get_routing
+        self._list_known_metros = list_known_metros
+        self._rebuild: ClaimRebuild | None = None
+        self._rebuilt_cluster_id = 0
+        self._sweeper = ClaimSweeper(metro, store, objects, runtime)
+
+    async def follow_homes(self) -> None:
+        get_time, synced_at, changed_at = self._runtime.get_time, -math.inf, -math.inf
+        seen: object = None
+        while True:
+            cluster_id = self._membership.journal_state.cluster_id
+            if (current := (self._table.state, self._get_routing(), cluster_id)) != seen:
+                seen, changed_at = current, get_time()
+            is_changing = get_time() < changed_at + _CHANGE_DURATION_S
+            if self._membership.session_id and (
+                is_changing or get_time() >= synced_at + _SYNC_INTERVAL_S
+            ):
+                await _try_step(self._sync_state())
+                synced_at = get_time()
+            await asyncio.sleep(_CHECK_INTERVAL_S)
+
+    async def sweep_claims(self) -> None:
+        """Journal time selects the slice, so that a new first member continues the sweep."""
+        step_s, next_step = SWEEP_DURATION_S / SLICE_COUNT, None
+        while True:
+            await asyncio.sleep(step_s)
+            due_step = int(self._membership.journal_state.time_s / step_s)
+            if next_step is None or not 0 <= due_step - next_step < SLICE_COUNT:
+                next_step = due_step
+            while next_step < due_step and self._is_in_charge and self._is_table_complete:
+                await _try_step(self._sweeper.sweep_slice(next_step % SLICE_COUNT))
+                next_step += 1
+            next_step = due_step
+
+    @property
+    def _is_in_charge(self) -> bool:
+        return self._membership.is_first_member and self._membership.is_journal_available
+
+    @property
+    def _is_table_complete(self) -> bool:
+        state = self._table.state
+        return state is not None and state.cluster_id == self._membership.journal_state.cluster_id
+
+    async def _sync_state(self) -> None:
+        """Publish what this metro knows, and then make one step towards the published value."""
+        result = await self._table.read_state()
+        is_accepted = result.cluster_id == self._membership.journal_state.cluster_id
+        if not (self._is_in_charge and is_accepted):
+            return
+        state, time_s = self._table.state, decode_journal_time(result)
+        if not (homes := await self._publish_homes(state, result.cluster_id, time_s)):
+            return
+        is_corrupt = not state and result.find_entry(keys.CLAIM_STATE)
+        is_first_journal = homes.first_cluster_ids[self._metro] == result.cluster_id
+        view = await read_journal_view(self._store)
+        if not state:
+            cluster_id = result.cluster_id if is_first_journal and not is_corrupt else 0
+            updated = TableState(homes, cluster_id)
+        elif state.cluster_id != result.cluster_id:
+            await self._rebuild_claims(state, view)
+            time_s = decode_journal_time(await self._table.read_state())
+            updated = TableState(homes, result.cluster_id, time_s + MAX_LIFETIME_S)
+        elif state.homes.version != homes.version:
+            updated = replace(state, homes=homes, settled_journal_s=None)
+        elif state.settled_journal_s is None:
+            # A later restore may return claims that a recovered journal lacks.
+            expiry_s = max(await self._sweeper.find_latest_expiry(), state.reliable_journal_s)
+            updated = replace(state, homes=homes, settled_journal_s=expiry_s)
+        else:
+            number = view.position.next_number if view.position and view.is_current else 0
+            is_due = number >= state.log_number + _LOG_NUMBER_STEP
+            updated = replace(state, homes=homes, log_number=number if is_due else state.log_number)
+        if updated != state:
+            await self._write_state(updated, result)
+
+    async def _publish_homes(
+        self, state: TableState | None, cluster_id: int, time_s: float
+    ) -> KeyHomes | None:
+        """Return the stored value, or None after a conflict with another metro."""
+        stored, object_version = await read_homes(self._objects, self._runtime)
+        homes = stored.register_journal(self._metro, cluster_id)
+        homes = homes.apply_routing(self._get_routing(), [self._metro, *self._list_known_metros()])
+        settled_version = 0
+        if state and state.cluster_id == cluster_id and state.settled_journal_s is not None:
+            settled_version = state.homes.version if time_s >= state.settled_journal_s else 0
+        homes = homes.settle_metro(self._metro, settled_version)
+        is_stored = homes == stored or await write_homes(self._objects, homes, object_version)
+        return homes if is_stored else None
+
+    async def _write_state(self, state: TableState, read: Result) -> None:
+        condition = keys.CLAIM_STATE, read.get_revision(keys.CLAIM_STATE)
+        puts = [(keys.CLAIM_STATE, encode_value(state))]
+        await self._store.transact(Transaction([condition], puts, is_quota_exempt=True))
+        await self._table.read_state()
+
+    async def _rebuild_claims(self, state: TableState, view: JournalView) -> None:
+        """The archiver's fence must exist, so that the log has all that earlier journals wrote."""
+        if not (view.position and view.is_current):
+            raise StoreUnavailableError("the recovered journal has not taken over its archive yet")
+        if not self._rebuild or self._rebuilt_cluster_id != view.cluster_id:
+            _logger.warning("rebuilding the idempotency claims of a recovered journal")
+            log = Log(self._objects, view.position.archive_name)
+            numbers = state.log_number, view.position.next_number
+            self._rebuild = ClaimRebuild(self._store, self._table, log, *numbers)
+            self._rebuilt_cluster_id = view.cluster_id
+        await self._rebuild.run()
+        self._rebuild = None
+
+
+async def _try_step(step: Awaitable[None]) -> None:
+    with contextlib.suppress(StoreUnavailableError, ObjectStoreUnavailableError):
+        await step

@@ -1,0 +1,215 @@
+"""One metro's claims, in its journal and in the object store."""
+
+import asyncio
+import random
+
+import pytest
+
+from hearthline.claims import archive, sweep
+from hearthline.claims.homes import HomeSet, KeyHomes
+from hearthline.claims.records import MAX_LIFETIME_S, Claim, hash_idempotency_key
+from hearthline.claims.sweep import MIN_ARCHIVED_AGE_S, MIN_ARCHIVED_COUNT, ClaimSweeper
+from hearthline.claims.table import ClaimTable, TableState, get_claim_key
+from hearthline.journal.clock import ClockReading
+from hearthline.objects.interface import ObjectStoreUnavailableError
+from hearthline.runtime import Runtime
+from hearthline.store import keys
+from hearthline.store.interface import StoreUnavailableError, Transaction
+from hearthline.store.values import encode_value
+from hearthline.testbed.simulator.database import MemoryDatabase
+from hearthline.testbed.simulator.objects import MemoryObjectStore
+
+HOMES = KeyHomes(b"salt")
+SLICE_NUMBER = archive.SLICE_COUNT - 1
+HASHES = [
+    each
+    for each in (hash_idempotency_key("acme", str(index)) for index in range(120_000))
+    if archive.get_slice_number(HOMES.compute_digest(each)) == SLICE_NUMBER
+]
+"""About 120 keys of one slice."""
+OLD_HASHES, NEW_HASHES = HASHES[:MIN_ARCHIVED_COUNT], HASHES[MIN_ARCHIVED_COUNT:]
+
+
+class Metro:
+    """A journal and an object store whose calls interleave at random, and can fail."""
+
+    def __init__(self, seed=0):
+        self.database, self.objects = MemoryDatabase(1 << 30), MemoryObjectStore()
+        self.rng, self.fault_probability, self.is_object_store_down = random.Random(seed), 0, False
+        self.objects._run_call = self._call_object_store
+        self.table = ClaimTable(self, self.objects)
+        self.sweeper = ClaimSweeper("denver", self, self.objects, Runtime())
+        self.put(keys.CLAIM_STATE, encode_value(TableState(HOMES, self.database.cluster_id)))
+
+    async def transact(self, transaction):
+        return await self._run_call(
+            lambda: self.database.apply_transaction(transaction), StoreUnavailableError
+        )
+
+    def put(self, key, value):
+        self.database.apply_transaction(Transaction(puts=[(key, value)]))
+
+    def set_time(self, time_s):
+        self.put(keys.CLOCK, encode_value(ClockReading(time_s)))
+
+    def list_keys(self, prefix):
+        return [key for key in self.database.entries if key.startswith(prefix)]
+
+    async def vote(self, key_hash, request_id, replaced_id="", retention_s=60.0):
+        """Return the ID of the request that the table then names."""
+        claim = Claim(request_id, b"", retention_s)
+        return (await self.table.cast_vote(key_hash, claim, replaced_id, 0)).claim.request_id
+
+    async def vote_all(self, hashes, request_id, **options):
+        return {await self.vote(each, request_id, **options) for each in hashes}
+
+    async def sweep_at(self, time_s):
+        self.set_time(time_s)
+        await self.sweeper.sweep_slice(SLICE_NUMBER)
+
+    async def _call_object_store(self, operation, path, apply):
+        if self.is_object_store_down:
+            raise ObjectStoreUnavailableError
+        return await self._run_call(apply, ObjectStoreUnavailableError)
+
+    async def _run_call(self, apply, error_type):
+        for _ in range(self.rng.randrange(3)):
+            await asyncio.sleep(0)
+        result = apply()
+        if self.rng.random() < self.fault_probability:
+            raise error_type
+        return result
+
+
+@pytest.fixture
+async def metro():
+    """It has archived the claims of `OLD_HASHES`, which name the request `old`."""
+    metro = Metro()
+    await metro.vote_all(OLD_HASHES, "old")
+    await metro.sweep_at(MIN_ARCHIVED_AGE_S)
+    assert not metro.list_keys(keys.CLAIM)
+    return metro
+
+
+async def test_archived_claim_holds_and_costs_the_journal_four_bytes(metro):
+    assert await metro.vote_all(OLD_HASHES, "new") == {"old"}
+    entries = map(metro.database.entries.get, metro.list_keys(keys.CLAIM_FILTER))
+    assert sum(len(archive.decode_bucket(each)) for each in entries) == 4 * len(OLD_HASHES)
+
+
+async def test_only_a_repeat_of_an_archived_key_needs_the_object_store(metro):
+    metro.is_object_store_down = True
+    assert await metro.vote_all(NEW_HASHES, "first") == {"first"}
+    assert await metro.vote_all(NEW_HASHES, "second") == {"first"}
+    with pytest.raises(StoreUnavailableError):
+        await metro.vote(OLD_HASHES[0], "second")
+
+
+async def test_missing_object_refuses_its_keys(metro):
+    (path,) = metro.objects.database.objects
+    await metro.objects.delete_object(path)
+    with pytest.raises(StoreUnavailableError):
+        await metro.vote(OLD_HASHES[0], "new")
+
+
+async def test_recent_or_few_claims_stay_in_the_journal():
+    metro = Metro()
+    await metro.vote_all(OLD_HASHES[1:], "old")
+    metro.set_time(1)
+    await metro.vote_all(NEW_HASHES, "new")
+    await metro.sweep_at(MIN_ARCHIVED_AGE_S)
+    assert len(metro.list_keys(keys.CLAIM)) == len(HASHES) - 1
+
+
+async def test_expiry_frees_the_keys_and_leaves_nothing(metro):
+    await metro.vote(NEW_HASHES[0], "old")
+    expiry_s = Claim("old", b"", 60.0).lifetime_s
+    await metro.sweep_at(expiry_s - 1)
+    assert await metro.vote_all([*OLD_HASHES, NEW_HASHES[0]], "new") == {"old"}
+    await metro.sweep_at(expiry_s + MIN_ARCHIVED_AGE_S)
+    assert metro.database.entries.keys() == {keys.CLAIM_STATE, keys.CLOCK}
+    assert not metro.objects.database.objects
+    assert await metro.vote_all(HASHES, "new") == {"new"}
+
+
+async def test_replacement_hides_the_archived_claim_also_once_it_is_archived(metro):
+    assert await metro.vote_all(OLD_HASHES, "new", replaced_id="other") == {"old"}
+    assert await metro.vote_all(OLD_HASHES, "new", replaced_id="old") == {"new"}
+    await metro.sweep_at(2 * MIN_ARCHIVED_AGE_S)
+    assert not metro.list_keys(keys.CLAIM)
+    assert await metro.vote_all(OLD_HASHES, "newest", replaced_id="old") == {"new"}
+
+
+@pytest.mark.parametrize("prefix", [keys.CLAIM_FILTER, keys.CLAIM_INDEX])
+async def test_corrupt_filter_refuses_its_keys_until_the_sweep_has_repaired_it(metro, prefix):
+    for key in metro.list_keys(prefix):
+        metro.put(key, b"\xff")
+    with pytest.raises(StoreUnavailableError):
+        await metro.vote(OLD_HASHES[0], "new")
+    await metro.sweep_at(MIN_ARCHIVED_AGE_S)
+    assert await metro.vote_all(OLD_HASHES, "new") == {"old"}
+    assert await metro.vote_all(NEW_HASHES, "new") == {"new"}
+
+
+async def test_corrupt_claim_refuses_its_key_for_the_longest_lifetime():
+    metro = Metro()
+    metro.put(get_claim_key(HOMES.compute_digest(HASHES[0])), b"\xff")
+    for time_s in (0, MAX_LIFETIME_S - 1):
+        await metro.sweep_at(time_s)
+        with pytest.raises(StoreUnavailableError):
+            await metro.vote(HASHES[0], "new")
+    await metro.sweep_at(MAX_LIFETIME_S)
+    assert await metro.vote(HASHES[0], "new") == "new"
+
+
+async def test_recovered_journal_gives_no_vote_before_its_rebuild(metro):
+    metro.database.cluster_id += 1
+    with pytest.raises(StoreUnavailableError):
+        await metro.vote(NEW_HASHES[0], "new")
+
+
+@pytest.mark.parametrize(("reliable_s", "min_version"), [(0, 2), (MAX_LIFETIME_S, 3)])
+async def test_caller_with_outdated_homes_gets_no_vote(metro, reliable_s, min_version):
+    homes = KeyHomes(b"salt", sets=dict.fromkeys((2, 3), HomeSet(("denver",))))
+    state = TableState(homes, metro.database.cluster_id, reliable_s)
+    metro.put(keys.CLAIM_STATE, encode_value(state))
+    vote = await metro.table.cast_vote(NEW_HASHES[0], None, "", min_version)
+    assert vote.is_reliable == (not reliable_s)
+    with pytest.raises(StoreUnavailableError):
+        await metro.table.cast_vote(NEW_HASHES[0], None, "", min_version - 1)
+
+
+async def test_latest_expiry_covers_the_journal_and_the_archive(metro):
+    lifetime_s = Claim("old", b"", 60.0).lifetime_s
+    assert await metro.sweeper.find_latest_expiry() >= lifetime_s
+    other = Metro()
+    assert await other.sweeper.find_latest_expiry() == 0
+    await other.vote(HASHES[0], "old")
+    assert await other.sweeper.find_latest_expiry() == lifetime_s
+
+
+def test_tags_outlast_the_longest_claim():
+    assert (archive.TAG_COUNT - 2) * sweep.SWEEP_DURATION_S > MAX_LIFETIME_S
+
+
+@pytest.mark.parametrize("seed", range(10))
+async def test_key_has_one_claim_beside_two_sweepers_and_lost_replies(seed):
+    metro, request_ids = Metro(seed), {}
+    metro.sweeper = ClaimSweeper("denver", metro, metro.objects, Runtime(), 0, 1)
+    metro.fault_probability = 0.1
+
+    async def vote_at_random(caller):
+        for index in range(150):
+            key_hash = metro.rng.choice(HASHES[: index // 2 + 1][-4:])
+            vote = metro.vote(key_hash, f"{caller}-{index}")
+            if isinstance(result := (await asyncio.gather(vote, return_exceptions=True))[0], str):
+                assert request_ids.setdefault(key_hash, result) == result
+
+    async def sweep_repeatedly():
+        for _ in range(100):
+            await asyncio.gather(metro.sweeper.sweep_slice(SLICE_NUMBER), return_exceptions=True)
+
+    await asyncio.gather(*map(vote_at_random, range(3)), sweep_repeatedly(), sweep_repeatedly())
+    metro.fault_probability = 0
+    assert len(metro.objects.database.objects) > 5
+    assert {each: await metro.vote(each, "last") for each in request_ids} == request_ids

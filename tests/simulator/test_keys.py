@@ -1,0 +1,374 @@
+"""An idempotency key runs once in a fleet, wherever its calls go and whichever metro fails."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from hearthline.claims import records
+from hearthline.claims.election import Election
+from hearthline.protocol.request_ids import parse_metro
+from hearthline.registry.routing import Routing
+from hearthline.router.claims import maintenance
+from hearthline.router.failures import FLEET_BUSY
+from hearthline.testbed.scenario import Journal, Links, Metro
+from hearthline.testbed.simulator.audit import Audit
+from hearthline.testbed.simulator.network import cut_routes
+from hearthline.testbed.simulator.scheduler import ProcessState
+from tests.support.journal_simulation import restore_database
+from tests.support.simulation.forwarding import create_requests, set_routing, submit_keyed
+from tests.support.simulator import create_cluster, make_call
+
+NAMES = ("east", "north", "west", "south", "inland")
+REQUESTS = create_requests(12, output_tokens=2)
+NEW_REQUESTS = create_requests(24, output_tokens=2)[12:]
+
+
+class Fleet:
+    """Metros of one router each. The table gives each of the first `listed_count` a weight."""
+
+    def __init__(self, metro_count, listed_count=None, **fields):
+        self.names = NAMES[:metro_count]
+        self.cluster = create_cluster(
+            metros=tuple(Metro(name, nodes=4, routers=1) for name in self.names),
+            links=Links(rtt_ms=(10, 30), inter_metro_rtt_ms=60),
+            **fields,
+        )
+        self.audit, self._listed_names = Audit(self.cluster), self.names[:listed_count]
+
+    def run(self, script):
+        async def run_script():
+            await self.cluster.wait_until_ready()
+            if self._listed_names:
+                await self.set_weights(**dict.fromkeys(self._listed_names, 1.0))
+            await script()
+
+        self.cluster.scheduler.run(run_script())
+        assert self.audit.violations == []
+
+    async def set_weights(self, lost_metros=(), **weights):
+        await set_routing(self.cluster, Routing(1, weights, lost_metros=lost_metros))
+        await asyncio.sleep(8)
+
+    async def send_all_to(self, metro):
+        await self.set_weights(**dict.fromkeys(self.names, 0.0) | {metro: 1.0})
+
+    async def submit(self, requests=REQUESTS, metro="east"):
+        """Return each request's ID, or else its error code."""
+        records = await submit_keyed(self.cluster, requests, f"{metro}-router-0")
+        return [each.request_id or each.calls[0].error_code for each in records]
+
+    async def submit_new(self, requests=REQUESTS, metro="east"):
+        results = await self.submit(requests, metro)
+        assert all(map(parse_metro, results)), results
+        return results
+
+    async def kill(self, metro):
+        await self.cluster.kill("router", f"{metro}-router-0")
+        await asyncio.sleep(3)
+
+    async def restore(self, metro, backup):
+        restore_database(self.cluster.journals[metro].database, backup)
+        await asyncio.sleep(20)
+
+    def take_backup(self, metro):
+        return dict(self.cluster.journals[metro].database.entries)
+
+    def get_homes(self, metro="east"):
+        return self.cluster.routers[f"{metro}-router-0"].router.claims.state.homes
+
+    def count_completions(self):
+        return sum(not each.outcome.failure for each in self.audit.traces.values())
+
+
+@pytest.mark.parametrize("metro_count", [2, 3, 5])
+def test_key_that_is_reused_with_another_first_message_is_refused(metro_count):
+    fleet = Fleet(metro_count)
+
+    async def reuse_keys():
+        await fleet.submit_new()
+        other_requests = [replace(each, text_key=each.label) for each in REQUESTS]
+        assert set(await fleet.submit(other_requests)) == {"idempotency_key_reused"}
+        await asyncio.sleep(1)
+
+    fleet.run(reuse_keys)
+    assert fleet.count_completions() == len(REQUESTS)
+
+
+@pytest.mark.parametrize("metro_count", [2, 3, 5])
+def test_key_runs_once_through_changes_of_weights(metro_count):
+    fleet = Fleet(metro_count)
+
+    async def repeat_requests():
+        first_ids = await fleet.submit_new()
+        for metro in fleet.names:
+            await fleet.send_all_to(metro)
+            assert await fleet.submit() == await fleet.submit(metro=metro) == first_ids
+
+    fleet.run(repeat_requests)
+    assert fleet.count_completions() == len(REQUESTS)
+
+
+def submit_in_two_metros(fleet, delay_s):
+    """Return the results of calls that east and north each run themselves, `delay_s` apart."""
+    results = []
+
+    async def submit_in(metro, start_delay_s):
+        weights = dict.fromkeys(fleet.names, 0.0) | {metro: 1.0}
+        forwarder = fleet.cluster.routers[f"{metro}-router-0"].router.service._forwarder
+        forwarder._get_routing = lambda: Routing(1, weights)
+        await asyncio.sleep(start_delay_s)
+        results.append(await fleet.submit(metro=metro))
+
+    async def submit_twice():
+        await asyncio.gather(submit_in("east", 0), submit_in("north", delay_s))
+        await asyncio.sleep(1)
+
+    fleet.run(submit_twice)
+    return results
+
+
+@pytest.mark.parametrize("delay_s", [0, 0.02, 0.05])
+@pytest.mark.parametrize("metro_count", [2, 3, 5])
+def test_concurrent_calls_in_two_metros_get_one_request(metro_count, delay_s):
+    first_ids, second_ids = submit_in_two_metros(fleet := Fleet(metro_count), delay_s)
+    assert first_ids == second_ids
+    assert fleet.count_completions() == len(REQUESTS)
+    assert delay_s or len(fleet.audit.traces) > len(REQUESTS)
+
+
+def test_concurrent_calls_get_two_requests_without_the_votes(monkeypatch):
+    monkeypatch.setattr(Election, "find_result", lambda _, votes: next(iter(votes.values()), None))
+    first_ids, second_ids = submit_in_two_metros(Fleet(3), 0)
+    assert first_ids != second_ids
+
+
+@pytest.mark.parametrize("metro_count", [3, 5])
+def test_keyed_requests_avoid_a_failed_metro(metro_count):
+    fleet = Fleet(metro_count)
+
+    async def submit_beside_failure():
+        first_ids = await fleet.submit_new()
+        await fleet.kill("north")
+        await fleet.submit_new(NEW_REQUESTS)
+        expected = ["metro_unavailable" if "north" in each else each for each in first_ids]
+        assert await fleet.submit() == expected != first_ids
+
+    fleet.run(submit_beside_failure)
+
+
+def test_keyed_requests_avoid_a_busy_metro_and_their_repeats_follow():
+    fleet = Fleet(5)
+
+    async def submit_beside_busy_metro():
+        requests = fleet.cluster.routers["north-router-0"].router.requests
+        requests.submit_request = lambda *_: FLEET_BUSY
+        first_ids = await fleet.submit_new()
+        del requests.submit_request
+        await asyncio.sleep(5)
+        assert await fleet.submit() == first_ids
+
+    fleet.run(submit_beside_busy_metro)
+
+
+def test_key_whose_voters_are_down_uses_no_gpu_after_the_first_refusal():
+    fleet = Fleet(3)
+
+    async def submit_alone():
+        await fleet.kill("north")
+        await fleet.kill("west")
+        for requests in (REQUESTS[:1], NEW_REQUESTS):
+            assert set(await fleet.submit(requests)) == {"metro_unavailable"}
+        for metro in ("north", "west"):
+            fleet.cluster.routers[f"{metro}-router-0"].start()
+        await asyncio.sleep(10)
+        assert await fleet.submit(REQUESTS[:1]) == list(fleet.audit.traces)
+
+    fleet.run(submit_alone)
+
+
+@pytest.mark.parametrize("metro_count", [2, 3, 5])
+def test_key_of_a_lost_metro_does_not_run_again(metro_count):
+    fleet = Fleet(metro_count)
+
+    async def repeat_requests():
+        first_ids = await fleet.submit_new()
+        await fleet.kill("north")
+        await fleet.set_weights(("north",), **dict.fromkeys(fleet.names, 1.0) | {"north": 0.0})
+        expected = ["request_expired" if "north" in each else each for each in first_ids]
+        assert await fleet.submit() == expected != first_ids
+        await fleet.submit_new(NEW_REQUESTS)
+
+    fleet.run(repeat_requests)
+
+
+@pytest.mark.parametrize("is_empty", [False, True])
+@pytest.mark.parametrize(
+    ("metro_count", "restored_metros"),
+    [(2, NAMES[:1]), (3, NAMES[:1]), (3, ("east", "west")), (5, ("east", "west", "south"))],
+)
+def test_restored_voters_never_let_a_key_run_again(metro_count, restored_metros, is_empty):
+    fleet = Fleet(metro_count)
+
+    async def repeat_requests():
+        backups = {metro: {} if is_empty else fleet.take_backup(metro) for metro in restored_metros}
+        await fleet.send_all_to("north")
+        first_ids = await fleet.submit_new()
+        await asyncio.gather(*(fleet.restore(*each) for each in backups.items()))
+        await fleet.send_all_to("east")
+        for metro in fleet.names:
+            assert await fleet.submit(metro=metro) == first_ids
+        await fleet.submit_new(NEW_REQUESTS)
+
+    fleet.run(repeat_requests)
+
+
+def test_restored_voter_counts_again_after_the_lifetime_of_a_claim(monkeypatch):
+    monkeypatch.setattr(maintenance, "MAX_LIFETIME_S", 50)
+    fleet = Fleet(3)
+
+    async def submit_after_restore():
+        await fleet.restore("west", fleet.take_backup("west"))
+        await fleet.kill("north")
+        assert set(await fleet.submit()) == {"metro_unavailable"}
+        await asyncio.sleep(40)
+        await fleet.submit_new(NEW_REQUESTS)
+
+    fleet.run(submit_after_restore)
+
+
+@pytest.mark.parametrize(("listed_count", "metro_count"), [(0, 2), (0, 5), (1, 3), (2, 5), (3, 5)])
+def test_key_runs_once_while_metros_join(listed_count, metro_count):
+    fleet = Fleet(metro_count, listed_count)
+
+    async def repeat_requests():
+        first_ids = await fleet.submit_new()
+        await fleet.send_all_to(fleet.names[-1])
+        assert fleet.get_homes().oldest_version < fleet.get_homes().version
+        for metro in fleet.names:
+            assert await fleet.submit(metro=metro) == first_ids
+        await fleet.submit_new(NEW_REQUESTS)
+
+    fleet.run(repeat_requests)
+
+
+def test_earlier_homes_are_dropped_once_their_claims_have_expired(monkeypatch):
+    monkeypatch.setattr(records, "RUN_MARGIN_S", 10)
+    fleet = Fleet(3, 1, journal=Journal(retention_s=20))
+
+    async def add_metros():
+        await fleet.submit_new()
+        await fleet.send_all_to("west")
+        assert len(fleet.get_homes().sets) == 2
+        await asyncio.sleep(30)
+        assert len(fleet.get_homes().sets) == 1
+        await fleet.kill("east")
+        await fleet.submit_new(NEW_REQUESTS, "west")
+
+    fleet.run(add_metros)
+
+
+@pytest.mark.parametrize("is_down", [False, True])
+def test_key_of_a_metro_outside_the_table_does_not_run_again(is_down):
+    fleet = Fleet(2, 0)
+
+    async def repeat_requests():
+        first_ids = await fleet.submit_new(metro="north")
+        if is_down:
+            await fleet.kill("north")
+        await fleet.set_weights(east=1.0)
+        assert await fleet.submit() == (["metro_unavailable"] * 12 if is_down else first_ids)
+
+    fleet.run(repeat_requests)
+
+
+def test_metro_that_has_never_had_a_journal_blocks_no_key():
+    fleet = Fleet(2, 0)
+
+    async def submit_requests():
+        await fleet.set_weights(east=1.0, north=1.0, future=0.0, later=1.0)
+        await fleet.submit_new()
+
+    fleet.run(submit_requests)
+
+
+def test_metro_that_joins_on_an_empty_journal_keeps_its_keys_through_a_late_restore():
+    fleet = Fleet(2, 0)
+
+    async def repeat_requests():
+        first_ids = await fleet.submit_new(metro="north")
+        await asyncio.sleep(5)
+        backup = fleet.take_backup("north")
+        await fleet.restore("north", {})
+        await fleet.send_all_to("east")
+        await fleet.restore("north", backup)
+        assert await fleet.submit() == first_ids
+
+    fleet.run(repeat_requests)
+
+
+@pytest.mark.parametrize("metro_count", [1, 3])
+def test_keys_need_no_object_store_also_after_a_restart(metro_count):
+    fleet = Fleet(metro_count)
+
+    async def submit_during_outage():
+        fleet.cluster.object_service.state = ProcessState.PAUSED
+        await fleet.cluster.restart("router", "east-router-0", "intact")
+        await asyncio.sleep(15)
+        assert await fleet.submit_new() == await fleet.submit()
+
+    fleet.run(submit_during_outage)
+
+
+@pytest.mark.parametrize("metro_count", [1, 5])
+def test_key_is_free_once_its_request_has_expired_but_not_after_a_delete(metro_count):
+    fleet = Fleet(metro_count, journal=Journal(retention_s=30))
+
+    async def reuse_key():
+        (record,) = await submit_keyed(fleet.cluster, REQUESTS[:1], "east-router-0")
+        await make_call(fleet.cluster, record, "delete", "east-router-0")
+        assert await fleet.submit(REQUESTS[:1]) == ["request_deleted"]
+        first_ids = await fleet.submit_new(REQUESTS[1:])
+        await asyncio.sleep(60)
+        fleet.audit.forget_keys()
+        await fleet.send_all_to(fleet.names[-1])
+        later_ids = await fleet.submit_new()
+        assert not {record.request_id, *first_ids} & {*later_ids}
+        assert await fleet.submit() == later_ids
+
+    fleet.run(reuse_key)
+
+
+def test_metro_that_cannot_reach_the_voters_acknowledges_nothing():
+    fleet = Fleet(3)
+    east, *others = (fleet.cluster.hosts[f"{name}-router-0"] for name in fleet.names)
+
+    async def submit_on_both_sides():
+        await fleet.submit_new(NEW_REQUESTS, "north")  # From now on, north polls the others.
+        with cut_routes(east, others):
+            await asyncio.sleep(3)
+            assert set(await fleet.submit()) == {"metro_unavailable"}
+            first_ids = await fleet.submit_new(metro="north")
+        await asyncio.sleep(10)
+        assert await fleet.submit() == first_ids
+
+    fleet.run(submit_on_both_sides)
+
+
+@pytest.mark.parametrize("is_empty", [False, True])
+@pytest.mark.parametrize("metro_count", [1, 3])
+def test_key_survives_the_loss_of_every_journal_after_its_request_was_archived(
+    metro_count, is_empty
+):
+    fleet = Fleet(metro_count)
+
+    async def repeat_requests():
+        backups = {metro: {} if is_empty else fleet.take_backup(metro) for metro in fleet.names}
+        first_ids = await fleet.submit_new()
+        await asyncio.sleep(10)
+        await asyncio.gather(*(fleet.restore(*each) for each in backups.items()))
+        await fleet.send_all_to("east")
+        assert await fleet.submit() == first_ids
+        await fleet.submit_new(NEW_REQUESTS)
+
+    fleet.run(repeat_requests)
