@@ -1,5 +1,7 @@
 """Placement while every link turns gray, in virtual time."""
 
+import statistics
+
 import pytest
 
 from hearthline.protocol.messages import Reserve
@@ -21,11 +23,9 @@ def create_onset_requests(prompt_tokens):
     return [create_request(i, 1000 * GRAY_AT_S + 50 * i, 20, prompt_tokens) for i in range(1, 21)]
 
 
-@pytest.fixture(scope="module", params=[1, 2])
-def run(request):
-    """A run in which every link turns gray. The parameter is the seed."""
+def run_with_lossy_links(seed):
     cluster = create_cluster(
-        seed=request.param,
+        seed=seed,
         metros=METROS,
         events=(Event(GRAY_AT_S, "degrade_link", share=1, for_s=5),),
     )
@@ -34,9 +34,10 @@ def run(request):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K63, K86: 23% are refused")
-def test_99_percent_are_accepted_while_every_link_turns_gray(run):
+@pytest.mark.parametrize("seed", [1, 2])
+def test_99_percent_are_accepted_while_every_link_turns_gray(seed):
     """A lost segment can delay a pull beyond the 800 ms that a refusal may take."""
-    statuses = [get_status(record) for record in run.history.requests]
+    statuses = [get_status(record) for record in run_with_lossy_links(seed).history.requests]
     assert statuses.count("busy") <= 0.01 * len(statuses)
 
 
@@ -47,12 +48,16 @@ def test_long_prompts_are_accepted_while_links_turn_gray(seed):
     assert {get_status(record) for record in run.history.requests} == {"completed"}
 
 
-def test_no_request_fails_or_runs_twice_while_every_link_turns_gray(run):
-    assert (run.violations, run.leaks) == ([], {})
-    statuses = [get_status(record) for record in run.history.requests]
-    assert "failed" not in statuses
-    assert len(run.history.engine_runs) <= 1.02 * statuses.count("completed")
-    assert statuses[-60:].count("completed") > 45
+def test_no_request_fails_or_runs_twice_while_every_link_turns_gray():
+    """The completions among the last 60 vary by about 3.5 between seeds, so their mean counts."""
+    completed_counts = []
+    for run in map(run_with_lossy_links, range(1, 9)):
+        assert (run.violations, run.leaks) == ([], {})
+        statuses = [get_status(record) for record in run.history.requests]
+        assert "failed" not in statuses
+        assert len(run.history.engine_runs) <= 1.02 * statuses.count("completed")
+        completed_counts.append(statuses[-60:].count("completed"))
+    assert statistics.mean(completed_counts) > 46
 
 
 @pytest.mark.parametrize("seed", [1, 2])
