@@ -48,9 +48,10 @@ The first version of the second index compared only keys and revisions. A flippe
 | Give a lagging member an unreachable peer URL | Restoring the URL takes a commit, which may need that member |
 | Make etcd's snapshot directory read-only | etcd writes its own snapshots there, and exits |
 | A proxy on the peer port | Every commit would pass through Python |
-| An inotify watch whose signal is SIGSTOP, and whose owner is etcd | Chosen. The kernel suspends etcd in the rename that precedes the installation. The file that is scanned is the one that is installed, and a late supervisor only delays it |
+| An inotify watch whose signal is SIGSTOP, and whose owner is etcd | The kernel signals etcd in the rename that precedes the installation. That held for 181 of 181 snapshots to a starting replica. But once, after a pause, a copy was installed unseen, and the intact replica was evicted. Probably the thread that got the signal was in an fsync, while the others ran on |
+| The same with SIGKILL | Chosen for a voter. The kernel marks every thread before the rename returns. If the file passes its checks, etcd restarts, and the leader sends a second copy |
 
-The signal goes to the process, so another thread can run until the scheduler delivers it. The installation takes further fsyncs and a second rename, which suspends etcd again. A file that arrives there unscanned is scanned in place.
+That second copy, and a learner's, get SIGSTOP and the same checks, so the file that is scanned is the one that is installed. If etcd outruns the signal, its next rename halts it, and the file is checked in place.
 
 ## The scan
 
@@ -58,6 +59,7 @@ Reading bbolt's file ties us to a format that etcd does not promise. It is the s
 Through etcd's API, neither a lost entry nor a wrong revision shows, because the API hides the redundancy: the revision under which the tree stores an entry, and the offsets in a page.
 In `tests/journal/replicas/test_database_file.py`, each of 600 flipped bits is either found or changes no entry.
 Its first version failed on a flipped page ID that named an earlier copy of the same page. The scan now requires every revision since the last compaction.
+It also ignored damage to a replaced version, which no read returns. Such a leader passed its scan, differed in its hash, and was refused without end.
 
 A running member's file changes during a scan, so the periodic scan reads a snapshot that `etcdctl` has saved.
 

@@ -11,7 +11,7 @@ import sys
 import pytest
 
 from hearthline.store.checksums import add_checksum
-from hearthline.store.interface import StoreUnavailableError, Transaction
+from hearthline.store.interface import ABSENT, StoreUnavailableError, Transaction
 from tests.support.journal import (
     BLOCK_BYTES,
     WITNESS_DELAY_S,
@@ -52,7 +52,8 @@ async def wait_for_durable_index(group, name):
 async def store_value(group, load, name):
     """Return a random value of `b"KEY"`, and the database of replica `name` that now holds it."""
     value, path = os.urandom(32), group.directory / name / "etcd/member/snap/db"
-    await wait_for_result(lambda: load.store.transact(Transaction(puts=[(b"KEY", value)])))
+    create = Transaction([(b"KEY", ABSENT)], [(b"KEY", value)])  # A late copy changes nothing.
+    await wait_for_result(lambda: load.store.transact(create))
     await load.wait_for_writes(100)  # Later commits then leave its page alone.
     await wait_for_result(lambda: value in path.read_bytes())
     await asyncio.sleep(WITNESS_DELAY_S)
@@ -108,8 +109,6 @@ async def start_lagging_group(tmp_path):
         group = stack.enter_context(contextlib.closing(ReplicaGroup(tmp_path, 3)))
         group.commands["a"] = NO_PERIODIC_CHECKS_COMMAND
         group.wrap_etcd("a", 'set -- "$@" --snapshot-count=50')
-        # A busy machine would otherwise let `b` take over, and send its intact database.
-        group.wrap_etcd("b", 'set -- "$@" --election-timeout=2000')
         await group.bootstrap()
         load = await start_router_load(group, max_delay_s=0)
         stack.push_async_callback(load.close)

@@ -46,14 +46,16 @@ flipped bit and no run of zeros turns `keys.PREFIX` into this."""
 class Damage:
     entries: dict[bytes, Entry] = field(default_factory=dict)
     """By key, the current entries that are damaged, as etcd returns them."""
+    first_key: bytes | None = None
+    """Of any damaged version. One that was replaced harms no read, but changes etcd's hash."""
     structure_error: str = ""
     """Why entries may be missing, or have returned after their deletion."""
 
     def __bool__(self) -> bool:
-        return bool(self.entries or self.structure_error)
+        return self.first_key is not None or bool(self.structure_error)
 
     def __str__(self) -> str:
-        return self.structure_error or f"the entry {min(self.entries, default=b'')!r} is damaged"
+        return self.structure_error or f"the entry {self.first_key!r} is damaged"
 
 
 class _StructureError(Exception):
@@ -113,6 +115,8 @@ def _check_entries(
             or decode_varint(header[2] or b"\0") != len(value)
             or (remove_checksum(key, value) is None and not _UNMIGRATED_KEY.match(key))
         ):
+            if output_damage.first_key is None:
+                output_damage.first_key = key
             damaged_entries[key] = Entry(key, value, decode_varint(header[1]))
 
 

@@ -72,8 +72,10 @@ async def repair_damage(endpoint: Endpoint, damage: Damage) -> int:
         await maintenance.call_method(endpoint, b"kv/txn", parameters, object, _TIMEOUT_S)
     if damage.structure_error:
         await maintenance.defragment_file(endpoint)
-        header = await maintenance.commit_barrier(endpoint, _TIMEOUT_S)
-        await maintenance.compact_history(endpoint, header.revision, _TIMEOUT_S)
+    header = await maintenance.commit_barrier(endpoint, _TIMEOUT_S)
+    await maintenance.compact_history(
+        endpoint, header.revision, _TIMEOUT_S
+    )  # The damaged versions.
     return lost_count
 
 

@@ -78,6 +78,8 @@ class MemberRunner:
         """Held during each check of a start or a snapshot. Their requests have own timeouts."""
         self._snapshot_count = 0
         """How many of a leader's databases etcd has been allowed to install."""
+        self._is_source_verified = False
+        """From the checks of one copy of a database, until etcd has installed the next."""
         self._election_timeout_ms = replica.config.election_timeout_ms
 
     @property
@@ -114,13 +116,13 @@ class MemberRunner:
             process = await stack.enter_async_context(
                 run_etcd(replica.config, replica.disk, state.epoch, flags, overrides)
             )
-            gate.attach_process(process.pid)
+            gate.attach_process(process.pid, may_resume=self._may_install())
             report_tick = await stack.enter_async_context(run_watchdog(process.pid))
             replica.etcd_pid = process.pid
             spawn_task, progress = self._runtime.spawn_task, LogProgress(replica)
             spawn_task(replica.disk_monitor.run(self._exchange))
             checks = [
-                spawn_task(_wait_for_exit(process)),
+                spawn_task(_wait_for_exit(process, gate)),
                 spawn_task(self._add_ticks(gate, report_tick)),
                 spawn_task(self._apply_rules(state.epoch)),
                 spawn_task(self._detect_failed_start()),
@@ -142,7 +144,7 @@ class MemberRunner:
             try:
                 await asyncio.wait(checks, return_when=asyncio.FIRST_COMPLETED)
                 replica.set_phase(Phase.WAITING, next(c.result() for c in checks if c.done()))
-                return process.returncode
+                return None if gate.is_closed() else process.returncode
             finally:
                 replica.etcd_pid = replica.etcd_status = None
                 replica.etcd_responded_at = math.inf
@@ -155,7 +157,9 @@ class MemberRunner:
             self._exchange.state = self._exchange.state.add_tick()
             try:
                 await self._exchange.save_state()
-                if not gate.is_closed():  # The watchdog resumes etcd after a late tick.
+                gate.choose_signal(may_resume=self._may_install())
+                # The watchdog resumes etcd after a late tick.
+                if not (gate.is_closed() and gate.is_alive()):
                     report_tick()
             except OSError as error:
                 return f"stopped etcd, because its history cannot be recorded: {error}"
@@ -318,38 +322,56 @@ class MemberRunner:
     async def _check_received_databases(
         self, gate: SnapshotGate, report_tick: Callable[[], None]
     ) -> str:
-        """Let etcd install only a database that has passed a scan, from an undisputed source."""
+        """Let etcd install only a database that has passed a scan, from an undisputed source.
+
+        The first copy ends a voter's etcd. If that copy passes, the next one only suspends it.
+        """
         replica, accepted_inode = self._replica, 0
         while True:
-            for path in await gate.wait_for_files():
-                is_installed = path == replica.disk.database_path
-                try:
+            paths = await gate.wait_for_files()
+            try:
+                for path in paths:
+                    is_installed = path == replica.disk.database_path
                     if not (is_installed and path.stat().st_ino == accepted_inode):
-                        async with self._check_lock:
-                            await self._accept_database(path, is_installed)
-                            self._start_elapsed_s = 0.0
-                    accepted_inode = 0 if is_installed else path.stat().st_ino
-                except (OSError, StoreUnavailableError) as error:
-                    replica.refused_snapshot_count += 1
-                    replica.require_scan()
-                    return f"refused the leader's database: {error}"
-            with contextlib.suppress(OSError):  # `_add_ticks` reports that.
+                        await self._check_database(path)
+                    accepted_inode = path.stat().st_ino if path.exists() and not is_installed else 0
+                    self._is_source_verified = not is_installed
+                if not gate.is_alive():
+                    return "restarting etcd, which may now install the leader's database"
+                if accepted_inode:
+                    await self._mark_as_copy()
                 report_tick()
+            except (OSError, StoreUnavailableError) as error:
+                self._is_source_verified = False
+                replica.refused_snapshot_count += 1
+                replica.require_scan()
+                return f"refused the leader's database: {error}"
             gate.resume_process()
 
-    async def _accept_database(self, path: Path, is_installed: bool) -> None:
+    def _may_install(self) -> bool:
+        """A learner has no data to lose. During a space alarm, a router defragments the file."""
+        status = self._replica.etcd_status
+        is_full = bool(status and status.has_space_alarm)
+        return self._is_source_verified or self._exchange.state.is_learner or is_full
+
+    async def _check_database(self, path: Path) -> None:
         """Raise `StoreUnavailableError` if the file is damaged, or its source is disputed."""
-        replica, exchange = self._replica, self._exchange
-        if damage := await scan_file(path):
-            raise StoreUnavailableError(str(damage))
-        if is_installed:
-            return
+        replica = self._replica
         names = [each.name for each in replica.config.other_replicas]
-        if leader := await replica.group.find_leader(names):
-            await self._data_check.check_source(leader[0], names)
+        async with self._check_lock:
+            if not path.exists():  # etcd has installed it, and that file is scanned next.
+                await self._mark_as_copy()
+            elif damage := await scan_file(path):
+                raise StoreUnavailableError(str(damage))
+            is_received = path != replica.disk.database_path
+            if is_received and (leader := await replica.group.find_leader(names)):
+                await self._data_check.check_source(leader[0], names)
+            self._start_elapsed_s = 0.0
+
+    async def _mark_as_copy(self) -> None:
         self._snapshot_count += 1
-        exchange.state = replace(exchange.state, is_unconfirmed_copy=True)
-        await exchange.save_state()
+        self._exchange.state = replace(self._exchange.state, is_unconfirmed_copy=True)
+        await self._exchange.save_state()
 
     async def _scan_after_refusals(self) -> str:
         """Another replica has refused a database, which may be this one's, or differ from it."""
@@ -451,5 +473,8 @@ class MemberRunner:
             await call_method(self._endpoint, b"kv/put", parameters, object, timeout_s)
 
 
-async def _wait_for_exit(process: asyncio.subprocess.Process) -> str:
-    return f"etcd exited with code {await process.wait()}"
+async def _wait_for_exit(process: asyncio.subprocess.Process, gate: SnapshotGate) -> str:
+    exit_code = await process.wait()
+    if gate.is_closed():
+        await asyncio.Event().wait()  # `_check_received_databases` ends the run.
+    return f"etcd exited with code {exit_code}"

@@ -1,9 +1,11 @@
-"""Suspends etcd between the receipt of a leader's database and its installation.
+"""Halts etcd between the receipt of a leader's database and its installation.
 
 A leader sends its whole database, damaged or not, to a member that is behind its log, and etcd has
 no setting against that. The member stores it under a temporary name, and renames the file before
-Raft learns of it. The kernel sends etcd SIGSTOP from within that rename, so the supervisor decides
-however late it runs. See journal/damaged-replicas.md.
+Raft learns of it. The kernel signals etcd from within that rename, however late the supervisor is.
+
+Only SIGKILL halts every thread at once, so it protects a voter's data. SIGSTOP lets etcd continue
+afterwards, but other threads run until one has received it. See journal/damaged-replicas.md.
 """
 
 import asyncio
@@ -30,16 +32,23 @@ class SnapshotGate:
         self._etcd_pid = 0
         self._is_holding = False
         self.held_paths: list[Path] = []
-        """The files for which etcd is suspended."""
+        """The files for which etcd is halted."""
 
-    def attach_process(self, etcd_pid: int) -> None:
+    def attach_process(self, etcd_pid: int, *, may_resume: bool) -> None:
         self._etcd_pid = etcd_pid
         fcntl.fcntl(self._descriptor, fcntl.F_SETOWN, etcd_pid)
-        fcntl.fcntl(self._descriptor, fcntl.F_SETSIG, signal.SIGSTOP)
+        self.choose_signal(may_resume=may_resume)
         fcntl.fcntl(self._descriptor, fcntl.F_SETFL, os.O_ASYNC | os.O_NONBLOCK)
 
+    def choose_signal(self, *, may_resume: bool) -> None:
+        """A defragmentation ends with a rename too, so it is only suspended."""
+        may_resume = may_resume or any(self._directory.glob("db.tmp*"))
+        fcntl.fcntl(
+            self._descriptor, fcntl.F_SETSIG, signal.SIGSTOP if may_resume else signal.SIGKILL
+        )
+
     def is_closed(self) -> bool:
-        """Return whether nothing but `resume_process` may resume etcd."""
+        """Return whether etcd is halted here. Nothing but `resume_process` may then resume it."""
         poll = select.poll()
         poll.register(self._descriptor, select.POLLIN)
         return self._is_holding or bool(poll.poll(0))
@@ -47,7 +56,7 @@ class SnapshotGate:
     async def wait_for_files(self) -> list[Path]:
         """Return the files that etcd has renamed, once it is suspended or has exited.
 
-        It also renames a database when it installs it, and after a defragmentation.
+        It renames a received database again when it installs it, so a file can be gone.
         """
         loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
         loop.add_reader(self._descriptor, is_readable.set)
@@ -57,17 +66,27 @@ class SnapshotGate:
             loop.remove_reader(self._descriptor)
         self._is_holding = True
         with contextlib.suppress(ChildProcessError, ProcessLookupError):
-            while not os.waitid(os.P_PID, self._etcd_pid, os.WSTOPPED | os.WNOHANG | os.WNOWAIT):
+            while not self._read_stop():
                 os.kill(self._etcd_pid, signal.SIGSTOP)  # Another process can have resumed it.
                 await asyncio.sleep(_POLL_INTERVAL_S)
         events = os.read(self._descriptor, _READ_BYTES)
         while events:
             mask, name_bytes = _EVENT_HEADER.unpack_from(events)
             name = events[_EVENT_HEADER.size :][:name_bytes].rstrip(b"\0")
-            if mask & _IN_MOVED_TO and (path := self._directory / name.decode()).exists():
-                self.held_paths.append(path)
+            if mask & _IN_MOVED_TO:
+                self.held_paths.append(self._directory / name.decode())
             events = events[_EVENT_HEADER.size + name_bytes :]
         return self.held_paths
+
+    def is_alive(self) -> bool:
+        with contextlib.suppress(ChildProcessError):
+            self._read_stop()
+            return True
+        return False
+
+    def _read_stop(self) -> bool:
+        """Return whether every thread is suspended, or raise `ChildProcessError` after an exit."""
+        return bool(os.waitid(os.P_PID, self._etcd_pid, os.WSTOPPED | os.WNOHANG | os.WNOWAIT))
 
     def resume_process(self) -> None:
         self._is_holding, self.held_paths = False, []

@@ -9,7 +9,8 @@ from hearthline.replica.database_file import find_damage
 from hearthline.replica.group import Group
 from hearthline.store.etcd.maintenance import call_method, compact_history
 from hearthline.store.interface import Transaction
-from tests.support.journal import BLOCK_BYTES
+from tests.support.journal import BLOCK_BYTES, corrupt_value
+from tests.support.replica_damage import store_value
 from tests.support.waiting import wait_for_result
 
 
@@ -73,6 +74,19 @@ async def test_flipped_bit_is_found_or_changes_no_entry(start_group, monkeypatch
         assert found_count > 200
         file.truncate(max(page_ids) * BLOCK_BYTES)
         assert find_damage(file).structure_error
+
+
+async def test_damage_to_a_replaced_version_is_found(start_group):
+    group, load = await start_group(1)
+    value, path = await store_value(group, load, "a")
+    await wait_for_result(lambda: load.store.transact(Transaction(puts=[(b"KEY", b"new value")])))
+    await wait_for_result(lambda: b"new value" in path.read_bytes())
+    await load.wait_for_writes(100)
+    group.kill("a")
+    corrupt_value(path, value)
+    with path.open("rb") as file:
+        damage = find_damage(file)
+    assert (bool(damage), damage.first_key, damage.entries) == (True, b"KEY", {})
 
 
 async def test_missing_revision_is_found(start_group, monkeypatch):
