@@ -82,7 +82,7 @@ def convert_bill(
     else:
         open_usage = _convert_unbilled_usage(outcome, unbilled, unbatched)
     if not open_usage:
-        return build_closed_bill(pending, time_s)
+        return build_paid_bill(pending, time_s + retention_s)
     summary, billed_tokens = open_usage
     delivery = Delivery({} if billed_tokens is None else {UNKNOWN_ATTEMPT: billed_tokens})
     billed = compute_usage(summary, delivery)
@@ -91,14 +91,17 @@ def convert_bill(
     return Bill(summary, time_s + retention_s, delivery, first_record, hold_ends_s)
 
 
-def build_closed_bill(pending: Sequence[UsageRecord], time_s: float) -> Bill:
-    """Return a bill that yields the sum of `pending`, as a first record or as an adjustment."""
+def build_paid_bill(pending: Sequence[UsageRecord], closes_journal_s: float) -> Bill:
+    """Return a bill that yields the sum of `pending`, as a first record or as an adjustment.
+
+    It does so at once. `closes_journal_s` only dates the erasure of an undelivered text.
+    """
     usage = _sum_records(pending)
     has_first_record, token_count = usage.is_adjustment, usage.completion_tokens
     usage = replace(usage, is_adjustment=False)
     summary = OutcomeSummary(usage, ordered_tokens=token_count, max_tokens=token_count)
     first_record = usage.clear_counts(usage.status) if has_first_record else None
-    return Bill(summary, time_s, first_record=first_record)
+    return Bill(summary, closes_journal_s, first_record=first_record)
 
 
 def _sum_records(records: Sequence[UsageRecord]) -> UsageRecord:

@@ -25,7 +25,8 @@ _FENCE_VALUES = {
 }
 FENCE_KEYS = tuple(_FENCE_VALUES)
 
-_FORMAT_2_REGISTRY_VALUE = b"\x02"
+_LATER_VERSIONS = (b"\x02", b"\x03")
+"""Format 2 and the fence leave an empty value of such a version in `registry`."""
 _SESSIONS = select_prefix(b"session/", 1000)
 _EXIT_DELAY_S = 2.0
 """A running router reads the fence with its next heartbeat."""
@@ -34,7 +35,7 @@ _EXIT_DELAY_S = 2.0
 def plan_fence(entries: dict[bytes, Entry]) -> Transaction:
     """Return the writes of the fence. `entries` are the old entries among `FENCE_KEYS`."""
     registry, puts = entries.get(_REGISTRY), [*_FENCE_VALUES.items()]
-    if registry and registry.value not in (_FORMAT_2_REGISTRY_VALUE, _FENCE_VALUES[_REGISTRY]):
+    if registry and not registry.value.startswith(_LATER_VERSIONS):
         puts.append((FORMAT_1_REGISTRY, registry.value))
     return Transaction([(_REGISTRY, registry.revision)] if registry else [], puts)
 

@@ -25,7 +25,7 @@ from hearthline.migrations.bills import (
     DeferredUsage,
     PendingUsage,
     UnbilledUsage,
-    build_closed_bill,
+    build_paid_bill,
     convert_bill,
 )
 from hearthline.migrations.migration import Change, Migration
@@ -110,7 +110,7 @@ class _Converter:
             for name in names:
                 pending = _decode_pending_usage(name, entries)
                 if pending and keys.BILL + name not in entries:
-                    bill = build_closed_bill([*pending.values()], self.time_s)
+                    bill = build_paid_bill([*pending.values()], self.time_s)
                     puts = [
                         (keys.BILL + name, encode_value(StoredBill(bill))),
                         encode_outcome_entry(name.decode(), self.time_s),

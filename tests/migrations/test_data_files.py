@@ -1,0 +1,80 @@
+"""`hearthline up` opens each release's state directory, and answers as that release did."""
+
+import asyncio
+
+import pytest
+
+from hearthline.archive.markers import has_marker
+from hearthline.migrations.migration import Migration
+from hearthline.migrations.router_files import upload_erasures
+from hearthline.runtime import Runtime
+from hearthline.testbed.simulator.objects import MemoryObjectStore
+from tests.support.commands import HEARTHLINE
+from tests.support.release_data import (
+    collect_answers,
+    list_differences,
+    run_local_cluster,
+    sum_usage,
+    unpack_release,
+)
+from tests.support.release_recorder import Recorder, create_state_directory
+from tests.support.releases import RELEASE_COMMITS, extract_release
+from tests.support.waiting import wait_until
+
+
+@pytest.mark.parametrize("release", RELEASE_COMMITS)
+def test_state_directory_opens_whole(tmp_path, release):
+    recorded = unpack_release(release, directory := tmp_path / "state")
+    questions = recorded["questions"]
+    with run_local_cluster(HEARTHLINE, directory) as cluster:
+        differences = list_differences(recorded["answers"], collect_answers(cluster, questions))
+        assert not differences, "\n".join(differences)
+        assert sum_usage(export_all_usage(cluster), questions) == recorded["usage"]
+
+
+def test_erasure_logs_become_markers(tmp_path):
+    requests = unpack_release("0.8.0", tmp_path)["questions"]["requests"]
+    directory, objects = tmp_path / "local-routers", MemoryObjectStore()
+
+    async def upload_logs(router_id):
+        await upload_erasures(
+            Migration(None, objects, Runtime(), "local", 1, router_id, directory, None)
+        )
+        return {name for name, each in requests.items() if await has_marker(objects, each["id"])}
+
+    deleted_names = {name for name in requests if "deleted" in name}
+    # The second router has only copies, and was dead during the last delete.
+    assert asyncio.run(upload_logs("local-router-1")) == deleted_names - {"recent deleted"}
+    assert asyncio.run(upload_logs("local-router-0")) == deleted_names
+    assert not [*directory.glob("*erasures-*"), *directory.glob("deliveries-*")]
+
+
+def test_etcd_journal_of_the_running_release_opens_whole(tmp_path):
+    create_state_directory(directory := tmp_path / "state")
+    options = "--journal", "etcd", "--routers", 1
+    with run_local_cluster(extract_release("0.8.0"), directory, *options) as cluster:
+        recorder = Recorder(cluster, "0.8.0")
+        recorder.change_registry()
+        recorder.hold_conversation(range(2))
+        recorder.finish_requests("first")
+        questions = recorder.questions
+        answers = collect_answers(cluster, questions)
+        wait_until(cluster.export_usage)
+    with run_local_cluster(HEARTHLINE, directory, *options) as cluster:
+        differences = list_differences(answers, collect_answers(cluster, questions))
+        assert not differences, "\n".join(differences)
+        bills = sum_usage(export_all_usage(cluster), questions)
+    assert {name: bill["first_records"] for name, bill in bills.items()} == dict.fromkeys(
+        questions["requests"], 1
+    )
+    for name, answer in answers["requests"].items():
+        if isinstance(answer, dict):
+            token_count = bills[name]["prompt_tokens"] + bills[name]["completion_tokens"]
+            assert token_count == answer["usage"]["total_tokens"]
+
+
+def export_all_usage(cluster):
+    """A new stream's record follows those of all earlier deliveries."""
+    last_id = cluster.stream_chat()
+    wait_until(lambda: last_id in (each["request_id"] for each in cluster.export_usage()))
+    return cluster.export_usage()
