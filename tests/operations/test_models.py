@@ -5,7 +5,10 @@ import json
 import openai
 import pytest
 
-from hearthline.router.config import RouterConfig
+from hearthline.config import ConfigError
+from hearthline.router.config import ModelConfig, RouterConfig
+from hearthline.testbed.cluster.registry_updates import check_forwarding_metros
+from hearthline.testbed.cluster.state import open_state_directory
 from hearthline.testbed.fake_engine.config import MODEL
 from tests.support.api import MESSAGES, USAGE, build_chunk_fields
 from tests.support.cluster import override_config, start_cluster, use_mock_engine
@@ -161,3 +164,22 @@ def test_first_entry_keeps_the_models_that_homes_served_without_a_catalogue(tmp_
 
 def test_canaries_may_fill_a_registry_entry(tmp_path):
     add_large_canaries(tmp_path, prompt_length=5000)
+
+
+def test_later_run_on_a_state_directory_serves_its_own_catalogue(tmp_path):
+    for models in ({"first": 8, "second": 8}, {"second": 16}, {"first": 32}):
+        entries = {name: ModelConfig(context_tokens=count) for name, count in models.items()}
+        adjust_config = override_config(RouterConfig, models=entries)
+        with start_cluster(
+            tmp_path, node_count=1, router_count=1, adjust_config=adjust_config
+        ) as cluster:
+            listing = json.loads(administer_cluster(cluster, "model", "list", "--json").stdout)
+        assert {k: v["context_tokens"] for k, v in listing["local"]["models"].items()} == models
+
+
+def test_state_directory_with_a_forwarding_table_of_other_metros_is_refused(tmp_path):
+    with open_state_directory(tmp_path) as state:
+        for weights in ({}, {"east": 1, "west": 1}, {"east": 2, "west": 0}):
+            check_forwarding_metros(state, weights)
+        with pytest.raises(ConfigError, match="forwarding table of east, west"):
+            check_forwarding_metros(state, {})

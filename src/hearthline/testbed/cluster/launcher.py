@@ -21,6 +21,7 @@ from hearthline.testbed.cluster.managed_engines import wait_for_managed_engines
 from hearthline.testbed.cluster.object_store import prepare_server
 from hearthline.testbed.cluster.ports import PortReservations
 from hearthline.testbed.cluster.processes import ProcessRole, ProcessSpec, ProcessTable
+from hearthline.testbed.cluster.registry_updates import check_forwarding_metros, update_catalogue
 from hearthline.testbed.cluster.settings import ClusterSettings
 from hearthline.testbed.cluster.state import StateDirectory
 from hearthline.testbed.peers.proxies import wait_until_proxy_ready
@@ -172,6 +173,7 @@ async def run_cluster(
     state.check_replica_counts(
         {name: len(metro.replicas) * settings.uses_etcd for name, metro in metros.items()}
     )
+    check_forwarding_metros(state, layout.plan.forwarding_weights)
 
     def prepare_all(deployment: Deployment) -> Iterable[ProcessSpec]:
         if layout.object_store:
@@ -183,6 +185,8 @@ async def run_cluster(
         layout, state, settings, prepare_all, waits_for_journals=True
     ) as cluster:
         await cluster.wait_until_ready()
+        if not settings.uses_proxies:
+            await update_catalogue(cluster.configs)
         state.finish_bootstrap()
         yield cluster
 

@@ -15,6 +15,7 @@ from hearthline.config import ConfigError
 from hearthline.protocol.files import write_private_file
 from hearthline.protocol.pki.authority import Authority
 from hearthline.protocol.pki.credentials import generate_admin_token, generate_api_key
+from hearthline.registry.models import Model
 from hearthline.testbed.cluster.description import DESCRIPTION_FILE, ClusterDescription
 
 ROUTER_LOG_FILE = "router.log"
@@ -36,6 +37,10 @@ class SavedState(msgspec.Struct):
     """etcd stores its members' addresses, so they must be the same in every run."""
     bootstrapping_replica_ids: list[str] = []
     """Replicas of journals that have never been ready, and so hold no request."""
+    file_models: dict[str, Model] = {}
+    """Those in the routers' files of the last run."""
+    forwarding_metros: list[str] = []
+    """Those of the first forwarding table in the routers' files."""
 
 
 @dataclass(slots=True)

@@ -1,0 +1,50 @@
+"""Applies a run's settings to the registry that an earlier run has left in the state directory.
+
+Routers import an entry of their files only if the registry has never had it.
+"""
+
+import aiohttp
+import msgspec
+
+from hearthline.config import ConfigError
+from hearthline.registry.changes import SetModel
+from hearthline.registry.models import Model
+from hearthline.router.registry.seeds import build_seeds
+from hearthline.testbed.cluster.configs import ConfigBuilder
+from hearthline.testbed.cluster.state import StateDirectory
+
+
+def check_forwarding_metros(state: StateDirectory, weights: dict[str, float]) -> None:
+    """Refuse a forwarding table that would send requests to metros which this run lacks."""
+    saved_metros = state.saved.forwarding_metros
+    if not weights.keys() >= set(saved_metros):
+        raise ConfigError(
+            f"{state.path} holds a forwarding table of {', '.join(saved_metros)}: "
+            "use a scenario that forwards between those metros, or another --state-dir"
+        )
+    state.saved.forwarding_metros = saved_metros or sorted(weights)
+
+
+async def update_catalogue(configs: ConfigBuilder) -> None:
+    """Change each model whose entry in the routers' files differs from that of the last run."""
+    state, metros = configs.state, configs.layout.metros.values()
+    routers = [(metro, router) for metro in metros for router in metro.routers]
+    seeds = (build_seeds(configs.build_router_config(*each)) for each in routers)
+    models = {name: model for each in seeds for name, model in each.models.items()}
+    if previous := state.saved.file_models:
+        expected = dict.fromkeys(previous, Model(is_removed=True)) | models
+        changes = [SetModel(name, m) for name, m in expected.items() if previous.get(name) != m]
+        for metro in metros if changes else ():
+            await _post_changes(metro.routers[0].admin_address, state.saved.admin_token, changes)
+    state.saved.file_models = models
+
+
+async def _post_changes(address: str, token: str, changes: list[SetModel]) -> None:
+    headers, body = {"Authorization": f"Bearer {token}"}, msgspec.json.encode(changes)
+    try:
+        async with aiohttp.request(
+            "POST", f"http://{address}/registry", data=body, headers=headers, raise_for_status=True
+        ):
+            pass
+    except aiohttp.ClientError as error:
+        raise ConfigError(f"cannot update the catalogue of an earlier run: {error}") from error
