@@ -96,6 +96,9 @@ def test_deleted_completion_cannot_be_read_from_a_backup(is_deleted_after_backup
     request_id, backup = cluster.scheduler.run(delete_completion())
     other_cluster = create_cluster()
     restore_database(other_cluster.journals[METRO].database, backup)
+    for path, stored in cluster.object_service.database.objects.items():
+        if path.startswith("registry/"):  # The other fleet lacks only the erasure marker.
+            other_cluster.object_service.database.write_object(path, stored.data, None)
 
     async def fetch_from_backup():
         await asyncio.sleep(30)

@@ -24,7 +24,8 @@ from hearthline.protocol.pki.trust import TrustStore, create_https_context
 from hearthline.registry.credentials import derive_access_token, read_signer_list
 from hearthline.registry.entries import SigningKey, derive_signing_key
 
-_CALL_TIMEOUT_S = 5.0
+_CALL_TIMEOUT_S = 7.0
+"""Longer than a router's call to the object store, so that its error names the cause."""
 _MAX_THREAD_COUNT = 32
 
 _T = TypeVar("_T")

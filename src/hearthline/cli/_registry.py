@@ -1,7 +1,9 @@
 """How the operator's commands read and change the registry, through any router of the fleet."""
 
+import queue
 import random
 import secrets
+import threading
 import time
 from collections.abc import Iterator, Sequence
 from typing import TypeVar
@@ -17,21 +19,23 @@ from hearthline.registry.log import MAX_CONFLICT_COUNT
 from hearthline.router.admin.schema import LogHead, TablePage, TenantPage
 
 _MAX_CONFLICT_DELAY_S = 0.2
+_MAX_TRIED_METRO_COUNT = 3
 
 _T = TypeVar("_T")
 _Page = TypeVar("_Page", bound=TenantPage | TablePage[object])
 
 
 class FleetClient:
-    """Calls the first metro that answers, and then stays with it."""
+    """Calls the metro that answers first, and after a failure at most two others."""
 
     def __init__(self, metros: Sequence[MetroClient]) -> None:
         self.metros = metros
-        self._candidates = list(metros)
+        self._candidates: list[MetroClient] = []
 
     def call_any_metro(self, path: str, reply_type: type[_T], body: object = None) -> _T:
+        self._candidates = self._candidates or _rank_metros(self.metros)
         causes, error_type = [], AdminError
-        for metro in list(self._candidates):
+        for metro in self._candidates[:_MAX_TRIED_METRO_COUNT]:
             try:
                 return metro.call_any_router(path, reply_type, body)
             except (UnavailableError, _admin.AccessError) as error:
@@ -90,6 +94,27 @@ class FleetClient:
 
 def apply_change(metros: Sequence[MetroClient], change: OperatorChange) -> None:
     FleetClient(metros).apply_change(change)
+
+
+def _rank_metros(metros: Sequence[MetroClient]) -> list[MetroClient]:
+    """Put the first metro that answers first, so that a silent one delays no change."""
+    answers = queue.SimpleQueue[MetroClient | None]()
+
+    def probe_metro(metro: MetroClient) -> None:
+        try:
+            metro.call_any_router("/registry/tables/imports?limit=1", TablePage[object])
+        except AdminError:
+            answers.put(None)
+        else:
+            answers.put(metro)
+
+    if len(metros) == 1:
+        return list(metros)
+    for metro in metros:
+        # An executor's threads would delay the command's exit until every probe has ended.
+        threading.Thread(target=probe_metro, args=[metro], daemon=True).start()
+    first = next(filter(None, (answers.get() for _ in metros)), None)
+    return sorted(metros, key=lambda metro: metro is not first)
 
 
 def _confirm_metro(metro: MetroClient, expected: Position) -> None:

@@ -1,0 +1,115 @@
+"""A generated fleet of two metros, whose registry is on a real S3 server behind a faulty proxy."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import msgspec
+import openai
+import pytest
+
+from hearthline.protocol.pki.credentials import hash_secret
+from hearthline.testbed.fake_engine.config import MODEL
+from tests.support.commands import HEARTHLINE
+from tests.support.generated_fleet import HOST, GeneratedFleet
+from tests.support.operations import call_url
+from tests.support.s3 import run_s3_proxy, run_s3_server
+from tests.support.sdk import assert_single_run, build_chat_request, join_text
+from tests.support.waiting import wait_until
+
+pytestmark = pytest.mark.skipif(
+    os.geteuid() != 0 or not all(map(shutil.which, ("/usr/sbin/haproxy", "systemd-sysusers"))),
+    reason="needs root, HAProxy and systemd's tools",
+)
+MACHINE_IDS = ("denver/d1", "east/e1")
+
+
+def run_process(*arguments):
+    return subprocess.run([*HEARTHLINE, *map(str, arguments)], capture_output=True, text=True)
+
+
+def list_statuses(fleet, api_key):
+    ports = (machine["ports"]["router_api"] for machine in fleet.machines)
+    return [call_url(f"http://{HOST}:{port}/v1/models", api_key)[0] for port in ports]
+
+
+def try_streams(fleet, api_key):
+    with contextlib.suppress(openai.APIError):
+        for machine in fleet.machines:
+            chunks = fleet.create_client(machine, api_key).chat.completions.create(
+                **build_chat_request(10), stream=True
+            )
+            assert_single_run(join_text(chunks), 10)
+        return True
+
+
+@pytest.fixture(scope="module")
+def fleet(tmp_path_factory):
+    with (
+        run_s3_server(tmp_path_factory.mktemp("s3")) as config,
+        run_s3_proxy(config) as proxy,
+        GeneratedFleet(tmp_path_factory.mktemp("fleet")) as fleet,
+    ):
+        fleet.proxy = proxy
+        denver, east = fleet.machines = [
+            fleet.build_machine("d1", router_count=1, is_replica=True, enrols_homes=True),
+            fleet.build_machine("e1", router_count=1, is_replica=True),
+        ]
+        fleet.table |= {
+            "metros": [{"name": "denver", "weight": 1, "machines": [denver]}],
+            "entries": [{"name": "east", "machines": [east]}],
+            "object_store": msgspec.to_builtins(proxy.config, enc_hook=str),
+            "router": {
+                "models": {MODEL: {"allowed_fields": ["fake_*"]}},
+                "tenants": [{"name": "acme", "key_hashes": [hash_secret("from the file")]}],
+            },
+        }
+        fleet.add_hardware("garage")
+        fleet.generate_files()
+        for machine_id in MACHINE_IDS:
+            fleet.start_units(machine_id, "")
+        for machine_id in MACHINE_IDS:
+            options = "--config", fleet.get_bundle_directory(machine_id) / "journal.toml"
+            wait_until(lambda o=options: run_process("journal", *o, "bootstrap").returncode == 0)
+        wait_until(lambda: list_statuses(fleet, "from the file") == [200, 200])
+        options = "--config", fleet.install_home("garage", "denver")
+        fleet.start_process("watchdog", *HEARTHLINE, "node", "watchdog", *options)
+        fleet.start_process("garage", *HEARTHLINE, "node", *options)
+        wait_until(lambda: try_streams(fleet, "from the file"))
+        yield fleet
+
+
+def test_concurrent_signed_commands_apply_although_replies_are_lost(fleet):
+    def create_key(index):
+        """Repeat a command that is not confirmed, as its message advises."""
+        arguments = "key", "create", "acme", "--key-hash", hash_secret(str(index))
+        wait_until(lambda: run_process(*arguments, *fleet.get_admin_options()).returncode == 0)
+        return list_statuses(fleet, str(index))
+
+    fleet.proxy.error_probability = fleet.proxy.loss_probability = 0.1
+    with ThreadPoolExecutor(3) as executor:
+        assert list(executor.map(create_key, range(3))) == [[200, 200]] * 3
+    fleet.proxy.error_probability = fleet.proxy.loss_probability = 0
+
+
+def test_routers_that_restart_during_an_outage_serve_and_refuse_as_before(fleet):
+    api_key = fleet.run_admin_command("key", "rotate", "acme").stdout.strip()
+    fleet.proxy.error_probability = 1
+    for machine_id in MACHINE_IDS:
+        fleet.processes[f"{machine_id}/router@0"].kill()
+        fleet.processes[f"{machine_id}/router@0"].wait()
+        fleet.start_units(machine_id, "router@0")
+    wait_until(lambda: try_streams(fleet, api_key))
+    assert list_statuses(fleet, "from the file") == [401, 401]
+    assert list_statuses(fleet, "unknown") == [503, 503]
+    assert hash_secret(api_key)[:12] in fleet.run_admin_command("tenant", "list").stdout
+    revocation = "key", "revoke", hash_secret(api_key)
+    assert "object store" in fleet.run_admin_command(*revocation, exit_code=1).stderr
+
+    fleet.proxy.error_probability = 0
+    wait_until(lambda: list_statuses(fleet, "unknown") == [401, 401])
+    report = fleet.run_admin_command(*revocation).stderr
+    assert report.splitlines() == ["denver: applied", "east: applied"]
+    assert list_statuses(fleet, api_key) == [401, 401]
