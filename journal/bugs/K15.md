@@ -2,19 +2,18 @@
 
 **Severity:** security
 
-**Issue:** A home can inflate its token counts, and so the bills, [within the audits' tolerance](../../docs/models.md#what-audits-cannot-catch)
+**Issue:** For a model without a `tokenizer_path`, a home can raise a bill to the router's estimate, which is 16% too high for English prose and up to 2.6 times for Russian
 
 **Workaround:** Give each model a tokenizer
 
-**Status:** open
+**Status:** partly fixed. Without a tokenizer, the limit is only an estimate.
 
 **Found by:** the project's records
 
-**Symptom:** A count [within the audit's tolerance](../../docs/models.md#what-audits-cannot-catch), or of a request that is not sampled, is billed as the home claims it.
+**Symptom:** A count within the audit's tolerance, or of a request that was not sampled, was billed as the home claimed it.
 
-**What a design could avoid:** A router could bill its own count of the text that it relays. That needs each model's tokenizer and template on every router, and CPU time for every request.
-Unsent reasoning would then be free. That a home can recognise canaries is the limit [K14](K14.md).
+**Failed attempts:** See [recounts.md](../recounts.md).
 
-**Expected failure:** `tests/known_issues/test_audit_errors.py::test_inflated_completion_count_is_an_anomaly`
+**Fix:** Each bill is at most the router's own count of the prompt and of the output's text, with a fixed allowance for the chat template.
 
-**Failed attempts:** None was built; this is an argument, not a measurement.
+**Test:** `tests/e2e/test_billing_rule.py::test_inflated_counts_are_billed_only_up_to_the_routers_own`, and `tests/router/test_recounts.py`

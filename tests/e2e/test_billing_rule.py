@@ -1,9 +1,10 @@
-"""A tenant pays for the prompt and what it received, and a reply's usage equals its record."""
+"""A tenant pays for the prompt and what it received, and at most the router's own count."""
 
 import json
 import threading
 
 import pytest
+from tokenizers import Tokenizer, models, pre_tokenizers
 
 from hearthline.testbed.fake_engine.config import MODEL
 from tests.support.api import MESSAGES, build_chunk_fields
@@ -109,12 +110,11 @@ def test_stream_that_we_broke_is_free_unless_fetched(cluster, client, engine, ex
 
 def test_usage_of_the_reply_equals_the_record(client, engine, export_rows):
     images = {"messages": [{"role": "user", "content": [IMAGE] * 5}]}
-    reasoning = {"completion_tokens": 620, "completion_tokens_details": {"reasoning_tokens": 600}}
     cases = [
         ({"max_tokens": 20}, {"prompt_tokens": 2000, "completion_tokens": 200}, None),
         ({}, {"prompt_tokens": 10**7, "completion_tokens": 10**7}, None),
-        (images, {"prompt_tokens": 3520}, (3520, 20)),
-        ({}, reasoning, (9, 620)),
+        (images, {"prompt_tokens": 2900}, (2900, 20)),
+        ({}, {"prompt_tokens": 40, "completion_tokens": 21}, (40, 21)),
     ]
     completions = [
         create_chat(client, engine.add_script(build_reply(20, **claims)), **fields)
@@ -125,3 +125,21 @@ def test_usage_of_the_reply_equals_the_record(client, engine, export_rows):
         assert (usage.prompt_tokens, usage.completion_tokens) == sum_tokens([row])
         assert row["is_estimated"] == (expected_counts is None)
         assert sum_tokens([row]) == expected_counts or usage.total_tokens < 60
+
+
+def test_inflated_counts_are_billed_only_up_to_the_routers_own(
+    cluster, client, engine, export_rows, tmp_path
+):
+    def bill_claim(**claims):
+        reply = build_reply(100, prompt_tokens=1000, **claims)
+        (row,) = export_rows(create_chat(client, engine.add_script(reply)).id)
+        assert row["is_estimated"]
+        return sum_tokens([row])
+
+    unsent_reasoning = {"completion_tokens_details": {"reasoning_tokens": 600}}
+    assert bill_claim(completion_tokens=700, **unsent_reasoning) == (54, 142)
+    tokenizer = Tokenizer(models.WordLevel({"word": 0}, unk_token="word"))
+    tokenizer.pre_tokenizer = pre_tokenizers.Whitespace()
+    tokenizer.save(str(path := tmp_path / "tokenizer.json"))
+    administer_cluster(cluster, "model", "add", MODEL, "--tokenizer", path)
+    wait_until(lambda: bill_claim(completion_tokens=110) == (54, 101))

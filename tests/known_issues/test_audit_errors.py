@@ -2,16 +2,10 @@
 
 import asyncio
 
-from msgspec.structs import replace
-
-from hearthline.protocol.events import TokenCounts
-from hearthline.registry.models import Model
-from hearthline.router.audit.evidence import find_anomaly
 from hearthline.testbed.scenario import Metro
 from tests.support.background_requests import submit_background
 from tests.support.expected_failures import check_setup, expect_failure_if
 from tests.support.journal_simulation import run_script
-from tests.support.router_parts import ANSWER, RECOUNT
 from tests.support.simulation.audits import TENANTS, corrupt_home, inflate_customers_prompt
 from tests.support.simulator import METRO, create_cluster
 
@@ -48,9 +42,3 @@ def test_rare_requests_that_fail_any_homes_recount_quarantine_none(monkeypatch, 
 
     run_script(cluster, submit_requests)
     assert not server.router.auditor.quarantines.by_home
-
-
-@expect_failure_if("is_within_tolerance", "K15: a recount allows 15% and 8 tokens")
-def test_inflated_completion_count_is_an_anomaly(is_within_tolerance):
-    counts = TokenCounts(RECOUNT.prompt_tokens, 120 if is_within_tolerance else 130)
-    assert find_anomaly(Model(), replace(ANSWER, claimed_counts=counts), RECOUNT)

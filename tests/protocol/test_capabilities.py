@@ -25,7 +25,7 @@ def describe_request(**fields):
     ],
 )
 def test_plain_chat_needs_no_capability(fields):
-    assert describe_request(**fields) == PromptFeatures()
+    assert describe_request(**fields) == PromptFeatures(message_count=1)
 
 
 @pytest.mark.parametrize(

@@ -9,7 +9,8 @@ from tokenizers import Tokenizer, models, pre_tokenizers
 from hearthline.protocol.events import TokenCounts
 from hearthline.registry.models import Canary, Model
 from hearthline.router.audit.evidence import find_anomaly, has_diverged, score_text
-from hearthline.router.audit.token_counter import TokenCounter
+from hearthline.router.audit.examiner import recount_answer
+from hearthline.router.requests.token_counter import TokenCounter
 from tests.support.router_parts import ANSWER, RECOUNT, REQUEST
 
 
@@ -49,8 +50,8 @@ async def test_worker_recounts_tokens_and_an_absent_tokenizer_gives_upper_bounds
     tokenizer.save(path := str(tmp_path / "tokenizer.json"))
     counter = TokenCounter()
     try:
-        assert await counter.count_tokens(f"{path}.absent", ANSWER) == TokenCounts(5000, 500)
-        assert await counter.count_tokens(path, ANSWER) == RECOUNT
+        assert await recount_answer(counter, f"{path}.absent", ANSWER) == TokenCounts(5000, 500)
+        assert await recount_answer(counter, path, ANSWER) == RECOUNT
         assert counter.failed_paths == {f"{path}.absent"}
     finally:
         counter.close()

@@ -8,9 +8,11 @@ from msgspec.structs import replace
 
 from hearthline.protocol.errors import RequestError
 from hearthline.router.api.responses.conversations import Conversation
+from hearthline.router.requests.attempt import Attempt
 from hearthline.router.submitter import Submitter
 from hearthline.store import keys
 from hearthline.testbed.scenario import Links
+from hearthline.testbed.simulator.scheduler import SimulationError
 from tests.support.simulation.bills import count_received_tokens
 from tests.support.simulation.references import count_referenced_tokens
 from tests.support.simulator import METRO, create_cluster, make_call, submit_request
@@ -70,6 +72,29 @@ def test_call_that_meets_an_adoption_waits_for_the_replay(monkeypatch, seed, is_
 
     referenced_count, received_count = cluster.scheduler.run(refer_during_adoption())
     assert referenced_count >= received_count > 0
+
+
+def test_reference_to_text_whose_replay_broke_off_is_refused(monkeypatch):
+    store_responses(monkeypatch)
+    monkeypatch.setattr("hearthline.node.attempt._REPLAY_MESSAGE_BYTES", 50)
+    cluster = create_cluster()
+    owner, other, _ = cluster.routers.values()
+    append_events = Attempt._append_events
+
+    def lose_home_after_first_message(attempt, *arguments):
+        append_events(attempt, *arguments)
+        if attempt.may_have_been_streamed:
+            attempt.handle_link_close("the home has failed")
+
+    async def refer_after_adoption():
+        record = await stream_until_fault(cluster, owner, owner.kill)
+        await asyncio.sleep(8)
+        assert count_received_tokens(record) > 20
+        await count_referenced_tokens(other, record)
+
+    monkeypatch.setattr(Attempt, "_append_events", lose_home_after_first_message)
+    with pytest.raises(SimulationError, match="has lost it"):
+        cluster.scheduler.run(refer_after_adoption())
 
 
 @pytest.mark.parametrize("state", ["waiting", "cancelled", "running", "completed"])

@@ -18,10 +18,11 @@ from hearthline.node.engines.chunks import EngineError
 from hearthline.node.engines.ollama.adapter import OllamaAdapter
 from hearthline.node.engines.ollama.chat import OllamaStreamDecoder, translate_request
 from hearthline.protocol.engine_request import rebuild_request
+from hearthline.protocol.events import get_message_text
 from hearthline.protocol.normalization import Sampling
 from hearthline.registry.changes import SetModel
 from hearthline.registry.models import MAX_CANARY_COUNT, Canary, Capability, Model
-from hearthline.router.audit.evidence import CANARY_TOKENS, get_message_text
+from hearthline.router.audit.evidence import CANARY_TOKENS
 from hearthline.router.catalogue import ModelList
 
 _VARIANT_COUNT = 12

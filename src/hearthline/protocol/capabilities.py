@@ -74,6 +74,7 @@ class PromptFeatures(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
     has_tools: bool = False
     """An engine may buffer a tool call, and so be silent for long."""
     media_count: int = 0
+    message_count: int = 0
     max_tokens: int = 0
     """0 if the request sets no limit."""
     top_logprobs: int = 0
@@ -103,6 +104,7 @@ def extract_features(request: dict[str, Any]) -> PromptFeatures:
         tuple(fields.values()),
         bool(request.get("tools")),
         media_count,
+        len(request["messages"]),
         max(request.get("max_tokens") or 0, request.get("max_completion_tokens") or 0),
         request.get("top_logprobs") or 0,
     )

@@ -140,6 +140,12 @@ def get_event_size(event: Event) -> int:
     return len(event.encode() if isinstance(event, str) else event.json) + _EVENT_OVERHEAD_BYTES
 
 
+def get_message_text(message: dict[str, Any]) -> str:
+    """Return the reasoning and the text of a message or a delta."""
+    reasoning = message.get("reasoning") or message.get("reasoning_content") or ""
+    return f"{reasoning}{message.get('content') or ''}{message.get('refusal') or ''}"
+
+
 def validate_chunk(fields: dict[str, Any]) -> None:
     """Raise `ValueError` if `ChunkSanitizer` would refuse the type of one of a chunk's `fields`."""
     msgspec.convert(fields, _ChunkFields)

@@ -53,6 +53,7 @@ from hearthline.router.registry.seeds import build_seeds
 from hearthline.router.requests.blame import Blame
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.flush_schedule import FlushSchedule
+from hearthline.router.requests.recount import Recounter
 from hearthline.router.requests.table import RequestTable
 from hearthline.router.rpc.load_exchange import send_counters
 from hearthline.router.rpc.peers import Peers
@@ -173,6 +174,7 @@ class Router:
             Blame(fleet, admission),
             FlushSchedule(runtime.get_cpu_time),
             self.metrics,
+            Recounter(self.catalogue, examiner.token_counter),
             lambda request_id, revision: self._transfers.transfer_request(request_id, revision),
         )
         self.placer.is_tenant_blocked = lambda tenant, now: (

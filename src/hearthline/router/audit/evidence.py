@@ -8,7 +8,7 @@ from typing import Any
 
 import msgspec
 
-from hearthline.protocol.events import Event, TokenCounts
+from hearthline.protocol.events import Event, TokenCounts, get_message_text
 from hearthline.protocol.normalization import DEFAULT_SAMPLING, Sampling
 from hearthline.registry.models import Canary, Model
 
@@ -55,11 +55,6 @@ def extract_text(events: Sequence[Event]) -> str:
             choices = msgspec.json.decode(event.json)["choices"]
             texts += [get_message_text(choice["delta"]) for choice in choices]
     return "".join(texts)
-
-
-def get_message_text(message: dict[str, Any]) -> str:
-    reasoning = message.get("reasoning") or message.get("reasoning_content") or ""
-    return f"{reasoning}{message.get('content') or ''}{message.get('refusal') or ''}"
 
 
 def is_plain_request(request: dict[str, Any]) -> bool:

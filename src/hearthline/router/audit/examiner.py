@@ -14,7 +14,6 @@ from hearthline.protocol.request_ids import SECRET_BYTES, format_request_id
 from hearthline.registry.models import Canary, Model
 from hearthline.router.audit import evidence
 from hearthline.router.audit.evidence import Answer
-from hearthline.router.audit.token_counter import TokenCounter
 from hearthline.router.fleet.node_link import Gpu
 from hearthline.router.placement.demand import Demand, compute_deadline_s
 from hearthline.router.placement.placer import Placer
@@ -23,8 +22,10 @@ from hearthline.router.placement.reservations import Reservation
 from hearthline.router.policy import BACKGROUND, STREAMING
 from hearthline.router.requests.attempt import Attempt
 from hearthline.router.requests.events import AttemptLost, Completed, LossCause
+from hearthline.router.requests.token_counter import TokenCounter
 from hearthline.runtime import Runtime
 
+_RECOUNT_TIMEOUT_S = 30.0
 _CANARY_TIMEOUT_S = 60.0
 _CHECK_INTERVAL_S = 0.1
 _MAX_CANARY_COUNT = 60
@@ -97,7 +98,7 @@ class Examiner:
     async def find_anomaly(
         self, model: Model, answer: Answer, known_prompt_tokens: int | None = None
     ) -> str | None:
-        recount = await self.token_counter.count_tokens(model.tokenizer_path, answer)
+        recount = await recount_answer(self.token_counter, model.tokenizer_path, answer)
         return evidence.find_anomaly(model, answer, recount, known_prompt_tokens)
 
     async def _score_canary(
@@ -191,3 +192,11 @@ class Examiner:
         if not has_diverged:
             raise InconclusiveError
         return Completed(attempt.events, TokenCounts()), attempt.ended_at - now
+
+
+async def recount_answer(counter: TokenCounter, path: str | None, answer: Answer) -> TokenCounts:
+    """Without a working tokenizer at `path`, return upper bounds: a token has at least one byte."""
+    texts = [*(message["content"] for message in answer.request["messages"]), answer.text]
+    counts = await counter.count_texts(path, texts, _RECOUNT_TIMEOUT_S) if path else None
+    counts = counts or [len(text.encode()) for text in texts]
+    return TokenCounts(sum(counts[:-1]), counts[-1])

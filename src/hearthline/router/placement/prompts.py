@@ -66,17 +66,31 @@ def build_prompt(tenant: str, request: dict[str, Any], body: bytes) -> Prompt:
     byte_count = weight = media_count = 0
     for start, end in itertools.pairwise([0, *_select_offsets(messages, pieces)]):
         digest.update(segment := text[start:end])
-        other_weights = segment.translate(_WEIGHT_TABLE, _WORD_BYTES)
-        weight += _WORD_WEIGHT * (len(segment) - len(other_weights))
-        for other_weight in _WEIGHTS:
-            weight += other_weight * other_weights.count(other_weight)
-        byte_count += len(segment) - other_weights.count(0)
+        segment_bytes, segment_weight = _weigh_text(segment)
+        byte_count, weight = byte_count + segment_bytes, weight + segment_weight
         media_count += segment.count(_MEDIA_MARKER)
-        text_tokens = max(1, byte_count // BYTES_PER_TOKEN, weight // 100)
+        text_tokens = _convert_to_tokens(byte_count, weight)
         fingerprint = int.from_bytes(digest.digest()[:8]) >> 1
         prefixes.append(Prefix(fingerprint, text_tokens + MEDIA_TOKENS * media_count))
     salted_body = _add_cache_salt(tenant, request, body)
     return Prompt(salted_body, prefixes[-1].token_count, prefixes, extract_features(request))
+
+
+def estimate_text_tokens(text: str) -> int:
+    return _convert_to_tokens(*_weigh_text(text.encode()))
+
+
+def _weigh_text(text: bytes) -> tuple[int, int]:
+    """Return the size of `text` without markers, and the sum of its bytes' weights."""
+    other_weights = text.translate(_WEIGHT_TABLE, _WORD_BYTES)
+    weight = _WORD_WEIGHT * (len(text) - len(other_weights))
+    for other_weight in _WEIGHTS:
+        weight += other_weight * other_weights.count(other_weight)
+    return len(text) - other_weights.count(0), weight
+
+
+def _convert_to_tokens(byte_count: int, weight: int) -> int:
+    return max(1, byte_count // BYTES_PER_TOKEN, weight // 100)
 
 
 def _add_cache_salt(tenant: str, request: dict[str, Any], body: bytes) -> bytes:

@@ -157,6 +157,9 @@ class Attempt:
         return Progress(*counts, math.ceil(1000 * gpu_s), self.list_relayed_events())
 
     def list_relayed_events(self) -> list[Event]:
+        """Return nothing during a replay, since a client may have seen more than it has so far."""
+        if self.may_have_been_streamed:
+            return []
         return self.events[: max(self._relayed_event_count, self._inherited_event_count)]
 
     def handle_reply(self, reply: NodeReply) -> None:

@@ -14,6 +14,7 @@ from hearthline.router.metrics import Metrics
 from hearthline.router.placement.placer import Placer
 from hearthline.router.requests.blame import Blame
 from hearthline.router.requests.flush_schedule import FlushSchedule
+from hearthline.router.requests.recount import Recounter
 from hearthline.runtime import Runtime
 
 
@@ -31,5 +32,6 @@ class Dependencies:
     blame: Blame
     flush_schedule: FlushSchedule
     metrics: Metrics
+    recounter: Recounter
     transfer_request: Callable[[str, int], Awaitable[bool | None]]
     """Offers a request ID and revision to other routers. True if one has taken it."""

@@ -8,9 +8,10 @@ from typing import Any, Protocol, TypeVar
 
 from msgspec.structs import replace
 
-from hearthline.billing.usage import UsageRecord
+from hearthline.billing.usage import OutcomeSummary, UsageRecord
 from hearthline.journal.records import Outcome
 from hearthline.journal.requests import ClaimWrite, VersionedRecord
+from hearthline.protocol.events import TokenCounts
 from hearthline.router import failures
 from hearthline.router.requests import events
 from hearthline.router.requests.abandoned_outputs import select_abandoned_outputs, set_claim_size
@@ -22,6 +23,7 @@ from hearthline.router.requests.outcomes import (
     settle_request,
 )
 from hearthline.router.requests.readers import Readers
+from hearthline.router.requests.recount import estimate_tokens, limit_bill
 from hearthline.router.requests.writer import Write
 from hearthline.store.interface import BATCH_DELAY_S, MAX_BATCH_DELAY_FACTOR
 
@@ -59,6 +61,7 @@ class JournalEffects:
         "_grant_due_at",
         "_grant_timer",
         "_readers",
+        "_recount",
         "_was_claimed",
         "_work_bytes",
         "_write",
@@ -89,6 +92,7 @@ class JournalEffects:
         self._work_bytes = 0
         self._was_claimed = bool(context.state.revision)
         self._write: Write[Any] | None = None
+        self._recount: asyncio.Task[TokenCounts] | None = None
         self._grant_timer: asyncio.TimerHandle | None = None
         self._grant_due_at = math.inf
 
@@ -152,7 +156,30 @@ class JournalEffects:
         if attempts.abandoned_outputs:
             outputs = select_abandoned_outputs(attempts.abandoned_outputs, outcome.events)
             outcome = replace(outcome, abandoned_outputs=outputs)
-        self.usage = settlement.summary.total
+        summary, attempt, prompt = settlement.summary, attempts.current, context.work.prompt
+        if not (attempt and summary.total.has_counts) or attempt.may_have_been_streamed:
+            self._write_outcome(outcome, summary)  # The router lacks the text that was streamed.
+            return
+        output = attempt.events if outcome.failure else outcome.events
+        if path := dependencies.recounter.get_tokenizer_path(outcome.info.model):
+            recount = dependencies.recounter.count_tokens(path, prompt, output)
+            self._recount, context.has_write = dependencies.runtime.spawn_task(recount), True
+            finish = functools.partial(self._finish_recount, outcome, summary)
+            self._recount.add_done_callback(finish)
+        else:
+            self._write_outcome(outcome, limit_bill(summary, estimate_tokens(prompt, output)))
+
+    @contain_errors
+    def _finish_recount(
+        self, outcome: Outcome, summary: OutcomeSummary, recount: asyncio.Task[TokenCounts]
+    ) -> None:
+        if self._recount and not recount.cancelled():
+            self._recount, self.context.has_write = None, False
+            self._write_outcome(outcome, limit_bill(summary, recount.result()))
+
+    def _write_outcome(self, outcome: Outcome, summary: OutcomeSummary) -> None:
+        dependencies, state = self.context.dependencies, self.context.state
+        self.usage = summary.total
         send = functools.partial(
             dependencies.journal.finalize_request,
             VersionedRecord(
@@ -163,7 +190,7 @@ class JournalEffects:
                 is_adopted=self._was_claimed,
             ),
             outcome,
-            settlement.summary,
+            summary,
         )
         self._start_write(send, functools.partial(self._handle_outcome, outcome))
 
@@ -174,7 +201,7 @@ class JournalEffects:
             self._write.stop()
         if self._creation:
             self._creation.cancel_read()
-        self._write = None
+        self._write = self._recount = None
 
     def _start_write(
         self, send: Callable[[], Awaitable[_T]], handle_commit: Callable[[_T], None]

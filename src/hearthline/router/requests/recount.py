@@ -1,0 +1,122 @@
+"""The router's own count of a request's tokens, which limits the bill whatever a home claims.
+
+It counts the texts with the model's tokenizer, or else estimates them. See journal/recounts.md.
+"""
+
+from collections.abc import Iterator, Sequence
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from hearthline.billing.usage import OutcomeSummary
+from hearthline.journal.records import Prompt
+from hearthline.protocol.events import Event, TokenCounts, get_message_text
+from hearthline.router.catalogue import Catalogue
+from hearthline.router.placement.prompts import MEDIA_TOKENS, estimate_text_tokens
+from hearthline.router.requests.token_counter import TokenCounter
+
+RECOUNT_TIMEOUT_S = 0.25
+"""The longest that an outcome waits for the tokenizer, before the estimate applies."""
+
+# Tokens without text in the request or the reply, which only the chat template knows.
+_PROMPT_TOKENS = 48
+_MESSAGE_TOKENS = 5
+_TOOLS_TOKENS = 128
+_CALL_TOKENS = 16
+_REASONING_TOKENS = 4
+_END_TOKENS = 1
+_ESTIMATE_MARGIN_TOKENS = 16
+"""The estimate of a short text is often too low by a few tokens."""
+
+
+class _Output(msgspec.Struct):
+    text: str
+    marker_tokens: int
+
+
+class Recounter:
+    def __init__(self, catalogue: Catalogue, counter: TokenCounter) -> None:
+        self._catalogue = catalogue
+        self._counter = counter
+
+    def get_tokenizer_path(self, model_name: str) -> str | None:
+        model = self._catalogue.entries.get(model_name)
+        return model.tokenizer_path if model else None
+
+    async def count_tokens(
+        self, tokenizer_path: str, prompt: Prompt, events: Sequence[Event]
+    ) -> TokenCounts:
+        """Return `estimate_tokens` if the tokenizer fails, or takes over `RECOUNT_TIMEOUT_S`."""
+        request, output = msgspec.json.decode(prompt.body), _extract_output(events)
+        texts = ["\n".join(_list_prompt_texts(request)), output.text]
+        if not (
+            counts := await self._counter.count_texts(tokenizer_path, texts, RECOUNT_TIMEOUT_S)
+        ):
+            return estimate_tokens(prompt, events)
+        prompt_tokens = counts[0] + MEDIA_TOKENS * prompt.features.media_count
+        return TokenCounts(prompt_tokens + _count_markers(prompt), counts[1] + output.marker_tokens)
+
+
+def estimate_tokens(prompt: Prompt, events: Sequence[Event]) -> TokenCounts:
+    output = _extract_output(events)
+    completion_tokens = estimate_text_tokens(output.text) + output.marker_tokens
+    completion_tokens += _ESTIMATE_MARGIN_TOKENS
+    return TokenCounts(prompt.token_count + _count_markers(prompt), completion_tokens)
+
+
+def limit_bill(summary: OutcomeSummary, limits: TokenCounts) -> OutcomeSummary:
+    """Return `summary` with no count above `limits`."""
+    total, max_tokens = summary.total, limits.completion_tokens
+    prompt_tokens = min(total.prompt_tokens, limits.prompt_tokens)
+    if prompt_tokens < total.prompt_tokens or max_tokens < total.completion_tokens:
+        total = replace(
+            total,
+            prompt_tokens=prompt_tokens,
+            cached_tokens=min(total.cached_tokens, prompt_tokens),
+            completion_tokens=min(total.completion_tokens, max_tokens),
+            is_estimated=True,
+        )
+    return replace(
+        summary,
+        total=total,
+        ordered_tokens=min(summary.ordered_tokens, max_tokens),
+        max_tokens=min(summary.max_tokens, max_tokens),
+    )
+
+
+def _count_markers(prompt: Prompt) -> int:
+    features = prompt.features
+    tools_tokens = _TOOLS_TOKENS if features.has_tools else 0
+    return _PROMPT_TOKENS + _MESSAGE_TOKENS * features.message_count + tools_tokens
+
+
+def _list_prompt_texts(request: dict[str, Any]) -> Iterator[str]:
+    """Templates write JSON with spaces."""
+    values = [request.get("tools")]
+    for message in request["messages"]:
+        content = message.get("content") or ""
+        parts = [{"text": content}] if isinstance(content, str) else content
+        yield from (part["text"] for part in parts if "text" in part)
+        yield from (message[name] for name in ("name", "reasoning") if name in message)
+        values.append(message.get("tool_calls"))
+    for value in filter(None, values):
+        yield msgspec.json.format(msgspec.json.encode(value), indent=0).decode()
+
+
+def _extract_output(events: Sequence[Event]) -> _Output:
+    """Only text counts. The number of events, their IDs and their other fields are the home's."""
+    texts, call_count, has_reasoning = [], 0, False
+    for event in events:
+        if isinstance(event, str):
+            texts.append(event)
+            continue
+        for choice in msgspec.json.decode(event.json)["choices"]:
+            delta = choice["delta"]
+            texts.append(get_message_text(delta))
+            has_reasoning |= bool(delta.get("reasoning") or delta.get("reasoning_content"))
+            for call in delta.get("tool_calls", ()):
+                texts += call["function"].values()
+                call_count += "type" in call and "name" in call["function"]
+    marker_tokens = _END_TOKENS + _CALL_TOKENS * call_count + _REASONING_TOKENS * has_reasoning
+    return _Output("".join(texts), marker_tokens)

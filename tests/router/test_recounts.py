@@ -1,0 +1,83 @@
+"""A bill is at most the router's own count, whatever the home claims."""
+
+import asyncio
+import json
+from unittest.mock import Mock
+
+import pytest
+from tokenizers import Tokenizer, models, pre_tokenizers
+
+from hearthline.billing.usage import (
+    BillingCondition,
+    Delivery,
+    OutcomeSummary,
+    UsageRecord,
+    compute_usage,
+)
+from hearthline.protocol.events import ChunkSanitizer, TokenCounts
+from hearthline.router.placement.prompts import build_prompt
+from hearthline.router.requests import token_counter
+from hearthline.router.requests.recount import Recounter, estimate_tokens, limit_bill
+from tests.support.api import build_chunk
+
+REQUEST = {"model": "m", "messages": [{"role": "user", "content": "internationalization " * 1000}]}
+PROMPT = build_prompt("tenant", REQUEST, json.dumps(REQUEST).encode())
+EVENTS = ["internationalization "] * 100
+
+
+@pytest.fixture
+async def count_tokens(tmp_path):
+    tokenizer = Tokenizer(models.WordLevel({"word": 0}, unk_token="word"))
+    tokenizer.pre_tokenizer = pre_tokenizers.Whitespace()
+    tokenizer.save(path := str(tmp_path / "tokenizer.json"))
+    counter = token_counter.TokenCounter()
+    assert await counter.count_texts(path, ["a b"], 20) == [2]
+    yield lambda events, suffix="": Recounter(Mock(), counter).count_tokens(
+        path + suffix, PROMPT, events
+    )
+    counter.close()
+    await asyncio.sleep(0.05)
+
+
+async def test_concurrent_recounts_get_their_own_results(count_tokens, monkeypatch):
+    monkeypatch.setattr("hearthline.router.requests.recount.RECOUNT_TIMEOUT_S", 20)
+    results = await asyncio.gather(*(count_tokens(EVENTS[:count]) for count in range(100)))
+    assert results == [TokenCounts(1053, count + 1) for count in range(100)]
+
+
+@pytest.mark.parametrize("cause", ["missing file", "full queue", "timeout"])
+async def test_estimate_applies_without_the_tokenizer(count_tokens, monkeypatch, cause):
+    if cause == "full queue":
+        monkeypatch.setattr(token_counter, "MAX_QUEUED_BYTES", 100)
+    if cause == "timeout":
+        monkeypatch.setattr("hearthline.router.requests.recount.RECOUNT_TIMEOUT_S", 0)
+    counts = await count_tokens(EVENTS * 500, ".absent" * (cause == "missing file"))
+    assert counts == estimate_tokens(PROMPT, EVENTS * 500)
+
+
+def test_padding_and_fragments_do_not_raise_the_estimate():
+    text, sanitizer = "".join(EVENTS), ChunkSanitizer()
+    chunks = [build_chunk({"content": each}, stop_reason="x" * 50) for each in text]
+    padded = [sanitizer.sanitize_chunk(each, is_last=False) for each in chunks]
+    assert estimate_tokens(PROMPT, padded) == estimate_tokens(PROMPT, [text])
+
+
+def test_reasoning_and_tool_calls_are_counted():
+    call = {"id": "c", "function": {"name": "f", "arguments": "word " * 100}}
+    chunk = build_chunk({"reasoning": "word " * 100, "tool_calls": [call]})
+    events = [ChunkSanitizer().sanitize_chunk(chunk, is_last=False)]
+    assert 200 < estimate_tokens(PROMPT, events).completion_tokens < 300
+
+
+@pytest.mark.parametrize("delivery", [Delivery({1: 120}), Delivery({0: 0}, is_complete=True)])
+@pytest.mark.parametrize(
+    ("claimed", "expected"), [((900, 120), (800, 101)), ((700, 90), (700, 90))]
+)
+def test_bill_is_the_lower_of_the_two_counts(delivery, claimed, expected):
+    total = UsageRecord(
+        "req", "tenant", "m", "node", 0.0, "completed", *claimed, cached_tokens=claimed[0]
+    )
+    summary = OutcomeSummary(total, 1, BillingCondition.CALL, 0, claimed[1])
+    usage = compute_usage(limit_bill(summary, TokenCounts(800, 101)), delivery)
+    assert (usage.prompt_tokens, usage.completion_tokens) == expected
+    assert (usage.cached_tokens, usage.is_estimated) == (expected[0], claimed != expected)
