@@ -1,40 +1,34 @@
 # Storing conversations for the Responses API
 
-**Problem.** The Vercel AI SDK's chatbot sends each earlier answer as an `item_reference`, and the Agents SDK can send
-`previous_response_id`. Both got 400 at their second turn: the journal deletes a prompt when its outcome commits.
+**Problem.** The Vercel AI SDK's chatbot sends each earlier answer as an `item_reference`, and the Agents SDK can send `previous_response_id`. A turn must find the earlier ones quickly,
+a delete must erase a turn's text everywhere, and a running chat must not depend on the object store, although its early turns have left etcd.
 
 ## Options
 
-Only the last was built. The sizes are computed, for 300 requests/s and an hour's retention.
-
 | Option | Why not |
 |---|---|
-| Keep each whole prompt | One read a turn, but storage grows with the square of a conversation's length |
-| Keep each turn's input and its parent | One sequential read for each earlier turn, and the conversation ends when its first turn expires |
-| A key for each turn | A million keys, and [compaction](compaction.md) stalls in proportion to them |
-| One mutable key for each conversation | A delete would erase the only copy. But branches contend for it and grow it without bound, and it needs its own expiry and calls between metros |
-| **The turn's input inside its outcome, with snapshots** | Chosen. Deletion, `store: false`, expiry, packs, the tenant's space and reads from other metros all apply unchanged |
+| Keep each whole prompt | One read a turn, but storage grows with the square of a conversation's length, and a delete cannot find the copies |
+| A snapshot of the conversation in every ninth outcome | This was the first design. A deleted turn stayed in later snapshots ([K34](bugs/K34.md)), and the choice of when to copy depended on clocks ([K528](bugs/K528.md)) |
+| Read every turn for every follow-up | 200 reads for the 200th turn, most of them from the archive |
+| A cache of turns in each router's memory, valid until the tenant's next delete | The next turn reaches another router, which has not seen the turns that have left etcd. One unrelated delete empties it |
+| Keep an active conversation's outcomes in etcd | Still a read for each turn, and a conversation that was resumed stays in the archive |
+| **Each turn's own input in its outcome, and one disposable copy in etcd** | Chosen |
 
-A turn lists every response that it needs, so the next one reads in two rounds. It becomes a snapshot when it needs more than
-eight, or one that is older than a tenth of the retention.
+## The copy
 
-## What the first design missed
+Each turn names its conversation's root. A follow-up reads the latest response, and then the root's copy, which has the rendered earlier turns. It reads only what that lacks, and replaces the copy once it is accepted.
 
-- A snapshot every eight turns is not enough: a turn that depends on an older one stops working before its own retention ends.
-  Hence the age limit, and a batch with a history expires later by that tenth.
-- After a stop button, a chatbot refers to a message that was never stored. A 404 would end that chat for good, so it is empty.
-- `store` is true by default, so one-shot users would fill their journal share with prompts that nobody continues. A first turn's
-  input is dropped once the tenant holds more than is free.
+- A metro's copy holds only turns of that metro with that root. So the delete of a turn, which runs in its metro and reads its root, knows the one key to remove.
+- The delete also blocks that key for ten minutes, and a write is conditional on the block's absence. Otherwise a follow-up that had read the turn could write it back. A router writes no copy 150 s after its reads.
+- The block precedes the erasure marker, because a repeated delete can no longer read the root afterwards.
+- A copy from before a recovery is ignored, since its removal may have been lost.
+- Once the root looks expired by the wall clock, the copy is ignored and the outcomes are read. So no clock ends a conversation.
+- Copies have their own budget of 128 MiB for each router. Beyond it a conversation is only slower.
+
+Without a copy, a turn's stored IDs of up to 28 ancestors, at distances with one non-zero octal digit, reach 200 turns in four rounds of parallel reads.
 
 ## Cost
 
-Median ms of a whole blocking call over the last 18 turns, alternating between two routers on three etcd replicas, with a nearly
-instant fake engine. One run of real processes, on 32 cores at a load average of about 30.
-
-| Conversation | All items sent | `previous_response_id` | `item_reference` |
-|---|---|---|---|
-| 20 turns of 200 bytes | 38 | 58 | 69 |
-| 200 turns of 200 bytes | 45 | 66 | 67 |
-| 40 turns of 20 KB | 163 | 176 | 223 |
-
-Each of the up to nine reads fetches a whole pack, so the cost in a metro at its peak is higher. That was not measured.
+A conversation no longer outlives its first turn, nor the metro of any turn. Each follow-up writes the conversation to etcd a second time, beside its prompt.
+Snapshots that release 0.8.0 stored do not name their origins, so a delete cannot erase them. They keep their old retention.
+A turn that expires before the configured retention, because it was migrated or the setting was raised, stays in the copy until its conversation has been idle for ten minutes.

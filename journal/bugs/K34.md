@@ -1,12 +1,6 @@
 # K34: A deleted turn stays in later snapshots
 
-**Severity:** wrong
-
-**Issue:** Deleting one turn leaves its text in later turns' copies
-
-**Workaround:** Delete every response of the conversation
-
-**Status:** open.
+**Status:** fixed
 
 **Found by:** the project's records.
 
@@ -14,17 +8,11 @@
 
 **Cause:** A snapshot copies earlier turns, and nothing leads from a turn to its copies.
 
-**Fix:** None. The design that was considered: a key for each copy, a marker for each delete on which a snapshot's commit is conditional,
-and a delete that follows those keys recursively. It adds a key for each turn and a second form of the outcome's commit.
-The delete would also have to cross metros, and to remove single items, since the documentation of 0.7.0 lets a conversation continue
-after an early turn's delete. Existing snapshots do not say which turn an input item came from.
+**Fix:** An outcome stores only its own turn, and a delete removes the conversation's one copy. The conversation then ends, and the error names the deleted response. See [stored-conversations.md](../stored-conversations.md).
 
-Any fix also changes what 0.7.0 documents: that later turns store a copy, and that a delete affects at most the next eight. A program may therefore
-delete old turns to lower its share. Refusing its next turn would end its conversation, and removing the items would silently change its answers.
+**Test:** `tests/simulator/test_conversations.py`, and `tests/e2e/test_conversations.py::test_delete_of_an_early_turn_ends_its_conversation`
 
-**Test:** `tests/known_issues/test_storage.py`, expected to fail.
-
-**Cost:** None.
+**Cost:** A conversation no longer survives the delete or the expiry of an early turn.
 
 **Failed attempts:** A prototype read the response behind each output item in a snapshot, and refused the turn if that was deleted. The expected failure then passed,
 but nothing was erased: in a conversation of 80 turns with outcomes in memory, 8 snapshots kept the text, and it reached the model again once the deleted response had expired.

@@ -1,12 +1,6 @@
 # K528: A router's fast clock ended a conversation before its retention
 
-**Severity:** wrong
-
-**Issue:** A turn that arrives through another metro can stop being continuable before its retention ends, if the router of an earlier turn had a fast clock
-
-**Workaround:** Act on `ClockSkew`, and send the earlier turns in `input`
-
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent model-run test
 
@@ -14,12 +8,10 @@
 
 **Cause:** The age of a source, which decides whether a turn is a snapshot, came from two routers' wall clocks.
 
-**Fix:** The age is at least that in journal time. This can only add snapshots.
+**Fix:** No turn is a snapshot, so no age decides what a turn stores. A conversation lasts as long as its oldest turn, by the journal's time. See [stored-conversations.md](../stored-conversations.md).
 
-**Open:** By reasoning, a turn that arrives through another metro still depends on wall clocks, because no answer between routers has the journal time.
-
-**Test:** `tests/api/test_histories.py::test_turn_copies_an_old_source_whose_router_had_a_fast_clock`, and the expected failure in `tests/known_issues/test_histories.py`
+**Test:** `tests/simulator/test_conversations.py::test_conversation_lasts_as_long_as_its_first_turn_whatever_the_clock`
 
 **Cost:** None.
 
-**Failed attempts:** Nothing was built for the open part. It needs a new field in that answer, or a snapshot of every forwarded turn.
+**Failed attempts:** Taking the age from journal time helped only within one metro.

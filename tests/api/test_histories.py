@@ -1,4 +1,4 @@
-"""Stored histories give the whole conversation for as long as its last turn is retained."""
+"""A conversation is resolved from its turns, each of which stores only its own input."""
 
 import asyncio
 import random
@@ -10,55 +10,64 @@ from msgspec.structs import replace
 from hearthline.protocol.errors import RequestError
 from hearthline.router import failures
 from hearthline.router.api.accounts import MAX_CONCURRENT_READS
-from hearthline.router.api.responses.conversations import (
-    MAX_READ_COUNT,
-    MAX_SOURCE_COUNT,
-    Conversation,
-)
-from hearthline.router.api.responses.input_items import translate_item
 from tests.support.api import MODEL, build_text_events
-from tests.support.api_conversations import (
-    MARGIN_S,
-    RETENTION_S,
-    Responses,
-    build_question,
-    encode_turn_after_skew,
-)
+from tests.support.api_conversations import Responses, build_question
 
 
 def build_reference(response_id):
     return {"type": "item_reference", "id": f"msg_{response_id}_1_0"}
 
 
+async def add_turns(responses, turn_count, response_id=None):
+    for index in range(turn_count):
+        response_id, _ = await responses.add_turn(response_id, [build_question(f"<{index}>")])
+    return response_id
+
+
 @pytest.mark.parametrize("reference_share", [0, 0.5, 1])
 @pytest.mark.parametrize("seed", range(5))
-async def test_random_conversation_is_whole_after_a_bounded_number_of_reads(seed, reference_share):
-    rng, responses = random.Random(seed), Responses()
-    turns = [(None, [], [], 0.0)]
+async def test_random_conversation_is_whole_with_branches_moves_and_lost_copies(
+    seed, reference_share
+):
+    rng, responses, turns = random.Random(seed), Responses(), [(None, [], [])]
     for index in range(80):
-        responses.now += rng.choice([1] * 8 + [MARGIN_S - 1, RETENTION_S])
-        retained = [turn for turn in turns[-3:] if responses.now - turn[3] <= RETENTION_S]
-        parent_id, items, expected, _ = rng.choice(retained)
+        if rng.random() < 0.1:
+            responses.copies.clear()
+        parent_id, items, expected = rng.choice(turns[-3:])
         items, expected = [*items, build_question(f"q{index}")], [*expected, f"q{index}"]
-        responses.read_count = 0
         request = (None, items) if rng.random() < reference_share else (parent_id, items[-1:])
-        response_id, texts = await responses.add_turn(*request)
+        response_id, texts = await responses.add_turn(*request, rng.choice(["east", "west"]))
         assert texts == expected
-        assert responses.read_count <= MAX_SOURCE_COUNT + 1
         items.append(build_reference(response_id))
-        turns.append((response_id, items, [*expected, response_id], responses.now))
+        turns.append((response_id, items, [*expected, response_id]))
 
 
-async def test_quick_turns_store_only_their_own_input():
-    responses, response_id = Responses(), None
-    for index in range(MAX_SOURCE_COUNT + 1):
-        response_id, _ = await responses.add_turn(response_id, [build_question(f"<{index}>")])
-    assert [each.history.count(b"<") for each in responses.outcomes.values()] == [1] * (index + 1)
+@pytest.mark.parametrize("uses_references", [False, True])
+async def test_follow_up_reads_only_the_latest_outcome(uses_references):
+    responses, response_id, items = Responses(), None, []
+    for index in range(30):
+        items.append(build_question("a"))
+        responses.read_count = 0
+        request = (None, items) if uses_references else (response_id, items[-1:])
+        response_id, texts = await responses.add_turn(*request, "east" if index < 20 else "west")
+        assert (len(texts), responses.read_count) == (2 * index + 1, min(index, 1))
+        items.append(build_reference(response_id))
 
 
-async def test_turn_copies_an_old_source_whose_router_had_a_fast_clock():
-    assert b"first" in await encode_turn_after_skew(MARGIN_S + 1)
-    assert b"first" not in await encode_turn_after_skew(MARGIN_S - 1)
+async def test_each_outcome_stores_only_its_own_input():
+    await add_turns(responses := Responses(), 30)
+    assert {each.history.count(b"<") for each in responses.outcomes.values()} == {1}
+
+
+async def test_snapshot_of_release_0_8_0_is_continued():
+    first_id = await add_turns(responses := Responses(), 1)
+    history = (
+        b'{"input":[{"role":"user","content":"a"},'
+        b'{"type":"message","role":"assistant","id":"msg_req_gone_1_0","content":"b"},'
+        b'{"role":"user","content":"c"}]}'
+    )
+    responses.outcomes[first_id] = replace(responses.outcomes[first_id], history=history)
+    assert (await responses.add_turn(first_id, []))[1] == ["a", "b", "c", first_id]
 
 
 async def test_edited_copy_of_an_item_does_not_replace_it():
@@ -70,18 +79,18 @@ async def test_edited_copy_of_an_item_does_not_replace_it():
     assert texts == ["edited", second_id, first_id]
 
 
-async def test_snapshot_does_not_replace_an_answer_that_was_still_running():
+async def test_answer_that_was_still_running_is_not_copied():
     responses = Responses()
-    running_id, _ = await responses.add_turn(None, [build_question("a")])
+    first_id, _ = await responses.add_turn(None, [build_question("a")])
+    running_id, _ = await responses.add_turn(None, [build_reference(first_id)])
     outcome = responses.outcomes[running_id]
     responses.outcomes[running_id] = outcome.info
-    responses.now += MARGIN_S + 1  # A source of this age makes the next turn a snapshot.
-    snapshot_id, texts = await responses.add_turn(None, [build_reference(running_id)])
-    assert texts == ["req_"]
-    responses.outcomes[running_id] = replace(outcome, finished_at=responses.now)
-    references = [build_reference(running_id), build_reference(snapshot_id)]
-    assert (await responses.add_turn(None, references))[1] == [running_id, snapshot_id]
-    assert (await responses.add_turn(snapshot_id, []))[1] == [running_id, snapshot_id]
+    references = [build_reference(first_id), build_reference(running_id)]
+    last_id, texts = await responses.add_turn(None, references)
+    assert texts == [first_id, "partial"]
+    responses.outcomes[running_id], responses.read_count = outcome, 0
+    assert (await responses.add_turn(last_id, []))[1] == [first_id, running_id, last_id]
+    assert responses.read_count == 2
 
 
 async def test_histories_that_are_read_take_no_more_memory_than_their_size():
@@ -98,35 +107,25 @@ async def test_histories_that_are_read_take_no_more_memory_than_their_size():
         tracemalloc.stop()
 
 
-async def test_sources_of_unrelated_conversations_do_not_count_towards_the_limit():
-    responses, last_ids = Responses(), []
-    for _ in range(MAX_READ_COUNT):
-        response_id = None
-        for _ in range(3):
-            response_id, _ = await responses.add_turn(response_id, [build_question("a")])
-        last_ids.append(response_id)
-    assert (await responses.add_turn(None, list(map(build_reference, last_ids))))[1] == last_ids
-
-
-async def test_reads_of_unrelated_responses_are_bounded():
+async def test_reads_end_at_a_limit_on_their_size():
     responses = Responses()
-    for _ in range(2 * MAX_READ_COUNT):
-        await responses.add_turn(None, [build_question("a")])
-    with pytest.raises(RequestError, match="unrelated responses"):
+    for _ in range(100):
+        response_id = await add_turns(responses, 1)
+        events = build_text_events("a" * 100_000)
+        responses.outcomes[response_id] = replace(responses.outcomes[response_id], events=events)
+    responses.hold_read_slot = lambda slots=asyncio.Semaphore(1): slots  # noqa: B008
+    read_state = responses.read_state
+    responses.read_state = lambda each: asyncio.create_task(read_state(each))
+    with pytest.raises(RequestError, match="too large"):
         await responses.add_turn(None, list(map(build_reference, responses.outcomes)))
-    assert responses.read_count == MAX_READ_COUNT
+    assert responses.read_count < 50
 
 
-async def test_cancelled_turn_keeps_its_copies_of_expired_answers():
-    responses = Responses()
-    first_id, _ = await responses.add_turn(None, [build_question("a")])
-    responses.now += RETENTION_S
-    cancelled_id, _ = await responses.add_turn(None, [build_reference(first_id)])
+async def test_cancelled_turn_can_be_referred_to_but_not_continued():
+    cancelled_id = await add_turns(responses := Responses(), 2)
     outcome = responses.outcomes[cancelled_id]
     responses.outcomes[cancelled_id] = replace(outcome, failure=failures.CANCELLED, events=["seen"])
-    responses.now += MARGIN_S + 1
-    references = [build_reference(first_id), build_reference(cancelled_id)]
-    assert (await responses.add_turn(None, references))[1] == [first_id, "seen"]
+    assert (await responses.add_turn(None, [build_reference(cancelled_id)]))[1] == ["seen"]
     with pytest.raises(RequestError, match="request_cancelled"):
         await responses.add_turn(cancelled_id, [])
 
@@ -141,49 +140,35 @@ async def test_reference_to_an_item_whose_text_was_lost_is_refused(fields):
         await responses.add_turn(None, [build_reference(response_id)])
 
 
-@pytest.mark.parametrize("turn_count", [1, 3])
-async def test_unrelated_responses_are_read_in_few_round_trips(turn_count):
-    responses, response_ids = Responses(), []
-    for _ in range(MAX_READ_COUNT):
-        response_id = None
-        for _ in range(turn_count):
-            response_id, _ = await responses.add_turn(response_id, [build_question("a")])
-        response_ids.append(response_id)
-    round_trip_count = 0
+async def test_conversation_without_a_copy_is_read_in_few_round_trips():
+    last_id = await add_turns(responses := Responses(), 200)
+    round_trip_count, read_state = 0, responses.read_state
 
     async def read_remotely(response_id):
         nonlocal round_trip_count
         started_count = round_trip_count
         await asyncio.sleep(0)
         round_trip_count = max(round_trip_count, started_count + 1)
-        return await responses.read_state(response_id)
+        return await read_state(response_id)
 
-    conversation = Conversation(None, list(map(build_reference, response_ids)), read_remotely)
-    items = await conversation.resolve_items()
-    assert [translate_item(item, "")["content"] for item in items] == response_ids
-    assert round_trip_count <= 4 + turn_count  # Two responses and their sources, then the rest.
+    responses.read_state, responses.copies = read_remotely, {}
+    assert len((await responses.add_turn(last_id, []))[1]) == 400
+    assert round_trip_count <= 4
 
 
-async def test_failed_read_of_a_response_that_is_not_needed_is_ignored():
-    responses = Responses()
-    copied_id, _ = await responses.add_turn(None, [build_question("a")])
-    responses.now += MARGIN_S + 1
-    response_ids = [copied_id, (await responses.add_turn(None, [build_reference(copied_id)]))[0]]
-    response_ids += [(await responses.add_turn(None, [build_question("b")]))[0] for _ in range(3)]
+async def test_outage_is_no_missing_turn():
+    last_id = await add_turns(responses := Responses(), 3)
+    read_state, responses.copies = responses.read_state, {}
 
-    async def read_state(response_id):
-        if response_id == copied_id:
-            raise RequestError(failures.JOURNAL_UNAVAILABLE)
-        return await responses.read_state(response_id)
+    async def read_only_the_latest(response_id):
+        if response_id != last_id:
+            raise RequestError(failures.ARCHIVE_UNAVAILABLE)
+        return await read_state(response_id)
 
-    items = await Conversation(
-        None, list(map(build_reference, response_ids)), read_state
-    ).resolve_items()
-    assert [translate_item(item, "")["content"] for item in items] == response_ids
+    responses.read_state = read_only_the_latest
     with pytest.raises(RequestError) as raised:
-        references = list(map(build_reference, [copied_id, *response_ids[2:]]))
-        await Conversation(None, references, read_state).resolve_items()
-    assert raised.value.failure is failures.JOURNAL_UNAVAILABLE
+        await responses.add_turn(last_id, [])
+    assert raised.value.failure is failures.ARCHIVE_UNAVAILABLE
 
 
 @pytest.mark.parametrize("text_bytes", [10, 200_000])
@@ -203,8 +188,10 @@ async def test_requests_of_a_tenant_share_a_limit_on_concurrent_reads(
         nonlocal running_count, max_running_count
         running_count += 1
         max_running_count = max(max_running_count, running_count)
-        await asyncio.sleep(0.01)
-        running_count -= 1
+        try:
+            await asyncio.sleep(0.01)
+        finally:
+            running_count -= 1
         return await responses.read_state(response_id)
 
     async def send_request():

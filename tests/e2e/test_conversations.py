@@ -148,6 +148,19 @@ def test_chat_goes_on_with_the_text_that_was_seen_of_a_stopped_answer(client, en
     assert "request_cancelled" in raised.value.message
 
 
+def test_delete_of_an_early_turn_ends_its_conversation(client, other_client, engine):
+    script = set_replies(engine, build_reply({"content": "Hi"}))
+    first = last = create_response(client, "secret")
+    for _ in range(10):
+        last = create_response(other_client, "next", previous_response_id=last.id)
+    assert get_last_contents(script)[0] == "secret"
+    client.responses.delete(first.id)
+    with expect_error(400, "previous_response_not_found") as raised:
+        create_response(other_client, "next", previous_response_id=last.id)
+    assert f"{first.id}' was deleted" in raised.value.message
+    assert len(script.requests) == 11
+
+
 def test_input_items_are_listed_only_for_their_tenant(cluster, client, engine):
     set_replies(engine, build_reply({"content": "Hi"}))
     response_id = create_response(client, "Hello").id

@@ -1,4 +1,4 @@
-"""A turn that runs in another metro than its parent depends on nothing in the parent's metro."""
+"""A conversation that moves to another metro still needs its earlier turns."""
 
 import openai
 import pytest
@@ -10,7 +10,7 @@ from hearthline.router.config import RouterConfig
 from hearthline.testbed.fake_engine.config import MODEL, FakeEngineConfig
 from tests.support.cluster import start_cluster
 from tests.support.operations import TWO_METROS, administer_cluster
-from tests.support.sdk import build_response_request
+from tests.support.sdk import build_response_request, expect_error
 from tests.support.waiting import wait_until
 
 WEST_MODEL = "west-model"
@@ -49,22 +49,24 @@ def create_turn(client, model, parent=None):
     return wait_until(try_turn, timeout_s=10)
 
 
-def assert_outlives_parent(client, parent):
+def assert_continues_parent(client, parent):
     turn = create_turn(client, WEST_MODEL, parent)
     assert (parse_metro(parent.id), parse_metro(turn.id)) == ("east", "west")
-    client.responses.delete(parent.id)
     next_turn = create_turn(client, WEST_MODEL, turn)
     assert next_turn.usage.input_tokens > turn.usage.input_tokens > parent.usage.input_tokens
+    client.responses.delete(parent.id)
+    with expect_error(400, "previous_response_not_found"):
+        create_turn(client, WEST_MODEL, next_turn)
 
 
 @pytest.mark.parametrize("router_index", [0, 1])
 def test_turn_goes_to_the_metro_that_has_its_model(cluster, router_index):
     with cluster.create_client(router_index) as client:
-        assert_outlives_parent(client, create_turn(client, MODEL))
+        assert_continues_parent(client, create_turn(client, MODEL))
 
 
-def test_turn_of_a_tenant_that_was_moved_outlives_its_parent(cluster):
+def test_turn_of_a_tenant_that_was_moved_continues_its_parent(cluster):
     with cluster.create_client(tenant_index=1) as client:
         parent = create_turn(client, MODEL)
         administer_cluster(cluster, "forwarding", "set", "--tenant", "tenant-2=west")
-        assert_outlives_parent(client, parent)
+        assert_continues_parent(client, parent)

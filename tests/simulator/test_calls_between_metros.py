@@ -92,19 +92,6 @@ def test_new_call_does_not_wait_for_a_metro_whose_dials_time_out():
     assert cluster.scheduler.run(poll_through_partition()) == {"completed"}
 
 
-def test_entry_learns_the_retention_of_the_requests_metro():
-    cluster = create_fleet()
-    for router_id in cluster.plan.metros["east"].router_ids:
-        cluster.routers[router_id].router._resolver.retention_s = 15.0
-
-    async def fetch_outcome():
-        await fetch_repeatedly(cluster, await complete_in_east(cluster))
-
-    cluster.scheduler.run(fetch_outcome())
-    service = cluster.routers[ENTRY_ROUTER].router.service
-    assert (service.get_retention_s("east"), service.get_retention_s("entry")) == (15, 30 * 86_400)
-
-
 def test_entry_without_a_catalogue_lists_the_models_of_other_metros():
     cluster = create_fleet()
     cluster.scheduler.run(cluster.wait_until_ready())

@@ -1,7 +1,6 @@
 """A reference to an unfinished answer."""
 
 import asyncio
-import functools
 
 import pytest
 from msgspec.structs import replace
@@ -12,9 +11,8 @@ from hearthline.router.requests.attempt import Attempt
 from hearthline.router.submitter import Submitter
 from hearthline.store import keys
 from hearthline.testbed.scenario import Links
-from hearthline.testbed.simulator.scheduler import SimulationError
 from tests.support.simulation.bills import count_received_tokens
-from tests.support.simulation.references import count_referenced_tokens
+from tests.support.simulation.references import ServiceReader, count_referenced_tokens
 from tests.support.simulator import METRO, create_cluster, make_call, submit_request
 
 WAITS_S = {"running": 3, "completed": 120}
@@ -68,7 +66,7 @@ def test_call_that_meets_an_adoption_waits_for_the_replay(monkeypatch, seed, is_
         if is_cancelled:
             call = await make_call(cluster, record, "cancel", other.host.name)
             assert call.error_code == "request_cancelled"
-        return await count_referenced_tokens(other, record), count_received_tokens(record)
+        return await count_referenced_tokens(cluster, other, record), count_received_tokens(record)
 
     referenced_count, received_count = cluster.scheduler.run(refer_during_adoption())
     assert referenced_count >= received_count > 0
@@ -90,10 +88,10 @@ def test_reference_to_text_whose_replay_broke_off_is_refused(monkeypatch):
         record = await stream_until_fault(cluster, owner, owner.kill)
         await asyncio.sleep(8)
         assert count_received_tokens(record) > 20
-        await count_referenced_tokens(other, record)
+        await count_referenced_tokens(cluster, other, record)
 
     monkeypatch.setattr(Attempt, "_append_events", lose_home_after_first_message)
-    with pytest.raises(SimulationError, match="has lost it"):
+    with pytest.raises(RequestError, match="has lost it"):
         cluster.scheduler.run(refer_after_adoption())
 
 
@@ -121,7 +119,7 @@ def test_reference_after_a_move_has_the_text_that_was_streamed(monkeypatch, stat
         elif state != "waiting":
             call = await make_call(cluster, record, "fetch", other.host.name, WAITS_S[state])
             assert (call.result == "completed") == (state == "completed")
-        return await count_referenced_tokens(other, record), received_count
+        return await count_referenced_tokens(cluster, other, record), received_count
 
     referenced_count, received_count = cluster.scheduler.run(refer_after_move())
     assert referenced_count == received_count > 0
@@ -145,9 +143,9 @@ def test_reference_to_text_that_was_lost_with_owner_and_home_is_refused(monkeypa
 
     async def read_error_code(request_id):
         reference = {"type": "item_reference", "id": f"msg_{request_id}_1_0"}
-        read_state = functools.partial(other.router.service.read_output, "tenant")
+        reader = ServiceReader(other.router.service)
         try:
-            await Conversation(None, [reference], read_state).resolve_items()
+            await Conversation(None, [reference], reader).resolve_items()
         except RequestError as error:
             return error.failure.code
         return None
@@ -186,6 +184,6 @@ def test_reference_after_a_move_and_an_adoption_has_the_text_that_was_streamed(m
             arguments = [WAITS_S["completed"]] if ending == "fetch" else []
             await make_call(cluster, record, ending, other.host.name, *arguments)
             assert not has_abandoned_outputs(cluster)
-        assert await count_referenced_tokens(other, record) == received_count > 0
+        assert await count_referenced_tokens(cluster, other, record) == received_count > 0
 
     cluster.scheduler.run(refer_after_adoption())

@@ -1,18 +1,14 @@
 """Which histories the journal stores, and that a delete erases them."""
 
-import asyncio
-import functools
-
 import pytest
 
 from hearthline.registry.routing import Route
 from hearthline.router.requests.interfaces import Submission
-from hearthline.testbed.scenario import Journal
 from hearthline.testbed.simulator import api
-from tests.support.journal_simulation import call_router, fetch_result, run_script
+from tests.support.journal_simulation import call_router, run_script
 from tests.support.simulator import METRO, create_cluster, submit_request
 
-HISTORY = b"the input of this turn"
+HISTORY = b'{"input":["the input of this turn"]}'
 
 
 @pytest.mark.parametrize(
@@ -44,17 +40,3 @@ def test_history_is_stored_until_a_delete(monkeypatch, held_ratio, metro):
         assert not is_stored()
 
     run_script(cluster, check_history)
-
-
-def test_cancelled_turn_has_the_margin_of_a_stored_response(monkeypatch):
-    monkeypatch.setattr(api, "Submission", functools.partial(Submission, history=HISTORY))
-    cluster = create_cluster(journal=Journal(retention_s=200))
-    router_id = next(iter(cluster.routers))
-
-    async def check_retention():
-        request_id = (await submit_request(cluster, router_id, is_background=True)).request_id
-        await call_router(cluster, router_id, lambda r: r.service.cancel("tenant", request_id))
-        await asyncio.sleep(219)
-        assert await fetch_result(cluster, router_id, request_id) == "request_cancelled"
-
-    run_script(cluster, check_retention)

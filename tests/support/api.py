@@ -7,6 +7,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from hearthline.journal.conversations import ConversationCopy
 from hearthline.journal.records import Outcome, Receipt, RequestInfo
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.events import Chunk, Event
@@ -90,7 +91,7 @@ class ScriptedService:
     is_ready: bool = True
     is_draining: bool = False
     is_forwarding: bool = True
-    retention_s: float = 3600.0
+    copies: dict[str, bytes] = field(default_factory=dict)
     is_finished: asyncio.Event = field(default_factory=asyncio.Event)
     is_waiting: asyncio.Event = field(default_factory=asyncio.Event)
     is_abandoned: asyncio.Event = field(default_factory=asyncio.Event)
@@ -101,11 +102,15 @@ class ScriptedService:
     def __post_init__(self) -> None:
         self.is_finished.set()
 
-    def get_retention_s(self, metro: str | None) -> float:
-        return self.retention_s
+    async def read_conversation(
+        self, tenant: str, response_id: str, copy: ConversationCopy, key_hash: str
+    ) -> bytes:
+        return self.copies.get(copy.root_id, b"")
 
-    def get_journal_time_s(self, metro: str | None) -> float | None:
-        return None
+    def write_conversation(
+        self, tenant: str, response_id: str, copy: ConversationCopy, key_hash: str
+    ) -> None:
+        self.copies[copy.root_id] = copy.content
 
     def select_turn_metro(self, tenant: str, model: str, parent_metro: str) -> str | None:
         return parent_metro

@@ -13,6 +13,7 @@ from hearthline.billing.usage import LOST_STATUS, Delivery, OutcomeSummary
 from hearthline.journal.archive_position import ArchivePosition, open_archive
 from hearthline.journal.clock import MAX_STEP_S
 from hearthline.journal.config import Retention
+from hearthline.journal.conversations import ConversationCopies
 from hearthline.journal.expiry import encode_expiry
 from hearthline.journal.generation import predates_restore
 from hearthline.journal.queue import (
@@ -23,7 +24,7 @@ from hearthline.journal.queue import (
     encode_deliveries,
     encode_outcome_entry,
 )
-from hearthline.journal.records import HISTORY_MARGIN_FRACTION, Mode, Outcome, RequestInfo
+from hearthline.journal.records import Mode, Outcome, RequestInfo
 from hearthline.journal.sessions import SESSION_TIMEOUT_S
 from hearthline.journal.space import JournalSpace
 from hearthline.journal.state import JournalState
@@ -119,6 +120,7 @@ class OutcomeStore:
         """An upper bound on the retention of a tenant's new outcomes."""
         self.unwritten_s = 0.0
         """For how long a full disk has stopped journal time. Outcomes expire meanwhile."""
+        self.conversations = ConversationCopies(store, state, retention.stored_s, get_wall_time)
         self._store = store
         self._objects = objects
         self._get_wall_time = get_wall_time
@@ -146,7 +148,11 @@ class OutcomeStore:
 
     async def erase_request(self, request_id: str, outcome: Outcome) -> None:
         """Hide a finished request's text at once, and have every copy of it erased."""
+        # A repeat finds the conversation only before the marker exists. The block of the first call
+        # can expire while this router is paused.
+        await self.conversations.erase_copy(outcome)
         await request_erasure(self._objects, request_id)
+        await self.conversations.erase_copy(outcome)
         name, tenant = request_id.encode(), outcome.info.tenant
         write = Transaction(deletes=[keys.TEXT + name], tenant=tenant)
         if outcome.info.is_stored:
@@ -178,8 +184,6 @@ class OutcomeStore:
         info, time_s = outcome.info, self.state.time_s
         is_kept = info.is_stored and (outcome.history or info.mode is Mode.BACKGROUND)
         retention_s = self.retention.stored_s if is_kept else self.retention.outcome_s
-        if outcome.history:
-            retention_s *= 1 + HISTORY_MARGIN_FRACTION
         retention_s = min(retention_s, self.get_tenant_retention_s(info.tenant) or math.inf)
         # A later fetch raises the bill only of a completion whose text is still there.
         open_s = min(retention_s, self.retention.outcome_s)

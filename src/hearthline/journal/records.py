@@ -15,8 +15,6 @@ from hearthline.protocol.messages import Prefix
 from hearthline.store.values import Stored
 
 MAX_ABANDONED_ATTEMPTS = 8
-HISTORY_MARGIN_FRACTION = 0.1
-"""Of the retention. A `history` may depend on outcomes this much older, which are kept longer."""
 LARGE_WORK_BYTES = 32 << 10
 
 

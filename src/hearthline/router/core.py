@@ -191,13 +191,7 @@ class Router:
         self._metros = RemoteMetros(config.metro, runtime, self.peers, self.get_routing)
         self.catalogue.list_remote_models = self._metros.list_models
         self._resolver: Resolver = Resolver(
-            config.metro,
-            dependencies,
-            requests,
-            self.peers,
-            self._metros,
-            recovery,
-            config.journal.retention.stored_s,
+            config.metro, dependencies, requests, self.peers, self._metros, recovery
         )
         limits = TenantLimits(
             member.link_address, membership, self.peers, rate_limits, self.tenants, runtime

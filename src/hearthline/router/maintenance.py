@@ -12,6 +12,7 @@ from hearthline.journal.archive_position import open_archive, read_journal_view
 from hearthline.journal.archiver import Archiver, FencedError
 from hearthline.journal.checked_store import CheckedStore
 from hearthline.journal.clock import MAX_STEP_S, JournalClock
+from hearthline.journal.conversations import expire_copies
 from hearthline.journal.expiry import drop_restored_texts, expire_texts, remove_archived_outcomes
 from hearthline.journal.outcomes import OutcomeStore
 from hearthline.journal.sessions import Membership
@@ -138,6 +139,7 @@ class JournalMaintenance:
         time = await self._clock.read_expiry_time()
         with _contain_errors():
             await expire_texts(self._store, time)
+            await expire_copies(self._store, time)
         await remove_archived_outcomes(self._store, time)
 
     async def _reclaim_space(self) -> None:

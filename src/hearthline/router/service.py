@@ -30,8 +30,8 @@ class RouterService:
         self.submit = submitter.submit
         self.select_turn_metro = forwarder.select_turn_metro
         self.find_repeat = repeats.find_repeat
-        self.get_retention_s = reader.get_retention_s
-        self.get_journal_time_s = reader.get_journal_time_s
+        self.read_conversation = reader.read_conversation
+        self.write_conversation = reader.write_conversation
         self.report_delivery = reader.report_delivery
         self.list_pending_receipts = reader.list_pending_receipts
         self.describe = reader.describe

@@ -54,6 +54,15 @@ CLAIM_INDEX = PREFIX + b"claim-index/"
 CLAIM_STATE = PREFIX + b"claim-state"
 """One key: the `TableState` of the claims."""
 
+CONVERSATION_COPY = PREFIX + b"conversation/"
+"""By the root's request ID: the turns of an active conversation. See `conversations.py`."""
+
+CONVERSATION_BLOCK = PREFIX + b"conversation-block/"
+"""By the root's request ID: exists for a while after a turn's delete, and prevents a copy."""
+
+CONVERSATION_EXPIRY = PREFIX + b"conversation-expiry/"
+"""By journal time: a copy's or a block's key, to be deleted unless it was written again."""
+
 BILL = PREFIX + b"bill/"
 """By request ID: the `StoredBill` of a finished request, until it is closed."""
 

@@ -1,16 +1,46 @@
 """Simulated references to earlier responses."""
 
-import asyncio
+import contextlib
 
+from hearthline.journal.conversations import ConversationCopy
+from hearthline.protocol.errors import RequestError
 from hearthline.router.api.responses.conversations import Conversation
+from tests.support.journal_simulation import call_router
 
 
-async def count_referenced_tokens(router, record):
+class ServiceReader:
+    """A `TurnReader` without the limits of a connection."""
+
+    hold_read_slot = contextlib.nullcontext
+
+    def __init__(self, service):
+        self._service = service
+
+    async def read_state(self, response_id):
+        return await self._service.read_output("tenant", response_id)
+
+    async def read_copy(self, response_id, root_id):
+        copy = ConversationCopy(root_id)
+        return await self._service.read_conversation("tenant", response_id, copy, "")
+
+
+async def resolve_conversation(cluster, router_id, parent_id, items):
+    """Return the `Conversation` and its items, or raise its `RequestError`."""
+
+    async def resolve_items(router):
+        conversation = Conversation(parent_id, items, ServiceReader(router.service))
+        try:
+            return conversation, await conversation.resolve_items()
+        except RequestError as error:
+            return error
+
+    if isinstance(result := await call_router(cluster, router_id, resolve_items), RequestError):
+        raise result
+    return result
+
+
+async def count_referenced_tokens(cluster, router, record):
     """Return the length of the text that a reference to the first attempt's message gives."""
     reference = {"type": "item_reference", "id": f"msg_{record.request_id}_1_0"}
-    service = router.router.service
-    conversation = Conversation(None, [reference], lambda id_: service.read_output("tenant", id_))
-    task = router.process.start_task(conversation.resolve_items())
-    while not task.done():
-        await asyncio.sleep(0.05)
-    return len(task.result()[0]["content"][0]["text"].split())
+    _, (item,) = await resolve_conversation(cluster, router.host.name, None, [reference])
+    return len(item["content"][0]["text"].split())

@@ -51,6 +51,8 @@ class Request(msgspec.Struct):
     writer: ResponseWriter
     path_parameter: str = ""
     query: bytes = b""
+    handle_acceptance: Callable[[], None] | None = None
+    """What the parser of a creation leaves to do until the request is accepted."""
 
 
 class ClientConnection(Channel):

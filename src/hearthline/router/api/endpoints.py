@@ -181,7 +181,12 @@ class Endpoints(abc.ABC):
             is_streaming = parsed.is_streaming
         else:
             submission, is_streaming = parsed
-            handle = await self._service.submit(submission)
+            try:
+                handle = await self._service.submit(submission)
+                if request.handle_acceptance:
+                    request.handle_acceptance()
+            finally:
+                request.handle_acceptance = None  # It refers to `request`.
         hold_state(request, handle.state)
         if is_streaming:
             await self._serve_stream(request, handle.info, Cursor(is_fresh=True), -1, handle)

@@ -5,6 +5,7 @@ import contextlib
 
 from msgspec.structs import replace
 
+from hearthline.journal.conversations import ConversationCopy
 from hearthline.journal.records import Outcome, Receipt, RequestInfo
 from hearthline.protocol.errors import RequestError
 from hearthline.router import failures
@@ -22,16 +23,12 @@ class RequestReader:
     def __init__(
         self, metro: str, dependencies: Dependencies, tenants: Tenants, resolver: Resolver
     ) -> None:
-        self.get_retention_s = resolver.get_retention_s
         self.query_accepting_router = resolver.query_accepting_router
         self._metro = metro
         self._runtime = dependencies.runtime
         self._membership = dependencies.membership
         self._tenants = tenants
         self._resolver = resolver
-
-    def get_journal_time_s(self, metro: str | None) -> float | None:
-        return self._membership.journal_state.time_s if metro == self._metro else None
 
     async def answer_peer(self, query: Query, sink: Sink, peer_metro: str) -> Answer:
         """The registry of the caller's metro may lack a revocation."""
@@ -78,6 +75,22 @@ class RequestReader:
         answer = await self._resolver.resolve_query(query)
         return answer.outcome or answer.output or PartialOutput(answer.info, 0, [])
 
+    async def read_conversation(
+        self, tenant: str, response_id: str, copy: ConversationCopy, key_hash: str
+    ) -> bytes:
+        query = Query(
+            Operation.READ_CONVERSATION, tenant, response_id, key_hash=key_hash, conversation=copy
+        )
+        return (await self._resolver.resolve_query(query)).conversation
+
+    def write_conversation(
+        self, tenant: str, response_id: str, copy: ConversationCopy, key_hash: str
+    ) -> None:
+        query = Query(
+            Operation.WRITE_CONVERSATION, tenant, response_id, key_hash=key_hash, conversation=copy
+        )
+        self._runtime.spawn_task(self._try_query(query))
+
     async def follow(self, tenant: str, request_id: str, cursor: Cursor, sink: Sink) -> Outcome:
         try:
             outcome = await self._resolve_outcome(
@@ -115,12 +128,12 @@ class RequestReader:
         except asyncio.CancelledError:
             if not info.idempotency_hash:
                 self.report_delivery(info, Receipt())
-                self._runtime.spawn_task(self._abandon_request(info))
+                # If this fails, the owner cancels the request after `READER_TIMEOUT_S`.
+                abandon = Query(Operation.ABANDON, info.tenant, info.request_id)
+                self._runtime.spawn_task(self._try_query(abandon))
             raise
 
-    async def _abandon_request(self, info: RequestInfo) -> None:
-        """If this fails, the owner cancels the request after `READER_TIMEOUT_S`."""
-        query = Query(Operation.ABANDON, info.tenant, info.request_id)
+    async def _try_query(self, query: Query) -> None:
         with contextlib.suppress(RequestError):
             await self._resolver.resolve_query(query, is_new_call=False)
 

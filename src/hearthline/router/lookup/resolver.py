@@ -12,6 +12,7 @@ import math
 
 from msgspec.structs import replace
 
+from hearthline.journal.conversations import ConversationCopy
 from hearthline.journal.outcomes import LOST, build_unknown_info
 from hearthline.journal.records import LARGE_WORK_BYTES, Mode, Outcome, Receipt, RequestInfo
 from hearthline.journal.requests import OwnershipLostError, VersionedRecord
@@ -66,7 +67,6 @@ class Resolver:
         peers: Peers,
         metros: RemoteMetros,
         recovery: Recovery,
-        retention_s: float,
     ) -> None:
         self.active_count = 0
         self._waiting_count = 0
@@ -82,8 +82,6 @@ class Resolver:
         self._peers = peers
         self._metros = metros
         self._recovery = recovery
-        self.retention_s = retention_s
-        self._retention_s_by_metro: dict[str, float] = {}
         self.receipts = ReceiptSender(metro, dependencies, self._resolve_receipt)
 
     async def resolve_query(
@@ -102,6 +100,8 @@ class Resolver:
             if query.receipt:
                 await self.receipts.commit_receipt(query.request_id, query.receipt)
                 return Answer(build_unknown_info(query.request_id, query.tenant), None)
+            if query.conversation:
+                return await self._access_conversation(query, query.conversation)
             answer = await self._query_own_metro(query, sink)
             if answer.info.tenant != query.tenant:
                 raise RequestError(failures.NOT_FOUND)
@@ -116,9 +116,6 @@ class Resolver:
             raise failures.create_client_error(failure, self._runtime.add_jitter) from None
         finally:
             self.active_count -= 1
-
-    def get_retention_s(self, metro: str | None) -> float:
-        return self._retention_s_by_metro.get(metro or self._metro, self.retention_s)
 
     async def query_accepting_router(
         self, address: str, query: Query, sink: Sink | None
@@ -142,8 +139,7 @@ class Resolver:
         """A router of this metro has read the journal already, and needs only the owner."""
         if peer_metro != self._metro and not query.is_from_submitter:
             try:
-                answer = await self.resolve_query(query, sink, is_new_call=False)
-                return replace(answer, retention_s=self.retention_s)
+                return await self.resolve_query(query, sink, is_new_call=False)
             except RequestError:
                 if not self._readiness.is_stopping:
                     raise
@@ -155,6 +151,18 @@ class Resolver:
                     await self._settle_outcome(query, answer.outcome)
                 return answer
         raise OwnershipLostError
+
+    async def _access_conversation(self, query: Query, copy: ConversationCopy) -> Answer:
+        if not parse_request_id(copy.root_id, query.tenant):
+            raise RequestError(failures.NOT_FOUND)
+        copies, content = self._journal.conversations, b""
+        if query.operation is Operation.WRITE_CONVERSATION:
+            await copies.write_copy(query.tenant, copy.root_id, copy.content)
+        else:
+            content = await copies.read_copy(query.tenant, copy.root_id)
+        return Answer(
+            build_unknown_info(query.request_id, query.tenant), None, conversation=content
+        )
 
     async def _resolve_receipt(self, query: Query) -> None:
         await self.resolve_query(query, is_new_call=False)
@@ -331,7 +339,6 @@ class Resolver:
                     # If the whole metro has lost its journal, further tries only delay the 503.
                     candidates = collections.deque(filter(is_ready, candidates))
             else:
-                self._retention_s_by_metro[metro] = answer.retention_s or self.retention_s
                 return answer
         raise RequestError(failures.DRAINING if self._readiness.is_stopping else failure)
 

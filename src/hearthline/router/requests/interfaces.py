@@ -9,6 +9,7 @@ from typing import Protocol
 
 import msgspec
 
+from hearthline.journal.conversations import ConversationCopy
 from hearthline.journal.records import AttemptOutput, Mode, Outcome, Prompt, Receipt, RequestInfo
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.events import Event
@@ -130,12 +131,6 @@ class RequestService(Protocol):
     def is_ready(self) -> bool:
         """Whether the router has a journal session and a node, and is not draining."""
 
-    def get_retention_s(self, metro: str | None) -> float:
-        """Return the retention that `metro` stated in its latest answer, or else this metro's."""
-
-    def get_journal_time_s(self, metro: str | None) -> float | None:
-        """Return None unless `metro` is this router's."""
-
     def select_turn_metro(self, tenant: str, model: str, parent_metro: str) -> str | None:
         """Return the metro of a request that refers to `parent_metro`, or None for any metro."""
 
@@ -195,6 +190,16 @@ class RequestService(Protocol):
         self, tenant: str, request_id: str, key_hash: str = ""
     ) -> PartialOutput | Outcome:
         """Return at once what a later turn of the conversation can refer to."""
+
+    async def read_conversation(
+        self, tenant: str, response_id: str, copy: ConversationCopy, key_hash: str
+    ) -> bytes:
+        """Return the content of the copy in the metro of `response_id`, or nothing."""
+
+    def write_conversation(
+        self, tenant: str, response_id: str, copy: ConversationCopy, key_hash: str
+    ) -> None:
+        """Start to replace that copy. A failure only makes the next turn read more outcomes."""
 
     async def follow(self, tenant: str, request_id: str, cursor: Cursor, sink: Sink) -> Outcome:
         """Write one attempt's events from `cursor` to `sink`, and return the committed outcome.

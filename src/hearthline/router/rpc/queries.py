@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 import msgspec
 
+from hearthline.journal.conversations import ConversationCopy
 from hearthline.journal.records import Outcome, Receipt, RequestInfo
 from hearthline.journal.requests import OwnershipLostError
 from hearthline.protocol.events import Event
@@ -22,6 +23,9 @@ class Operation(enum.IntEnum):
     READ_OUTPUT = enum.auto()
     """As `DESCRIBE`, with `Answer.output` if the request is unfinished."""
     RECORD_RECEIPT = enum.auto()
+    READ_CONVERSATION = enum.auto()
+    WRITE_CONVERSATION = enum.auto()
+    """Like `READ_CONVERSATION`, it uses `request_id` only to find the metro."""
     FOLLOW = enum.auto()
     FETCH = enum.auto()
     CANCEL = enum.auto()
@@ -45,6 +49,7 @@ class Query(msgspec.Struct):
     """Of a client's new call. The metro that holds the request checks the API key again."""
     receipt: Receipt | None = None
     """For `RECORD_RECEIPT`. The answer then has no outcome."""
+    conversation: ConversationCopy | None = None
 
 
 class Answer(msgspec.Struct, frozen=True):
@@ -52,8 +57,7 @@ class Answer(msgspec.Struct, frozen=True):
     outcome: Outcome | None
     """None if the request is unfinished, and the operation does not wait for its end."""
     output: PartialOutput | None = None
-    retention_s: float | None = None
-    """Of the request's metro, for a caller in another one."""
+    conversation: bytes = b""
 
 
 class RelayedEvents(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import functools
 from collections.abc import AsyncIterator
 from typing import Any
 
 import msgspec
 
-from hearthline.journal.records import HISTORY_MARGIN_FRACTION, Outcome, RequestInfo
+from hearthline.journal.conversations import MAX_COPY_AGE_S, ConversationCopy
+from hearthline.journal.records import Outcome, RequestInfo
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.registry.routing import Route
 from hearthline.router import failures
@@ -43,11 +45,52 @@ from hearthline.router.api.responses.translation import (
     parse_options,
     translate_request,
 )
-from hearthline.router.requests.interfaces import Cursor, PartialOutput
+from hearthline.router.requests.interfaces import Cursor, PartialOutput, RequestService
+from hearthline.runtime import Runtime
 
 _INPUT_NOT_STORED = Failure(
     404, "item_not_found", "The request's input was not stored, as with `store: false`."
 )
+
+
+class _TurnReader:
+    """The reads of one creation request, within its tenant's limits."""
+
+    def __init__(
+        self, service: RequestService, request: Request, tenant: str, runtime: Runtime
+    ) -> None:
+        self.is_flex = False
+        self._service = service
+        self._request = request
+        self._tenant = tenant
+        self._get_time = runtime.get_time
+        self._started_at = runtime.get_time()
+        self._own_slots = asyncio.Semaphore(MAX_CONCURRENT_READS)
+        """With these, only other requests' reads can get this request refused."""
+
+    @contextlib.asynccontextmanager
+    async def hold_read_slot(self) -> AsyncIterator[None]:
+        call = self._request.call
+        async with self._own_slots, call.hold_read_slot(self._started_at, is_flex=self.is_flex):
+            yield
+
+    async def read_state(self, response_id: str) -> PartialOutput | Outcome:
+        key_hash = hash_api_key(self._request)
+        state = await self._service.read_output(self._tenant, response_id, key_hash)
+        hold_state(self._request, state)
+        return state
+
+    async def read_copy(self, response_id: str, root_id: str) -> bytes:
+        copy, key_hash = ConversationCopy(root_id), hash_api_key(self._request)
+        content = await self._service.read_conversation(self._tenant, response_id, copy, key_hash)
+        self._request.call.hold_outcome(len(content))
+        return content
+
+    def write_copies(self, root_id: str, contents: dict[str, bytes]) -> None:
+        if self._get_time() - self._started_at < MAX_COPY_AGE_S:
+            for response_id, content in contents.items():
+                copy, key_hash = ConversationCopy(root_id, content), hash_api_key(self._request)
+                self._service.write_conversation(self._tenant, response_id, copy, key_hash)
 
 
 class ResponsesEndpoints(Endpoints):
@@ -71,30 +114,16 @@ class ResponsesEndpoints(Endpoints):
     async def _parse_request(
         self, request: Request, tenant: str, build: BuildSubmission
     ) -> ParseResult:
-        is_flex = False
-
-        async def read_state(response_id: str) -> PartialOutput | Outcome:
-            state = await self._service.read_output(tenant, response_id, hash_api_key(request))
-            hold_state(request, state)
-            return state
-
-        @contextlib.asynccontextmanager
-        async def hold_read_slot() -> AsyncIterator[None]:
-            """With `own_slots`, only other requests' reads can get this request refused."""
-            async with own_slots, call.hold_read_slot(started_at, is_flex=is_flex):
-                yield
+        call, reader = request.call, _TurnReader(self._service, request, tenant, self._runtime)
 
         def parse_body(body: bytes) -> tuple[Conversation, bytes | dict[str, Any]]:
             """The body stays encoded while other responses are read, as `Conversation` explains."""
-            nonlocal is_flex
             options = parse_options(fields := decode_body(body))
-            is_flex = options.service_tier == "flex"
+            reader.is_flex = options.service_tier == "flex"
             parent_id, items = options.previous_response_id, options.list_items()
-            conversation = Conversation(parent_id, items, read_state, hold_read_slot)
+            conversation = Conversation(parent_id, items, reader)
             return conversation, body if conversation.has_references else fields
 
-        call = request.call
-        started_at, own_slots = self._runtime.get_time(), asyncio.Semaphore(MAX_CONCURRENT_READS)
         conversation, body = call.parse_body(parse_body)
         items: list[JsonObject] | Failure
         try:
@@ -115,16 +144,16 @@ class ResponsesEndpoints(Endpoints):
                 metro = self._service.select_turn_metro(tenant, options.model, conversation.metro)
             parsed.metro = conversation.metro if metro else None
             if options.store is not False:
-                margin_s = HISTORY_MARGIN_FRACTION * self._service.get_retention_s(metro)
-                wall_time = self._runtime.get_wall_time()
-                journal_s = self._service.get_journal_time_s(metro)
-                parsed.history = conversation.encode_history(wall_time, margin_s, metro, journal_s)
+                parsed.history = conversation.encode_turn()
             return build(fields, parsed)
 
         result = call.run_parser(build_submission)
-        if conversation.has_references:
-            call.replace_held_bytes(
-                0 if isinstance(result, Refusal) else len(result[0].prompt.body)
+        if conversation.has_references and not isinstance(result, Refusal):
+            submission, _ = result
+            copies = conversation.encode_copies() if submission.history else {}
+            call.replace_held_bytes(len(submission.prompt.body) + sum(map(len, copies.values())))
+            request.handle_acceptance = functools.partial(
+                reader.write_copies, conversation.root_id, copies
             )
         return result
 

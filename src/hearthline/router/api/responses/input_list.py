@@ -4,6 +4,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from hearthline.journal.conversations import StoredTurn
 from hearthline.journal.records import Outcome
 from hearthline.protocol.validation import create_invalid_request_error
 from hearthline.router.api.responses.tools import JsonObject
@@ -15,13 +16,9 @@ class ListQuery(msgspec.Struct):
     order: Literal["asc", "desc"] = "desc"
 
 
-class _Input(msgspec.Struct):
-    input: list[msgspec.Raw]
-
-
 def render_input_page(outcome: Outcome, query: ListQuery) -> JsonObject:
     """List the request's own items. Earlier answers are omitted, since only a fetch bills them."""
-    items = msgspec.json.decode(outcome.history, type=_Input).input
+    items = msgspec.json.decode(outcome.history, type=StoredTurn).input
     items_by_id = {f"in_{outcome.info.request_id}_{i}": item for i, item in enumerate(items)}
     ordered_ids = list(items_by_id) if query.order == "asc" else list(reversed(items_by_id))
     if query.after is not None:
