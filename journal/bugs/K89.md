@@ -19,6 +19,7 @@ so each removes the member that was retired first.
 Two that retired at the same moment could disagree on that order, and leave three voters of five. A member now first takes a pending number, as in the bakery algorithm, and no rejoin removes a voter while one is pending.
 A supervisor that dies between the two calls leaves an extra voter that is down, until every replica votes.
 A replacement with a new name first numbers its predecessor, and only a numbered voter is removed.
+A rejoin also removes a retired voter that an earlier one has left, which `scripts/journal-faults` found as a sixth voter.
 
 **Failed attempts:** Promoting the new member before removing the old one has no such race, but three replicas then have a quorum of three for a moment, and a lost disk in that moment needs an operator. We did not build it.
 In 2,000 seeds the model never reached two overlapping rejoins, so only the test on real processes covers the bound.

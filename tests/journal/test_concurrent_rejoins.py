@@ -54,3 +54,11 @@ async def test_repeat_of_an_interrupted_rejoin_removes_the_retired_voter(call_co
     endpoint.permits = asyncio.Semaphore(MAX_CALL_COUNT)
     await add_learner(endpoint, "e")
     assert [each["name"] for each in members.values() if not each.get("isLearner")] == [*"abcd"]
+
+
+async def test_rejoin_also_removes_the_voter_that_an_earlier_one_has_left():
+    endpoint = FakeEndpoint(members := create_members())
+    members[9] = {"ID": 9, "name": "d", "peerURLs": ["https://127.1.0.9:0"]}
+    endpoint.permits = asyncio.Semaphore(MAX_CALL_COUNT + 1)
+    await add_learner(endpoint, "e")
+    assert [each["name"] for each in members.values() if not each.get("isLearner")] == [*"abcd"]

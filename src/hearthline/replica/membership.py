@@ -126,11 +126,9 @@ async def add_learner(
         await _retire_member(voter, member, min(1 + max(numbers), _PENDING_NUMBER - 1), timeout_s)
         await commit_barrier(voter, timeout_s)
     members = await _call_cluster(voter, b"add", timeout_s, peerURLs=[peer_url], isLearner=True)
-    if all(member.retirement_number != _PENDING_NUMBER for member in members):
-        for member in _list_removable_voters(members, config)[:1]:
-            if member.retirement_number:
-                await commit_barrier(voter, timeout_s)
-                members = await _call_cluster(voter, b"remove", timeout_s, ID=member.member_id)
+    while retired := _find_next_removal(members, config):  # An earlier rejoin can have left one.
+        await commit_barrier(voter, timeout_s)
+        members = await _call_cluster(voter, b"remove", timeout_s, ID=retired.member_id)
     status = await call_method(voter, b"maintenance/status", {}, MemberStatus)
     peer_urls = {member.get_replica_name(config): member.peer_urls[0] for member in members}
     return status.raft_index, format_membership_flags("existing", peer_urls)
@@ -179,6 +177,13 @@ def _list_replaced_members(members: Sequence[_Member], config: SupervisorConfig)
     ]
     predecessors = _list_removable_voters(members, config)[:1]
     return own_members or [member for member in predecessors if not member.retirement_number]
+
+
+def _find_next_removal(members: Sequence[_Member], config: SupervisorConfig) -> _Member | None:
+    """Return the voter that was retired first, if that order is final and it can be spared."""
+    if any(member.retirement_number == _PENDING_NUMBER for member in members):
+        return None
+    return next((m for m in _list_removable_voters(members, config) if m.retirement_number), None)
 
 
 def _list_removable_voters(members: Sequence[_Member], config: SupervisorConfig) -> list[_Member]:
