@@ -1,4 +1,4 @@
-"""A cluster whose SQLite journal loses its files."""
+"""A cluster whose SQLite journal loses its files, or fills its disk."""
 
 import contextlib
 
@@ -6,12 +6,61 @@ import openai
 
 from tests.support.operations import invoke_command
 from tests.support.sdk import build_chat_request
+from tests.support.sqlite_journal import run_on_small_disk
 from tests.support.waiting import wait_until
+
+FULL_DISK_SCRIPT = """
+import base64, os, pathlib, sys, tempfile
+import openai
+from msgspec.structs import replace
+from hearthline.router.config import RouterConfig
+from hearthline.testbed.cluster.local import DEFAULT_SCENARIO
+from tests.support.cluster import start_cluster
+from tests.support.sdk import build_chat_request, build_response_request
+from tests.support.waiting import wait_until
+
+def move_journal(_, config):
+    if not isinstance(config, RouterConfig):
+        return config
+    path = pathlib.Path(sys.argv[1]) / "journal.db"
+    journal = replace(config.journal, sqlite_path=path, retention_s=15)
+    return replace(config, journal=journal, object_store=None)  # By default on the same disk.
+
+def get_status(call):
+    try:
+        return call() and 200
+    except openai.APIStatusError as error:
+        return error.status_code
+
+def create_response():
+    text = base64.b85encode(os.urandom(40_000)).decode()
+    request = build_response_request(1, input=text, background=True)
+    response_ids.append(client.responses.create(**request).id)
+
+gpu_class = replace(DEFAULT_SCENARIO.gpu_classes[0], prefill_tokens_per_s=1e6)
+scenario = replace(DEFAULT_SCENARIO, gpu_classes=(gpu_class,))
+with (
+    tempfile.TemporaryDirectory() as directory,
+    start_cluster(pathlib.Path(directory), "sqlite", 4, 1, scenario, move_journal) as cluster,
+    cluster.create_client() as client,
+    cluster.create_client(tenant_index=1) as other_client,
+):
+    response_ids = []
+    wait_until(lambda: get_status(create_response) == 503, interval_s=0)
+    assert len(response_ids) > 10, len(response_ids)
+    wait_until(lambda: get_status(lambda: client.responses.retrieve(response_ids[0])) == 410)
+    create_completion = lambda: other_client.chat.completions.create(**build_chat_request())
+    wait_until(lambda: get_status(create_completion) == 200)
+"""
 
 
 def create_completion(cluster, router_index):
     with cluster.create_client(router_index) as client, contextlib.suppress(openai.APIError):
         return client.chat.completions.create(**build_chat_request())
+
+
+def test_outcomes_expire_on_a_full_disk_and_service_resumes(tmp_path):
+    assert run_on_small_disk(tmp_path, FULL_DISK_SCRIPT) == ""
 
 
 def test_completions_after_a_restore_of_lost_files_survive_the_routers(create_cluster, tmp_path):

@@ -6,8 +6,6 @@ import random
 import re
 import shutil
 import sqlite3
-import subprocess
-import sys
 
 import pytest
 
@@ -23,7 +21,7 @@ from hearthline.store.interface import (
 )
 from hearthline.store.sqlite.store import SqliteStore
 from hearthline.store.values import encode_value
-from tests.support.sqlite_journal import QUOTA_BYTES, open_journal
+from tests.support.sqlite_journal import QUOTA_BYTES, open_journal, run_on_small_disk
 
 PAGE_BYTES = 4096
 ENTRIES = {b"key/%04d" % i: encode_value(b"%04d" % i * 200 + os.urandom(300)) for i in range(600)}
@@ -226,17 +224,6 @@ async def test_deleted_or_replaced_text_is_in_no_file(path, repeat_count):
         )
         await store.reclaim_space()
         assert list_files_with_text() == []
-
-
-def run_on_small_disk(tmp_path, python_source):
-    """Return the output of `python_source`, whose argument is a directory on a disk of 6 MiB."""
-    command = [shutil.which("unshare") or "false", "--map-root-user", "--mount", "sh", "-c"]
-    mount = 'mount -t tmpfs -o size=6m tmpfs "$0"'
-    if subprocess.run([*command, mount, tmp_path], check=False).returncode:
-        pytest.skip("a small disk needs a mount namespace")
-    script = f'{mount} && exec "$1" -c "$2" "$0"'
-    arguments = [*command, script, tmp_path, sys.executable, python_source]
-    return subprocess.check_output(arguments, text=True)
 
 
 def test_journal_that_fills_its_disk_can_still_delete(tmp_path):
