@@ -360,6 +360,38 @@ async def test_request_that_runs_in_the_backup_keeps_its_archived_outcome(entry_
     assert statuses == ["completed", "request_lost"]
 
 
+async def test_delete_of_a_lost_request_erases_the_text_that_a_later_restore_returns():
+    metro = Metro()
+    await metro.run_maintenance(0)
+    request_id, backup = await metro.add_outcome(), metro.back_up_journal()
+    metro.recover_journal(None)
+    await metro.run_maintenance(0)
+    for _ in range(2):
+        await metro.delete_request(request_id)
+    # Anyone can make up such IDs, so they must leave the janitor no work.
+    assert not [path for path in metro.objects.objects if path.startswith("erasing/")]
+    metro.recover_journal(backup)
+    await metro.run_maintenance(0, 40, JOURNAL_RETENTION_S)
+    assert await metro.read_result(request_id) == "request_deleted"
+    assert not metro.has_text(request_id)
+
+
+async def test_index_that_cannot_be_written_counts_as_lag_and_removes_nothing():
+    metro = Metro()
+    request_ids = [await metro.add_outcome()]
+    await metro.run_maintenance(0)
+    path = next(each for each in metro.objects.objects if each.endswith("/manifest"))
+    metro.objects.objects[path] = metro.objects.objects[path]._replace(data=b"damaged")
+    request_ids.append(await metro.add_outcome())
+    for duration_s in (40, 200, 1):
+        await metro.add_outcome()
+        with pytest.raises(ObjectStoreUnavailableError, match="manifest is damaged"):
+            await metro.run_maintenance(duration_s)
+    await metro.clean_stores(metro.client)
+    assert (await read_journal_view(metro.client)).archive_lag_s > 200
+    assert await metro.read_result(request_ids[1]) == "completed"
+
+
 async def test_recovery_that_loses_nothing_keeps_the_open_bills():
     metro = Metro()
     await metro.deliver_tokens(request_id := await metro.add_outcome(), 10)

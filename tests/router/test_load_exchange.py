@@ -24,7 +24,7 @@ class Metro:
                 fleet,
                 defaultdict(SlotShares),
                 RateLimits(lambda _: 0),
-                JournalSpace(JournalState(), 1),
+                JournalSpace(JournalState()),
             )
             for index in range(router_count)
         }

@@ -57,7 +57,7 @@ UNAVAILABLE = create_error("check", 503, "journal_unavailable", ended_at=101.0)
         [FAILED, create_error("check", 503, "no_capacity", is_retry_forbidden=True)],
         [create_stream(end=4, result="error", error_code="journal_unavailable"), create_check()],
         [create_stream(), UNAVAILABLE, UNAVAILABLE, UNAVAILABLE, create_check()],
-        [create_stream(), create_error("check", 410, "request_expired", ended_at=4000.0)],
+        [create_stream(), create_error("check", 410, "request_expired", ended_at=90_000.0)],
     ],
 )
 def test_legal_histories_have_no_violation(calls):

@@ -22,8 +22,8 @@ async def erase_deleted_outcomes(
 ) -> None:
     """Replace the records of deleted requests with zeros.
 
-    A request that the index lacks stays pending, because its upload may be in progress, or a
-    backup may return it. No backup is archived after `max_retention_s` and the index's margin.
+    A request that the index lacks stays pending, because it may not have been archived yet. If
+    it was lost before that, it is dropped once every copy of it would have expired.
     """
     after_id = ""
     while pending := await list_pending_erasures(archive.objects, metro, after_id):

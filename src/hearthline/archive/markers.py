@@ -23,6 +23,12 @@ async def request_erasure(objects: ObjectStore, request_id: str) -> None:
     await create_marker(objects, request_id)
 
 
+async def repeat_erasure(objects: ObjectStore, request_id: str) -> None:
+    """Have the bytes of a request erased if it has a marker, because a backup has returned it."""
+    if await has_marker(objects, request_id):
+        await request_erasure(objects, request_id)
+
+
 async def has_marker(objects: ObjectStore, request_id: str) -> bool:
     return await objects.get_object(_get_path(_MARKERS, request_id)) is not None
 

@@ -31,6 +31,8 @@ class ArchivePosition(Stored, frozen=True):
     """Archive time less journal time. A recovery moves journal time back, and raises this."""
     stale_revision: int = 0
     """A bill up to this revision may have been settled by log entries that were not applied."""
+    recovered_revision: int = 0
+    """An outcome up to this revision may have been deleted while the journal lacked it."""
     recovered_at: float = 0.0
     """The wall time of the latest recovery. Only an older request can have been lost."""
 
@@ -51,8 +53,12 @@ class JournalView(NamedTuple):
 
     @property
     def archive_lag_s(self) -> float:
-        """How long ago the oldest outcome that is only in the journal may have been committed."""
-        return max(0.0, self.time_s - (self.position.archived_journal_s if self.position else 0.0))
+        """For how long the queue has not been read, or the index has been overdue."""
+        position = self.position or ArchivePosition("")
+        due_s = position.archived_journal_s
+        if position.indexed_number < position.next_number:
+            due_s = min(due_s, position.index_due_s)
+        return max(0.0, self.time_s - due_s)
 
     def convert_to_archive_time(self, journal_time_s: float) -> float:
         return journal_time_s + self.require_position().time_offset_s

@@ -9,6 +9,7 @@ Each step can be repeated, so an archiver may die anywhere, and several may run 
 """
 
 import asyncio
+import functools
 import math
 from collections.abc import Mapping, Sequence
 
@@ -18,6 +19,7 @@ from hearthline.archive.archive import INDEX_MARGIN_S, Archive
 from hearthline.archive.concurrency import map_concurrently
 from hearthline.archive.encoding import DamagedObjectError, decode_object, encode_object
 from hearthline.archive.log import LogEntry
+from hearthline.archive.markers import repeat_erasure
 from hearthline.archive.segments import Location, Segment, parse_expiry_s, plan_segments
 from hearthline.billing.usage import LOST_STATUS
 from hearthline.journal.archive_position import ArchivePosition, JournalView, read_journal_view
@@ -177,6 +179,7 @@ class _Pass:
             index_due_s=0.0,
             time_offset_s=fence.time_s - self._view.time_s,
             stale_revision=min(self._position.stale_revision, self._revision),
+            recovered_revision=self._revision if is_recovery else 0,
             recovered_at=fence.written_at if is_recovery else 0.0,
         )
 
@@ -210,6 +213,14 @@ class _Pass:
         requests = await read_queued_requests(self, page, self._retention.outcome_s)
         discarded_ids = await self._find_settled_ids(requests)
         plan, time_s = plan_bill_update(page, requests, discarded_ids), self._archive_time_s
+        await map_concurrently(
+            functools.partial(repeat_erasure, self._archive.objects),
+            [
+                e
+                for e in plan.new_outcomes
+                if requests[e].revision <= self._position.recovered_revision
+            ],
+        )
         layout = [
             (request_id, each.size_bytes, math.ceil(time_s + each.retention_s))
             for request_id, each in plan.new_outcomes.items()
@@ -276,6 +287,8 @@ class _Pass:
             await self._write(puts[:put_count], deletes[: PAGE_SIZE - put_count])
             puts, deletes = puts[put_count:], deletes[PAGE_SIZE - put_count :]
         index_due_s = self._position.index_due_s
+        if self._position.indexed_number == number:
+            index_due_s = max(index_due_s, self._view.time_s)
         if entry.segments:
             index_due_s = min(index_due_s, update.removal_s)
         await self._save_position(
@@ -321,8 +334,9 @@ class _Pass:
                 retention_end_s = entry.time_s + self._retention.max_s
                 expires_s = max(expires_s, retention_end_s, parse_expiry_s(segment.name))
         await self._archive.index.add_locations(rows, expires_s + INDEX_MARGIN_S)
-        is_finished = rows and end == self._number
-        index_due_s = self._view.time_s + INDEX_INTERVAL_S if is_finished else 0.0
+        index_due_s = self._position.index_due_s
+        if rows and end == self._number:
+            index_due_s = self._view.time_s + INDEX_INTERVAL_S
         await self._save_position(indexed_number=end, index_due_s=index_due_s)
 
     async def _save_position(

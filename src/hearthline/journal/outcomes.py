@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from hearthline.archive.archive import INDEX_MARGIN_S, Absence
 from hearthline.archive.log import KeyEvidence
-from hearthline.archive.markers import request_erasure
+from hearthline.archive.markers import create_marker, request_erasure
 from hearthline.billing.bills import Bill
 from hearthline.billing.usage import LOST_STATUS, Delivery, OutcomeSummary
 from hearthline.journal.archive_position import ArchivePosition, open_archive
@@ -47,6 +47,8 @@ from hearthline.store.values import encode_value
 
 UNDELIVERED_RETENTION_S = 3600.0
 """Of a `store: false` text that nobody receives, and of the open bill of a failure."""
+MAX_OPEN_BILL_S = 86_400.0
+"""Whatever the retention, because an open bill stays in the journal."""
 LOST = Failure(
     410, LOST_STATUS, "The request was lost in a recovery of the journal. Send a new request."
 )
@@ -151,7 +153,9 @@ class OutcomeStore:
         # A repeat finds the conversation only before the marker exists. The block of the first call
         # can expire while this router is paused.
         await self.conversations.erase_copy(outcome)
-        await request_erasure(self._objects, request_id)
+        is_lost = outcome.failure and outcome.failure.code == LOST_STATUS
+        may_be_archived = outcome.info.is_stored and not (outcome.is_deleted or is_lost)
+        await (request_erasure if may_be_archived else create_marker)(self._objects, request_id)
         await self.conversations.erase_copy(outcome)
         name, tenant = request_id.encode(), outcome.info.tenant
         write = Transaction(deletes=[keys.TEXT + name], tenant=tenant)
@@ -186,7 +190,7 @@ class OutcomeStore:
         retention_s = self.retention.stored_s if is_kept else self.retention.outcome_s
         retention_s = min(retention_s, self.get_tenant_retention_s(info.tenant) or math.inf)
         # A later fetch raises the bill only of a completion whose text is still there.
-        open_s = min(retention_s, self.retention.outcome_s)
+        open_s = min(retention_s, self.retention.outcome_s, MAX_OPEN_BILL_S)
         if outcome.failure or not info.is_stored:
             open_s = min(open_s, UNDELIVERED_RETENTION_S)
         bill = Bill(summary, time_s + _MAX_TIME_LAG_S + open_s)

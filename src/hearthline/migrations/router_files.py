@@ -8,7 +8,7 @@ import zlib
 from collections.abc import Sequence
 from pathlib import Path
 
-from hearthline.archive.markers import request_erasure
+from hearthline.archive.markers import create_marker
 from hearthline.config import ConfigError
 from hearthline.migrations.migration import Migration, call_concurrently
 
@@ -56,7 +56,7 @@ async def upload_erasures(migration: Migration) -> None:
     The log of deliveries is not needed: a recovery now drops every `store: false` text.
     """
     await call_concurrently(
-        functools.partial(request_erasure, migration.objects, request_id)
+        functools.partial(create_marker, migration.objects, request_id)
         for request_id in read_erased_ids(migration)
     )
     for name in (*_ERASURE_LOGS, "deliveries"):

@@ -8,6 +8,7 @@ import logging
 from collections.abc import Awaitable, Callable
 from http import HTTPStatus
 
+from hearthline.journal.outcomes import MAX_OPEN_BILL_S
 from hearthline.journal.records import Receipt, RequestInfo
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.request_ids import parse_metro
@@ -15,9 +16,6 @@ from hearthline.router import failures
 from hearthline.router.billing.writer import MAX_PENDING_RECEIPTS, DeliveryWriter
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.rpc.queries import Operation, Query
-
-RECEIPT_TIMEOUT_S = 86_400.0
-"""How long a receipt is repeated while its metro is unavailable. A bill is open no longer."""
 
 _COMMIT_TIMEOUT_S = 1.5
 _MIN_RETRY_DELAY_S = 0.25
@@ -74,7 +72,7 @@ class ReceiptSender:
 
     async def _repeat_query(self, query: Query) -> None:
         runtime, delay_s = self._runtime, _MIN_RETRY_DELAY_S
-        timeout_at = runtime.get_time() + RECEIPT_TIMEOUT_S
+        timeout_at = runtime.get_time() + MAX_OPEN_BILL_S
         while runtime.get_time() < timeout_at:
             try:
                 await self._resolve_query(query)
