@@ -30,6 +30,8 @@ def test_state_directory_opens_whole(tmp_path, release):
         differences = list_differences(recorded["answers"], collect_answers(cluster, questions))
         assert not differences, "\n".join(differences)
         assert sum_usage(export_all_usage(cluster), questions) == recorded["usage"]
+        refusal = cluster.run_command("usage", "totals", exit_code=1)
+        assert "exported before the upgrade" in refusal
 
 
 def test_erasure_logs_become_markers(tmp_path):

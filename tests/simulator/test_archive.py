@@ -151,3 +151,22 @@ def test_delete_erases_the_archived_record(delay_s):
         assert list_billed_ids(cluster) == [request_id]
 
     run_script(cluster, run_steps)
+
+
+def test_router_totals_each_finished_hour():
+    cluster = create_cluster()
+    objects = cluster.object_service.database.objects
+
+    def list_paths(directory):
+        return [each for each in objects if each.startswith(f"{directory}/{METRO}/")]
+
+    async def run_steps():
+        await submit_request(cluster, next(iter(cluster.routers)))
+        await asyncio.sleep(100)
+        assert list_paths("totals") == []
+        for router in cluster.routers.values():
+            router.clock_offset_s += 3600
+        await asyncio.sleep(100)
+        assert len(list_paths("totals")) == len(list_paths("parquet")) == 1
+
+    run_script(cluster, run_steps)

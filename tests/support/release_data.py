@@ -45,7 +45,7 @@ class LocalCluster:
         command = [*self.program, *map(str, (*arguments, *options))]
         result = subprocess.run(command, capture_output=True, text=True, timeout=60)
         assert result.returncode == exit_code, result.stdout + result.stderr
-        return result.stdout
+        return result.stderr if exit_code else result.stdout
 
     def stream_chat(self) -> str:
         """Read a whole stream with the stock SDK, and return its ID."""

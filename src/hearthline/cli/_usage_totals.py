@@ -1,12 +1,14 @@
-"""Totals of the usage records in exported files."""
+"""Totals of the usage records in exported files, and their grouping for a report."""
 
 import codecs
+import operator
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
 
+from hearthline.billing.totals import COUNT_NAMES, UsageTotals
 from hearthline.billing.usage import UsageRecord
 from hearthline.config import ConfigError
 
@@ -17,7 +19,8 @@ GROUP_FIELDS = {
     "key": "key_id",
     "metro": "metro",
 }
-TOTAL_NAMES = ("requests", "prompt_tokens", "cached_tokens", "completion_tokens", "gpu_ms")
+
+_get_counts = operator.attrgetter(*COUNT_NAMES)
 
 
 class UsageRow(UsageRecord, frozen=True):
@@ -44,25 +47,30 @@ def read_rows(path: Path, end_offset: int | None = None) -> Iterator[UsageRow]:
         raise ConfigError(f"{path}, line {line_number}: not a usage record: {error}") from error
 
 
-def compute_totals(
-    paths: Sequence[Path], groups: Sequence[str], start_at: float, end_at: float
-) -> dict[tuple[str, str], list[int]]:
-    """Return the sums of `TOTAL_NAMES` by group and name. An adjustment counts as no request."""
-    totals: dict[str, dict[str, list[int]]] = {
-        group: defaultdict(lambda: [0] * len(TOTAL_NAMES)) for group in groups
-    }
+def sum_files(paths: Sequence[Path], start_at: float, end_at: float) -> dict[str, UsageTotals]:
+    """Return the totals of a period by metro."""
+    totals = defaultdict[str, UsageTotals](UsageTotals)
     for path in dict.fromkeys(path.resolve() for path in paths):
         for row in read_rows(path):
-            if not start_at <= row.finished_at < end_at:
-                continue
-            for group, sums_by_name in totals.items():
-                sums = sums_by_name[getattr(row, GROUP_FIELDS[group]) or ""]
-                sums[0] += not row.is_adjustment
-                sums[1] += row.prompt_tokens
-                sums[2] += row.cached_tokens
-                sums[3] += row.completion_tokens
-                sums[4] += row.gpu_ms
-    return {(group, name): sums[name] for group, sums in totals.items() for name in sorted(sums)}
+            if start_at <= row.finished_at < end_at:
+                totals[row.metro].add_record(row)
+    return totals
+
+
+def group_totals(
+    totals_by_metro: Mapping[str, UsageTotals], groups: Sequence[str]
+) -> dict[tuple[str, str], list[int]]:
+    """Return the sums of `COUNT_NAMES` by group and name."""
+    totals: dict[tuple[str, str], list[int]] = {}
+    for group in dict.fromkeys(groups):
+        sums = defaultdict[str, list[int]](lambda: [0] * len(COUNT_NAMES))
+        for metro, metro_totals in totals_by_metro.items():
+            for row in metro_totals.list_rows():
+                if (row.node_id is not None) == (group == "home"):
+                    name = metro if group == "metro" else getattr(row, GROUP_FIELDS[group])
+                    sums[name] = list(map(operator.add, sums[name], _get_counts(row)))
+        totals |= {(group, name): sums[name] for name in sorted(sums)}
+    return totals
 
 
 def escape_cell(name: str) -> str:

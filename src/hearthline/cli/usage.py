@@ -5,14 +5,17 @@ import datetime
 import itertools
 import math
 import sys
+import urllib.parse
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 
 import click
 
+from hearthline.billing.totals import COUNT_NAMES, HOUR_S, TotalsPage, UsageTotals
 from hearthline.cli import _admin
 from hearthline.cli._admin import AdminError, ConflictError, MetroClient
 from hearthline.cli._usage_file import UsageFile, open_usage_file
-from hearthline.cli._usage_totals import GROUP_FIELDS, TOTAL_NAMES, compute_totals, escape_cell
+from hearthline.cli._usage_totals import GROUP_FIELDS, escape_cell, group_totals, sum_files
 from hearthline.router.admin.schema import MAX_USAGE_PAGE_RECORDS, Acknowledgement, UsagePage
 
 _PAGES_PER_ACKNOWLEDGEMENT = 5
@@ -89,20 +92,31 @@ def _parse_time(text: str) -> float:
     return moment.replace(tzinfo=moment.tzinfo or datetime.UTC).timestamp()
 
 
+def _report_options(function: Callable[..., None]) -> Callable[..., None]:
+    options = (
+        click.option(
+            "--by",
+            "groups",
+            type=click.Choice(list(GROUP_FIELDS)),
+            multiple=True,
+            default=("tenant", "home"),
+            show_default=True,
+            help="Repeatable.",
+        ),
+        click.option(
+            "--from", "start", type=_parse_time, metavar="TIME", help="ISO 8601, by default UTC."
+        ),
+        click.option("--to", "end", type=_parse_time, metavar="TIME", help="Exclusive."),
+        click.option("--csv", "as_csv", is_flag=True, help="Print CSV."),
+    )
+    for add_option in reversed(options):
+        function = add_option(function)
+    return function
+
+
 @command.command("report")
 @click.argument("paths", metavar="FILE...", nargs=-1, required=True, type=Path)
-@click.option(
-    "--by",
-    "groups",
-    type=click.Choice(list(GROUP_FIELDS)),
-    multiple=True,
-    default=("tenant", "home"),
-    show_default=True,
-    help="Repeatable.",
-)
-@click.option("--from", "start", type=_parse_time, metavar="TIME", help="ISO 8601, by default UTC.")
-@click.option("--to", "end", type=_parse_time, metavar="TIME", help="Exclusive.")
-@click.option("--csv", "as_csv", is_flag=True, help="Print CSV.")
+@_report_options
 def report_usage(
     paths: tuple[Path, ...],
     groups: tuple[str, ...],
@@ -111,8 +125,55 @@ def report_usage(
     as_csv: bool,
 ) -> None:
     """Total the records of exported files, by their `finished_at`."""
-    totals = compute_totals(paths, groups, start or 0.0, math.inf if end is None else end)
-    header = ("group", "name", *TOTAL_NAMES)
+    totals = sum_files(paths, start or 0.0, math.inf if end is None else end)
+    _print_totals(totals, groups, as_csv=as_csv)
+
+
+@command.command("totals")
+@_report_options
+@_admin.metro_options
+def report_totals(
+    metros: list[MetroClient],
+    groups: tuple[str, ...],
+    start: float | None,
+    end: float | None,
+    as_csv: bool,
+) -> None:
+    """Total a period of whole hours from the object store, without any exported file."""
+    query = {}
+    for name, option, moment in (("start_hour", "--from", start), ("end_hour", "--to", end)):
+        if moment is not None:
+            if moment % HOUR_S:
+                raise click.UsageError(f"{option} must be a whole hour in UTC; use `usage report`.")
+            query[name] = int(moment // HOUR_S)
+    totals, causes = {}, []
+    for metro, result in _admin.call_concurrently(lambda m: _fetch_totals(m, query), metros):
+        if isinstance(result, AdminError):
+            raise AdminError(f"{metro.name}: {result.message}")
+        totals[metro.name], damaged_count = result
+        if damaged_count:
+            causes.append(f"{metro.name}: the totals lack {damaged_count} damaged log entries")
+    _print_totals(totals, groups, as_csv=as_csv)
+    if causes:
+        raise AdminError("\n".join(causes))
+
+
+def _fetch_totals(metro: MetroClient, query: dict[str, int]) -> tuple[UsageTotals, int]:
+    """Return the metro's totals, and the number of damaged log entries."""
+    totals, damaged_count = UsageTotals(), 0
+    while True:
+        page = metro.call_any_router(f"/usage/totals?{urllib.parse.urlencode(query)}", TotalsPage)
+        totals.add_rows(page.rows)
+        damaged_count += page.damaged_entry_count
+        if page.next_cursor is None:
+            return totals, damaged_count
+        query = query | {"cursor": page.next_cursor}
+
+
+def _print_totals(
+    totals_by_metro: Mapping[str, UsageTotals], groups: Sequence[str], *, as_csv: bool
+) -> None:
+    totals, header = group_totals(totals_by_metro, groups), ("group", "name", *COUNT_NAMES)
     if as_csv:
         rows = [(group, escape_cell(name), *sums) for (group, name), sums in totals.items()]
         csv.writer(sys.stdout, quoting=csv.QUOTE_NONNUMERIC).writerows([header, *rows])

@@ -8,6 +8,7 @@ import functools
 
 from hearthline.archive.archive import Archive
 from hearthline.archive.log import LogEntry
+from hearthline.archive.totals import Totals
 from hearthline.archive.usage import ExportState, create_export_state
 from hearthline.journal.archive_position import ArchivePosition
 from hearthline.migrations import origin
@@ -40,6 +41,8 @@ async def migrate_usage(migration: Migration) -> None:
     export_state = ExportState(f"{migration.cluster_id:x}", start_number)
     await create_export_state(archive, export_state)
     time_s, wall_time = await origin.read_journal_time(migration), migration.runtime.get_wall_time()
+    if start_number and not await archive.log.list_numbers(0, limit=1):
+        await Totals(archive).record_start_time(wall_time)
 
     async def create_entry(number: int, batch: Entry | None) -> None:
         entry = LogEntry(0, time_s, wall_time, number, origin.decode_usage_batch(batch) or [])

@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable, Iterator
 
 from hearthline.archive import janitor
 from hearthline.archive.archive import INDEX_MARGIN_S
+from hearthline.archive.totals import Totals
 from hearthline.archive.usage import read_acknowledged_number
 from hearthline.journal.archive_position import open_archive, read_journal_view
 from hearthline.journal.archiver import Archiver, FencedError
@@ -23,6 +24,7 @@ from hearthline.store.interface import Store, StoreUnavailableError
 _INTERVAL_S = 1.0
 _ARCHIVE_INTERVAL_S = 2.0
 _JANITOR_INTERVAL_S = 15.0
+_TOTALS_INTERVAL_S = 60.0
 _CLOCK_INTERVAL_S = MAX_STEP_S / 2
 _STANDBY_INTERVAL_S = MAX_STEP_S / 4
 """Journal time loses the duration of each write, and a standby's delay in seeing the last one."""
@@ -53,6 +55,8 @@ class JournalMaintenance:
         self._archiver = Archiver(metro, runtime, store, objects, outcomes.retention)
         self._archive_error: str | None = None
         """Empty after a successful pass, and None before the first pass."""
+        self._totalled_number = 0
+        """The log entries below it have their totals."""
         self._swept_cluster_id = 0
         """Of the journal in which this router has looked for restored texts."""
 
@@ -65,6 +69,7 @@ class JournalMaintenance:
                 self._repeat_step(self._archive_outcomes, self._get_archive_interval_s)
             )
             group.create_task(self._repeat_step(self._clean_archive, lambda: _JANITOR_INTERVAL_S))
+            group.create_task(self._repeat_step(self._total_usage, lambda: _TOTALS_INTERVAL_S))
             for step in steps:
                 group.create_task(self._repeat_step(step, lambda: _INTERVAL_S))
 
@@ -127,8 +132,16 @@ class JournalMaintenance:
         with _contain_errors():
             await archive.index.delete_expired_minutes(time_s)
         exported_number = await read_acknowledged_number(archive)
-        end_number = min(exported_number, view.require_position().indexed_number) - 1
+        indexed_number = view.require_position().indexed_number
+        end_number = min(exported_number, indexed_number, self._totalled_number) - 1
         await janitor.delete_old_entries(archive, end_number, time_s - retention_s - INDEX_MARGIN_S)
+
+    async def _total_usage(self) -> None:
+        if self._membership.is_first_member:
+            archive, _ = await open_archive(self._store, self._objects)
+            self._totalled_number = await Totals(archive).total_finished_hours(
+                self._totalled_number, self._runtime.get_wall_time()
+            )
 
     async def _expire_outcomes(self) -> None:
         if not self._should_free_space:

@@ -1,12 +1,16 @@
 """The admin routes from which usage records are exported."""
 
+import sys
+from datetime import UTC, datetime
 from typing import Annotated
 
 import msgspec
 from aiohttp import web
 
+from hearthline.archive.totals import Totals
 from hearthline.archive.usage import UsageReader
-from hearthline.journal.archive_position import open_usage_export
+from hearthline.billing.totals import HOUR_S
+from hearthline.journal.archive_position import open_archive, open_usage_export
 from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableError
 from hearthline.router.admin.schema import (
     MAX_USAGE_PAGE_RECORDS,
@@ -25,6 +29,13 @@ class _UsageQuery(msgspec.Struct):
     journal_id: str = ""
     limit: Annotated[int, msgspec.Meta(ge=1, le=MAX_USAGE_PAGE_RECORDS)] = 1
     """The page ends with the first read that reaches this count."""
+
+
+class _TotalsQuery(msgspec.Struct):
+    cursor: UsageCursor | None = None
+    start_hour: int = 0
+    end_hour: int = sys.maxsize
+    """Exclusive. Hours count from the epoch."""
 
 
 def list_usage_routes(
@@ -61,7 +72,27 @@ def list_usage_routes(
         await export.acknowledge_usage(acknowledgement.cursor, request.query.get("journal_id", ""))
         return web.json_response(None)
 
-    return [web.get("/usage", get_usage), web.post("/usage/acknowledge", acknowledge_usage)]
+    async def get_totals(request: web.Request) -> web.Response:
+        query = msgspec.convert(dict(request.query), _TotalsQuery, strict=False)
+        timeout_at = runtime.get_time() + _MAX_PAGE_DURATION_S
+        archive, _ = await open_archive(store, objects)
+        totals, hours = Totals(archive), range(query.start_hour, query.end_hour)
+        if query.cursor is None and (hour := await totals.read_first_hour()) and hours.start < hour:
+            start = datetime.fromtimestamp(hour * HOUR_S, UTC).isoformat(timespec="minutes")
+            raise web.HTTPBadRequest(
+                text="the totals lack usage that was exported before the upgrade; start at "
+                f"{start} or later, or run `usage report` on the exported files"
+            )
+        page = await totals.read_page(
+            query.cursor, hours, has_time=lambda: runtime.get_time() < timeout_at
+        )
+        return web.json_response(body=msgspec.json.encode(page))
+
+    return [
+        web.get("/usage", get_usage),
+        web.post("/usage/acknowledge", acknowledge_usage),
+        web.get("/usage/totals", get_totals),
+    ]
 
 
 def _encode_page_end(reader: UsageReader, metro: str) -> bytes:

@@ -196,6 +196,14 @@ class Process:
         self._tasks.append(task)
         return task
 
+    def run_in_executor(
+        self, executor: None, function: Callable[..., _T], *args: Any
+    ) -> asyncio.Future[_T]:
+        """Work for a thread takes no virtual time."""
+        future: asyncio.Future[_T] = self.create_future()
+        future.set_result(function(*args))
+        return future
+
     def get_debug(self) -> bool:
         return False
 

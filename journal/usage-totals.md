@@ -1,0 +1,28 @@
+# Usage totals and Parquet
+
+## Problem
+
+`usage report` reads every exported record, at about 5 µs each. A month of 10 billion requests would take about 14 CPU-hours. The goal is a minute.
+
+## Decision
+
+The log's entries are divided into ranges of about an hour. A range's totals and Parquet files are pure functions of its entries, and are created once.
+No total is ever added to, so a crash or a second writer cannot count a record twice. A late record is in a later range, whose name lists the hours that it covers.
+
+Each metro's router sums its own month, and the command adds the results. So the operator needs no credentials for the store, and the work grows with a metro, not with the fleet.
+
+| Question | Options | Choice |
+|---|---|---|
+| Where a range ends | Fixed counts of entries: an idle metro's last range never ends. The first entry of the next hour: the same. A small create-only object | The object |
+| A row's names | Tenant, key, home and model together: 2,000 tenants on 400 homes give about as many rows as an hour has records | Two tables, of about 4,400 rows together |
+| Daily totals too | They would cut 720 objects to 30 | Not built: a metro's month takes 4.3 s |
+| The Parquet library | pyarrow installs 190 MB on every home; arro3 34 MB | arro3 |
+
+arro3 holds the interpreter's lock while it writes: 240,000 records in a thread stopped the event loop for 212 ms. With row groups of 8,192 and a file object whose `write` is Python code, the longest stop was 29 ms.
+
+An hour at 300 requests/s (1.08 million records) takes 10.7 s of CPU time, and gives 38 MB of Parquet and 51 KB of totals. Unpaced, that would saturate the first router for those
+seconds every hour, so it pauses for ten times as long. Reading a month is not paced, and keeps one router of each metro busy for about 4 s.
+
+## Left open
+
+A removed metro's totals stay in the store, but only its own routers serve them. Total its last period before you remove it.

@@ -1,0 +1,206 @@
+"""A metro's usage as hourly totals and Parquet files, which outlast its log.
+
+About once an hour, the log's new entries become one range. Its totals and files are pure functions
+of those entries, so any router may repeat the work. A late record falls into a later range.
+"""
+
+import asyncio
+import collections
+import math
+from collections.abc import AsyncIterator, Callable
+from typing import NamedTuple
+
+import msgspec
+
+from hearthline.archive.archive import Archive
+from hearthline.archive.concurrency import MAX_CONCURRENT_CALLS, map_concurrently
+from hearthline.archive.encoding import DamagedObjectError, decode_object, encode_object
+from hearthline.archive.log import LogEntry
+from hearthline.archive.parquet import ParquetWriter
+from hearthline.billing.totals import HOUR_S, TotalsPage, TotalsRow, UsageTotals
+from hearthline.billing.usage import UsageRecord
+from hearthline.objects.interface import MAX_LIST_COUNT
+
+MAX_RANGE_ENTRIES = 4000
+MAX_FILE_RECORDS = 250_000
+"""A Parquet file ends with the log entry that reaches this count, at about 9 MB."""
+
+_PAUSE_PER_RECORD_S = 1e-4
+"""A record takes a tenth of this in CPU time, so a busy router keeps the rest for its streams."""
+
+
+class RangeTotals(msgspec.Struct, frozen=True):
+    rows_by_hour: dict[int, list[TotalsRow]]
+    """By `finished_at`, in whole hours since the epoch."""
+    damaged_entry_count: int
+
+
+class LogRange(NamedTuple):
+    """The name of a `RangeTotals`. Each end is exclusive."""
+
+    start_number: int
+    end_number: int
+    start_hour: int
+    end_hour: int
+
+
+class Totals:
+    def __init__(self, archive: Archive) -> None:
+        self._objects = archive.objects
+        self._log = archive.log
+        self._name = archive.name
+        self._start_path = f"ranges/{archive.name}/start-time"
+
+    async def total_finished_hours(self, known_number: int, wall_time: float) -> int:
+        """Total the log's new entries if the first of them is from another hour.
+
+        Return the number of the first entry without totals. `known_number` is an earlier result.
+        """
+        number = known_number
+        while ranges := await self._list_ranges(number):
+            number = ranges[-1].end_number
+        while numbers := await self._log.list_numbers(number, limit=1):
+            start_number = number or numbers[0]
+            first = await self._read_intact_entry(start_number)
+            if first and first.written_at // HOUR_S == wall_time // HOUR_S:
+                break
+            number = await self._choose_end_number(start_number)
+            await self._total_range(start_number, number)
+        return number
+
+    async def read_page(
+        self, cursor: int | None, hours: range, has_time: Callable[[], bool]
+    ) -> TotalsPage:
+        """Sum the usage of `hours` from the log entry `cursor` on, while `has_time()`.
+
+        None is the oldest entry. The entries that have no totals yet are read from the log.
+        """
+        totals, damaged_count = UsageTotals(), 0
+        ranges = await self._list_ranges(cursor or 0)
+        has_more_ranges = len(ranges) == MAX_LIST_COUNT
+        if cursor is None:
+            numbers = [each.start_number for each in ranges] or await self._log.list_numbers(0, 1)
+            cursor = numbers[0] if numbers else None
+        while cursor is not None:
+            if group := _take_consecutive_ranges(ranges, cursor):
+                damaged_count += await self._add_ranges(totals, group, hours)
+                cursor = group[-1].end_number
+            else:
+                end_number = ranges[0].start_number if ranges else None
+                cursor, count = await self._add_entries(totals, cursor, end_number, hours)
+                damaged_count += count
+            if not has_time() or (has_more_ranges and not ranges):
+                break
+        return TotalsPage(totals.list_rows(), cursor, damaged_count)
+
+    async def record_start_time(self, wall_time: float) -> None:
+        """Note that the log lacks some of the metro's usage from before `wall_time`."""
+        await self._objects.create_object(self._start_path, encode_object(wall_time))
+
+    async def read_first_hour(self) -> int | None:
+        """Return the first hour of which the log has all usage, or None if that is every hour."""
+        if not (stored := await self._objects.get_object(self._start_path)):
+            return None
+        return math.ceil(decode_object(self._start_path, stored.data, float) / HOUR_S)
+
+    async def create_totals(self, log_range: LogRange, totals: RangeTotals) -> None:
+        await self._objects.create_object(self._get_totals_path(log_range), encode_object(totals))
+
+    async def _add_ranges(self, totals: UsageTotals, ranges: list[LogRange], hours: range) -> int:
+        """Return the number of damaged entries."""
+
+        async def add_range(log_range: LogRange) -> int:
+            stored = await self._objects.get_object(path := self._get_totals_path(log_range))
+            range_totals = decode_object(path, stored.data if stored else None, RangeTotals)
+            for hour, rows in range_totals.rows_by_hour.items():
+                if hour in hours:
+                    totals.add_rows(rows)
+            return range_totals.damaged_entry_count
+
+        overlapping = (r for r in ranges if r.start_hour < hours.stop and hours.start < r.end_hour)
+        return sum(await map_concurrently(add_range, overlapping))
+
+    async def _add_entries(
+        self, totals: UsageTotals, start_number: int, end_number: int | None, hours: range
+    ) -> tuple[int | None, int]:
+        """Add a few entries. Return the next number, or None at the end, and the damaged count."""
+        numbers = await self._log.list_numbers(start_number, MAX_CONCURRENT_CALLS)
+        numbers = [each for each in numbers if end_number is None or each < end_number]
+        entries = [*filter(None, await map_concurrently(self._read_intact_entry, numbers))]
+        for entry in entries:
+            await asyncio.sleep(0)  # Lets streams proceed.
+            for record in entry.usage:
+                if _get_hour(record) in hours:
+                    totals.add_record(record)
+        next_number = numbers[-1] + 1 if numbers else end_number
+        return next_number, (next_number or start_number) - start_number - len(entries)
+
+    async def _choose_end_number(self, start_number: int) -> int:
+        """The first router's choice holds, so that no two ranges overlap."""
+        path = f"ranges/{self._name}/{start_number:016}"
+        while not (stored := await self._objects.get_object(path)):
+            end_number = min(await self._log.find_end_number(), start_number + MAX_RANGE_ENTRIES)
+            await self._objects.create_object(path, encode_object(end_number))
+        return decode_object(path, stored.data, int)
+
+    async def _total_range(self, start_number: int, end_number: int) -> None:
+        """The totals are created last, so they show that the range's files are complete."""
+        totals_by_hour = collections.defaultdict[int, UsageTotals](UsageTotals)
+        writer, entry_hours, damaged_count = ParquetWriter(self._name), set(), 0
+        async for number, entry in self._iterate_entries(start_number, end_number):
+            if entry:
+                entry_hours.add(int(entry.written_at // HOUR_S))
+                writer.add_records(entry.usage)
+                for record in entry.usage:
+                    totals_by_hour[_get_hour(record)].add_record(record)
+            else:
+                damaged_count += 1
+            if writer.record_count >= (1 if number == end_number - 1 else MAX_FILE_RECORDS):
+                await self._create_file(writer, number + 1)
+                writer = ParquetWriter(self._name)
+        # A damaged entry may have had records of any hour near the range's own.
+        hours = [*totals_by_hour, *(entry_hours if damaged_count else ())] or [0]
+        log_range = LogRange(start_number, end_number, min(hours), max(hours) + 1)
+        rows_by_hour = {hour: each.list_rows() for hour, each in totals_by_hour.items()}
+        await self.create_totals(log_range, RangeTotals(rows_by_hour, damaged_count))
+
+    async def _create_file(self, writer: ParquetWriter, end_number: int) -> None:
+        path = f"parquet/{self._name}/{writer.format_last_date()}/{end_number:016}.parquet"
+        await self._objects.create_object(path, await writer.encode_file())
+
+    async def _iterate_entries(
+        self, start_number: int, end_number: int
+    ) -> AsyncIterator[tuple[int, LogEntry | None]]:
+        for first_number in range(start_number, end_number, MAX_CONCURRENT_CALLS):
+            numbers = range(first_number, min(end_number, first_number + MAX_CONCURRENT_CALLS))
+            entries = await map_concurrently(self._read_intact_entry, numbers)
+            for number, entry in zip(numbers, entries, strict=True):
+                await asyncio.sleep(len(entry.usage) * _PAUSE_PER_RECORD_S if entry else 0)
+                yield number, entry
+
+    async def _read_intact_entry(self, number: int) -> LogEntry | None:
+        try:
+            return await self._log.read_entry(number)
+        except DamagedObjectError:
+            return None
+
+    async def _list_ranges(self, start_number: int) -> list[LogRange]:
+        directory = f"totals/{self._name}"
+        infos = await self._objects.list_objects(directory, f"{directory}/{start_number:016}")
+        return [LogRange(*map(int, each.path.rpartition("/")[2].split("-"))) for each in infos]
+
+    def _get_totals_path(self, log_range: LogRange) -> str:
+        return "totals/{}/{:016}-{}-{}-{}".format(self._name, *log_range)
+
+
+def _get_hour(record: UsageRecord) -> int:
+    return max(0, int(record.finished_at // HOUR_S))
+
+
+def _take_consecutive_ranges(ranges: list[LogRange], start_number: int) -> list[LogRange]:
+    """Remove and return up to one round of calls' leading `ranges`, if they start at the number."""
+    group: list[LogRange] = []
+    while ranges and len(group) < MAX_CONCURRENT_CALLS and ranges[0].start_number == start_number:
+        group.append(ranges.pop(0))
+        start_number = group[-1].end_number
+    return group

@@ -1,0 +1,138 @@
+"""Hourly totals and Parquet files, against sums of the records themselves."""
+
+import asyncio
+import collections
+import contextlib
+import io
+import random
+
+import msgspec
+import pyarrow.parquet
+import pytest
+
+from hearthline.archive import totals as totals_module
+from hearthline.archive.archive import Archive
+from hearthline.archive.log import LogEntry
+from hearthline.archive.totals import Totals
+from hearthline.billing.totals import HOUR_S
+from hearthline.billing.usage import UsageRecord
+from hearthline.objects.interface import ObjectStoreUnavailableError
+from hearthline.testbed.simulator.objects import MemoryObjectStore
+
+FIRST_HOUR = 500_000
+
+
+class FaultyObjectStore(MemoryObjectStore):
+    """Interleaves its callers, and fails some calls before or after they apply."""
+
+    def __init__(self, database, rng):
+        super().__init__(database)
+        self._rng = rng
+
+    async def _run_call(self, operation, path, apply):
+        for _ in range(self._rng.randrange(3)):
+            await asyncio.sleep(0)
+        if self._rng.random() >= 0.02:
+            return apply()
+        if self._rng.random() < 0.5:
+            apply()
+        raise ObjectStoreUnavailableError("the call failed")
+
+
+class UsageLog:
+    def __init__(self, rng, first_number=0):
+        self.archive = Archive(MemoryObjectStore(), "denver")
+        self.objects = self.archive.objects.database.objects
+        self.records, self.number, self.now = [], first_number, FIRST_HOUR * HOUR_S
+        self._rng = rng
+
+    async def append_entries(self, count):
+        for _ in range(count):
+            self.now += self._rng.randrange(900)
+            usage = [self._draw_record() for _ in range(self._rng.randrange(6))]
+            await self.archive.log.create_entry(self.number, LogEntry(1, 0, self.now, 0, usage))
+            self.number += 1
+
+    def sum_records(self, hours):
+        sums = collections.Counter()
+        for each in (r for r in self.records if int(r.finished_at // HOUR_S) in hours):
+            for names in (each.tenant, each.key_id, None), ("", "", each.node_id or ""):
+                sums[*names, each.model, "requests"] += not each.is_adjustment
+                for name in ("prompt_tokens", "cached_tokens", "completion_tokens", "gpu_ms"):
+                    sums[*names, each.model, name] += getattr(each, name)
+        return +sums
+
+    def _draw_record(self):
+        rng = self._rng
+        delay_s = rng.choice([0, 0, 0, 30 * HOUR_S]) * rng.random()
+        names = rng.choice(["acme", "é,\n"]), rng.choice("mn"), rng.choice(["home", None])
+        counts = rng.randrange(99), rng.randrange(99), False, rng.choice("kl"), 1, rng.randrange(99)
+        finished_at, is_adjustment = round(self.now - delay_s, 3), rng.random() < 0.2
+        request_id = f"req-{len(self.records)}"
+        record = UsageRecord(request_id, *names, finished_at, "completed", *counts, is_adjustment)
+        self.records.append(record)
+        return record
+
+
+async def read_totals(archive, hours, between_pages=lambda: asyncio.sleep(0)):
+    """Return the sums as `UsageLog.sum_records` does, and the number of damaged entries."""
+    sums, cursor, damaged_count = collections.Counter(), None, 0
+    while True:
+        page = await Totals(archive).read_page(cursor, hours, has_time=lambda: False)
+        damaged_count += page.damaged_entry_count
+        for row in map(msgspec.structs.asdict, page.rows):
+            names = [row.pop(each) for each in ("tenant", "key_id", "node_id", "model")]
+            sums.update({(*names, name): count for name, count in row.items()})
+        if (cursor := page.next_cursor) is None:
+            return +sums, damaged_count
+        await between_pages()
+
+
+@pytest.mark.parametrize("seed", range(20))
+async def test_each_record_counts_once_with_failures_and_two_writers(seed, monkeypatch):
+    monkeypatch.setattr(totals_module, "MAX_FILE_RECORDS", 10)
+    monkeypatch.setattr(totals_module, "MAX_RANGE_ENTRIES", 20)
+    rng = random.Random(seed)
+    log = UsageLog(rng, first_number=rng.choice([0, 77]))
+    faulty_store = FaultyObjectStore(log.archive.objects.database, rng)
+    writers = [Totals(Archive(faulty_store, "denver")) for _ in range(2)]
+
+    async def run_writer(writer):
+        with contextlib.suppress(ObjectStoreUnavailableError):
+            await writer.total_finished_hours(0, log.now)
+
+    async def run_writers():
+        await asyncio.gather(*map(run_writer, writers))
+
+    for _ in range(8):
+        await asyncio.gather(log.append_entries(rng.randrange(40)), run_writers())
+        hours = range(start := FIRST_HOUR + rng.randrange(-20, 20), start + rng.randrange(30))
+        await log.append_entries(rng.randrange(40))
+        assert await read_totals(log.archive, hours, run_writers) == (log.sum_records(hours), 0)
+
+    assert await Totals(log.archive).total_finished_hours(0, log.now + HOUR_S) == log.number
+    await log.archive.log.delete_entries(list(range(log.number - 1)))
+    assert await read_totals(log.archive, range(10**7)) == (log.sum_records(range(10**7)), 0)
+    rows = [
+        row
+        for path in sorted(each for each in log.objects if each.startswith("parquet/denver/"))
+        for row in pyarrow.parquet.read_table(io.BytesIO(log.objects[path].data)).to_pylist()
+    ]
+    assert {row.pop("metro") for row in rows} == {"denver"}
+    records = [UsageRecord(**row | {"finished_at": row["finished_at"].timestamp()}) for row in rows]
+    assert collections.Counter(records) == collections.Counter(log.records)
+
+
+@pytest.mark.parametrize("damaged_directory", ["log", "totals"])
+async def test_missing_usage_is_reported(damaged_directory):
+    log = UsageLog(random.Random(0))
+    for _ in range(3):
+        await log.append_entries(5)
+        if damaged_directory == "log" and log.number == 10:
+            await log.archive.log.delete_entries([7])
+        await Totals(log.archive).total_finished_hours(0, log.now + HOUR_S)
+    await log.archive.log.delete_entries(list(range(log.number - 1)))
+    if damaged_directory == "totals":
+        await log.archive.objects.delete_object(sorted(p for p in log.objects if "totals/" in p)[1])
+    _, damaged_count = await read_totals(log.archive, range(10**7))
+    assert damaged_count == (1 if damaged_directory == "log" else 5)
