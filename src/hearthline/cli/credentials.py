@@ -20,6 +20,7 @@ from hearthline.deployment.published_lists import (
     track_published_lists,
 )
 from hearthline.deployment.revocation import revoke_holder
+from hearthline.migrations.authority import migrate_authority
 from hearthline.protocol.files import write_private_file
 from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.pki.authority import AUTHORITY_KEY_FILE, Authority, RotationStep
@@ -97,6 +98,7 @@ def issue_router(
     with convert_errors(f"cannot issue credentials for {holder.name}"):
         authority = Authority.load(authority_directory)
         if issuer_directory:
+            migrate_authority(authority)
             authority.create_issuer(issuer_directory, holder.name, holder.metro)
             click.echo(f"Wrote {issuer_directory}")
         identity = Identity(Role.ROUTER, holder.name, holder.metro)

@@ -25,6 +25,7 @@ from hearthline.deployment.configs import ADMIN_TOKEN_FILE
 from hearthline.deployment.fleet_file import Entry, FleetFile, Machine
 from hearthline.deployment.home_addresses import HomeAddresses, update_home_addresses
 from hearthline.deployment.revocation import revoke_holder
+from hearthline.migrations.authority import migrate_authority
 from hearthline.objects.s3 import S3ObjectStore
 from hearthline.protocol.addresses import split_address
 from hearthline.protocol.files import update_private_file
@@ -234,7 +235,7 @@ class Generator:
     def _write_credentials(self) -> None:
         self.output_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         root = Authority.load_or_create(self._authority_directory)
-        root.allow_issuers()
+        migrate_authority(root)
         for directory in self._list_token_directories():
             self._write_trust_files(root, directory)
         for machine_id, (site, machine) in self._fleet.machines.items():

@@ -104,18 +104,16 @@ class Authority:
         key, path = generate_key(), output_directory / AUTHORITY_KEY_FILE
         if path.exists() and Authority(output_directory).is_root:
             raise ValueError(f"{path} holds a root's key, which is never overwritten")
-        self.allow_issuers()
         builder = certificates.start_issuer(holder, metro, key.public_key())
         content = encode_key(key) + self._sign_certificate(builder)
         self._record_issue(metro, holder, path, content)
         write_private_file(path, content)
 
-    def allow_issuers(self) -> None:
-        """A root of release 0.6.0 forbids issuers. Its new certificate has its name and key."""
-        if self.is_root and not certificates.get_path_length(self.certificate):
-            path = self.directory / AUTHORITY_KEY_FILE
-            _write_root(path, self._key, self.certificate.subject)
-            self._publish_trust_list()
+    def renew_root(self) -> None:
+        """Give the root a new certificate with its name and key, which its credentials accept."""
+        self._check_root()
+        _write_root(self.directory / AUTHORITY_KEY_FILE, self._key, self.certificate.subject)
+        self._publish_trust_list()
 
     def write_trust_files(self, output_directory: Path) -> None:
         """Write the public files: the trusted roots and, if there is one, the trust list."""
@@ -201,7 +199,7 @@ class Authority:
         return encode_certificates([builder.sign(self._key, hashes.SHA256())])
 
     def _record_issue(self, metro: str, holder: str, output_path: Path, content: bytes) -> None:
-        """Also record the certificate that is replaced, since release 0.6.0 recorded none."""
+        """Also record the certificate that is replaced, in case this directory lacks its record."""
         self._check_root()
         issued = [x509.load_pem_x509_certificate(content)]
         with contextlib.suppress(FileNotFoundError, ValueError):
