@@ -28,8 +28,19 @@ One log of create-only objects, a cache of it in each journal, and a copy in eac
 | An exact snapshot without a pause | Pages of the live tables, and then the rows that changed meanwhile | A copy of the tables blocks the loop. A lock delays revocations |
 | Fleets without a signer list | Routers keep every scope | A token's hash does not give its public key, so existing files could not be converted. Binding a key at a token's first use lets a thief bind each unused token |
 
+## Measurements
+
+[The manual](../docs/registry.md#limits) has the figures. Release 0.8.0 took 10.1 s and 245 MB to start with 100,000 tenants of one key each, and 40 s to copy them to another metro.
+
+- The first version encoded a snapshot's last pages, the rows that had changed meanwhile, in one step. While a million rows were being added that blocked the router for 0.3 to 1.0 s, and 18 to 21 of about 4,500 streams were refused.
+  We first suspected the garbage collector and the resize of a dictionary, which take only 80 and 110 ms. With one page for each step, no stream failed, and the slowest first token took 149 ms.
+- With a million rows, the loop's longest pause is 8 ms while a snapshot is written, 54 ms while one is loaded, and 103 ms while the log is replayed.
+- A read of 32 entries at once failed as a whole if one call did. It now keeps the entries before the first failure.
+- 100,000 single entries take 256 calls with segments, and 23 s of CPU time. A million would take about 5 minutes, which only a metro without a cache pays.
+
 ## What remains
 
 - A metro that cannot reach the store accepts a key that was revoked meanwhile. The alternative is to stop serving.
 - A stolen router can write its own metro's cache until its revocation, which makes routers rebuild that from the log. It can overwrite the log unless the bucket's policy forbids it.
+- No command starts a new log from a router's copy, so after the loss of the bucket routers serve but the registry cannot change.
 - A router keeps each revoked key's hash, so that no import or `--key-hash` revives it.

@@ -104,7 +104,6 @@ def fleet(tmp_path_factory):
         machines["e1"] = fleet.build_machine("e1", router_count=1, is_replica=True)
         fleet.table["entries"] = [{"name": "east", "machines": [machines["e1"]]}]
         fleet.table["admin_tokens"] = {"admin": "all", "support": "read", "installers": "homes"}
-        fleet.table["object_store"] = {"sqlite_path": str(fleet.directory / "objects.sqlite")}
         fleet.add_hardware("garage")
         fleet.add_hardware("attic")
         assert fleet.processes["authority"].wait() == 0

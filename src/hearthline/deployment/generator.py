@@ -17,6 +17,7 @@ from pathlib import Path
 
 import msgspec
 from cryptography import x509
+from msgspec.structs import replace
 
 from hearthline.config import ConfigError, load_config
 from hearthline.deployment import bundle, configs
@@ -26,6 +27,7 @@ from hearthline.deployment.fleet_file import Entry, FleetFile, Machine
 from hearthline.deployment.home_addresses import HomeAddresses, update_home_addresses
 from hearthline.deployment.revocation import revoke_holder
 from hearthline.migrations.authority import migrate_authority
+from hearthline.objects.config import ObjectStoreConfig
 from hearthline.objects.s3 import S3ObjectStore
 from hearthline.protocol.addresses import split_address
 from hearthline.protocol.files import update_private_file
@@ -59,6 +61,8 @@ class _Manifest(msgspec.Struct, frozen=True):
     forwarding_weights: dict[str, float] = {}
     home_addresses: list[HomeAddresses] | None = None
     """Each set that tokens have held. Release 0.7.0 kept no record of them."""
+    object_store_path: str = ""
+    """Of the embedded store. It stays the default after its machine has left the fleet file."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -74,7 +78,6 @@ class Generator:
 
     def __init__(self, fleet: FleetFile, base_directory: Path) -> None:
         self.output_directory = base_directory / fleet.output_directory
-        self._fleet = fleet
         self._authority_directory = base_directory / fleet.authority_directory
         self._files: dict[str, bytes] = {}
         self._credential_paths: list[str] = []
@@ -84,6 +87,9 @@ class Generator:
         self._previous = msgspec.json.decode(
             path.read_bytes() if path.exists() else b"{}", type=_Manifest
         )
+        if not fleet.object_store and (store_path := self._previous.object_store_path):
+            fleet = replace(fleet, object_store=ObjectStoreConfig(Path(store_path)))
+        self._fleet = fleet
 
     def generate_files(
         self,
@@ -112,7 +118,10 @@ class Generator:
             update_private_file(self.output_directory / path, content)
         paths = sorted([*self._files, *self._credential_paths])
         self._delete_files(set(previous.paths).difference(paths))
-        manifest = _Manifest(list(fleet.machines), paths, fleet.forwarding_weights, home_addresses)
+        store_path = str(fleet.resolve_object_store().sqlite_path or "")
+        manifest = _Manifest(
+            list(fleet.machines), paths, fleet.forwarding_weights, home_addresses, store_path
+        )
         update_private_file(self.output_directory / _MANIFEST_FILE, msgspec.json.encode(manifest))
         changed = sorted({path for path, _ in before.items() ^ self._read_files(paths).items()})
         replaced = set(changed).intersection(before, self._credential_paths)

@@ -58,7 +58,7 @@ class RegistryLog:
         self.read_at = -math.inf
         """The start of the last read that reached the end of the log."""
         self.advanced_at = -math.inf
-        """When the store last returned a new entry."""
+        """When the last entry was applied."""
         self.failure = ""
         """The message of the last read's `LogFailedError`, if it raised one."""
         self.observers: list[Callable[[list[Modification]], None]] = []
@@ -168,8 +168,6 @@ class RegistryLog:
             if not entries:
                 entries, is_at_end = await self._read_objects(position, count)
             await self.apply_entries(position.number, entries)
-            if entries:
-                self.advanced_at = get_time()
             if is_at_end:
                 self.read_at = started_at
                 return
@@ -226,6 +224,7 @@ class RegistryLog:
             fields = {"number": position.number, "error": str(error)}
             _logger.warning("registry entry is invalid", extra=fields)
         self.position = position.add_entry(data, is_disputed=is_disputed)
+        self.advanced_at = self._runtime.get_time()
         self._remember_entry(position, data)
         for observer in self.observers:
             observer(modifications)
