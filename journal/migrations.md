@@ -30,6 +30,11 @@ of that cluster ID is current, so no other code has a format check, and a restor
 The exit's message is poor, but nothing else reaches a running router of those releases. The separate prefix makes it safe that they run for some milliseconds first.
 Routers of format 3 read `FORMAT` every 5 s, so the next format needs no such trick.
 
+## Old replicas
+
+The first version migrated as soon as a router started. A test that restarted three machines in turn, as `push --restart` does, lost outcomes within 10 ms of the migration's end:
+a supervisor of 0.8.0 found compressed values without its checksum, and overwrote them on every member. A supervisor's status now names its format, and the migration waits for all of them ([K740](bugs/K740.md)).
+
 ## Alternatives
 
 | Option | Why not |

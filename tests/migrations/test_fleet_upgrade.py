@@ -21,6 +21,7 @@ from tests.support.sdk import (
     assert_single_run,
     build_chat_request,
     build_response_request,
+    fetch_text,
     join_text,
 )
 from tests.support.waiting import wait_until
@@ -41,7 +42,7 @@ class Customer:
             metro: fleet.enter_context(
                 openai.OpenAI(base_url=get_url(fleet, metro), api_key=api_key)
             )
-            for metro in METROS
+            for metro in fleet.machines
         }
         self.texts, self.keyed_ids = {}, {}
         self._message_numbers = itertools.count()
@@ -89,36 +90,41 @@ def has_succeeded(run_command, *arguments):
         return run_command(*arguments)
 
 
-def start_old_fleet(fleet):
-    fleet.program = extract_release("0.8.0")
-    keys = {"router_count": 1, "is_replica": True, "enrols_homes": True}
-    fleet.machines = {metro: fleet.build_machine(f"{metro}1", **keys) for metro in METROS}
-    fleet.table["metros"] = [
-        {"name": metro, "weight": 1, "machines": [fleet.machines[metro]]} for metro in METROS
-    ]
-    for metro in METROS:
+def start_old_fleet(fleet, metros, machine_count=1):
+    """Each machine has a router and a replica. Clients call each metro's first machine."""
+    fleet.program, fleet.machines, fleet.table["metros"] = extract_release("0.8.0"), {}, []
+    for metro in metros:
+        keys = {"router_count": 1, "is_replica": True, "enrols_homes": True}
+        machines = [fleet.build_machine(f"{metro}{i}", **keys) for i in range(machine_count)]
+        fleet.table["metros"].append({"name": metro, "weight": 1, "machines": machines})
+        fleet.machines[metro] = machines[0]
         fleet.add_hardware(f"{metro}-home")
     fleet.generate_files()
-    for metro in METROS:
-        fleet.start_units(f"{metro}/{metro}1", "(?:router|journal)")
-    for metro in METROS:
-        path = fleet.get_bundle_directory(f"{metro}/{metro}1") / "journal.toml"
-        arguments = fleet.run_command, "journal", "--config", path, "bootstrap"
-        wait_until(lambda arguments=arguments: has_succeeded(*arguments))
+    for metro, index in itertools.product(metros, range(machine_count)):
+        fleet.start_units(f"{metro}/{metro}{index}", "(?:router|journal)")
+    for metro in metros:
+        wait_until(lambda metro=metro: run_journal_command(fleet, metro, "bootstrap"))
     wait_until(lambda: has_succeeded(fleet.run_admin_command, "tenant", "create", "acme"))
-    for metro in METROS:
+    for metro in metros:
         options = "--config", fleet.install_home(f"{metro}-home", metro)
         fleet.start_process(f"{metro}-watchdog", *fleet.program, "node", "watchdog", *options)
         fleet.start_process(f"{metro}-home", *fleet.program, "node", *options)
     fleet.run_admin_command("model", "add", MODEL, "--allow-field", "fake_*")
+    return fleet.run_admin_command("key", "create", "acme").stdout.strip()
 
 
-def upgrade_metro(fleet, metro):
-    """The router drains, so the streams that the other metro has forwarded to it finish."""
-    for unit in ("router@0", "journal"):
-        (process := fleet.processes[f"{metro}/{metro}1/{unit}"]).terminate()
-        process.wait(60)
-    fleet.start_units(f"{metro}/{metro}1", "(?:router|journal)")
+def run_journal_command(fleet, metro, name):
+    path = fleet.get_bundle_directory(f"{metro}/{metro}0") / "journal.toml"
+    return has_succeeded(fleet.run_command, "journal", "--config", path, name)
+
+
+def restart_units(fleet, machine_id, *units):
+    """A router drains, so the streams that another metro has forwarded to it finish."""
+    for unit in units:
+        (process := fleet.processes[f"{machine_id}/{unit}"]).terminate()
+        process.wait(90)
+    for unit in units:
+        fleet.start_units(machine_id, unit)
 
 
 def export_usage(fleet):
@@ -128,10 +134,8 @@ def export_usage(fleet):
 
 def test_each_metro_serves_while_the_other_is_upgraded(tmp_path):
     with GeneratedFleet(tmp_path) as fleet:
-        start_old_fleet(fleet)
-        api_key, revoked_key = (
-            fleet.run_admin_command("key", "create", "acme").stdout.strip() for _ in "ab"
-        )
+        api_key = start_old_fleet(fleet, METROS)
+        revoked_key = fleet.run_admin_command("key", "create", "acme").stdout.strip()
         fleet.run_admin_command("key", "revoke", hash_secret(revoked_key))
         customer = Customer(fleet, api_key)
         for metro in METROS:
@@ -145,25 +149,49 @@ def test_each_metro_serves_while_the_other_is_upgraded(tmp_path):
         fleet.generate_files()
         for metro, other_metro in (METROS, METROS[::-1]):
             with customer.stream_continuously(other_metro):
-                upgrade_metro(fleet, metro)
+                restart_units(fleet, f"{metro}/{metro}0", "router@0", "journal")
                 wait_until(lambda metro=metro: customer.is_served_by(metro, metro))
 
         for entry_metro, metro in (METROS, METROS[::-1]):
             wait_until(lambda pair=(entry_metro, metro): customer.is_served_by(*pair))
         for metro, client in customer.clients.items():
             assert call_url(f"{get_url(fleet, metro)}/models", revoked_key)[0] == 401
-            for key in customer.keyed_ids:
-                customer.stream_chat(metro, key)
-            for request_id, text in customer.texts.items():
-                assert (
-                    client.chat.completions.retrieve(request_id).choices[0].message.content == text
-                )
             request = build_response_request(previous_response_id=first_turn.id)
-            assert (
-                client.responses.create(**request).usage.input_tokens
-                > first_turn.usage.total_tokens
-            )
-        wait_until(lambda: customer.texts.keys() <= {r["request_id"] for r in export_usage(fleet)})
-        bills = [(row["request_id"], row["completion_tokens"]) for row in export_usage(fleet)]
-        expected = [(request_id, TOKEN_COUNT) for request_id in customer.texts]
-        assert sorted(each for each in bills if each[0] in customer.texts) == sorted(expected)
+            usage = client.responses.create(**request).usage
+            assert usage.input_tokens > first_turn.usage.total_tokens
+        check_history(fleet, customer)
+
+
+def test_migration_waits_until_every_replica_is_upgraded(tmp_path):
+    """A replica of 0.8.0 would overwrite migrated outcomes. Old routers serve until the fence."""
+    with GeneratedFleet(tmp_path) as fleet:
+        customer = Customer(fleet, start_old_fleet(fleet, ["east"], machine_count=3))
+        wait_until(lambda: customer.is_served_by("east", "east"))
+        customer.stream_chat("east", "old-key")
+        fleet.program = HEARTHLINE
+        fleet.generate_files()
+        restart_units(fleet, "east/east2", "router@0")
+        for index in range(3):
+            fleet.wait_for_log("east/east2/router@0", "upgrade and start every replica")
+            wait_until(lambda: customer.is_served_by("east", "east"))
+            assert "migrating" not in fleet.get_log_path("east/east2/router@0").read_text()
+            restart_units(fleet, f"east/east{index}", "journal")
+            wait_until(lambda: run_journal_command(fleet, "east", "status"))
+        assert fleet.processes["east/east0/router@0"].wait(30) != 0
+        fleet.start_units("east/east0", "router@0")
+        wait_until(lambda: customer.is_served_by("east", "east"))
+        check_history(fleet, customer)
+        assert not list(tmp_path.glob("*-state/*/archived/*"))
+
+
+def check_history(fleet, customer):
+    """Each key gives its first request, each text is unchanged, and each stream is billed once."""
+    for metro, client in customer.clients.items():
+        for key in customer.keyed_ids:
+            customer.stream_chat(metro, key)
+        for request_id, text in customer.texts.items():
+            assert fetch_text(client, request_id) == text
+    wait_until(lambda: customer.texts.keys() <= {row["request_id"] for row in export_usage(fleet)})
+    bills = [(row["request_id"], row["completion_tokens"]) for row in export_usage(fleet)]
+    expected = [(request_id, TOKEN_COUNT) for request_id in customer.texts]
+    assert sorted(each for each in bills if each[0] in customer.texts) == sorted(expected)

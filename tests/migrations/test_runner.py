@@ -14,10 +14,11 @@ from hearthline.archive.encoding import decode_object
 from hearthline.archive.log import LogEntry
 from hearthline.migrations.fence import FENCE_KEYS
 from hearthline.migrations.migration import FORMAT_KEY, OLD_KEYS
-from hearthline.migrations.runner import FORMAT_VERSION, JournalFormat
+from hearthline.migrations.runner import JournalFormat
 from hearthline.protocol.errors import RequestError
 from hearthline.store import keys
 from hearthline.store.interface import Transaction
+from hearthline.store.keys import FORMAT_VERSION
 from hearthline.store.values import encode_value
 from hearthline.testbed.scenario import Metro
 from hearthline.testbed.simulator.scheduler import ProcessState, SimulationError

@@ -9,7 +9,9 @@ import asyncio
 import msgspec
 
 from hearthline.migrations.migration import Change, Migration
-from hearthline.store.interface import Entry, Transaction, select_prefix
+from hearthline.store.interface import Entry, StoreUnavailableError, Transaction, select_prefix
+from hearthline.store.keys import FORMAT_VERSION
+from hearthline.store.witness.messages import SUPERVISORS_KEY
 
 FORMAT_1_REGISTRY = b"registry-format-1"
 """Where the fence leaves the value of `registry`, which is the whole registry in format 1."""
@@ -30,6 +32,29 @@ _LATER_VERSIONS = (b"\x02", b"\x03")
 _SESSIONS = select_prefix(b"session/", 1000)
 _EXIT_DELAY_S = 2.0
 """A running router reads the fence with its next heartbeat."""
+
+
+class OldReplicaError(StoreUnavailableError):
+    """A replica's supervisor may be of an earlier release."""
+
+
+async def check_replicas(migration: Migration, *, needs_all: bool) -> None:
+    """Refuse to write new values beside a supervisor of 0.8.0, which overwrites them as damaged.
+
+    Without `needs_all`, the supervisors that do not answer are taken to be like the others.
+    """
+    if not (entry := await migration.read_entry(SUPERVISORS_KEY)):
+        return
+    urls = entry.value.decode(errors="replace").split()
+    formats = (await migration.store.get_status()).supervisor_formats
+    if not (formats or needs_all):
+        raise StoreUnavailableError("no replica's supervisor has answered yet")
+    default = 0 if needs_all else FORMAT_VERSION
+    if old_urls := [url for url in urls if formats.get(url, default) < FORMAT_VERSION]:
+        raise OldReplicaError(
+            "upgrade and start every replica before the routers; these are of an earlier release, "
+            f"or do not answer: {', '.join(old_urls)}"
+        )
 
 
 def plan_fence(entries: dict[bytes, Entry]) -> Transaction:

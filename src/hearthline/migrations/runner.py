@@ -20,9 +20,8 @@ from hearthline.store import keys
 from hearthline.store.commit_queue import TRANSACTION_TIMEOUT_S
 from hearthline.store.corruption import decode_entry
 from hearthline.store.interface import Result, StoreStatus, StoreUnavailableError, Transaction
+from hearthline.store.keys import FORMAT_VERSION
 from hearthline.store.values import Stored, encode_value
-
-FORMAT_VERSION = 3
 
 _HEARTBEAT_KEY = keys.PREFIX + b"migration"
 _HEARTBEAT_INTERVAL_S = 1.0
@@ -167,7 +166,9 @@ class MigratedStore:
 
     async def _migrate_journal(self) -> None:
         migration = self._migration
-        if not await migration.read_entries([OLD_KEYS]):
+        has_old_entries = bool(await migration.read_entries([OLD_KEYS]))
+        await fence.check_replicas(migration, needs_all=has_old_entries)
+        if not has_old_entries:
             await self._write_format(fence.plan_fence({}))
             return
         for check in journal.CHECKS:

@@ -17,6 +17,7 @@ from hearthline.replica.revocations import Revocations
 from hearthline.replica.rules import WITNESS_TIMEOUT_S, LogCheck, View, list_gated_names
 from hearthline.replica.state import PeerReport, ReplicaState
 from hearthline.store.etcd.maintenance import MemberStatus
+from hearthline.store.keys import FORMAT_VERSION
 from hearthline.store.witness.histories import get_generation
 from hearthline.store.witness.messages import Phase, SupervisorStatus
 
@@ -129,6 +130,7 @@ class Replica:
             regression=self.exchange.get_regression(),
             is_position_unchecked=has_data and self.log_check is LogCheck.FIRST_PENDING,
             damaged_position=self._limit_position(state.damaged_position) if has_data else None,
+            journal_format=FORMAT_VERSION,
         )
 
     async def observe_group(self, should_probe: bool) -> View:

@@ -4,7 +4,7 @@ It has no leases and no watches. Sessions, expiry and recovery are built above i
 store.
 """
 
-from collections.abc import Awaitable, Sequence
+from collections.abc import Awaitable, Mapping, Sequence
 from typing import Protocol
 
 import msgspec
@@ -117,6 +117,8 @@ class StoreStatus(msgspec.Struct, frozen=True):
     used_bytes: int
     """Space that cannot be reused, including history that awaits compaction."""
     quota_bytes: int
+    supervisor_formats: Mapping[str, int] = {}
+    """By URL: the `journal_format` of each replica's supervisor that answers."""
 
 
 class Store(Protocol):

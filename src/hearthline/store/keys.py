@@ -1,5 +1,6 @@
 """The keys of the journal."""
 
+FORMAT_VERSION = 3
 PREFIX = b"3:"
 """The journal's format. A router of an earlier format finds none of these keys."""
 

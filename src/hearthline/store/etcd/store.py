@@ -91,7 +91,8 @@ class EtcdStore:
 
     async def get_status(self) -> StoreStatus:
         status = await self._refresh_status()
-        return StoreStatus(status.db_size_in_use, self._quota_bytes)
+        formats = {url: each.journal_format for url, each in self.witness.statuses.items()}
+        return StoreStatus(status.db_size_in_use, self._quota_bytes, formats)
 
     async def reclaim_space(self) -> None:
         status = await self._refresh_status()

@@ -44,6 +44,8 @@ class SupervisorStatus(msgspec.Struct, frozen=True):
     """Whether the first check of the log, which can lower `position`, has yet to end."""
     damaged_position: tuple[int, int] | None = None
     """Replaces `position` if the database is damaged, because an intact one is preferred."""
+    journal_format: int = 0
+    """The newest format whose checksums it can verify."""
 
 
 class WitnessRequest(msgspec.Struct, frozen=True):
