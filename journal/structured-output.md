@@ -45,7 +45,7 @@ The price is that `multipleOf`, and a length beside a `pattern`, are only valida
 |---|---|
 | vLLM's chat endpoint with `tool_choice: none` | By its source, parsers such as `qwen3_coder` still remove the calls, and send nothing for them |
 | Rendering templates in the agent | It needs each model's template and tokenizer, and gains nothing |
-| **Render on the engine, then `/v1/completions`** | Chosen. No parser of the engine runs. vLLM takes no media there, so those requests keep its chat endpoint |
+| **Render on the engine, then its completions endpoint** | Chosen. No parser of the engine runs. vLLM takes no media there, so those requests keep its chat endpoint. With a projector, llama-server's `/v1/completions` refuses media too, but its `/completion` does not |
 
 With `--reasoning-parser`, vLLM starts a grammar only after `</think>`. A grammar that expects that tag, because the prompt has opened the reasoning, would then never end. So the agent removes the opening tag from such a prompt, and the model writes it.
 We first passed llguidance's JSON form of a grammar, to keep vLLM from choosing xgrammar. vLLM took it for GBNF. A first line `%llguidance {}` works.
@@ -54,6 +54,10 @@ We first passed llguidance's JSON form of a grammar, to keep vLLM from choosing 
 
 A catalogue field would be one more thing to set, and homes could serve one model with different templates. So the agent renders a call, and takes the syntax whose whole start matches. Of 30 templates in vLLM's source, that found Hermes, Qwen3, Qwen3.5, Qwen3-Coder, three of Llama and three of Mistral, and no wrong one.
 Other syntaxes keep the engine's parser ([K720](bugs/K720.md)). No Qwen, Llama or Mistral model was available, so the tests give SmolLM2 a template for each syntax, and special tokens that borrow trained embeddings.
+
+With Mistral's own tokenizer, vLLM finds no special token in a text. The first draft therefore left `[TOOL_CALLS]` out of the grammar, which would have blocked every call. A run with that tokenizer and random weights showed it.
+
+The first grammar forced `name` before `arguments`. A model that wanted the other order then invented an argument, so both orders are allowed.
 
 ## Tools that are not strict
 

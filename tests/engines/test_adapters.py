@@ -3,10 +3,13 @@
 They replay recordings. scripts/test-engines runs them on the engines, and records them anew.
 """
 
+import base64
 import contextlib
+import io
 import json
 
 import pytest
+from PIL import Image
 
 from hearthline.protocol.capabilities import Capability
 from hearthline.protocol.messages import StopReason
@@ -294,6 +297,28 @@ async def test_logprobs_have_the_tokens_of_a_call(open_engine):
         recorder = await run_call(engine, request)
     assert "".join(entry["token"] for entry in recorder.entries) == CALL_TEXTS["hermes"]
     assert len(recorder.entries) == recorder.usage["completion_tokens"] - 1  # The end token.
+
+
+@pytest.mark.parametrize(("kind", "model"), [("llama-server", "markers")])
+async def test_image_reaches_the_model_beside_a_schema(open_engine):
+    output = io.BytesIO()
+    Image.new("RGB", (8, 8)).save(output, "PNG")
+    url = f"data:image/png;base64,{base64.b64encode(output.getvalue()).decode()}"
+    parts = [
+        {"type": "text", "text": "Hi"},
+        *[{"type": "image_url", "image_url": {"url": url}}] * 2,
+    ]
+    request = {
+        "messages": [{"role": "user", "content": parts}],
+        "reasoning_effort": "none",
+    }
+    async with open_engine(thinking_mode="opened") as engine:
+        chat = await run_call(engine, request | {"max_tokens": 1})
+        recorder = await run_call(
+            engine, request | {"response_format": build_format(CITY_PARAMETERS)}
+        )
+    assert json.loads(recorder.answer.content)["city"] in ("Paris", "Oslo")
+    assert recorder.usage["prompt_tokens"] == chat.usage["prompt_tokens"]
 
 
 @on_each_engine

@@ -2,6 +2,7 @@
 
 import json
 import random
+import re
 
 import pytest
 
@@ -206,3 +207,26 @@ def test_raw_argument_gets_the_type_of_its_schema(schema, text, expected):
     matcher, text = Matcher(plan), render_calls("qwen_xml", [("f", {"a": text})])
     assert matcher.allows_text(text)
     assert parse_each_split(plan, matcher, text) == (Answer(calls=[("f", {"a": expected})]), True)
+
+
+@pytest.mark.parametrize("starts_in_reasoning", [False, True])
+def test_continuation_of_a_prefill_keeps_its_first_space(starts_in_reasoning):
+    fields = {"response_format": {"type": "json_object"}}
+    plan = build_plan(None, THINK if starts_in_reasoning else None, starts_in_reasoning, **fields)
+    answer, _ = parse_each_split(plan, Matcher(plan), ' York"}')
+    assert answer.content + answer.reasoning == ' York"}'
+
+
+@pytest.mark.parametrize("name", ["hermes", "mistral_list"])
+def test_arguments_may_precede_the_name(name):
+    plan, arguments = build_plan(SYNTAXES[name], tools=TOOLS), {"text": "}", "count": 1, "tags": []}
+    calls = [("get_all", {}), ("get", arguments), ("get_all", {})]
+    matcher = Matcher(plan)
+    text = re.sub(
+        r'("name": "\w+"), ("arguments": (\{\}|.*?\]\}))', r"\2, \1", render_calls(name, calls)
+    )
+    assert text.count('{"arguments"') == 3 and matcher.allows_text(text)
+    assert not matcher.allows_text(text.replace('"get"', '"get_all"'))
+    assert parse_each_split(plan, matcher, text) == (Answer(calls=calls), True)
+    truncated_text = text[: text.index('"name"')]
+    assert parse_each_split(plan, matcher, truncated_text) == (Answer(truncated_text), False)

@@ -239,7 +239,7 @@ def fetch_answer(home, request, is_streamed):
 def test_known_answer_is_exact_or_refused(home, name, is_streamed):
     case = CASES[name]
     if home.config.engines[0].kind == "ollama":
-        with pytest.raises(openai.APIError, match=r"tools|response_format"):
+        with pytest.raises(openai.BadRequestError, match=r"tools|response_format"):
             fetch_answer(home, case.request, is_streamed)
     elif case.may_fail:
         with pytest.raises(openai.APIError, match="violates"):
@@ -322,7 +322,7 @@ def test_empty_fields_are_served(home):
     )
 
 
-def test_last_message_of_the_assistant_is_continued_only_on_request(home):
+def test_last_message_of_the_assistant_is_continued_unless_the_request_says_otherwise(home):
     def create_answer(prefill, **fields):
         messages = [
             {"role": "user", "content": QUESTION},
@@ -332,14 +332,13 @@ def test_last_message_of_the_assistant_is_continued_only_on_request(home):
         return home.create_chat("", messages=messages, **options).choices[0].message.content
 
     assert create_answer("").startswith("The capital")
-    assert not create_answer("The capital of France is").startswith(" Paris")
+    prefill = "The capital of France is"
+    assert not create_answer(prefill, continue_final_message=False).startswith(" Paris")
     if home.config.engines[0].kind == "ollama":
         with pytest.raises(openai.BadRequestError, match="continue_final_message"):
-            create_answer("The capital of France is", continue_final_message=True)
+            create_answer(prefill)
     else:
-        assert create_answer("The capital of France is", continue_final_message=True).startswith(
-            " Paris"
-        )
+        assert create_answer(prefill).startswith(" Paris")
 
 
 def test_default_sampling_keeps_the_whole_distribution(home):

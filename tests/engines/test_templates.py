@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from hearthline.node.engines.adapters import create_adapter
 from hearthline.node.engines.chunks import EngineError
 from hearthline.node.engines.structured import syntaxes
 from hearthline.node.engines.structured.template import inspect_template
@@ -12,9 +13,13 @@ from tests.support.api import build_chunk_fields
 from tests.support.engine_calls import (
     STREAM_HEAD,
     build_request,
+    create_engine_of_kind,
     create_llama_adapter,
+    encode_response,
     encode_stream,
+    serve_script,
 )
+from tests.support.node import build_engine_config
 
 ARGUMENTS = '{"probe_argument": "probe_value"}'
 
@@ -37,10 +42,7 @@ async def inspect(call_text="", header="", ending="", tokens=(), template_text="
             + (ending if isinstance(ending, str) else ending[is_enabled])
         )
 
-    async def tokenize_text(text):
-        return [1] if text in tokens else [1, 2]
-
-    return await inspect_template(render_prompt, tokenize_text, template_text)
+    return await inspect_template(render_prompt, dict.fromkeys(tokens, 1), template_text)
 
 
 @pytest.mark.parametrize(
@@ -137,3 +139,38 @@ async def test_template_gets_the_schema_and_the_engines_compiler_does_not():
     body, _ = adapt_request(await inspect(), tools=tools, tool_choice="none")
     assert body["chat_template_kwargs"]["tools"] == tools
     assert "pattern" not in json.dumps(body["tools"])
+
+
+async def test_special_tokens_of_mistrals_own_tokenizer_are_found():
+    """The replies are those of vLLM 0.33 with `--tokenizer-mode mistral`."""
+    names = [f"<SPECIAL_{index}>" for index in range(64)]
+    names[:4], names[9] = ["<unk>", "<s>", "</s>", "[INST]"], "[TOOL_CALLS]"
+
+    async def respond(body, writer):
+        reply = {"tokens": [1091, 9197, 8568, 74483, 1083, 1093], "prompt": "".join(names)}
+        writer.write(encode_response(200, json.dumps(reply).encode()))
+
+    async with serve_script(respond) as url:
+        adapter = create_engine_of_kind("vllm", url).health.adapter
+        assert await adapter._fetch_marker_ids() == {"[TOOL_CALLS]": 9}
+
+
+@pytest.mark.parametrize(
+    ("settings", "expected"),
+    [
+        ({}, "8192"),
+        ({"max_position_embeddings": 32768}, "16384"),
+        ({"rope_scaling": {"factor": 4}}, "16384"),
+    ],
+)
+def test_vllm_starts_with_a_context_and_a_tokenizer_that_fit_the_model(
+    tmp_path, settings, expected
+):
+    (tmp_path / "config.json").write_text(json.dumps({"max_position_embeddings": 8192} | settings))
+    config = build_engine_config(kind="vllm", model_path=tmp_path, pid_path=None, context_tokens=0)
+    arguments = create_adapter(config).build_command().arguments
+    assert arguments[arguments.index("--max-model-len") + 1] == expected
+    assert "--tokenizer-mode" not in arguments
+    for name in ("tokenizer.json", "tokenizer.model.v3"):
+        (tmp_path / name).touch()
+    assert create_adapter(config).build_command().arguments[-2:] == ["--tokenizer-mode", "hf"]

@@ -113,7 +113,7 @@ def test_reasoning_settings_reach_llama_servers_template(fields, expected):
 )
 def test_replayed_message_reaches_the_template(kind, fields, expected):
     message = {"role": "assistant"} | json.loads(json.dumps(fields))
-    adapted, _ = adapt_request(kind, messages=[message])[0]["messages"]
+    adapted, *_ = adapt_request(kind, messages=[message])[0]["messages"]
     assert {key: adapted.get(key) for key in expected} == expected
 
 

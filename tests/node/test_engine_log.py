@@ -20,3 +20,19 @@ async def test_output_is_logged_only_until_the_engine_can_have_a_request(caplog,
             cause = child.describe_exit()
     for text in (cause, repr(list(map(vars, caplog.records)))):
         assert ("Elm Street" in text) != has_served
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        ["WARNING Failed to import from vllm._C", "ERROR EngineCore failed", "ValueError: cause"],
+        ["ValidationError: 1 validation error for ModelConfig", "  Value error, cause", "more"],
+        ["llama_model_load: error loading model: cause", "main: exiting due to an error"],
+        ["UserWarning: an error may follow", "cause"],
+    ],
+)
+async def test_failed_start_quotes_the_line_with_its_cause(lines):
+    child = _Child(["/bin/echo", "\n".join(lines)], {}, pwd.getpwuid(os.geteuid()), lambda: False)
+    with contextlib.closing(child):
+        child.process.wait(10)
+        assert child.describe_exit().endswith("cause")

@@ -53,7 +53,7 @@ class Handler(BaseHTTPRequestHandler):
             return self.do_GET()
         if self.path == "/apply-template":  # Its call syntax is none that the agent knows.
             return self.send_reply(200, {"prompt": json.dumps(request)})
-        if self.path == "/tokenize":
+        if self.path.endswith("tokenize"):
             return self.send_reply(404, None)
         prompt = request.get("prompt") or request["messages"][-1]["content"]
         details = {"prompt_tokens_details": {"cached_tokens": prompt.count("cached")}}

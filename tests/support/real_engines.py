@@ -48,6 +48,8 @@ def get_model_path(kind, model="smollm"):
 
 
 def list_engine_arguments(kind, model="smollm"):
+    if kind == "llama-server" and model == "markers":
+        return (*_ARGUMENTS[kind], "--mmproj", str(get_model_path(kind, "projector")))
     return _ARGUMENTS[kind] + (_VLLM_PARSERS[model] if kind == "vllm" else ())
 
 

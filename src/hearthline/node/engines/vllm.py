@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import re
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -19,29 +20,25 @@ from hearthline.node.engines.generic import (
 from hearthline.node.engines.structured.adapter import (
     PROMPT_FIELDS,
     RawPrompt,
+    RenderedPrompt,
     TemplateAdapter,
+    Tokens,
     get_prefill,
     list_media_parts,
 )
 from hearthline.node.engines.structured.filters import ParsingFilter
 from hearthline.node.engines.structured.plan import AnswerPlan, CompiledPlan
-from hearthline.node.engines.structured.syntaxes import BARE_JSON
+from hearthline.node.engines.structured.syntaxes import BARE_JSON, MARKERS
 from hearthline.node.interfaces import JsonObject
 from hearthline.protocol.capabilities import Capability
 
 _ENDING_TOKEN_COUNT = 8
+_FIRST_TOKEN_COUNT = 64
+_SPECIAL_TOKEN = re.compile(r"<[^<>]+>|\[[^][]+\]")
 _TEMPLATE_FIELDS = (
     *("messages", "tools", "chat_template_kwargs"),
     *("continue_final_message", "add_generation_prompt"),
 )
-
-
-class _Tokens(msgspec.Struct):
-    tokens: list[int]
-
-
-class _Text(msgspec.Struct):
-    prompt: str
 
 
 class _ModelSettings(msgspec.Struct):
@@ -96,12 +93,14 @@ class VllmAdapter(TemplateAdapter):
     step_metric = "vllm:generation_tokens_total"
     hides_prefills = True  # It updates the gauge only after a step.
     notation = "lark"
+    text_field = "prompt"
     reasoning_key = "reasoning"
     _engine_context_tokens: float = math.inf
 
     def build_command(self) -> EngineCommand:
         config, (slots, context_tokens) = self._config, self.configured_limits
-        context_tokens = _limit_context(context_tokens, Path(config.model_path or ""))
+        directory = Path(config.model_path or "")
+        context_tokens = _limit_context(context_tokens, directory)
         arguments = [
             *(config.program or "vllm", "serve", str(config.model_path)),
             *("--served-model-name", config.model),
@@ -113,6 +112,8 @@ class VllmAdapter(TemplateAdapter):
             *("--structured-outputs-config.backend", "guidance"),
             "--enable-prompt-tokens-details",
         ]
+        if any(directory.glob("tokenizer.model.v*")) and (directory / "tokenizer.json").exists():
+            arguments += ["--tokenizer-mode", "hf"]  # llguidance lacks Mistral's older tokenizers.
         if any(argument.startswith("--tool-call-parser") for argument in config.arguments):
             arguments.append("--enable-auto-tool-choice")
         return EngineCommand(arguments, {"VLLM_NO_USAGE_STATS": "1", "HF_HUB_OFFLINE": "1"})
@@ -147,14 +148,20 @@ class VllmAdapter(TemplateAdapter):
         return [] if is_exact else super()._take_stop_sequences(request)
 
     async def _render_probe(self, fields: JsonObject) -> str:
-        tokens = await self._fetch_json("/tokenize", _Tokens, self._build_template_body(fields))
-        return (await self._fetch_json("/detokenize", _Text, {"tokens": tokens.tokens})).prompt
+        tokens = await self._fetch_json("/tokenize", Tokens, self._build_template_body(fields))
+        return (
+            await self._fetch_json("/detokenize", RenderedPrompt, {"tokens": tokens.tokens})
+        ).prompt
 
-    async def _tokenize_text(self, text: str) -> list[int]:
-        body = {"prompt": text, "add_special_tokens": False}
+    async def _fetch_marker_ids(self) -> dict[str, int]:
+        """Mistral's own tokenizer finds no special token in a text, but has them all first."""
+        marker_ids = await super()._fetch_marker_ids()
         with contextlib.suppress(ValueError):
-            return (await self._fetch_json("/tokenize", _Tokens, body)).tokens
-        return []
+            body = {"tokens": list(range(_FIRST_TOKEN_COUNT))}
+            text = (await self._fetch_json("/detokenize", RenderedPrompt, body)).prompt
+            if len(names := _SPECIAL_TOKEN.findall(text)) == _FIRST_TOKEN_COUNT:
+                marker_ids |= {name: names.index(name) for name in MARKERS if name in names}
+        return marker_ids
 
     def _build_template_body(self, request: JsonObject) -> JsonObject:
         _remove_strict_flags(request)
@@ -163,11 +170,13 @@ class VllmAdapter(TemplateAdapter):
 
     async def _fetch_prompt(self, request: JsonObject, *, has_grammar: bool) -> RawPrompt:
         body, profile = self._build_template_body(request), self._profile
-        tokens = (await self._query_engine("/tokenize", _Tokens, body)).tokens
+        tokens = (await self._query_engine("/tokenize", Tokens, body)).tokens
         if not (tags := profile.reasoning_tags):
             return RawPrompt(tokens, "")
         last_tokens = tokens[-_ENDING_TOKEN_COUNT:]
-        text = (await self._query_engine("/detokenize", _Text, {"tokens": last_tokens})).prompt
+        text = (
+            await self._query_engine("/detokenize", RenderedPrompt, {"tokens": last_tokens})
+        ).prompt
         start_id = profile.marker_ids.get(tags.start)
         if has_grammar and text.rstrip().endswith(tags.start) and start_id in last_tokens:
             # With a reasoning parser, vLLM starts the grammar only after the reasoning. So that

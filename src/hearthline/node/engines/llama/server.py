@@ -1,6 +1,5 @@
 """llama.cpp's `llama-server`."""
 
-import contextlib
 import re
 from collections.abc import Iterator
 from typing import Annotated
@@ -23,13 +22,14 @@ from hearthline.node.engines.llama.tokens import LogprobsFilter
 from hearthline.node.engines.structured.adapter import (
     PROMPT_FIELDS,
     RawPrompt,
+    RenderedPrompt,
     TemplateAdapter,
     list_media_parts,
 )
 from hearthline.node.engines.structured.filters import AnswerRecorder, create_violation
 from hearthline.node.engines.structured.jobs import run_job
 from hearthline.node.engines.structured.plan import AnswerPlan, CompiledPlan, OutlineJob
-from hearthline.node.engines.structured.syntaxes import IGNORED_MARKER
+from hearthline.node.engines.structured.syntaxes import SILENT_MARKERS
 from hearthline.node.interfaces import JsonObject
 from hearthline.protocol.capabilities import Capability
 from hearthline.protocol.messages import MAX_COUNT
@@ -37,6 +37,7 @@ from hearthline.protocol.messages import MAX_COUNT
 _SAMPLERS = ("penalties", "dry", "temperature", "min_p", "top_k", "typ_p", "top_p", "xtc")
 """In vLLM's order. By default, llama-server applies the temperature last."""
 _MODALITIES = {"vision": Capability.IMAGE, "audio": Capability.AUDIO, "video": Capability.VIDEO}
+_LAST_CHUNK_FIELDS = ("content", "stop", "stop_type", "timings")
 _STRING_OR_NUMBER = re.compile(r'"(?:[^"\\]++|\\.)*+"|([\d.]++(?:[eE][+-]?\d++)?)')
 _NUMBER_AT_LIMIT = re.compile(r"\d{16}|9\d{17}|\d{19}|\d+\.\d{16}|.*[eE][+-]?0")
 
@@ -53,14 +54,6 @@ class _Properties(msgspec.Struct):
     modalities: dict[str, bool] = {}
 
 
-class _RenderedPrompt(msgspec.Struct):
-    prompt: str
-
-
-class _Tokens(msgspec.Struct):
-    tokens: list[int]
-
-
 class _Decoder(OpenAiStreamDecoder):
     def __init__(self, slot: SlotAssignment) -> None:
         super().__init__()
@@ -68,7 +61,7 @@ class _Decoder(OpenAiStreamDecoder):
         self._prompt_tokens = 0
 
     def decode_chunks(self, received: bytes) -> Iterator[JsonObject | None]:
-        for chunk in super().decode_chunks(received):
+        for chunk in map(_translate_completion, super().decode_chunks(received)):
             match chunk:
                 case {"usage": {"prompt_tokens": 0}}:
                     # It has run nothing, and reports the count of the slot's previous request.
@@ -79,9 +72,6 @@ class _Decoder(OpenAiStreamDecoder):
                     self._slot.record_start()
                     if token_count == progress.get("total"):
                         self._prompt_tokens = token_count
-            match chunk:
-                case {"choices": [{"text": str()} as choice]}:  # Of `/v1/completions`.
-                    choice["delta"] = {"content": choice.pop("text")}
             yield chunk
 
     def get_prompt_tokens(self) -> int:
@@ -95,7 +85,9 @@ class LlamaServerAdapter(TemplateAdapter):
     default_capabilities = frozenset(Capability) - {Capability.MIN_TOKENS}
     default_metric = "llamacpp:requests_processing"
     step_metric = "llamacpp:n_decode_total"
+    completion_path = "/completion"  # With a projector, `/v1/completions` takes no media.
     notation = "gbnf"
+    text_field = "content"
     reasoning_key = "reasoning_content"
 
     def __init__(self, config: EngineConfig) -> None:
@@ -162,12 +154,7 @@ class LlamaServerAdapter(TemplateAdapter):
 
     async def _render_probe(self, fields: JsonObject) -> str:
         body = self._build_template_body(fields)
-        return (await self._fetch_json("/apply-template", _RenderedPrompt, body)).prompt
-
-    async def _tokenize_text(self, text: str) -> list[int]:
-        with contextlib.suppress(ValueError):
-            return (await self._fetch_json("/tokenize", _Tokens, {"content": text})).tokens
-        return []
+        return (await self._fetch_json("/apply-template", RenderedPrompt, body)).prompt
 
     def _build_template_body(
         self, request: JsonObject, outlines: dict[str, JsonObject] | None = None
@@ -190,7 +177,7 @@ class LlamaServerAdapter(TemplateAdapter):
 
     async def _fetch_prompt(self, request: JsonObject, *, has_grammar: bool) -> RawPrompt:
         body = self._build_template_body(request)
-        text = (await self._query_engine("/apply-template", _RenderedPrompt, body)).prompt
+        text = (await self._query_engine("/apply-template", RenderedPrompt, body)).prompt
         if media := list(map(_get_base64_data, list_media_parts(request))):
             return RawPrompt({"prompt_string": text, "multimodal_data": media}, text)
         return RawPrompt(text, text)
@@ -205,8 +192,11 @@ class LlamaServerAdapter(TemplateAdapter):
     ) -> tuple[JsonObject, StreamDecoder]:
         fields = request | self._config.extra_request_fields
         body = {name: value for name, value in fields.items() if name not in PROMPT_FIELDS}
-        markers = [marker for marker in self._profile.marker_ids if marker != IGNORED_MARKER]
+        markers = [marker for marker in self._profile.marker_ids if marker not in SILENT_MARKERS]
         body |= {"prompt": prompt.value, "preserved_tokens": markers}
+        body["response_fields"] = (
+            _LAST_CHUNK_FIELDS  # The others repeat the prompt and the grammar.
+        )
         return self._build_call(request, body, needs_usage)
 
     def _add_grammar(self, body: JsonObject, grammar: str, prefill: str) -> bool:
@@ -254,14 +244,32 @@ class LlamaServerAdapter(TemplateAdapter):
         return body, decoder
 
     def _get_usage(self, chunk: JsonObject) -> JsonObject | None:
-        match chunk.get("timings"):
-            case {"cache_n": int(cached), "prompt_n": int(computed), "predicted_n": int(generated)}:
-                return {
-                    "prompt_tokens": cached + computed,
-                    "completion_tokens": generated,
-                    "prompt_tokens_details": {"cached_tokens": cached},
-                }
-        return None
+        return _build_usage(chunk)
+
+
+def _build_usage(chunk: JsonObject) -> JsonObject | None:
+    match chunk.get("timings"):
+        case {"cache_n": int(cached), "prompt_n": int(computed), "predicted_n": int(generated)}:
+            return {
+                "prompt_tokens": cached + computed,
+                "completion_tokens": generated,
+                "prompt_tokens_details": {"cached_tokens": cached},
+            }
+    return None
+
+
+def _translate_completion(chunk: JsonObject | None) -> JsonObject | None:
+    """Give a chunk of `/completion` the form of a chat's, and return any other unchanged."""
+    if not chunk or "stop" not in chunk:
+        return chunk
+    choice = {"index": 0, "delta": {"content": chunk.get("content")}, "finish_reason": None}
+    result: JsonObject = {key: chunk[key] for key in ("timings", "prompt_progress") if key in chunk}
+    if entries := chunk.get("completion_probabilities"):
+        choice["logprobs"] = {"content": entries}
+    if chunk["stop"]:
+        choice["finish_reason"] = "length" if chunk.get("stop_type") == "limit" else "stop"
+        result["usage"] = _build_usage(chunk)
+    return result | {"choices": [choice]}
 
 
 def _build_tool(function: JsonObject) -> JsonObject:

@@ -1,5 +1,7 @@
 """The steps from a request to a validated answer, which vLLM and llama-server share."""
 
+import contextlib
+import re
 from typing import ClassVar, NamedTuple, TypeVar
 
 import msgspec
@@ -25,7 +27,7 @@ from hearthline.node.engines.structured.plan import (
     Notation,
     create_plan,
 )
-from hearthline.node.engines.structured.syntaxes import BARE_JSON, HERMES
+from hearthline.node.engines.structured.syntaxes import BARE_JSON, HERMES, MARKERS
 from hearthline.node.engines.structured.template import TemplateProfile, inspect_template
 from hearthline.node.http import StatusError, fetch_body, parse_endpoint
 from hearthline.node.interfaces import JsonObject
@@ -40,12 +42,21 @@ PROMPT_FIELDS = (
 
 _RENDER_TIMEOUT_S = 10.0
 _MAX_PROMPT_BYTES = 16 << 20
+_OPENING_FENCE = re.compile(r"\A\s*(```(json)?\s*)?")
 _T = TypeVar("_T")
+
+
+class Tokens(msgspec.Struct):
+    tokens: list[int]
+
+
+class RenderedPrompt(msgspec.Struct):
+    prompt: str
 
 
 class RawPrompt(NamedTuple):
     value: object
-    """The `prompt` of a request to `/v1/completions`."""
+    """The `prompt` of a request to `completion_path`."""
     ending: str
     """The last text of the prompt. It may be empty for a model without reasoning."""
 
@@ -53,14 +64,17 @@ class RawPrompt(NamedTuple):
 class TemplateAdapter(EngineAdapter):
     """An engine that can render its chat template, and generate raw text under a grammar."""
 
+    completion_path: ClassVar[str] = "/v1/completions"
     notation: ClassVar[Notation]
+    text_field: ClassVar[str]
+    """Of a request to `/tokenize`."""
     reasoning_key: ClassVar[str]
     """The field in which the engine itself sends reasoning."""
 
     def __init__(self, config: EngineConfig) -> None:
         super().__init__(config)
         self._profile = TemplateProfile()
-        self._completion_endpoint = parse_endpoint(f"{self._root_url}/v1/completions")
+        self._completion_endpoint = parse_endpoint(self._root_url + self.completion_path)
 
     def adapt_request(self, request: JsonObject) -> tuple[JsonObject, StreamDecoder]:
         self._adapt_messages(request)
@@ -76,11 +90,8 @@ class TemplateAdapter(EngineAdapter):
 
     async def prepare_call(self, request: JsonObject) -> PreparedCall:
         self._adapt_messages(request)
-        plan, prefill, stop_sequences = (
-            create_plan(request),
-            get_prefill(request),
-            request.pop("stop", []),
-        )
+        plan, prefill = create_plan(request), get_prefill(request)
+        stop_sequences = request.pop("stop", [])
         is_raw = self._can_send_raw_prompt(request) and bool(
             self._profile.call_syntax or plan.is_call_required or not plan.tools
         )
@@ -90,9 +101,7 @@ class TemplateAdapter(EngineAdapter):
             compiled = await self._compile_plan(plan)
             body, decoder = self._build_raw_call(request, prompt, bool(stop_sequences))
             if plan.tools or plan.format:
-                compiled.is_exact &= self._add_grammar(
-                    body, compiled.grammar, prefill.lstrip() if plan.format else ""
-                )
+                compiled.is_exact &= self._add_grammar(body, compiled.grammar, prefill)
             decoder = ParsingFilter(decoder, plan, compiled.argument_types, self.reasoning_key)
         elif plan.tools and plan.format:
             raise create_refusal(
@@ -123,7 +132,8 @@ class TemplateAdapter(EngineAdapter):
 
     async def _inspect_template(self, template_text: str = "") -> frozenset[Capability]:
         """Return the capabilities that the template lacks."""
-        profile = await inspect_template(self._render_probe, self._tokenize_text, template_text)
+        marker_ids = await self._fetch_marker_ids()
+        profile = await inspect_template(self._render_probe, marker_ids, template_text)
         self._profile = profile
         support = {
             Capability.TOOLS: profile.renders_tools,
@@ -132,6 +142,14 @@ class TemplateAdapter(EngineAdapter):
             Capability.REASONING: profile.can_reason(),
         }
         return frozenset(capability for capability, value in support.items() if not value)
+
+    async def _fetch_marker_ids(self) -> dict[str, int]:
+        marker_ids = {}
+        for marker in MARKERS:
+            body = {self.text_field: marker, "add_special_tokens": False}
+            with contextlib.suppress(ValueError):
+                (marker_ids[marker],) = (await self._fetch_json("/tokenize", Tokens, body)).tokens
+        return marker_ids
 
     def _adapt_messages(self, request: JsonObject) -> None:
         if not self._profile.renders_names:
@@ -151,7 +169,7 @@ class TemplateAdapter(EngineAdapter):
         return decoder if get_prefill(request) else ReasoningCheck(decoder, is_enabled)
 
     def _complete_plan(self, plan: AnswerPlan, prompt: RawPrompt, prefill: str) -> str:
-        """Add the model's syntax to `plan`. Return the part of `prefill` that starts the answer."""
+        """Add the model's syntax to `plan`. Return the part of `prefill` that starts its JSON."""
         syntax = plan.call_syntax = self._profile.call_syntax or BARE_JSON
         if tags := self._profile.reasoning_tags:
             start = prefill.lstrip() or prompt.ending.rstrip()[-len(tags.start) :]
@@ -164,9 +182,10 @@ class TemplateAdapter(EngineAdapter):
                 prefill = prefill.partition(tags.end)[2].lstrip()
         if plan.tools and any(marker in prefill for marker in syntax.markers or ['{"name"']):
             raise create_refusal("a prefill cannot have a tool call; use `tool_choice`")
-        if plan.format and prefill:
+        json_start = _OPENING_FENCE.sub("", prefill) if plan.format else ""
+        if json_start:
             plan.tools = {}
-        return prefill
+        return json_start
 
     async def _compile_plan(self, plan: AnswerPlan) -> CompiledPlan:
         if not (plan.tools or plan.format):
@@ -195,9 +214,6 @@ class TemplateAdapter(EngineAdapter):
         return stop_sequences
 
     async def _render_probe(self, fields: JsonObject) -> str:
-        raise NotImplementedError
-
-    async def _tokenize_text(self, text: str) -> list[int]:
         raise NotImplementedError
 
     async def _fetch_prompt(self, request: JsonObject, *, has_grammar: bool) -> RawPrompt:

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+from collections import defaultdict
 from collections.abc import Iterator
 from typing import Any
 
@@ -28,10 +29,15 @@ from hearthline.node.engines.structured.schemas import (
     list_types,
     normalize_schema,
 )
-from hearthline.node.engines.structured.syntaxes import IGNORED_MARKER, ArgumentTags, CallSyntax
-from hearthline.node.engines.structured.values import ValueCompiler, list_properties
+from hearthline.node.engines.structured.syntaxes import (
+    ARGUMENTS_FIRST,
+    SILENT_MARKERS,
+    ArgumentTags,
+    CallSyntax,
+    format_last_name,
+)
+from hearthline.node.engines.structured.values import ANY_OBJECT, ValueCompiler, list_properties
 
-_ANY_OBJECT: JsonSchema = {"type": "object"}
 _PYTHON_CONSTANTS = {"boolean": ("True", "False"), "null": ("None",)}
 _MAX_OUTLINE_DEPTH = 6
 _MAX_OUTLINE_NODE_COUNT = 4096
@@ -62,8 +68,9 @@ class AnswerCompiler:
         if plan.tools:
             answers += self._compile_calls(plan.call_syntax)
         start = join_alternatives(answers) if answers else '""'
-        if IGNORED_MARKER in self._marker_ids and not plan.allows_text():
-            start = f"{grammar.format_markup(IGNORED_MARKER)}? {start}"
+        if self._marker_ids.keys() >= set(SILENT_MARKERS) and not plan.allows_text():
+            before, after = map(grammar.format_markup, SILENT_MARKERS)
+            start = f"{before}? {start} {after}?"
         if tags := plan.reasoning_tags:
             # A vLLM with a reasoning parser starts the whole grammar after the reasoning.
             start = grammar.add_rule(f"{'' if plan.allows_text() else self._values.space} {start}")
@@ -103,7 +110,13 @@ class AnswerCompiler:
             endings += [f"{quote_text(syntax.separator)} {call}"] if syntax.separator else []
         grammar.define_rule(ending, " | ".join(endings))
         heads = {syntax.format_name(name): f"{rule} {ending}" for name, rule in arguments.items()}
-        choices = (f"{grammar.format_markup(head)} {rest}" for head, rest in heads.items())
+        choices = [f"{grammar.format_markup(head)} {rest}" for head, rest in heads.items()]
+        if syntax.allows_name_last:
+            names: defaultdict[str, list[str]] = defaultdict(list)
+            for name, rule in arguments.items():
+                names[rule].append(quote_text(format_last_name(name)))
+            bodies = (f"{rule} {join_alternatives(names[rule])}" for rule in names)
+            choices.append(f"{quote_text(ARGUMENTS_FIRST)} {join_alternatives(bodies)} {ending}")
         grammar.define_rule(call, " | ".join(choices))
         if not plan.allows_text():
             return [calls]
@@ -124,7 +137,7 @@ class AnswerCompiler:
             root["additionalProperties"] = False
         self._values.set_root(root)
         is_enforced = is_validated or self._plan.is_call_required
-        schemas = [_ANY_OBJECT, root] if is_enforced else [_ANY_OBJECT]
+        schemas = [ANY_OBJECT, root] if is_enforced else [ANY_OBJECT]
         if syntax and (tags := syntax.argument_tags):
             self._argument_types[name] = _list_argument_types(root)
             return self._accept_rule(self._compile_tagged_object(schemas, tags), is_validated)

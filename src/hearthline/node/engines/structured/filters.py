@@ -1,6 +1,5 @@
 """The filters that parse an engine's raw text, and that collect an answer for its validation."""
 
-import re
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 
@@ -18,8 +17,6 @@ from hearthline.node.interfaces import JsonObject
 from hearthline.node.output import OutputTooLargeError
 from hearthline.protocol.events import MAX_OUTPUT_BYTES
 from hearthline.protocol.messages import StopReason
-
-_OPENING_FENCE = re.compile(r"\A\s*```(json)?")
 
 
 class ParsingFilter(ChunkFilter):
@@ -71,7 +68,7 @@ class AnswerRecorder(ChunkFilter):
         """Returns whether a stop sequence of the request has ended the answer."""
         self._plan = plan
         self._is_exact = is_exact
-        self._texts = [_OPENING_FENCE.sub("", prefill)]
+        self._texts = [prefill]
         self._names: defaultdict[int, str] = defaultdict(str)
         self._arguments: defaultdict[int, list[str]] = defaultdict(list)
 

@@ -14,7 +14,12 @@ from typing import TypeAlias, TypeVar
 import msgspec
 
 from hearthline.node.engines.structured.plan import AnswerPlan, ArgumentTypes
-from hearthline.node.engines.structured.syntaxes import ArgumentTags, CallSyntax
+from hearthline.node.engines.structured.syntaxes import (
+    ARGUMENTS_FIRST,
+    ArgumentTags,
+    CallSyntax,
+    format_last_name,
+)
 from hearthline.node.interfaces import JsonObject
 
 _MAX_HELD_SPACE_LENGTH = 128
@@ -67,10 +72,15 @@ class AnswerParser:
     def _read_answer(self) -> _Reader[None]:
         plan = self._plan
         if tags := plan.reasoning_tags:
-            self._held_space = yield from self._read_space()
-            if plan.starts_in_reasoning or (yield from self._match(_Literals([tags.start]))):
-                self.is_complete, self._held_space = False, ""
-                yield from self._read_space()
+            is_reasoning = plan.starts_in_reasoning
+            if not is_reasoning:
+                space = yield from self._read_space()
+                if is_reasoning := bool((yield from self._match(_Literals([tags.start])))):
+                    yield from self._read_space()
+                elif plan.allows_text():
+                    self._held_space = space
+            if is_reasoning:
+                self.is_complete = False
                 ends = _Literals([tags.end, f"\n{tags.end}"])
                 if not (yield from self._read_until(ends, self._add_reasoning)):
                     return
@@ -78,15 +88,13 @@ class AnswerParser:
                 yield from self._read_space()
         if plan.tools and plan.call_syntax:
             yield from self._read_calls(plan.call_syntax)
-        if not plan.allows_text():
-            self._held_space = ""
-            yield from self._read_space()
         self._add_text("content", self._held_space)
         yield from self._read_until(_Literals([]), lambda text: self._add_text("content", text))
 
     def _read_calls(self, syntax: CallSyntax) -> _Reader[None]:
         """Return at the end, or at the start of an answer to the `response_format`."""
-        heads = {syntax.format_name(name): name for name in self._plan.tools}
+        heads: dict[str, str | None] = {syntax.format_name(n): n for n in self._plan.tools}
+        heads |= {ARGUMENTS_FIRST: None} if syntax.allows_name_last else {}
         first_calls = {one + head: name for one in syntax.openers for head, name in heads.items()}
         next_calls = {syntax.separator + head: name for head, name in heads.items()}
         next_calls = next_calls if syntax.separator else {}
@@ -99,20 +107,36 @@ class AnswerParser:
                 start = yield from self._match(starts)
             if start is None:
                 break
-            self._held_space, name = "", first_calls.get(start)
-            while name is not None:
-                self._start_call(name)
-                if syntax.argument_tags:
+            self._held_space = ""
+            while start in first_calls or start in next_calls:
+                if (name := first_calls.get(start, next_calls.get(start))) is None:
+                    yield from self._read_call_with_name_last(start)
+                elif syntax.argument_tags:
+                    self._start_call(name)
                     yield from self._read_tagged_arguments(name, syntax.argument_tags)
                 else:
-                    yield from self._read_json_arguments()
-                name = next_calls.get((yield from self._match(endings)) or "")
+                    self._start_call(name)
+                    yield from self._read_json_arguments(self._add_arguments)
+                start = (yield from self._match(endings)) or ""
             if self._has_ended and endings.can_extend(self._text[self._offset :]):
                 self._offset = len(self._text)  # A token limit has ended the closer.
         if self.call_count:
             self._held_space = ""
 
-    def _read_json_arguments(self) -> _Reader[None]:
+    def _read_call_with_name_last(self, start: str) -> _Reader[None]:
+        """Without the name, which only a token limit prevents, the text is content."""
+        names = {format_last_name(name): name for name in self._plan.tools}
+        parts: list[str] = []
+        self.is_complete, space = False, (yield from self._read_space())
+        yield from self._read_json_arguments(parts.append)
+        if ending := (yield from self._match(_Literals(names))):
+            self._start_call(names[ending])
+            self._add_arguments("".join(parts))
+        else:
+            self._add_content("".join([start, space, *parts]))
+        self.is_complete = bool(ending)
+
+    def _read_json_arguments(self, handle_text: Callable[[str], None]) -> _Reader[None]:
         yield from self._read_space()
         depth, is_in_string, escaped_length = 0, False, 0
         while not self.is_complete:
@@ -125,7 +149,7 @@ class AnswerParser:
                     self.is_complete = depth <= 0
             escaped_length = max(0, position - len(self._text))
             self._offset = position if self.is_complete else len(self._text)
-            self._add_arguments(self._text[start : self._offset])
+            handle_text(self._text[start : self._offset])
             if not self.is_complete:
                 if self._has_ended:
                     return

@@ -4,6 +4,7 @@ import json
 
 import msgspec
 
+ARGUMENTS_FIRST = '"arguments":'
 _SPACES = ("\n", "", " ", "\n\n")
 
 
@@ -34,11 +35,17 @@ class CallSyntax(msgspec.Struct, frozen=True):
     """The parts of the other fields that may be special tokens."""
     is_opener_text: bool = False
     """Whether ordinary text may have an opener, so that only a tool's name starts a call."""
+    allows_name_last: bool = False
+    """Whether `ARGUMENTS_FIRST`, the arguments and `format_last_name` may follow an opener."""
 
     def format_name(self, name: str) -> str:
         if '"NAME"' in self.name_template:
             name = json.dumps(name, ensure_ascii=False)[1:-1]
         return self.name_template.replace("NAME", name)
+
+
+def format_last_name(name: str) -> str:
+    return f', "name": {json.dumps(name, ensure_ascii=False)}'
 
 
 class ReasoningTags(msgspec.Struct, frozen=True):
@@ -53,6 +60,7 @@ HERMES = CallSyntax(
     name_template=_JSON_NAME,
     closers=tuple(f"}}{space}</tool_call>" for space in _SPACES),
     markers=("<tool_call>", "</tool_call>"),
+    allows_name_last=True,
 )
 """Also of Qwen2.5, Qwen3 and Granite 4."""
 QWEN_XML = CallSyntax(
@@ -69,6 +77,7 @@ MISTRAL_LIST = CallSyntax(
     closers=("}]",),
     separator="}, {",
     markers=("[TOOL_CALLS]",),
+    allows_name_last=True,
 )
 """Of Mistral 7B, NeMo and Ministral 8B."""
 MISTRAL = CallSyntax(
@@ -89,5 +98,10 @@ BARE_JSON = CallSyntax(
 
 CALL_SYNTAXES = (HERMES, QWEN_XML, MISTRAL_LIST, MISTRAL, BARE_JSON)
 REASONING_TAGS = (ReasoningTags("<think>", "</think>"), ReasoningTags("[THINK]", "[/THINK]"))
-IGNORED_MARKER = "<|python_tag|>"
-"""A special token of Llama 3 that may precede a call. Engines leave it out of the text."""
+SILENT_MARKERS = ("<|python_tag|>", "<|eom_id|>")
+"""Special tokens of Llama 3 that may precede and follow a call. They are no part of the text."""
+MARKERS = (
+    *dict.fromkeys(marker for syntax in CALL_SYNTAXES for marker in syntax.markers),
+    *(marker for tags in REASONING_TAGS for marker in (tags.start, tags.end)),
+    *SILENT_MARKERS,
+)

@@ -7,8 +7,8 @@ import msgspec
 
 from hearthline.node.engines.structured.syntaxes import (
     CALL_SYNTAXES,
-    IGNORED_MARKER,
     REASONING_TAGS,
+    SILENT_MARKERS,
     CallSyntax,
     ReasoningTags,
 )
@@ -61,7 +61,7 @@ class TemplateProfile(msgspec.Struct, frozen=True):
 
 async def inspect_template(
     render_prompt: Callable[[JsonObject], Awaitable[str]],
-    tokenize_text: Callable[[str], Awaitable[list[int]]],
+    marker_ids: dict[str, int],
     template_text: str = "",
 ) -> TemplateProfile:
     """`render_prompt` raises `ValueError` if the template refuses a request."""
@@ -82,12 +82,6 @@ async def inspect_template(
             {"enable_thinking": is_enabled, "thinking": is_enabled, "reasoning_effort": effort}
         ]
     ]
-    markers = [IGNORED_MARKER, *(marker for one in CALL_SYNTAXES for marker in one.markers)]
-    markers += [marker for tags in REASONING_TAGS for marker in (tags.start, tags.end)]
-    tokens = {marker: await tokenize_text(marker) for marker in dict.fromkeys(markers)}
-    marker_ids = {
-        marker: token_ids[0] for marker, token_ids in tokens.items() if len(token_ids) == 1
-    }
     evidence = "".join((template_text, prompt, with_call, *prompts, *marker_ids))
     tags = next((tags for tags in REASONING_TAGS if tags.start in evidence), None)
     has_switch = prompts[0] != prompts[1]
@@ -102,7 +96,7 @@ async def inspect_template(
     has_plain_answers = bool(prompt and (tags or not has_switch)) and (
         get_reply(conversation).startswith(header + _ANSWER["content"])
     )
-    call_text = get_reply(with_call).removeprefix(header).removeprefix(IGNORED_MARKER)
+    call_text = get_reply(with_call).removeprefix(header).removeprefix(SILENT_MARKERS[0])
     return TemplateProfile(
         renders_names="probe_name" in await render(_QUESTION | {"name": "probe_name"}),
         renders_tools="probe_purpose" in await render(_QUESTION, **_TOOL_FIELDS),

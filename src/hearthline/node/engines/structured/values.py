@@ -29,6 +29,7 @@ from hearthline.node.engines.structured.schemas import (
     list_types,
 )
 
+ANY_OBJECT: JsonSchema = {"type": "object"}
 _MAX_UNORDERED_COUNT = 4
 """Up to this many optional properties may come in any order. Each doubles an object's rules."""
 _MAX_BOUND = 10**40
@@ -60,9 +61,11 @@ class ValueCompiler:
         self.space = grammar.add_lexeme(f'" " | {line_breaks} {indentation}{{0,32}}') + "?"
         self._any_string = self._add_string(f"{self._patterns.any_character}*")
         self.compile_value([])
+        self.compile_value([ANY_OBJECT])
+        self._shared_rules = dict(self._rules)
 
     def set_root(self, root: JsonSchema) -> None:
-        self._root, self._rules = root, {(): self._rules[()]}
+        self._root, self._rules = root, dict(self._shared_rules)
         self.is_exact = self._patterns.is_exact = True
 
     def list_alternatives(self, schemas: Sequence[Any]) -> list[list[JsonSchema]]:
