@@ -132,6 +132,13 @@ async def test_expiry_frees_the_keys_and_leaves_nothing(metro):
     assert await metro.vote_all(HASHES, "new") == {"new"}
 
 
+async def test_withdrawal_frees_only_the_claim_that_it_names(metro):
+    await metro.vote(NEW_HASHES[0], "first")
+    for withdrawn_id, expected_id in (("", "first"), ("other", "first"), ("first", "second")):
+        await metro.table.cast_vote(NEW_HASHES[0], None, withdrawn_id, 0)
+        assert await metro.vote(NEW_HASHES[0], "second") == expected_id
+
+
 async def test_replacement_hides_the_archived_claim_also_once_it_is_archived(metro):
     assert await metro.vote_all(OLD_HASHES, "new", replaced_id="other") == {"old"}
     assert await metro.vote_all(OLD_HASHES, "new", replaced_id="old") == {"new"}

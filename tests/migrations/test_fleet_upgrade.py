@@ -151,6 +151,12 @@ def test_each_metro_serves_while_the_other_is_upgraded(tmp_path):
             with customer.stream_continuously(other_metro):
                 restart_units(fleet, f"{metro}/{metro}0", "router@0", "journal")
                 wait_until(lambda metro=metro: customer.is_served_by(metro, metro))
+            for key, request_id in list(customer.keyed_ids.items()) if metro == METROS[0] else ():
+                # A key stays with its metro's release, and the other release refuses it.
+                own_metro, foreign_metro = METROS if f"_{metro}_" in request_id else METROS[::-1]
+                customer.stream_chat(own_metro, key)
+                with pytest.raises(openai.InternalServerError, match="503"):
+                    customer.stream_chat(foreign_metro, key)
 
         for entry_metro, metro in (METROS, METROS[::-1]):
             wait_until(lambda pair=(entry_metro, metro): customer.is_served_by(*pair))

@@ -141,26 +141,26 @@ def test_unconfirmed_request_is_stopped():
 
 
 @pytest.mark.parametrize(
-    ("is_lost", "expected_effects", "expected_failure"),
+    ("has_won", "expected_effects", "expected_failure"),
     [
-        (False, ["StartRelay", "CommitOutcome"], None),
-        (True, ["CommitOutcome"], failures.NEVER_ACKNOWLEDGED),
+        (True, ["StartRelay", "CommitOutcome"], None),
+        (False, ["CommitOutcome"], failures.NEVER_ACKNOWLEDGED),
     ],
 )
 def test_keyed_request_relays_nothing_before_its_key_is_decided(
-    is_lost, expected_effects, expected_failure
+    has_won, expected_effects, expected_failure
 ):
     state = create_state(is_keyed=True, needs_confirmation=True)
     feed_events(state, events.Offered("a", 1), events.Committed(1), events.GrantSent())
     assert feed_events(state, COMPLETED, events.Tick(0, False), now=READER_TIMEOUT_S + 1) == []
-    effects = feed_events(state, events.KeyDecided(is_lost))
+    effects = feed_events(state, events.KeyDecided(has_won))
     assert (effects, state.failure) == (expected_effects, expected_failure)
 
 
 def test_keyed_request_that_a_client_has_seen_is_never_cancelled_as_a_loser():
     state = create_state(is_keyed=True, needs_confirmation=True)
     feed_events(state, events.Offered("a", 1), events.Committed(1), events.GrantSent())
-    assert feed_events(state, events.ClientSeen(), events.KeyDecided(True)) == ["StartRelay"]
+    assert feed_events(state, events.ClientSeen(), events.KeyDecided(False)) == ["StartRelay"]
 
 
 def test_adoption_waits_for_the_link_of_its_node_and_then_offers_the_request():

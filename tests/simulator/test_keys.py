@@ -109,14 +109,19 @@ def test_key_runs_once_through_changes_of_weights(metro_count):
     assert fleet.count_completions() == len(REQUESTS)
 
 
+def keep_requests_in(fleet, metro):
+    """Make `metro` run what enters there, as it does while the others are busy."""
+    weights = dict.fromkeys(fleet.names, 0.0) | {metro: 1.0}
+    forwarder = fleet.cluster.routers[f"{metro}-router-0"].router.service._forwarder
+    forwarder._get_routing = lambda: Routing(1, weights)
+
+
 def submit_in_two_metros(fleet, delay_s):
     """Return the results of calls that east and north each run themselves, `delay_s` apart."""
     results = []
 
     async def submit_in(metro, start_delay_s):
-        weights = dict.fromkeys(fleet.names, 0.0) | {metro: 1.0}
-        forwarder = fleet.cluster.routers[f"{metro}-router-0"].router.service._forwarder
-        forwarder._get_routing = lambda: Routing(1, weights)
+        keep_requests_in(fleet, metro)
         await asyncio.sleep(start_delay_s)
         results.append(await fleet.submit(metro=metro))
 
@@ -182,7 +187,9 @@ def test_key_whose_voters_are_down_uses_no_gpu_after_the_first_refusal():
         for metro in ("north", "west"):
             fleet.cluster.routers[f"{metro}-router-0"].start()
         await asyncio.sleep(10)
-        assert await fleet.submit(REQUESTS[:1]) == list(fleet.audit.traces)
+        (trace,) = fleet.audit.traces.values()
+        assert trace.outcome.failure.code == "request_not_acknowledged"
+        await fleet.submit_new()
 
     fleet.run(submit_alone)
 
@@ -250,6 +257,35 @@ def test_key_runs_once_while_metros_join(listed_count, metro_count):
         await fleet.submit_new(NEW_REQUESTS)
 
     fleet.run(repeat_requests)
+
+
+def test_refused_repeat_during_a_change_of_voters_does_not_block_its_key():
+    fleet = Fleet(2, 0)
+
+    async def repeat_requests():
+        first_ids = await fleet.submit_new(metro="north")
+        await fleet.send_all_to("east")
+        await fleet.kill("north")
+        assert set(await fleet.submit()) == {"metro_unavailable"}
+        fleet.cluster.routers["north-router-0"].start()
+        await asyncio.sleep(10)
+        assert await fleet.submit() == first_ids
+
+    fleet.run(repeat_requests)
+
+
+def test_votes_that_three_metros_split_are_freed_for_the_retry():
+    fleet = Fleet(3)
+
+    async def submit_everywhere():
+        for metro in fleet.names:
+            keep_requests_in(fleet, metro)
+        calls = (fleet.submit(metro=metro) for metro in fleet.names)
+        assert ("metro_unavailable",) * 3 in zip(*await asyncio.gather(*calls), strict=True)
+        await asyncio.sleep(1)
+        assert await fleet.submit_new() == await fleet.submit(metro="west")
+
+    fleet.run(submit_everywhere)
 
 
 def test_earlier_homes_are_dropped_once_their_claims_have_expired(monkeypatch):

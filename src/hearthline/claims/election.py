@@ -1,7 +1,8 @@
 """The rule that decides which request holds an idempotency key.
 
-Each metro stores at most one claim for a key, the first that it is given, and the metro that runs a
-request stores its claim with its record. A claim has won if either condition holds:
+Each metro stores at most one claim for a key, the first that it is given. It replaces that only
+if the request was refused or has expired. The metro that runs a request stores its claim with its
+record. A claim has won if either condition holds:
 
 - In every ballot, a quorum of reliable voters stores it.
 - Every metro stores it. That excludes any other request whose metro has its record, so it holds

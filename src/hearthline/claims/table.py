@@ -119,7 +119,7 @@ class ClaimTable:
     ) -> Vote:
         """Store `claim`, unless the key has one whose request is not `replaced_id`.
 
-        `homes_version` is the caller's. Without `claim`, this only reads.
+        `homes_version` is the caller's. Without `claim`, this only deletes that of `replaced_id`.
         """
         while True:
             slot = await self.read_slot(key_hash)
@@ -127,9 +127,10 @@ class ClaimTable:
             # An older version may lack the metro whose request has won with a lost vote.
             if homes_version < (homes.oldest_version if slot.is_reliable else homes.version):
                 raise StoreUnavailableError(f"version {homes_version} of the key homes is too old")
-            if not (claim and slot.accepts_claim(replaced_id)):
+            if slot.claim == claim or not slot.accepts_claim(replaced_id):
                 return slot.build_vote(slot.claim)
-            write = Transaction(slot.conditions, [slot.build_put(claim)])
+            puts, deletes = ([slot.build_put(claim)], []) if claim else ([], [slot.key])
+            write = Transaction(slot.conditions, puts, deletes)
             result = await self._store.transact(write)
             if result.cluster_id != slot.state.cluster_id:
                 raise StoreUnavailableError("the journal was replaced during a vote")

@@ -18,11 +18,14 @@ from hearthline.router.requests import events
 from hearthline.runtime import Runtime
 from hearthline.store.interface import QueueTimeoutError, StoreUnavailableError
 
+_WITHDRAWAL_TIMEOUT_S = 1.0
+
 
 class NewClaim:
     """Implements `KeyedCreation`. The election does not depend on the submitter, which may leave.
 
-    The request is cancelled only if another has won. Without a result it runs, for its repeat.
+    A request that does not win is refused, unless a repeat has won for it and has reached it first.
+    Only that committed outcome lets its votes go to another request.
     """
 
     def __init__(
@@ -46,6 +49,7 @@ class NewClaim:
         self._key = key
         self._replaced_id = replaced_id
         self._first_read: asyncio.Task[ClaimSlot | None] | None = None
+        self._successor: Claim | None = None
         self._written: tuple[Claim, ClaimSlot] | None = None
 
     def start_read(self) -> None:
@@ -74,21 +78,36 @@ class NewClaim:
         claim, slot = self._written
 
         def report_result(vote: Vote | None) -> None:
-            handle_event(events.KeyDecided(is_lost=vote is not None and vote.claim != claim))
-            if not self.result.done():
-                self.result.set_result(vote)
+            handle_event(events.KeyDecided(has_won=vote is not None and vote.claim == claim))
+            if vote or not self._successor:
+                self._set_result(vote)
+            else:  # The withdrawal may decide.
+                asyncio.get_running_loop().call_later(_WITHDRAWAL_TIMEOUT_S, self._set_result, None)
 
         async def run_election() -> None:
-            try:
-                vote = await self._voting.elect_new_claim(self._key, claim, slot, self._replaced_id)
-            except RequestError:
-                vote = None
+            vote, self._successor = await self._voting.elect_new_claim(
+                self._key, claim, slot, self._replaced_id
+            )
             report_result(vote)
 
         if vote := self._voting.decide_locally(self._key, claim, slot):
             report_result(vote)
         else:
             self._runtime.spawn_task(run_election())
+
+    def withdraw(self) -> None:
+        async def withdraw_claim(claim: Claim) -> None:
+            successor = None if self._successor == claim else self._successor
+            with contextlib.suppress(RequestError):
+                vote = await self._voting.withdraw_claim(self._key, claim, successor)
+                self._set_result(vote if vote and vote.claim else None)
+
+        if self._written:
+            self._runtime.spawn_task(withdraw_claim(self._written[0]))
+
+    def _set_result(self, vote: Vote | None) -> None:
+        if not self.result.done():
+            self.result.set_result(vote)
 
     async def _read_slot(self) -> ClaimSlot | None:
         try:

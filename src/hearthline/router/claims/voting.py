@@ -49,7 +49,7 @@ _VOTE = Method[_Proposal, Vote]("vote", _Proposal, Vote, is_urgent=True)
 
 
 class Voting:
-    """A method raises a `RequestError` with status 503 if the votes decide nothing."""
+    """Runs the elections of this router's submissions. A `RequestError` is always a 503."""
 
     def __init__(
         self,
@@ -90,29 +90,34 @@ class Voting:
 
     async def elect_new_claim(
         self, key: KeyAddress, claim: Claim, slot: ClaimSlot, replaced_id: str
-    ) -> Vote:
-        """Return the decisive vote, after this metro has written `claim` to `slot`.
+    ) -> tuple[Vote | None, Claim | None]:
+        """Propose `claim`, which this metro has written to `slot`.
 
-        If the votes are split between `claim` and one older claim, they all go to that one. The
-        caller has disclosed nothing, and the older one may have won with votes that were lost.
+        Return the decisive vote, if any, and the claim that should get its votes if it has not won.
+        That may also be the only other, older claim, which may have won with votes that were lost.
         """
         election, version = self._plan_election(key, slot)
         votes = {self._metro: slot.build_vote(claim)}
         proposal = _Proposal(key.key_hash, claim, replaced_id, version)
-        result = await self._collect_votes(election, proposal, votes)
-        rival = None if result else election.find_only_rival(votes, claim)
-        if rival and rival.creation_order < claim.creation_order:
-            proposal = _Proposal(key.key_hash, rival, claim.request_id, version)
-            result = await self._collect_votes(election, proposal, {})
-        if not result:
-            raise RequestError(failures.KEY_UNAVAILABLE)
-        return result
+        if result := await self._collect_votes(election, proposal, votes):
+            return result, result.claim
+        rival = election.find_only_rival(votes, claim)
+        return None, rival if rival and rival.creation_order < claim.creation_order else None
+
+    async def withdraw_claim(
+        self, key: KeyAddress, claim: Claim, successor: Claim | None
+    ) -> Vote | None:
+        """Give a refused request's votes to `successor`, or free them. Return any decisive vote."""
+        election, version = self._plan_election(key, None)
+        proposal = _Proposal(key.key_hash, successor, claim.request_id, version)
+        first_metros = list(dict.fromkeys((self._metro, *election.first_metros)))
+        return await self._collect_votes(election._replace(first_metros=first_metros), proposal, {})
 
     async def elect_claim(self, key: KeyAddress, claim: Claim | None, replaced_id: str) -> Vote:
         """Return the decisive vote. `claim` is the one that this metro stores, if it is known."""
         election, version = self._plan_election(key, None)
         votes: dict[str, Vote] = {}
-        proposal = _Proposal(key.key_hash, claim, replaced_id, version)
+        proposal = _Proposal(key.key_hash, claim, replaced_id if claim else "", version)
         if result := await self._collect_votes(election, proposal, votes):
             return result
         claims = {vote.claim for vote in votes.values()} - {None}

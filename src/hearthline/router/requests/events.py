@@ -180,8 +180,7 @@ class ClientSeen(_Value, frozen=True):
 class KeyDecided(_Value, frozen=True):
     """The election of the request's idempotency key has ended, with or without a winner."""
 
-    is_lost: bool
-    """Another request has won."""
+    has_won: bool
 
 
 class ClientLeft(_Value, frozen=True):

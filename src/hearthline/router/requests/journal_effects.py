@@ -21,6 +21,7 @@ from hearthline.router.requests.outcomes import (
     Progress,
     measure_first_token,
     settle_request,
+    was_refused,
 )
 from hearthline.router.requests.readers import Readers
 from hearthline.router.requests.recount import estimate_tokens, limit_bill
@@ -50,6 +51,9 @@ class KeyedCreation(Protocol):
 
     def start_election(self, handle_event: Callable[[events.RequestEvent], None]) -> None:
         """After the commit: report one `KeyDecided`, at once if no other metro has a vote."""
+
+    def withdraw(self) -> None:
+        """Free the key, after the commit of an outcome that no client can have seen."""
 
 
 class JournalEffects:
@@ -238,6 +242,8 @@ class JournalEffects:
 
     def _handle_outcome(self, outcome: Outcome, revision: int) -> None:
         self.outcome = outcome
+        if self._creation and was_refused(outcome):
+            self._creation.withdraw()
         self.context.handle_event(events.Committed(revision))
 
     def _report_overdue_grant(self) -> None:

@@ -328,7 +328,7 @@ def _apply_key_decision(state: RequestState, decision: events.KeyDecided, now: f
     """A request that a repeat has already confirmed has won, whatever its own election says."""
     if state.phase > Phase.CONFIRMING:
         return ()
-    if decision.is_lost:
+    if not decision.has_won:
         return state.handle_event(events.Failed(failures.NEVER_ACKNOWLEDGED), now)
     state.needs_confirmation = False
     return _run_attempt(state, now) if state.phase is Phase.CONFIRMING else ()
