@@ -137,14 +137,24 @@ def test_planted_bug_is_found(monkeypatch, plant_bug, expected_finding):
     )
 
 
-def test_random_faults_expose_a_write_by_an_ended_session(monkeypatch):
-    """About one seed in 80 does. These are the ones below 650 that did."""
-    ignore_session_end(monkeypatch)
-    assert any(
-        failure.startswith("P1 unfenced_write")
-        for seed in (151, 236, 299, 399, 434, 444, 537, 643)
-        for failure in run_trial(seed).failures
-    )
+@pytest.mark.parametrize("has_bug", [False, True])
+def test_only_the_session_condition_stops_a_write_by_an_ended_session(monkeypatch, has_bug):
+    """Random faults need about 80 seeds to end a session just before its router writes."""
+    if has_bug:
+        ignore_session_end(monkeypatch)
+    cluster = create_cluster()
+    database = cluster.journals[METRO].database
+    apply_transaction, ended_keys = database.apply_transaction, []
+
+    def end_session_before_outcome(transaction):
+        if not ended_keys and any(key.startswith(keys.OUTCOME) for key, _ in transaction.puts):
+            ended_keys.extend(key for key in database.entries if key.startswith(keys.SESSION))
+            apply_transaction(Transaction(deletes=ended_keys))
+        return apply_transaction(transaction)
+
+    database.apply_transaction = end_session_before_outcome
+    run = run_requests(cluster, [create_request()])
+    assert [text.partition(":")[0] for text in run.violations] == ["unfenced_write"] * has_bug
 
 
 @pytest.mark.parametrize("has_bug", [False, True])

@@ -1,0 +1,88 @@
+"""Where a forwarded submission goes after each refusal, and what its client is told."""
+
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from hearthline.router import failures
+from hearthline.router.forwarding.targets import Refusal, Target, decide_next_target, select_failure
+from hearthline.router.metros.metros import RemoteRouter
+
+METROS = ("east", "north", "west")
+ROUTERS = {metro: [RemoteRouter(metro, f"{metro}-{i}") for i in range(2)] for metro in METROS}
+UNSUPPORTED = replace(failures.KEY_REUSED, status=400, code=failures.UNSUPPORTED_CODE)
+UNAVAILABLE = failures.describe_unavailable_metro("east")
+
+
+class Fleet:
+    def __init__(self, down_metros=(), busy_metros=()):
+        self._down_metros, self._busy_metros = down_metros, busy_metros
+
+    def select_target(self, metro, model, excluded):
+        routers = (each for each in ROUTERS[metro] if each not in excluded)
+        router = None if metro in self._down_metros else next(routers, None)
+        return router and Target(metro, router)
+
+    def select_less_busy_router(self, router, model):
+        return ROUTERS[router.metro][1]
+
+    def is_busy(self, metro, model):
+        return metro in self._busy_metros
+
+
+def try_targets(replies, key=None, fleet=None, reply_s=0.01):
+    """Return the addresses that get `replies` in turn, and the client's failure. None is lost."""
+    submission = SimpleNamespace(received_at=0.0, model="model", idempotency_key=key)
+    refusals, fleet = [], fleet or Fleet()
+    while target := decide_next_target(
+        submission, METROS, refusals, fleet, len(refusals) * reply_s
+    ):
+        failure = replies[min(len(refusals), len(replies) - 1)]
+        refusals.append(Refusal(target, failure or UNAVAILABLE, is_reply_lost=failure is None))
+    return [each.target.router.address for each in refusals], select_failure(METROS, refusals)
+
+
+@pytest.mark.parametrize("key", [None, "key"])
+@pytest.mark.parametrize(
+    ("replies", "expected_addresses", "expected_code"),
+    [
+        ([failures.FLEET_BUSY], ["east-0", "north-0"], "fleet_busy"),
+        (
+            [failures.ROUTER_BUSY, failures.FLEET_BUSY],
+            ["east-0", "east-1", "north-0"],
+            "fleet_busy",
+        ),
+        ([failures.NOT_READY], ["east-0", "east-1", "north-0"], "metro_unavailable"),
+        (
+            [failures.JOURNAL_FULL, failures.FLEET_BUSY],
+            ["east-0", "north-0"],
+            "journal_unavailable",
+        ),
+        ([failures.FLEET_BUSY, UNSUPPORTED], ["east-0", "north-0"], "fleet_busy"),
+        ([failures.CREATION_UNCONFIRMED], ["east-0"], "journal_unavailable"),
+        ([failures.KEY_UNAVAILABLE], ["east-0"], "metro_unavailable"),
+        ([failures.RATE_LIMITED], ["east-0"], "rate_limit_exceeded"),
+        ([failures.KEY_REUSED], ["east-0"], "idempotency_key_reused"),
+    ],
+)
+def test_keyed_and_unkeyed_submissions_go_the_same_way(
+    key, replies, expected_addresses, expected_code
+):
+    addresses, failure = try_targets(replies, key)
+    assert (addresses, failure.code) == (expected_addresses, expected_code)
+
+
+def test_lost_reply_allows_only_a_keyed_try_in_the_same_metro():
+    assert try_targets([None]) == (["east-0"], UNAVAILABLE)
+    assert try_targets([None, failures.FLEET_BUSY], "key") == (["east-0", "east-1"], UNAVAILABLE)
+
+
+def test_second_metro_is_skipped_if_it_is_busy_or_the_time_is_over():
+    for options in ({"fleet": Fleet(busy_metros=["north"])}, {"reply_s": 0.8}):
+        assert try_targets([failures.FLEET_BUSY], **options) == (["east-0"], failures.FLEET_BUSY)
+
+
+def test_metro_that_is_down_is_skipped():
+    assert try_targets([failures.FLEET_BUSY], fleet=Fleet(["east"]))[0] == ["north-0", "west-0"]
+    assert try_targets([failures.FLEET_BUSY], fleet=Fleet(METROS)) == ([], UNAVAILABLE)
