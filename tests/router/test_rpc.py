@@ -70,6 +70,17 @@ async def test_items_precede_the_response(routers):
     assert items == [0, 1, 2]
 
 
+async def test_delivery_of_an_item_ends_once_the_caller_has_it(routers):
+    (caller, callee, address), items = routers, []
+
+    async def deliver_item(item, call):
+        await call.deliver_item(item)
+        return str(items)
+
+    callee.register_stream_handler(COUNT, deliver_item)
+    assert await caller.call_stream(address, COUNT, 7, items.append) == "[7]"
+
+
 async def test_request_error_reaches_the_caller(routers):
     caller, callee, address = routers
 

@@ -38,6 +38,13 @@ class StreamItem(Fields, frozen=True, tag=43):
 
     handle: int
     payload: bytes
+    needs_receipt: bool = False
+
+
+class ItemReceipt(Fields, frozen=True, tag=46):
+    """Caller to callee: the caller was still waiting for the call when it got such an item."""
+
+    handle: int
 
 
 class Reply(Fields, frozen=True, tag=44):
@@ -54,4 +61,4 @@ class Abort(Fields, frozen=True, tag=45):
     handle: int
 
 
-PeerMessage: TypeAlias = PeerPing | PeerPong | Call | StreamItem | Reply | Abort
+PeerMessage: TypeAlias = PeerPing | PeerPong | Call | StreamItem | ItemReceipt | Reply | Abort

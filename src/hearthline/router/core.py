@@ -213,7 +213,7 @@ class Router:
         self.local_submitter = local = LocalSubmitter(
             dependencies, requests, reader, self.catalogue, repeats
         )
-        owner = Owner(dependencies, self.tenants, self.peers, local)
+        owner = Owner(dependencies, self.tenants, self.peers, local, reader)
         forwarder = Forwarder(
             config.metro, dependencies, self.get_routing, self._metros, reader, repeats, owner
         )
@@ -316,7 +316,8 @@ class Router:
             await asyncio.sleep(TICK_INTERVAL_S / 4)
 
     def _has_clients(self) -> bool:
-        return bool(self._resolver.active_count) or self.requests.has_clients()
+        call_count = self._resolver.active_count + self._metros.submission_count
+        return bool(call_count) or self.requests.has_clients()
 
     async def stop(self) -> None:
         """Hand the remaining requests to the other routers, and end their clients' calls."""

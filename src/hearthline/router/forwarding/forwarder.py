@@ -1,29 +1,25 @@
-"""Takes a client's new request to its metro, and reads it from there."""
+"""Takes a client's new request to a metro that accepts it."""
 
-import asyncio
-from collections.abc import Callable, Collection, Coroutine
-from typing import Any
+from collections.abc import Callable, Collection
 
 from msgspec.structs import replace
 
-from hearthline.journal.records import Mode, Outcome, Receipt, RequestInfo
+from hearthline.journal.records import Mode
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.registry.routing import Routing
 from hearthline.router import failures
 from hearthline.router.admission.rate_limits import TenantPermit
 from hearthline.router.forwarding.owner import Owner
+from hearthline.router.forwarding.remote import ForwardedCall, RemoteHandle
 from hearthline.router.forwarding.targets import Refusal, Target, decide_next_target, select_failure
 from hearthline.router.lookup.reader import RequestReader
 from hearthline.router.metros.load import ForwardingThrottle
 from hearthline.router.metros.metros import RemoteMetros, RemoteRouter
 from hearthline.router.requests.dependencies import Dependencies
-from hearthline.router.requests.interfaces import Cursor, RequestHandle, Sink, Submission
-from hearthline.router.requests.outcomes import was_refused
+from hearthline.router.requests.interfaces import RequestHandle, Submission
 from hearthline.router.rpc.methods import PeerReplyLostError, PeerUnavailableError
-from hearthline.router.rpc.queries import Answer, Operation, Query
 from hearthline.router.submission.repeats import Repeats
-from hearthline.runtime import Runtime
 
 _ANSWER_TIMEOUT_S = TARGET_FIRST_TOKEN_S - 0.01
 """From the arrival of an interactive request until another metro must have answered it."""
@@ -140,117 +136,32 @@ class Forwarder:
         submission = replace(submission, is_drain_exempt=False)
         get_time = self._runtime.get_time
         time_left_s = submission.received_at + _ANSWER_TIMEOUT_S - get_time()
+        call = ForwardedCall(self._runtime, self._metros, router)
+        unavailability = failures.describe_unavailable_metro(router.metro)
         try:
             with self._admission.hold_forwarded(
                 submission.tenant, submission.byte_count, submission.policy, permit
             ):
                 if self._throttle.is_throttled(router.metro, submission, get_time()):
                     raise RequestError(failures.FLEET_BUSY)
-                async with asyncio.timeout(None if submission.is_flex else time_left_s):
-                    response = await self._metros.submit(router, submission)
+                answer = await call.submit(submission, None if submission.is_flex else time_left_s)
         except (PeerReplyLostError, TimeoutError):
-            raise _MayBeRunningError(failures.describe_unavailable_metro(router.metro)) from None
+            raise _MayBeRunningError(unavailability) from None
         except PeerUnavailableError:
-            raise RequestError(failures.describe_unavailable_metro(router.metro)) from None
-        self._throttle.record_reply(router.metro, submission, response.failure, get_time())
-        if not response.info:
-            assert response.failure
-            if response.failure.code in _UNREADY_CODES:
+            raise RequestError(unavailability) from None
+        self._throttle.record_reply(router.metro, submission, answer.failure, get_time())
+        if not answer.info:
+            assert answer.failure
+            if answer.failure.code in _UNREADY_CODES:
                 router.is_ready = False
-            raise RequestError(response.failure)
+            raise RequestError(answer.failure)
         self._metrics.forwarded.labels(router.metro).inc()
-        handle = _RemoteHandle(
-            self._runtime,
-            self._reader,
-            router.address,
-            response.info,
-            is_keyed=submission.idempotency_key is not None,
-        )
-        handle.is_repeat = response.is_repeat
-        if response.has_outcome and response.info.mode is Mode.BACKGROUND:
-            handle.state = await self._reader.describe(submission.tenant, response.info.request_id)
+        handle = RemoteHandle(self._runtime, self._reader, call, answer.info, answer.is_repeat)
+        if answer.has_outcome and answer.info.mode is Mode.BACKGROUND:
+            handle.state = await self._reader.describe(submission.tenant, answer.info.request_id)
         # A keyed request needs no confirmation, and a blocking call has no acknowledgement.
         if submission.idempotency_key is None and submission.mode is not Mode.BLOCKING:
             time_left_s = submission.received_at + _CONFIRMATION_TIMEOUT_S - get_time()
             if not await handle.confirm(max(time_left_s, _MIN_CONFIRMATION_TIMEOUT_S)):
-                raise _MayBeRunningError(failures.describe_unavailable_metro(router.metro))
+                raise _MayBeRunningError(unavailability)
         return handle
-
-
-class _RemoteHandle:
-    """Its first query confirms the ID. An owner cancels, unbilled, what nobody confirms.
-
-    It reads from the router that accepted the request, and by ID if that one has lost it.
-    """
-
-    __slots__ = (
-        "_address",
-        "_is_keyed",
-        "_reader",
-        "_runtime",
-        "info",
-        "is_repeat",
-        "state",
-    )
-
-    def __init__(
-        self,
-        runtime: Runtime,
-        reader: RequestReader,
-        address: str,
-        info: RequestInfo,
-        *,
-        is_keyed: bool,
-    ) -> None:
-        self.info = info
-        self.state: RequestInfo | Outcome = info
-        self.is_repeat = False
-        self._runtime = runtime
-        self._reader = reader
-        self._address = address
-        self._is_keyed = is_keyed
-
-    async def confirm(self, timeout_s: float) -> bool:
-        """Return whether the owner has answered, after which the client may get its 200."""
-        is_confirmed = False
-        try:
-            async with asyncio.timeout(timeout_s):
-                if not await self._query_owner(Operation.DESCRIBE):
-                    info = self.info
-                    self.state = await self._reader.describe(info.tenant, info.request_id)
-            is_confirmed = not (isinstance(self.state, Outcome) and was_refused(self.state))
-        except (RequestError, TimeoutError):
-            pass
-        finally:
-            if not is_confirmed:
-                self.abandon()  # The confirmation may have arrived.
-        return is_confirmed
-
-    def abandon(self) -> None:
-        self._runtime.spawn_task(self._query_owner(Operation.ABANDON))
-
-    async def stream_events(self, cursor: Cursor, sink: Sink) -> Outcome:
-        if (answer := await self._query_owner(Operation.FOLLOW, cursor, sink)) and answer.outcome:
-            return answer.outcome
-        return await self._reader.follow(self.info.tenant, self.info.request_id, cursor, sink)
-
-    async def wait_for_outcome(self) -> Outcome:
-        try:
-            if (answer := await self._query_owner(Operation.FETCH)) and answer.outcome:
-                return answer.outcome
-        except asyncio.CancelledError:
-            self._reader.report_delivery(self.info, Receipt())
-            self.abandon()
-            raise
-        if not self._is_keyed:
-            return await self._reader.fetch_for_submitter(self.info)
-        return await self._reader.fetch(self.info.tenant, self.info.request_id, None)
-
-    def _query_owner(
-        self,
-        operation: Operation,
-        cursor: Cursor | None = None,
-        sink: Sink | None = None,
-    ) -> Coroutine[Any, Any, Answer | None]:
-        query = Query(operation, self.info.tenant, self.info.request_id, cursor)
-        return self._reader.query_accepting_router(self._address, query, sink)

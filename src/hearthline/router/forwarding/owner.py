@@ -4,24 +4,32 @@ import asyncio
 
 from msgspec.structs import replace
 
-from hearthline.journal.records import Outcome
+from hearthline.journal.records import Mode, Outcome
+from hearthline.journal.requests import OwnershipLostError
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.router import failures
 from hearthline.router.admission.rate_limits import UNLIMITED_PERMIT, TenantPermit
 from hearthline.router.admission.tenants import Tenants
+from hearthline.router.lookup.reader import RequestReader
 from hearthline.router.metros.calls import (
     GET_STATUS,
     SUBMIT,
+    Confirmation,
     ForwardedSubmission,
     RouterReport,
     RouterStatus,
     SubmissionAnswer,
+    SubmissionEnd,
+    SubmissionItem,
+    SubmissionResponse,
 )
 from hearthline.router.metros.load import LoadMeter
 from hearthline.router.requests.dependencies import Dependencies
-from hearthline.router.requests.interfaces import RequestHandle, Submission
+from hearthline.router.requests.interfaces import Cursor, RequestHandle, Submission
+from hearthline.router.rpc.methods import IncomingCall, PeerUnavailableError
 from hearthline.router.rpc.peers import Peers
+from hearthline.router.rpc.queries import Operation, Query, RelaySink
 from hearthline.router.submission.local import LocalSubmitter
 
 
@@ -29,15 +37,21 @@ class Owner:
     """Runs submissions in this metro, and tells other metros how well that goes."""
 
     def __init__(
-        self, dependencies: Dependencies, tenants: Tenants, peers: Peers, local: LocalSubmitter
+        self,
+        dependencies: Dependencies,
+        tenants: Tenants,
+        peers: Peers,
+        local: LocalSubmitter,
+        reader: RequestReader,
     ) -> None:
         self.load_meter = LoadMeter()
         self._dependencies = dependencies
         self._tenants = tenants
         self._local = local
+        self._reader = reader
         self._clock_id = int.from_bytes(dependencies.runtime.generate_secret(7))
         peers.register_handler(GET_STATUS, self._get_status)
-        peers.register_handler(SUBMIT, self._answer_submission)
+        peers.register_stream_handler(SUBMIT, self._serve_submission)
 
     async def submit_request(self, submission: Submission, permit: TenantPermit) -> RequestHandle:
         """Run a request in this metro."""
@@ -55,6 +69,36 @@ class Owner:
             raise
         meter.record_acceptance(submission.model, (now := get_time()) - started_at, now)
         return handle
+
+    async def _serve_submission(
+        self, forwarded: ForwardedSubmission, call: IncomingCall[SubmissionItem]
+    ) -> SubmissionResponse:
+        """A request without a key runs only once its forwarder has the answer, and so one ID."""
+        answer = await self._answer_submission(forwarded)
+        if not (info := answer.info) or answer.is_repeat:
+            return answer
+        if info.idempotency_hash and info.mode is Mode.BACKGROUND:
+            return answer
+
+        async def query_request(operation: Operation, cursor: Cursor | None) -> Outcome | None:
+            query = Query(operation, info.tenant, info.request_id, cursor, is_from_submitter=True)
+            sink = RelaySink(call.send_item, cursor)
+            try:
+                return (await self._reader.answer_peer(query, sink, call.caller_metro)).outcome
+            except OwnershipLostError:
+                raise PeerUnavailableError from None
+
+        if info.idempotency_hash:
+            call.send_item(answer)
+        else:
+            await call.deliver_item(answer)
+            if info.mode is not Mode.BLOCKING:
+                await query_request(Operation.DESCRIBE, None)
+                call.send_item(Confirmation())
+        if info.mode is Mode.STREAMING:
+            return SubmissionEnd(await query_request(Operation.FOLLOW, Cursor(is_fresh=True)))
+        is_blocking = info.mode is Mode.BLOCKING
+        return SubmissionEnd(await query_request(Operation.FETCH, None) if is_blocking else None)
 
     async def _answer_submission(self, forwarded: ForwardedSubmission) -> SubmissionAnswer:
         """A forwarded submission is never forwarded again."""

@@ -1,12 +1,25 @@
-"""What routers of different metros exchange in order to forward requests."""
+"""What routers of different metros exchange in order to forward requests.
+
+One `SUBMIT` call carries a new request from its submission to its outcome:
+
+| Item or response   | When                                                                    |
+|--------------------|-------------------------------------------------------------------------|
+| `SubmissionAnswer` | Always first. It ends the call if the owner has nothing more to send    |
+| `Confirmation`     | The owner has the receipt of that answer, and so will not cancel it     |
+| `RelayedEvents`    | For a stream                                                            |
+| `SubmissionEnd`    | Last                                                                    |
+"""
+
+from typing import TypeAlias
 
 import msgspec
 
-from hearthline.journal.records import RequestInfo
+from hearthline.journal.records import Outcome, RequestInfo
 from hearthline.protocol.errors import Failure
 from hearthline.router.metros.load import RouterLoad
 from hearthline.router.requests.interfaces import Submission
-from hearthline.router.rpc.methods import Method
+from hearthline.router.rpc.methods import Method, StreamMethod
+from hearthline.router.rpc.queries import RelayedEvents
 
 
 class _Fields(msgspec.Struct, frozen=True, array_like=True):
@@ -38,7 +51,7 @@ class ForwardedSubmission(_Fields, frozen=True):
     clock_id: int
 
 
-class SubmissionAnswer(_Fields, frozen=True):
+class SubmissionAnswer(_Fields, frozen=True, tag=1):
     report: RouterReport
     failure: Failure | None = None
     info: RequestInfo | None = None
@@ -48,7 +61,19 @@ class SubmissionAnswer(_Fields, frozen=True):
     """The submission repeats a request that has ended."""
 
 
+class Confirmation(_Fields, frozen=True, tag=2):
+    """Only for a request without an idempotency key whose client gets an acknowledgement."""
+
+
+class SubmissionEnd(_Fields, frozen=True, tag=3):
+    outcome: Outcome | None
+    """None for a background request."""
+
+
+SubmissionItem: TypeAlias = SubmissionAnswer | Confirmation | RelayedEvents
+SubmissionResponse: TypeAlias = SubmissionAnswer | SubmissionEnd
+
 GET_STATUS = Method[None, RouterStatus]("get_status", None, RouterStatus, is_urgent=True)
-SUBMIT = Method[ForwardedSubmission, SubmissionAnswer](
-    "submit", ForwardedSubmission, SubmissionAnswer, is_urgent=True
+SUBMIT = StreamMethod[ForwardedSubmission, SubmissionItem, SubmissionResponse](
+    "submit", ForwardedSubmission, SubmissionItem, SubmissionResponse, is_urgent=True
 )

@@ -6,10 +6,10 @@ import math
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import TypeVar
 
 from msgspec.structs import replace
 
+from hearthline.journal.records import Outcome
 from hearthline.registry.routing import Routing
 from hearthline.router.metros.calls import (
     GET_STATUS,
@@ -18,10 +18,12 @@ from hearthline.router.metros.calls import (
     RouterReport,
     RouterStatus,
     SubmissionAnswer,
+    SubmissionEnd,
+    SubmissionItem,
 )
 from hearthline.router.metros.load import RouterLoad
 from hearthline.router.requests.interfaces import Submission
-from hearthline.router.rpc.methods import Method, PeerUnavailableError, Request
+from hearthline.router.rpc.methods import PeerUnavailableError
 from hearthline.router.rpc.peers import Peers
 from hearthline.runtime import Runtime
 
@@ -35,8 +37,6 @@ _MAX_CLOCK_DRIFT = 0.001
 """Limit on the relative rate of two monotonic clocks."""
 _MAX_REPLY_DELAY_S = 0.3
 """One reply that was lost, or read after a stall, must leave the next requests time to search."""
-
-_Response = TypeVar("_Response", RouterStatus, SubmissionAnswer)
 
 
 @dataclass(slots=True, eq=False)
@@ -56,6 +56,9 @@ class RemoteRouter:
     """Of the latest poll."""
     is_polled: bool = False
     load: RouterLoad = field(default_factory=RouterLoad)
+
+    def record_failure(self) -> None:
+        self.is_ready, self.status, self.load = False, None, RouterLoad()
 
     def record_report(self, report: RouterReport, now: float) -> None:
         offset_s = report.sent_at - now
@@ -81,6 +84,8 @@ class RemoteMetros:
         self._reported_addresses: dict[str, Sequence[str]] = {}
         self._routers: dict[str, dict[str, RemoteRouter]] = {}
         """By metro and address."""
+        self.submission_count = 0
+        """The `SUBMIT` calls in progress."""
         self.used_at = -math.inf
         """When this router last got a client's request, or queried another metro."""
         self.needs_forwarding: Callable[[], bool] = lambda: False
@@ -162,20 +167,50 @@ class RemoteMetros:
             else None
         )
 
-    async def submit(self, router: RemoteRouter, submission: Submission) -> SubmissionAnswer:
-        """The deadline counts on the callee's clock, so it includes any delay on the way there."""
-        if router.clock_id is None:
-            await self._update_status(router)
-        received_at = submission.received_at + router.clock_offset_s
-        forwarded = replace(
-            submission,
-            received_at=received_at,
-            is_forwarded=True,
-            reply_delay_s=router.reply_delay_s,
-        )
-        return await self._call_router(
-            router, SUBMIT, ForwardedSubmission(forwarded, router.clock_id or 0)
-        )
+    async def submit(
+        self,
+        router: RemoteRouter,
+        submission: Submission,
+        handle_item: Callable[[SubmissionItem], None],
+    ) -> Outcome | None:
+        """Run the `SUBMIT` call. Its `SubmissionAnswer` always goes to `handle_item`.
+
+        The deadline counts on the callee's clock, so it includes any delay on the way there.
+        """
+        has_answer = False
+
+        def receive_item(item: SubmissionItem) -> None:
+            nonlocal has_answer
+            if isinstance(item, SubmissionAnswer):
+                has_answer = True
+                router.record_report(item.report, self._runtime.get_time())
+            handle_item(item)
+
+        self.submission_count += 1
+        try:
+            if router.clock_id is None:
+                await self._update_status(router)
+            received_at = submission.received_at + router.clock_offset_s
+            submission = replace(
+                submission,
+                received_at=received_at,
+                is_forwarded=True,
+                reply_delay_s=router.reply_delay_s,
+            )
+            forwarded = ForwardedSubmission(submission, router.clock_id or 0)
+            response = await self._peers.call_stream(
+                router.address, SUBMIT, forwarded, receive_item
+            )
+        except PeerUnavailableError:
+            if not has_answer:
+                router.record_failure()
+            raise
+        finally:
+            self.submission_count -= 1
+        if isinstance(response, SubmissionEnd):
+            return response.outcome
+        receive_item(response)
+        return None
 
     async def run(self) -> None:
         while True:
@@ -239,22 +274,16 @@ class RemoteMetros:
 
     async def _update_status(self, router: RemoteRouter) -> None:
         sent_at = self._runtime.get_time()
-        status = await self._call_router(router, GET_STATUS, None)
+        try:
+            status = await self._peers.call(router.address, GET_STATUS, None)
+        except PeerUnavailableError:
+            router.record_failure()
+            raise
+        router.record_report(status.report, self._runtime.get_time())
         router.round_trip_s = self._runtime.get_time() - sent_at
         router.status, router.is_ready = status, status.is_ready
         if status.is_ready:
             self._update_routers(router.metro, status.link_addresses)
-
-    async def _call_router(
-        self, router: RemoteRouter, method: Method[Request, _Response], request: Request
-    ) -> _Response:
-        try:
-            response = await self._peers.call(router.address, method, request)
-        except PeerUnavailableError:
-            router.is_ready, router.status, router.load = False, None, RouterLoad()
-            raise
-        router.record_report(response.report, self._runtime.get_time())
-        return response
 
     def _update_routers(self, metro: str, reported_addresses: Sequence[str]) -> None:
         if (known := self._routers.get(metro)) is not None:

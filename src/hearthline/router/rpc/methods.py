@@ -4,7 +4,7 @@ A subsystem declares each of its methods once, registers a handler with `Peers`,
 through `Peers`. Values travel as msgpack, and are validated on arrival.
 """
 
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
 
@@ -26,7 +26,7 @@ class PeerReplyLostError(PeerUnavailableError):
 class Method(Generic[Request, Response]):
     """A call with one request and one response.
 
-    A call that `is_urgent` fails as soon as the peer is silent, before the link's timeout.
+    A call that `is_urgent` fails as soon as the peer is silent, unless it has got an item.
     """
 
     def __init__(
@@ -45,8 +45,16 @@ class Method(Generic[Request, Response]):
 class StreamMethod(Method[Request, Response], Generic[Request, Item, Response]):
     """A call whose response follows any number of items."""
 
-    def __init__(self, name: str, request_type: Any, item_type: Any, response_type: Any) -> None:
-        super().__init__(name, request_type, response_type)
+    def __init__(
+        self,
+        name: str,
+        request_type: Any,
+        item_type: Any,
+        response_type: Any,
+        *,
+        is_urgent: bool = False,
+    ) -> None:
+        super().__init__(name, request_type, response_type, is_urgent=is_urgent)
         self.item_decoder: msgspec.msgpack.Decoder[Item] = msgspec.msgpack.Decoder(item_type)
 
 
@@ -56,3 +64,5 @@ class IncomingCall(Generic[Item]):
 
     caller_metro: str
     send_item: Callable[[Item], None]
+    deliver_item: Callable[[Item], Awaitable[None]]
+    """Sends an item, and waits until the caller has it. A call has one such wait at a time."""

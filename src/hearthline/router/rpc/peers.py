@@ -14,7 +14,15 @@ from hearthline.protocol.errors import ProtocolError, RequestError
 from hearthline.protocol.grants import compress_payload, decompress_payload
 from hearthline.protocol.link import Link, Message, Network
 from hearthline.protocol.messages import Counters
-from hearthline.protocol.peer_messages import Abort, Call, PeerPing, PeerPong, Reply, StreamItem
+from hearthline.protocol.peer_messages import (
+    Abort,
+    Call,
+    ItemReceipt,
+    PeerPing,
+    PeerPong,
+    Reply,
+    StreamItem,
+)
 from hearthline.router.fleet.node_link import TICK_INTERVAL_S
 from hearthline.router.rpc.methods import (
     IncomingCall,
@@ -52,7 +60,7 @@ _logger = logging.getLogger(__name__)
 _encode_payload = msgspec.msgpack.Encoder().encode
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class _PendingCall:
     handle_item: Callable[[bytes], None] | None
     reply: asyncio.Future[Reply]
@@ -126,8 +134,12 @@ class _CallerLink:
     def handle_message(self, message: Message) -> None:
         self._silent_tick_count = 0
         if isinstance(message, StreamItem):
-            if (call := self._calls.get(message.handle)) and call.handle_item:
+            call = self._calls.get(message.handle)
+            if call and call.handle_item and not call.reply.done():
+                call.is_urgent = False
                 call.handle_item(message.payload)
+                if message.needs_receipt:
+                    self.link.send(ItemReceipt(message.handle))
         elif isinstance(message, Reply):
             call = self._calls.pop(message.handle, None)
             if call and not call.reply.done():
@@ -163,6 +175,7 @@ class _CalleeLink:
         self._record_counts = record_counts
         self._handlers = handlers
         self._tasks: dict[int, asyncio.Task[None]] = {}
+        self._receipts: dict[int, asyncio.Future[None]] = {}
         self._silent_tick_count = 0
 
     def handle_tick(self) -> None:
@@ -174,6 +187,9 @@ class _CalleeLink:
         self._silent_tick_count = 0
         if isinstance(message, Call):
             self._tasks[message.handle] = self._runtime.spawn_task(self._serve_call(message))
+        elif isinstance(message, ItemReceipt):
+            if (receipt := self._receipts.get(message.handle)) and not receipt.done():
+                receipt.set_result(None)
         elif isinstance(message, Abort):
             if task := self._tasks.pop(message.handle, None):
                 task.cancel()
@@ -198,11 +214,19 @@ class _CalleeLink:
         def send_item(item: object) -> None:
             link.send(StreamItem(handle, _encode_payload(item)))
 
+        async def deliver_item(item: object) -> None:
+            self._receipts[handle] = receipt = asyncio.get_running_loop().create_future()
+            link.send(StreamItem(handle, _encode_payload(item), needs_receipt=True))
+            try:
+                await receipt
+            finally:
+                del self._receipts[handle]
+
         try:
             if handler := self._handlers.get(call.method):
                 request = decompress_payload(call.payload) if call.is_compressed else call.payload
-                response = await handler(request, IncomingCall(link.peer.metro, send_item))
-                payload = _encode_payload(response)
+                incoming = IncomingCall(link.peer.metro, send_item, deliver_item)
+                payload = _encode_payload(await handler(request, incoming))
                 await self._pacer.wait_for_buffer(len(payload))
                 reply = Reply(handle, payload)
         except RequestError as error:

@@ -60,7 +60,7 @@ class Answer(msgspec.Struct, frozen=True):
     conversation: bytes = b""
 
 
-class RelayedEvents(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class RelayedEvents(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=0):
     attempt: int
     sequence: int
     events: list[Event]
