@@ -93,3 +93,4 @@ def test_request_that_a_previous_agent_cannot_serve_gets_400(tmp_path):
             with pytest.raises(openai.BadRequestError, match="capability `assistant_prefill`") as e:
                 client.chat.completions.create(**prefill)
             assert e.value.param == "continue_final_message"
+            assert "`continue_final_message: false`" in e.value.message

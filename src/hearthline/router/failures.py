@@ -148,6 +148,11 @@ def describe_missing_capabilities(model: str, names: Sequence[str], param: str) 
         f"This value of `{param}` is not supported. "
         f"No home of the model {model!r} has the capability {listing}."
     )
+    if param == "continue_final_message":
+        message += (
+            " A last assistant message is continued by default. "
+            "Send `continue_final_message: false` to get a new answer."
+        )
     return Failure(400, UNSUPPORTED_CODE, message, param)
 
 

@@ -29,7 +29,7 @@ from hearthline.store.corruption import count_corrupt_values
 from hearthline.store.interface import StoreUnavailableError
 
 _JOURNAL_SAMPLE_MAX_AGE_S = 2.0
-"""`/metrics` needs no token, so its callers must not be able to load the journal."""
+"""On loopback `/metrics` needs no token, so its callers must not be able to load the journal."""
 _BACKLOG_WAIT_S = 0.5
 """After this, a sample has the previous backlog, so that a slow object store hides no metric."""
 _REASON_BY_LIMIT = {

@@ -82,7 +82,7 @@ class PartialOutput(msgspec.Struct, frozen=True):
 
     info: RequestInfo
     attempt: int
-    """0 if the owner runs release 0.7.0, which reports no events."""
+    """0 if the answer did not come from the owner, and so has no events."""
     events: list[Event]
     abandoned_outputs: tuple[AttemptOutput, ...] = ()
 
