@@ -1,4 +1,4 @@
-# K661: A search can fail beside free slots while suspects block other GPUs
+# K661: A search can fail beside an idle GPU whose engine has just crashed
 
 **Severity:** availability
 
@@ -10,13 +10,14 @@
 
 **Found by:** other seeds of `tests/simulator/test_blame.py::test_crashing_requests_fail_alone_and_their_tenant_is_stopped`
 
-**Symptom:** On 8 homes, in 1 or 2 of 12 seeds, another tenant's request got `fleet_busy` within 80 ms. In one such seed, two to four GPUs were isolating a suspect, and at least two others had free slots.
+**Symptom:** On 8 homes, in 14 of 400 runs, another tenant's request got `fleet_busy`. Of four traced runs, two had an idle GPU that the search never asked.
+In the other two it asked every usable GPU: two engines were restarting, and the others were isolating a suspect or had no unreserved slot.
 
-**Cause:** Inferred from the code: a GPU that isolates a suspect for its first 32 tokens reports few used slots, and `GpuAnomalies.is_isolating` covers only suspects of two crashes.
-The search therefore ranks such GPUs first, and can spend its rounds on them.
+**Cause:** The penalty for its crash ranks a restarted GPU behind full ones. A round stops adding GPUs once an offer seems likely, so all three rounds can end before that GPU.
 
-**Fix:** None. A node should report both kinds of isolation, and the cost should treat such a GPU as full.
+**Fix:** None.
 
 **Test:** None fails for its present seed.
 
-**Failed attempts:** None.
+**Failed attempts:** Reporting both kinds of isolation, and pricing such a GPU as full: 16 of 400 runs failed.
+Adding the likeliest GPU to the last round: 11 of 400, without the two traced idle cases. It adds a hold to every failing search, and its effect on an overload was not measured.

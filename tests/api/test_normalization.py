@@ -6,11 +6,13 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from hearthline.protocol.capabilities import extract_features
 from hearthline.protocol.engine_request import decode_granted_request, rebuild_request
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.normalization import Sampling
 from hearthline.registry.models import Model
 from hearthline.router.api.parsing import build_engine_request
+from hearthline.router.failures import describe_missing_capabilities
 from tests.support.api import MESSAGES, OPENAI_SAMPLING
 from tests.support.api_calls import CALL, REQUEST
 
@@ -158,3 +160,10 @@ def test_agent_changes_no_normalized_request(parts):
 async def test_output_item_of_a_response_is_not_continued(sdk, service, fields, expected):
     await sdk.responses.create(model=REQUEST["model"], input=[*MESSAGES, ANSWER | fields])
     assert json.loads(service.submissions[0].prompt.body)["messages"][-1] == expected
+
+
+def test_refused_prefill_names_the_setting_for_a_new_answer():
+    features = extract_features(build_engine_request(REQUEST | replace_messages(ANSWER), Model()))
+    (capability,) = features.capabilities
+    failure = describe_missing_capabilities("model", [capability], features.get_field(capability))
+    assert "`continue_final_message: false`" in failure.message

@@ -74,9 +74,9 @@ def test_previous_agent_serves_text_and_tool_calls(tmp_path):
 
 def test_request_that_a_previous_agent_cannot_serve_gets_400(tmp_path):
     fields = {"model": MODEL, "messages": MESSAGES, "max_tokens": 3}
-    prefill = fields | {
-        "messages": [*MESSAGES, {"role": "assistant", "content": "Once"}],
-        "extra_body": {"continue_final_message": True},
+    tools_with_format = fields | {
+        "tools": [{"type": "function", "function": {"name": "f"}}],
+        "response_format": {"type": "json_object"},
     }
     with (
         start_cluster(tmp_path / "state", node_count=1, router_count=1) as cluster,
@@ -90,7 +90,6 @@ def test_request_that_a_previous_agent_cannot_serve_gets_400(tmp_path):
         with run_program([*command, write_previous_config(cluster, engine_url)], tmp_path / "log"):
             wait_until(lambda: list_home_states(cluster, HOME) == {"idle"})
             assert client.chat.completions.create(**fields).usage.completion_tokens == 3
-            with pytest.raises(openai.BadRequestError, match="capability `assistant_prefill`") as e:
-                client.chat.completions.create(**prefill)
-            assert e.value.param == "continue_final_message"
-            assert "`continue_final_message: false`" in e.value.message
+            with pytest.raises(openai.BadRequestError, match="`tools_with_format`") as e:
+                client.chat.completions.create(**tools_with_format)
+            assert e.value.param == "response_format"
