@@ -10,7 +10,7 @@
 
 **Fix:** Both become the schema `{"type": "object"}`, and the answer is checked as in [K139](K139.md).
 
-**Test:** `tests/node/test_structured_output.py`; `tests/node/test_real_engines.py`
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** None.
 

@@ -14,7 +14,7 @@ cannot enforce. At the end it checks the answer against the original schema, exc
 answer or a 400. 537 random schemas and 58 tools compiled on the real llama-server b9222 and Ollama 0.24.0, and the 103 complete answers among 143 more all
 passed an independent validator.
 
-**Test:** `tests/node/test_structured_output.py`; `tests/node/test_real_engines.py`
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** Schemas with unsupported keywords, which used to be ignored, get 400 if they have `strict: true` ([K271](K271.md)). An answer that fails the check has been
 generated up to twice, and is not billed ([K267](K267.md)). Where a template passes a tool's string argument as raw text, llama-server may ignore its `pattern`, and no check sees

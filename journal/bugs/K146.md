@@ -11,7 +11,7 @@
 **Fix:** The agent matches the stop sequences itself, and closes the call at a match. The usage comes from the engine's `timings_per_token`.
 
 **Test:** `tests/node/test_engine_fields.py`, `test_llama_server_delivers_all_text_before_a_stop_sequence`, on recorded replies;
-`tests/node/test_real_engines.py`
+`tests/engines/test_real_homes.py`
 
 **Cost:** The engine computes a few unbilled tokens until it sees the close. A sequence no longer matches inside reasoning or a tool call.
 

@@ -10,7 +10,7 @@
 
 **Fix:** Ollama's messages for a lost runner count as a crash, so the request starts again.
 
-**Test:** `tests/node/test_engine_errors.py`, `test_death_of_ollamas_runner_is_no_refusal`, on a recorded reply; `tests/node/test_real_engines.py`
+**Test:** `tests/node/test_engine_errors.py`, `test_death_of_ollamas_runner_is_no_refusal`, on a recorded reply; `tests/engines/test_real_homes.py`
 
 **Cost:** It depends on the opening words of these messages.
 

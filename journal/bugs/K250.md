@@ -10,7 +10,7 @@
 
 **Fix:** A forced call on llama-server is sent without the format. If the model may choose, llama-server and Ollama refuse the request.
 
-**Test:** `tests/node/test_structured_output.py`, `test_llama_server_gets_no_response_format_beside_a_required_tool`
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** Agents that combine tools with a structured final answer get 400 on these engines, instead of an answer that used no tool.
 

@@ -10,7 +10,7 @@
 
 **Fix:** The check of the answer in [K139](K139.md).
 
-**Test:** `tests/node/test_structured_output.py`, `test_answer_that_violates_its_schema_is_no_completion`
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** The bounds do not guide the model, so a prompt that omits them often ends in 400.
 

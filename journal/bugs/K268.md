@@ -12,7 +12,7 @@ a value outside the `enum`. Release 0.7.0 did not.
 **Fix:** A null keyword counts as absent, also in a strict schema. In a tool or `response_format` that is not strict, only the keyword that is invalid or has no
 grammar is left out. A subschema is still left out whole if it is circular, nested too deeply, or allows no value.
 
-**Test:** `tests/node/test_best_effort_schemas.py`. The case that showed the bug passes on the real llama-server.
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** None measured on valid schemas, which take the same path as before.
 

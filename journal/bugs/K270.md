@@ -11,7 +11,7 @@
 **Fix:** On llama-server, the check joins the prefill and the continuation, without leading reasoning or a code fence. If that is not JSON and the request has no `stop`, it checks the output
 alone, because a server can be set to start a new turn instead.
 
-**Test:** `tests/node/test_structured_output.py`, `test_answer_is_checked_together_with_its_prefill`. The case that showed the bug passes on the real llama-server.
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** An answer with a prefill is parsed twice.
 

@@ -12,8 +12,7 @@ keys. Release 0.7.0 answered it, and OpenAI's default for `strict` is false.
 **Fix:** A schema without `strict` is enforced if it can be, and otherwise treated as `strict: false`. Making false the default outright would have removed the
 check of the answer from ordinary schemas, which would again give 200 for a violation.
 
-**Test:** `tests/node/test_best_effort_schemas.py`, `test_format_without_strict_is_served_despite_an_unsupported_keyword`. The case that showed the bug passes on
-the real llama-server. The tests that expect a refusal now send `strict: true`.
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** Such a schema is rewritten twice, and its answer is not checked. Unlike on OpenAI, an answer that violates an enforceable schema without `strict` gets
 400. A strict schema with a lookahead, such as zod's email pattern, still gets 400.

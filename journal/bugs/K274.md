@@ -13,7 +13,7 @@ gets a fault, and repeated faults stop its flex work.
 gives the engine's own count. The output is counted by its chunks, which errs low. An abort before any output, or one whose prompt the engine then
 fails on, remains a refusal. [K289](K289.md) is the same mistake on llama-server.
 
-**Test:** `test_ollamas_limit_on_repeated_tokens_truncates_the_answer` in `tests/node/test_engine_errors.py`; `tests/node/test_real_engines.py`
+**Test:** `test_ollamas_limit_on_repeated_tokens_truncates_the_answer` in `tests/node/test_engine_errors.py`; `tests/engines/test_real_homes.py`
 
 **Cost:** The answer is no longer tried on a second home, and the reply does not name the limit. A broken GPU that repeats one token now gives a
 billed `length`, as it does on every other engine, and only an audit finds it.

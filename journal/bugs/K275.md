@@ -10,7 +10,7 @@
 
 **Fix:** The stall timeout also consults a second model, which gets the same samples and never expires. Time in prefills does not count towards the 20 s.
 
-**Test:** `tests/node/test_learning.py`, and the overtaken prefill in `tests/node/test_real_engines.py`
+**Test:** `tests/node/test_learning.py`, and the overtaken prefill in `tests/engines/test_real_homes.py`
 
 **Cost:** After a slow period, a hung prefill is noticed late until new samples arrive, as in 0.7.0. Each prefill sample updates two models.
 

@@ -10,7 +10,7 @@
 
 **Fix:** `date` and `date-time` get exact patterns, with leap years. `SchemaChecker` checks all nine formats, so Ollama's tool calls are checked too. A `format` beside a `pattern` makes the output provisional, and so does `hostname`, whose pattern has no length limit.
 
-**Test:** `tests/node/test_schema_formats.py`, and `test_formats_and_merged_patterns_are_enforced` on both real engines
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** Such a stream's first token comes with its last. A `pattern` that contradicts its `format`, or a strict call on Ollama with a `date-time` that has no offset, now gets `invalid_output`.
 

@@ -15,7 +15,7 @@
 
 **Fix:** Before a merge, each side's named members take on the other side's schema for unnamed ones. The rewrite records each alternative's grammar. A match that depends on a `pattern` counts only if the value satisfies every alternative whose grammar allows it, and in `oneOf` only if no other alternative may match. A pattern's prefix, lengths and characters are compared ([K368](K368.md)). An answer that cannot be verified counts as a violation, and a `pattern` within a constant gets 400 at once.
 
-**Test:** `tests/node/test_schema_alternatives.py`, `test_value_that_passes_the_grammar_and_the_check_satisfies_a_merged_schema` in `tests/node/test_schema_formats.py`, and two tests on both real engines.
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** With `strict: true`, some valid answers get 400 `invalid_output` after their generation, such as every answer for a `oneOf` of `^[0-9][a-z]$` and `^[a-z][0-9]$`. Two different patterns for one member get 400 too. Without `strict`, an answer that cannot be verified is still served.
 

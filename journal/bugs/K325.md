@@ -10,7 +10,7 @@
 
 **Fix:** A strict schema gets a 400 that names the cause. Any other is served without that property or keyword. A tool's `default` or `examples` with that key is omitted.
 
-**Test:** `tests/node/test_schema_formats.py`, and `test_schema_with_a_property_named_ref_is_served_unless_it_is_strict` on both real engines
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** None.
 

@@ -10,7 +10,7 @@
 
 **Fix:** At its inspection, the agent renders a tool call with a quotation mark. Unless the prompt has it escaped as JSON, strict tools are treated as on Ollama: a `pattern` gets 400, and the output is provisional.
 
-**Test:** `test_strict_tool_has_an_exact_grammar_only_with_json_arguments` in `tests/node/test_llama_templates.py`. The detection was run on the real engine with a raw and a JSON template.
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** With such a template, a stream with a strict tool arrives after its check. A `pattern` inside an array or object is refused too, although the tested template enforced it.
 

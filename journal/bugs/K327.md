@@ -10,7 +10,7 @@
 
 **Fix:** It renders a prompt with the switch on and off. If they are equal, the documented rule for a template without a switch applies. Ollama refuses the setting itself for a model that does not reason.
 
-**Test:** `test_template_has_a_reasoning_switch_only_if_its_prompt_changes` in `tests/node/test_llama_templates.py`
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** By that rule, a model that reasons without `<think>` in its prompt counts as never reasoning, so an effort other than `none` gets 400. A template with only a switch treats all efforts above `none` alike.
 

@@ -10,7 +10,7 @@
 
 **Fix:** The agent appends a digest of the tenant's `cache_salt` to each image. Decoders ignore it.
 
-**Test:** `test_only_one_tenants_copies_of_an_image_are_equal` in `tests/node/test_ollama_images.py`
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** Each image is decoded from base64 and encoded again. Only a model with a separate projector was run.
 

@@ -10,7 +10,7 @@
 
 **Fix:** The agent has the engine render a prompt with a valid schema and with a dangling `$ref`, which it refuses only if it builds a grammar. Without one, the answer is withheld until it is checked, and a strict `pattern` gets 400. For about 75 real templates, that agreed with the grammar that the engine reported.
 
-**Test:** `test_format_without_a_grammar_is_withheld_and_has_no_pattern` in `tests/node/test_llama_templates.py`
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** With such a template, a stream's first token comes with its last, and a model that does not write JSON by itself gets `invalid_output`.
 

@@ -10,7 +10,7 @@
 
 **Fix:** Beside a `pattern`, the seconds and the offset of a `time` or `date-time` are optional. The date and the time must still exist.
 
-**Test:** `test_time_beside_a_pattern_may_be_local` in `tests/node/test_schema_formats.py`
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** If the `pattern` allows it, such a value need not be RFC 3339.
 

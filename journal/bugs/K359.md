@@ -10,7 +10,7 @@
 
 **Fix:** A template that renders no calls supports tools only if the probe of [K356](K356.md) shows a grammar for them, as it does for LFM2.
 
-**Test:** `test_template_that_renders_no_calls_supports_tools_only_with_a_grammar` in `tests/node/test_llama_templates.py`
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** With such a template, `tool_choice: auto` gets 400 too.
 

@@ -10,7 +10,7 @@
 
 **Fix:** It also knows `[THINK]`, `<thinking>` and prefixed tags such as `<mm:think>`. If the template has a tag but the prompt has none, the first output decides: a request whose setting the model ignores gets 400 before any output. So does `none` on Ollama for a model whose parser has no switch.
 
-**Test:** `tests/node/test_llama_templates.py`, and `test_effort_none_is_refused_if_the_model_reasons_anyway` in `tests/node/test_ollama_reasoning.py`
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** That refusal comes after an unbilled prefill. Reasoning that the engine returns as content is not detected.
 

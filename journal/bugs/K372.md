@@ -10,7 +10,7 @@
 
 **Fix:** After a prefill, a strict tool's call is withheld until it is checked. Its `pattern` gets 400 unless `tool_choice` forces the call.
 
-**Test:** `test_strict_tool_after_a_prefill_is_withheld_and_needs_a_grammar_for_a_pattern` in `tests/node/test_llama_templates.py`
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** That holds for every prefill, since the agent does not know a template's markers.
 

@@ -10,7 +10,7 @@
 
 **Fix:** A `pattern` within an array or object argument is served if the probe of [K356](K356.md) shows that the engine compiles it.
 
-**Test:** `test_pattern_within_a_raw_array_argument_is_served_if_it_has_a_grammar` in `tests/node/test_llama_templates.py`
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** A tool that has a `pattern` is still refused if an argument is a `$ref`, or has a `pattern` in an `anyOf`, since the engine may take that for a string.
 

@@ -10,7 +10,7 @@
 
 **Fix:** The agent measures the prompt with a generation of one token, counts the output through `logprobs`, and ends the answer at the limit.
 
-**Test:** `test_reasoning_counts_as_completion_and_against_the_limit` in `tests/node/test_ollama_reasoning.py`
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** One more engine call before the first token. The end token and, with a `TEMPLATE`, the reasoning's tags are not billed.
 

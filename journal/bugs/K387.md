@@ -10,7 +10,7 @@
 
 **Fix:** The agent inlines `$ref` and `allOf`, writes `const` as `enum` and `oneOf` as `anyOf`, and appends other keywords to the description. A recursive reference, or one beyond twice the schema's size, is described, and the definitions stay in the prompt.
 
-**Test:** `tests/node/test_ollama_tools.py`
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** Such tools have longer prompts, which are billed. Tools with more than 50,000 subschemas and keywords get 400.
 

@@ -10,7 +10,7 @@
 
 **Fix:** Before the first request with such an option, the agent generates six tokens with an extreme `frequency_penalty`. If that has no effect, these options get 400 unless their value is neutral.
 
-**Test:** `tests/node/test_ollama_sampler.py`
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** Such requests now fail on those models. The probe runs once after each inspection of the engine, and its result stands for all four options.
 

@@ -10,7 +10,7 @@
 
 **Fix:** The agent sends arguments that are not JSON as `{"incomplete_arguments": TEXT}`, also for Chat Completions.
 
-**Test:** `test_truncated_call_can_be_replayed` in `tests/node/test_call_arguments.py`
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** None. A home of an earlier release still refuses the turn.
 

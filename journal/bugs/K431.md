@@ -10,7 +10,7 @@
 
 **Fix:** The prompt's copy of the tools gets no such bounds.
 
-**Test:** `test_long_integer_does_not_change_the_tools_in_the_prompt` in `tests/node/test_long_integers.py`
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** None.
 

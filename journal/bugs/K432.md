@@ -10,7 +10,7 @@
 
 **Fix:** That check makes no answer provisional, with `tools` or with `response_format`.
 
-**Test:** `test_call_is_streamed_and_fails_only_with_a_truncated_integer` in `tests/node/test_long_integers.py`
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** A stream can deliver the truncated digits before its error. It gets no finish reason. If the request moves, the error is `attempt_abandoned`, whose message wrongly says that the home went offline.
 

@@ -10,7 +10,7 @@
 
 **Fix:** The bounds no longer depend on the messages.
 
-**Test:** `test_long_integer_is_found_beside_other_characters` in `tests/node/test_long_integers.py`
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** None.
 

@@ -10,7 +10,7 @@
 
 **Fix:** Restored text ends before the first U+FFFD, also before a call.
 
-**Test:** `test_restored_text_ends_before_a_lost_character` in `tests/node/test_ollama_tools.py`
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** The rest of that text is dropped, and the answer ends with `length` (K396).
 

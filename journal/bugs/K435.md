@@ -10,7 +10,7 @@
 
 **Fix:** The agent converts the string only if the value satisfies the argument's schema.
 
-**Test:** `test_raw_argument_stays_a_string_if_its_json_violates_the_schema` in `tests/node/test_call_arguments.py`
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** A value that depends on a `pattern`, or whose schema cannot be checked, stays a string.
 

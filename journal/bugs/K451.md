@@ -10,7 +10,7 @@
 
 **Fix:** For a model that may reason, the agent matches them itself, in the content, as for llama-server. A probe of one token gives the prompt's size, which Ollama reports only at an answer's end.
 
-**Test:** `test_stop_sequence_matches_only_in_the_content` in `tests/node/test_ollama_reasoning.py`
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** The probe delays the first token. With a `TEMPLATE`, a stopped answer's usage omits the tokens of the reasoning tags.
 

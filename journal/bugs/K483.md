@@ -10,7 +10,7 @@
 
 **Fix:** The estimate is quadratic in the length of each bound.
 
-**Test:** `test_ollamas_buffer_holds_the_grammar_of_many_integers` in `tests/node/test_long_integers.py`, and `test_format_with_many_integers_is_served` in `tests/node/test_real_engines.py`
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** A `response_format` reaches the limit on its grammar at about 110 integers with bounds of 16 digits, instead of 150.
 

@@ -10,7 +10,7 @@
 
 **Fix:** After a call, the agent also matches `stop` in the withheld tokens. A stopped answer with a call ends with `tool_calls`, also on llama-server.
 
-**Test:** `test_stop_sequence_after_a_call_ends_the_answer_of_a_reasoning_model` in `tests/node/test_ollama_tools.py`
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** None.
 

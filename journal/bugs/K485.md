@@ -10,7 +10,7 @@
 
 **Fix:** If a schema has a bound of 16 or more digits, the start of a longer integer of the request is a violation again. An integer at a limit counts as whole if the request has one with the same length and first four digits, and none that it truncates.
 
-**Test:** `test_copy_that_the_schemas_own_long_bound_truncates_fails_the_answer` and `test_integer_near_one_of_the_request_is_served_unless_it_is_a_truncated_copy` in `tests/node/test_long_integers.py`
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** With such a bound, an intended conversion from nanoseconds to microseconds is a violation. A computed integer above the limit is truncated unnoticed if its first four digits match by chance.
 

@@ -10,7 +10,7 @@
 
 **Fix:** The agent adds the tools after the home's variables, and checks only a setting that the request has.
 
-**Test:** `test_bounds_stay_out_of_the_prompt_beside_the_homes_template_variables` in `tests/node/test_long_integers.py`, and `test_homes_own_reasoning_setting_refuses_no_request` in `tests/node/test_ollama_reasoning.py`
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** None.
 

@@ -10,7 +10,7 @@
 
 **Fix:** That part is undone for an answer with a call.
 
-**Test:** `test_whole_call_before_lost_text_is_not_reported_as_truncated` in `tests/node/test_ollama_tools.py`
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** Nothing shows that text beside a call is incomplete, which is the open part of K396.
 

@@ -10,7 +10,7 @@
 
 **Fix:** It ignores a match inside a call, and a single whitespace character that only separates calls ([K516](K516.md)).
 
-**Test:** `test_stop_sequence_does_not_match_in_a_later_call` in `tests/node/test_ollama_tools.py`
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** See K516.
 

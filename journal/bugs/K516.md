@@ -10,7 +10,7 @@
 
 **Fix:** A sequence of several characters matches outside calls again. A single whitespace character matches once prose follows the call. Also, the removal of a marker between two line breaks no longer creates a stop sequence in the text between calls, which had dropped that text.
 
-**Test:** `test_whitespace_stop_sequence_matches_between_calls` in `tests/node/test_ollama_tools.py`
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** By reasoning, `stop: "\n"` ends the answer after the first call if a template starts a call with a word instead of a marker or a brace.
 

@@ -10,7 +10,7 @@
 
 **Fix:** If `items` or `additionalItems` allows further items, the grammar allows each item's schema at any index. The check decides. If all those schemas are equal, the grammar is exact.
 
-**Test:** `tests/node/test_open_schemas.py`. Both real engines returned the array unchanged.
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** Such an answer is withheld until it is checked, and items in a wrong order get `invalid_output`. If the schema is not enforced, they are delivered. With `strict: true`, a `pattern` or `$ref` in differing schemas gets 400, because nothing could enforce the pattern ([K548](K548.md)).
 

@@ -10,7 +10,7 @@
 
 **Fix:** Such an object is open, except at a tool's top level, where it means a tool without parameters.
 
-**Test:** `tests/node/test_open_schemas.py`. Both real engines returned the object unchanged.
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** In a tool, each such object adds `additionalProperties` to the prompt.
 

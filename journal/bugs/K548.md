@@ -10,7 +10,7 @@
 
 **Fix:** The matcher is removed. An enforced tuple of [K538](K538.md), which relied on it, cannot have a `pattern`.
 
-**Test:** `test_check_runs_no_pattern` and `test_pattern_is_refused_only_within_an_open_tuple` in `tests/node/test_open_schemas.py`
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** The explicit `invalid_output` of K368, [K453](K453.md) and [K384](K384.md) is back for valid answers.
 

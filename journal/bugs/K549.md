@@ -10,7 +10,7 @@
 
 **Fix:** The grammar has the declared members again, and no others. A tool's prompt keeps the open schema.
 
-**Test:** `test_grammar_keeps_the_members_beside_a_name_outside_ascii` in `tests/node/test_open_schemas.py`
+**Test:** `tests/engines/`. The first fix and its tests went with [the new design](../structured-output.md), in which Ollama serves only text.
 
 **Cost:** That part of K530 is open again. Its answers satisfy the schema, but lack additional members.
 
