@@ -1,6 +1,7 @@
 """`hearthline up` opens each release's state directory, and answers as that release did."""
 
 import asyncio
+import shutil
 
 import pytest
 
@@ -10,6 +11,7 @@ from hearthline.migrations.router_files import upload_erasures
 from hearthline.runtime import Runtime
 from hearthline.testbed.simulator.objects import MemoryObjectStore
 from tests.support.commands import HEARTHLINE
+from tests.support.operations import invoke_command
 from tests.support.release_data import (
     collect_answers,
     list_differences,
@@ -80,3 +82,21 @@ def export_all_usage(cluster):
     last_id = cluster.stream_chat()
     wait_until(lambda: last_id in (each["request_id"] for each in cluster.export_usage()))
     return cluster.export_usage()
+
+
+@pytest.mark.parametrize("release", ["0.7.0", "0.8.0"])
+def test_restored_backup_repeats_nothing_that_was_exported_after_it(tmp_path, release):
+    questions = unpack_release(release, directory := tmp_path / "state")["questions"]
+    backup_path = shutil.copy(journal_path := directory / "local.sqlite", tmp_path / "backup")
+    with run_local_cluster(extract_release(release), directory) as cluster:
+        collect_answers(cluster, questions)
+        old_records = export_all_usage(cluster)
+    invoke_command(
+        "journal", "restore", backup_path, "--sqlite-path", journal_path, "--accept-data-loss"
+    )
+    with run_local_cluster(HEARTHLINE, directory) as cluster:
+        answers = collect_answers(cluster, questions)["requests"]
+        records = export_all_usage(cluster)
+    assert answers["unfinished background"] == [410, "request_lost"]
+    assert answers["batched chat"]["id"] == questions["requests"]["batched chat"]["id"]
+    assert sum_usage(records, questions) == sum_usage(old_records, questions)

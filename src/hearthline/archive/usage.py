@@ -33,6 +33,8 @@ class ExportState(msgspec.Struct, frozen=True):
     """Distinguishes the log from that of another object store. It never changes."""
     acknowledged_number: int = 0
     """The first entry that no exporter has acknowledged."""
+    migrated_end_number: int = 0
+    """The first entry that was not a batch of the migrated journal."""
 
 
 class UsageBacklog(NamedTuple):
@@ -50,7 +52,7 @@ class UsageExport:
     async def open_reader(self, cursor: int | None, journal_id: str = "") -> "UsageReader":
         """Start at `cursor`, or with None at the oldest entry that is not acknowledged."""
         state, _ = await self._read_state(journal_id)
-        number = state.acknowledged_number if cursor is None else _parse_cursor(cursor)
+        number = state.acknowledged_number if cursor is None else _parse_cursor(cursor, state)
         if number < state.acknowledged_number:
             raise CursorDeletedError(
                 f"cursor is at entry {number}, whose records were acknowledged; "
@@ -61,7 +63,8 @@ class UsageExport:
 
     async def acknowledge_usage(self, cursor: int, journal_id: str = "") -> None:
         """Record that the caller has stored the usage before `cursor`."""
-        (state, version), number = await self._read_state(journal_id), _parse_cursor(cursor)
+        state, version = await self._read_state(journal_id)
+        number = _parse_cursor(cursor, state)
         if number <= state.acknowledged_number:
             return
         await self._check_number(number, state)
@@ -135,7 +138,8 @@ def _get_state_path(archive: Archive) -> str:
     return f"usage/{archive.name}"
 
 
-def _parse_cursor(cursor: int) -> int:
+def _parse_cursor(cursor: int, state: ExportState) -> int:
+    """A cursor of the migrated journal is beyond its batches if that journal was a backup."""
     if cursor < _CHECKSUM_CURSOR_OFFSET:
         return cursor
-    return (cursor - _CHECKSUM_CURSOR_OFFSET) // _CHECKSUM_MODULUS
+    return min((cursor - _CHECKSUM_CURSOR_OFFSET) // _CHECKSUM_MODULUS, state.migrated_end_number)

@@ -1,6 +1,7 @@
 """The facts about an old journal as a whole: its metro, its time, and any restore."""
 
 import re
+import sys
 from typing import Any
 
 from msgspec.structs import replace
@@ -78,7 +79,9 @@ async def read_journal_time(migration: Migration) -> float:
 
 
 async def read_restored_revision(migration: Migration) -> int:
-    """Return the last revision of a backup that release 0.8.0 has restored and accepted, or 0."""
+    """Return the last revision of the entries that a restore has brought back, or 0."""
+    if await is_restored(migration):
+        return sys.maxsize
     entry = await migration.read_entry(GENERATION)
     old = decode_old(entry, OldGeneration)
     if not (entry and old and old.is_restored and old.cluster_id == migration.cluster_id):
@@ -115,10 +118,22 @@ async def plan_generation(migration: Migration) -> list[tuple[bytes, bytes]]:
     if is_registered(result):
         return []
     old = decode_old(await migration.read_entry(GENERATION), OldGeneration)
+    # A restore's marker, of either format, has no cluster ID.
+    is_changed = bool(result.entries) or bool(old and not old.cluster_id)
+    is_changed |= await read_old_cluster_id(migration) != migration.cluster_id
+    return [encode_generation(0 if is_changed else migration.cluster_id, metro=migration.metro)]
+
+
+async def read_old_cluster_id(migration: Migration) -> int:
+    """Return the ID under which the old release last wrote, or else the present one."""
+    old = decode_old(await migration.read_entry(GENERATION), OldGeneration)
     position = await read_batch_position(migration)
-    old_cluster_id = old.cluster_id if old else position.cluster_id or migration.cluster_id
-    is_restored = bool(result.entries) or old_cluster_id != migration.cluster_id
-    return [encode_generation(0 if is_restored else migration.cluster_id, metro=migration.metro)]
+    return (old and old.cluster_id) or position.cluster_id or migration.cluster_id
+
+
+async def is_restored(migration: Migration) -> bool:
+    """After the fence: return whether the journal has been restored since the old release ran."""
+    return not is_registered(await migration.transact(Transaction(reads=[keys.GENERATION])))
 
 
 async def _sample_metros(migration: Migration) -> set[str]:

@@ -49,6 +49,7 @@ async def migrate_outcomes(migration: Migration) -> None:
         await origin.read_journal_time(migration),
         await origin.read_restored_revision(migration),
         frozenset(read_erased_ids(migration)),
+        await origin.is_restored(migration),
     )
     for prefix in (_TEXT, _OUTCOME):
         async for entries in migration.read_pages(prefix):
@@ -59,7 +60,8 @@ async def migrate_outcomes(migration: Migration) -> None:
             page = entries[index : index + PAGE_SIZE]
             await migration.apply_changes(await converter.convert_outcomes(page))
         await migration.apply_changes([Change(old_entries=packs)])
-    await converter.convert_remaining_usage()
+    if not converter.is_restored:
+        await converter.convert_remaining_usage()
 
 
 def _unpack_outcomes(pack: Entry) -> list[Entry]:
@@ -87,6 +89,8 @@ class _Converter:
     restored_revision: int
     erased_ids: frozenset[str]
     """Release 0.8.0 repeated these deletes after a restore, and may not have finished."""
+    is_restored: bool
+    """If so, nothing more is billed, because the lost commits may have billed and exported it."""
 
     async def convert_outcomes(self, holders: Sequence[Entry]) -> list[Change]:
         """Skip a packed outcome that has its bill, from its text or from an interrupted run."""
@@ -135,6 +139,8 @@ class _Converter:
         if retention_s == DEFAULT_RETENTION_S:
             retention_s = _OLD_DEFAULT_RETENTION_S
         bill = convert_bill(outcome, unbilled, [*pending.values()], deferred, time_s, retention_s)
+        if self.is_restored:
+            bill = convert_bill(outcome, UnbilledUsage(), [], None, time_s, retention_s)
         outcome = replace(outcome, info=origin.convert_info(self.migration, outcome.info, time_s))
         is_restored_text = (
             holder.key.startswith(_TEXT) and holder.revision <= self.restored_revision
