@@ -130,7 +130,6 @@ def start_servers(fleet):
         path = fleet.get_bundle_directory(machine_id) / "journal.toml"
         wait_until(lambda path=path: has_succeeded("journal", "--config", path, "bootstrap"))
     wait_until(lambda: has_succeeded("model", "list", *fleet.get_admin_options()))
-    fleet.wait_for_log("denver/r1/router@0", "forwarding table changed")
 
 
 def start_homes(fleet):

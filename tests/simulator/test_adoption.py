@@ -257,7 +257,7 @@ def test_claim_is_adopted_although_its_caller_is_cancelled():
             found = await router.journal.read_record(request_id)
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(0.3):  # After the prompt's read, during the write.
-                    await router._recovery.take_over_request(found, needs_node=False)
+                    await router.execution.recovery.take_over_request(found, needs_node=False)
 
         cluster.journals[METRO].reply_delay_s_by_host[other_id] = 0.2
         process.call_soon(process.runtime.spawn_task, take_over_request())

@@ -117,7 +117,7 @@ def test_home_that_refuses_everything_fails_no_valid_request(monkeypatch, reason
 
 def count_crashes(cluster, tenant="tenant"):
     router = next(iter(cluster.routers.values())).router
-    return router._counters.get_crash_count(tenant, router.runtime.get_time())
+    return router.capacity.counters.get_crash_count(tenant, router.runtime.get_time())
 
 
 def test_cancels_after_one_crash_count_it_at_most_once():

@@ -21,7 +21,7 @@ from tests.support.simulation.restores import commit_change
 from tests.support.simulator import METRO, create_cluster, submit_request
 
 PREFIXES = {name: value for name, value in vars(keys).items() if name.isupper()}
-del PREFIXES["PREFIX"]
+del PREFIXES["PREFIX"], PREFIXES["FORMAT_VERSION"]
 CORRUPT_VALUES = (b"", b"\x01\xc1", b"\x81not zstd", b"\x7f\x80", encode_value("wrong type"))
 KEY_HASH = hash_secret("revoked")
 

@@ -161,7 +161,7 @@ def test_fetch_through_a_replaced_owner_is_billed():
         state = owner.router.requests.by_id[record.request_id].state
         current = VersionedRecord(record.request_id, state.record, state.revision)
         with cut_routes(owner.host, [cluster.homes[state.record.node_id].host]):
-            takeover = other.router._recovery.take_over_request(current, needs_node=True)
+            takeover = other.router.execution.recovery.take_over_request(current, needs_node=True)
             other.process.start_task(takeover)
             while keys.RECORD + record.request_id.encode() in database.entries:
                 await asyncio.sleep(0.02)

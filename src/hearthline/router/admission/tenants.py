@@ -12,7 +12,8 @@ from hearthline.router import failures
 class RegistryCopy(Protocol):
     """The part of `RegistryFollower` that authentication needs."""
 
-    is_loaded: bool
+    @property
+    def is_loaded(self) -> bool: ...
 
     @property
     def current(self) -> Registry: ...

@@ -9,7 +9,7 @@ import msgspec
 from hearthline.config import ConfigError
 from hearthline.registry.changes import SetModel
 from hearthline.registry.models import Model
-from hearthline.router.registry.seeds import build_seeds
+from hearthline.router.registry.files import build_seeds
 from hearthline.testbed.cluster.configs import ConfigBuilder
 from hearthline.testbed.cluster.state import StateDirectory
 

@@ -1,0 +1,83 @@
+"""The path of a client's call: limits, idempotency keys, forwarding, and reads by ID."""
+
+from collections.abc import Callable
+
+from hearthline.claims.table import ClaimTable
+from hearthline.router.claims.maintenance import ClaimMaintenance
+from hearthline.router.claims.voting import Voting
+from hearthline.router.forwarding.forwarder import Forwarder
+from hearthline.router.forwarding.owner import Owner
+from hearthline.router.limits import TenantLimits
+from hearthline.router.lookup.reader import RequestReader
+from hearthline.router.lookup.resolver import Resolver
+from hearthline.router.metros.metros import RemoteMetros
+from hearthline.router.rpc.queries import serve_queries
+from hearthline.router.service import RouterService
+from hearthline.router.submission.local import LocalSubmitter
+from hearthline.router.submission.repeats import Repeats
+from hearthline.router.submitter import Submitter
+from hearthline.router.subsystems import Loop
+from hearthline.router.subsystems.capacity import Capacity
+from hearthline.router.subsystems.execution import Execution
+from hearthline.router.subsystems.storage import Storage
+
+
+class Intake:
+    def __init__(
+        self,
+        storage: Storage,
+        capacity: Capacity,
+        execution: Execution,
+        list_metro_names: Callable[[], list[str]],
+    ) -> None:
+        metro, runtime, peers, tenants = (
+            storage.metro,
+            storage.runtime,
+            storage.peers,
+            storage.tenants,
+        )
+        dependencies, requests, get_routing = (
+            execution.dependencies,
+            execution.requests,
+            storage.get_routing,
+        )
+        self.metros = metros = RemoteMetros(metro, runtime, peers, get_routing)
+        metros.needs_forwarding = capacity.readiness.needs_forwarding
+        capacity.catalogue.list_remote_models = metros.list_models
+        self.resolver = Resolver(metro, dependencies, requests, peers, metros, execution.recovery)
+        limits = TenantLimits(
+            storage.link_address, storage.membership, peers, capacity.rate_limits, tenants, runtime
+        )
+        reader = RequestReader(metro, dependencies, tenants, self.resolver)
+        serve_queries(peers, reader.answer_peer)
+        self.claims = ClaimTable(storage.store, storage.objects)
+        self._voting = Voting(metro, dependencies, self.claims, peers, metros)
+        self._claim_maintenance = ClaimMaintenance(
+            metro,
+            runtime,
+            storage.membership,
+            storage.store,
+            storage.objects,
+            self.claims,
+            get_routing,
+            list_metro_names,
+        )
+        repeats = Repeats(dependencies, reader, self.claims, self._voting, get_routing)
+        self.local_submitter = local = LocalSubmitter(
+            dependencies, requests, reader, capacity.catalogue, repeats
+        )
+        owner = Owner(dependencies, tenants, peers, local, reader)
+        forwarder = Forwarder(metro, dependencies, get_routing, metros, reader, repeats, owner)
+        submitter = Submitter(dependencies, limits, forwarder, local)
+        self.service = RouterService(
+            dependencies, tenants, limits, submitter, forwarder, reader, repeats
+        )
+
+    def list_loops(self) -> list[Loop]:
+        return [
+            self._claim_maintenance.follow_homes(),
+            self._claim_maintenance.sweep_claims(),
+            self._voting.keep_links_open(),
+            self.metros.run(),
+            self.metros.discover_routers(),
+        ]
