@@ -23,8 +23,6 @@ from hearthline.store.interface import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OP
 RESTART_FLAGS = ("--initial-cluster-state=existing",)
 """For a start from a log. With this state, etcd cannot create a group if it finds none."""
 
-STOP_TIMEOUT_S = 1.0
-
 _PR_SET_PDEATHSIG = 1
 _TUNING_VARIABLES = {
     "ETCD_EXPERIMENTAL_COMPACTION_BATCH_LIMIT": "2000",
@@ -43,6 +41,8 @@ class Overrides:
     environment: Mapping[str, str] = field(default_factory=dict)
     peer_hosts: Set[str] = frozenset()
     """The names in its peer certificate, in place of this replica's."""
+    stop_timeout_s: float = 1.0
+    """From SIGTERM to SIGKILL."""
 
 
 NO_OVERRIDES = Overrides()
@@ -114,7 +114,7 @@ async def run_etcd(
         with contextlib.suppress(ProcessLookupError):
             process.terminate()
             try:
-                await asyncio.wait_for(process.wait(), STOP_TIMEOUT_S)
+                await asyncio.wait_for(process.wait(), overrides.stop_timeout_s)
             except TimeoutError:
                 process.kill()
         await process.wait()

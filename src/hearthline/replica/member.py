@@ -62,6 +62,8 @@ _ELECTION_CHECK_INTERVAL_S = 1.0
 _FIRST_ELECTION_TIMEOUT_S = 10.0
 _MEMBERSHIP_INTERVAL_S = 2.0
 _POLL_INTERVAL_S = 0.05
+_PRIVATE_STOP_TIMEOUT_S = 0.2
+"""Enough to hand over the leader's role. At a cold start the successor is often restarting too."""
 _START_CHECK_INTERVAL_S = 1.0
 
 
@@ -95,7 +97,9 @@ class MemberRunner:
         ):
             replica.is_private = True
             try:
-                return await self.run_member(flags, Overrides(format_listen_flag(config, address)))
+                listen_flag = format_listen_flag(config, address)
+                overrides = Overrides(listen_flag, stop_timeout_s=_PRIVATE_STOP_TIMEOUT_S)
+                return await self.run_member(flags, overrides)
             finally:
                 replica.is_private = replica.is_revision_checked = False
 
