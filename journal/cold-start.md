@@ -18,6 +18,9 @@ A power cut is that fault, and it is also when a disk that ignores fsync drops w
 The file names the kernel that buffered it, by its boot ID. A killed router finds the same ID and its last commit. A router that stops in order syncs the file and marks it closed,
 so a planned reboot of every machine needs only a majority. The rule is the existing one for routers that have lost their histories, with one more way to be unsure.
 
+With every replica present, a start takes the same time under either setting: 1.1 s when empty, and 8.8 s with 300 MB. A bare majority serves after 6.5 s and 13.3 s if it may,
+and otherwise not until another replica returns or the operator acts. With three replicas, one destroyed machine is enough for that; with five, two.
+
 The default breaks "a majority and a router suffice" in this one case, and we accept that: the alternative is a silent loss of confirmed writes. `trust_disks_after_power_loss` restores the old behaviour.
 
 ## More replicas help only if the longest log wins

@@ -36,6 +36,9 @@ The first rule needs the second, because a copy of a damaged database would conf
 The two commits of a plain stream are not confirmed if they succeed. For a wrong success, the replica must have missed the write that fenced this router,
 through damage to another key of that write, and the router must be alive and use that replica before the next comparison of hashes.
 
+`scripts/journal-benchmark cost` at 300 requests/s, alternately with release 0.8.0, three runs each: a create's p50 went from 25.3-26.1 ms to 23.8-25.3 ms,
+and the client's CPU time from 77-101 us to 73-79 us. A paused second replica delays one confirmation by 100 ms.
+
 SQLite's `integrity_check` reads the whole file, and leaves the time between two runs. A check of the neighbours of an absent key finds a damaged key, but no lost cell.
 The first version of the second index compared only keys and revisions. A flipped row ID then made a delete remove another key's row.
 
@@ -60,6 +63,8 @@ Through etcd's API, neither a lost entry nor a wrong revision shows, because the
 In `tests/journal/replicas/test_database_file.py`, each of 600 flipped bits is either found or changes no entry.
 Its first version failed on a flipped page ID that named an earlier copy of the same page. The scan now requires every revision since the last compaction.
 It also ignored damage to a replaced version, which no read returns. Such a leader passed its scan, differed in its hash, and was refused without end.
+
+A scan of 300 MB in values of 1 KB takes 1.6 s. Most of a cold start is now etcd's three loads of its database, 1.5 to 2 s each.
 
 A running member's file changes during a scan, so the periodic scan reads a snapshot that `etcdctl` has saved.
 

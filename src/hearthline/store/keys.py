@@ -94,7 +94,3 @@ CORRUPT = PREFIX + b"corrupt/"
 
 COMPACTION_DUE_TIME = b"\0compacted-at"
 """One key, only in etcd: the wall time before which no client starts a periodic compaction."""
-
-FORMAT_1_REGISTRY = PREFIX + b"registry"
-"""One key: the whole registry. Format 2 keeps the key with version byte 2, on which a router of
-release 0.6.0 exits. Without the key, that router would accept the revoked keys in its file."""
