@@ -34,6 +34,15 @@ def test_state_directory_opens_whole(tmp_path, release):
         assert sum_usage(export_all_usage(cluster), questions) == recorded["usage"]
         refusal = cluster.run_command("usage", "totals", exit_code=1)
         assert "exported before the upgrade" in refusal
+    for path in directory.glob("local.sqlite*"):
+        path.unlink()
+    with run_local_cluster(HEARTHLINE, directory) as cluster:  # The archive has the keys too.
+        repeats = collect_answers(cluster, questions)["repeats"]
+    for name, (answer, other_body_answer) in recorded["answers"]["repeats"].items():
+        assert repeats[name] == [
+            [410, "request_deleted"] if "unstored" in name else answer,
+            other_body_answer,
+        ]
 
 
 def test_erasure_logs_become_markers(tmp_path):

@@ -5,7 +5,9 @@ the fleet's first sets of key homes, which the routers replace after the last me
 """
 
 import zlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from typing import Self
 
 import msgspec
 from msgspec.structs import replace
@@ -13,10 +15,12 @@ from msgspec.structs import replace
 from hearthline.claims.homes import HomeSet, KeyHomes, read_homes, write_homes
 from hearthline.claims.records import HASH_BYTES, MAX_LIFETIME_S, RUN_MARGIN_S, Claim, StoredClaim
 from hearthline.claims.table import get_claim_key
+from hearthline.journal.records import RequestInfo
 from hearthline.migrations.migration import Change, Migration
 from hearthline.migrations.old_values import OldValue, decode_old
 from hearthline.migrations.origin import read_journal_time
 from hearthline.registry.routing import Routing
+from hearthline.store.corruption import decode_entry
 from hearthline.store.values import encode_value
 
 _CLAIM_PREFIX = b"idempotency/"
@@ -48,6 +52,39 @@ class _RegistryEntry(msgspec.Struct, frozen=True, array_like=True):
 class _ForwardingTable(OldValue, frozen=True):
     routings: dict[str, Routing]
     """By an ID that sorts them by version."""
+
+
+@dataclass(frozen=True, slots=True)
+class InfoConverter:
+    """Adds to a `RequestInfo` what the old formats lacked. It needs the migrated claims."""
+
+    migration: Migration
+    homes: KeyHomes
+    time_s: float
+
+    @classmethod
+    async def open(cls, migration: Migration) -> Self:
+        homes, _ = await read_homes(migration.objects, migration.runtime)
+        return cls(migration, homes, await read_journal_time(migration))
+
+    async def convert_infos(self, infos: Sequence[RequestInfo]) -> dict[str, RequestInfo]:
+        """Return `infos` by request ID, each with its claim, from which a recovery rebuilds that.
+
+        A request of release 0.6.0 also gets its whole timeout again.
+        """
+        hashes = (each.idempotency_hash for each in infos if each.idempotency_hash)
+        reads = [get_claim_key(self.homes.compute_digest(each)) for each in hashes]
+        entries = await self.migration.read_entries(reads) if reads else {}
+        stored_claims = (decode_entry(each, StoredClaim) for each in entries.values())
+        claims = {s.claim.request_id: s.claim for s in stored_claims if s and s.claim}
+        converted = {}
+        for info in infos:
+            if claim := claims.get(info.request_id):
+                info = replace(info, body_hash=claim.body_hash, key_retention_s=claim.retention_s)
+            if info.created_journal_s is None:
+                info = replace(info, created_journal_s=self.time_s)
+            converted[info.request_id] = info
+        return converted
 
 
 async def migrate_claims(migration: Migration) -> None:

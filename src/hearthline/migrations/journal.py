@@ -42,11 +42,11 @@ CHECKS: tuple[Step, ...] = (origin.check_metro, registry.check_import)
 STEPS: tuple[Step, ...] = (
     fence.end_old_sessions,
     discard_superseded_requests,
+    migrate_claims,
     # Before the outcomes, because a paused old router could still turn a request into one.
     migrate_requests,
     migrate_outcomes,
     migrate_usage,
-    migrate_claims,
     registry.migrate_registry,
     _remove_remaining_entries,
 )

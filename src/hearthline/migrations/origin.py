@@ -4,11 +4,8 @@ import re
 import sys
 from typing import Any
 
-from msgspec.structs import replace
-
 from hearthline.billing.usage import UsageRecord
 from hearthline.journal.generation import ForeignJournalError, encode_generation, is_registered
-from hearthline.journal.records import RequestInfo
 from hearthline.migrations.migration import Migration
 from hearthline.migrations.old_values import OldValue, decode_old
 from hearthline.store import keys
@@ -87,11 +84,6 @@ async def read_restored_revision(migration: Migration) -> int:
     if not (entry and old and old.is_restored and old.cluster_id == migration.cluster_id):
         return 0
     return entry.revision if old.restored_revision is None else old.restored_revision
-
-
-def convert_info(migration: Migration, info: RequestInfo, time_s: float) -> RequestInfo:
-    """A request of release 0.6.0 gets its whole timeout again."""
-    return replace(info, created_journal_s=time_s) if info.created_journal_s is None else info
 
 
 async def check_metro(migration: Migration) -> None:

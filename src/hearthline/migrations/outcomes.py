@@ -4,6 +4,7 @@ An old outcome is under `text/` if it has `store: false`, under `outcome/`, or i
 small outcomes of 125 ms. The first that exists applies.
 """
 
+import asyncio
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -28,6 +29,7 @@ from hearthline.migrations.bills import (
     build_paid_bill,
     convert_bill,
 )
+from hearthline.migrations.claims import InfoConverter
 from hearthline.migrations.migration import Change, Migration
 from hearthline.migrations.old_values import decode_old, remove_old_checksum
 from hearthline.migrations.router_files import read_erased_ids
@@ -44,8 +46,14 @@ _OLD_DEFAULT_RETENTION_S = 3600.0
 
 
 async def migrate_outcomes(migration: Migration) -> None:
+    usage_names: set[bytes] = set()
+    for prefix in (_PENDING, _DEFERRED):
+        async for entries in migration.read_pages(prefix):
+            usage_names.update(_get_name(each.key) for each in entries)
     converter = _Converter(
         migration,
+        await InfoConverter.open(migration),
+        usage_names,
         await origin.read_journal_time(migration),
         await origin.read_restored_revision(migration),
         frozenset(read_erased_ids(migration)),
@@ -74,6 +82,11 @@ def _unpack_outcomes(pack: Entry) -> list[Entry]:
     return [Entry(k, remove_old_checksum(k, value), ABSENT) for k, value in keyed_values]
 
 
+def _decode_outcome(holder: Entry) -> Outcome:
+    info = build_unknown_info(_get_name(holder.key).decode(errors="replace"), "")
+    return decode_old(holder, Outcome) or build_corrupt_outcome(info)
+
+
 def _get_name(key: bytes) -> bytes:
     return key.split(b"/")[1]
 
@@ -85,6 +98,9 @@ def _list_usage_keys(name: bytes) -> list[bytes]:
 @dataclass(frozen=True, slots=True)
 class _Converter:
     migration: Migration
+    info_converter: InfoConverter
+    usage_names: set[bytes]
+    """The IDs of the few requests that have any of `_list_usage_keys`."""
     time_s: float
     restored_revision: int
     erased_ids: frozenset[str]
@@ -95,14 +111,19 @@ class _Converter:
     async def convert_outcomes(self, holders: Sequence[Entry]) -> list[Change]:
         """Skip a packed outcome that has its bill, from its text or from an interrupted run."""
         reads: list[bytes] = []
-        for name in (_get_name(each.key) for each in holders):
-            reads += keys.BILL + name, *_list_usage_keys(name)
-        reads += (_OUTCOME + _get_name(e.key) for e in holders if e.key.startswith(_TEXT))
-        entries = await self.migration.read_entries(reads)
+        for holder in holders:
+            name = _get_name(holder.key)
+            reads.append((_OUTCOME if holder.key.startswith(_TEXT) else keys.BILL) + name)
+            reads += _list_usage_keys(name) if name in self.usage_names else ()
+        outcomes = {each: _decode_outcome(each) for each in holders}
+        entries, infos = await asyncio.gather(
+            self.migration.read_entries(reads),
+            self.info_converter.convert_infos([each.info for each in outcomes.values()]),
+        )
         return [
-            self._convert_outcome(each, entries)
-            for each in holders
-            if keys.BILL + _get_name(each.key) not in entries
+            self._convert_outcome(holder, replace(each, info=infos[each.info.request_id]), entries)
+            for holder, each in outcomes.items()
+            if keys.BILL + _get_name(holder.key) not in entries
         ]
 
     async def convert_remaining_usage(self) -> None:
@@ -122,15 +143,14 @@ class _Converter:
                     changes.append(Change(puts, [*pending]))
             await self.migration.apply_changes(changes)
 
-    def _convert_outcome(self, holder: Entry, entries: dict[bytes, Entry]) -> Change:
+    def _convert_outcome(
+        self, holder: Entry, outcome: Outcome, entries: dict[bytes, Entry]
+    ) -> Change:
         name = _get_name(holder.key)
         request_id, tombstone = name.decode(errors="replace"), entries.get(_OUTCOME + name)
         pending = _decode_pending_usage(name, entries)
         old_entries = [*pending, *filter(None, [tombstone]), *([holder] if holder.revision else [])]
-        outcome, unbilled = decode_old(holder, Outcome), decode_old(holder, UnbilledUsage)
-        if not (outcome and unbilled):
-            outcome = build_corrupt_outcome(build_unknown_info(request_id, ""))
-            unbilled = UnbilledUsage()
+        unbilled = decode_old(holder, UnbilledUsage) or UnbilledUsage()
         if not unbilled.open_bill and (copy := decode_old(tombstone, UnbilledUsage)):
             unbilled = replace(unbilled, open_bill=copy.open_bill_copy)
         if deferred := decode_old(entries.get(_DEFERRED + name), DeferredUsage):
@@ -141,7 +161,6 @@ class _Converter:
         bill = convert_bill(outcome, unbilled, [*pending.values()], deferred, time_s, retention_s)
         if self.is_restored:
             bill = convert_bill(outcome, UnbilledUsage(), [], None, time_s, retention_s)
-        outcome = replace(outcome, info=origin.convert_info(self.migration, outcome.info, time_s))
         is_restored_text = (
             holder.key.startswith(_TEXT) and holder.revision <= self.restored_revision
         )

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from hearthline.billing.usage import UNKNOWN_ATTEMPT, Delivery
 from hearthline.journal.records import Mode, Prompt, Work
 from hearthline.migrations import origin
+from hearthline.migrations.claims import InfoConverter
 from hearthline.migrations.migration import Change, Migration
 from hearthline.migrations.old_values import OldValue, decode_old
 from hearthline.protocol.capabilities import extract_features
@@ -31,36 +32,36 @@ class _OldReceipt(OldValue, frozen=True):
 
 async def migrate_requests(migration: Migration) -> None:
     """A request that a restore had brought back is dropped, and then gives 410 as before."""
-    time_s = await origin.read_journal_time(migration)
+    info_converter = await InfoConverter.open(migration)
     restored_revision = await origin.read_restored_revision(migration)
     async for works in migration.read_pages(_WORK):
         names = [each.key.removeprefix(_WORK) for each in works]
         siblings = await migration.read_entries([p + n for n in names for p in _SIBLING_PREFIXES])
-        changes = []
-        for work, name in zip(works, names, strict=True):
+        decoded_works, changes = [decode_old(each, Work) for each in works], []
+        infos = await info_converter.convert_infos([each.info for each in decoded_works if each])
+        for entry, work, name in zip(works, decoded_works, names, strict=True):
+            if work:
+                info, prompt = infos[work.info.request_id], _add_features(work.prompt)
+                work = replace(work, info=info, prompt=prompt)
             record, receipt, outputs = (siblings.get(each + name) for each in _SIBLING_PREFIXES)
             puts = []
-            if record and work.revision > restored_revision:
-                puts = _convert_request(migration, name, work, record, receipt, time_s)
+            if record and entry.revision > restored_revision:
+                puts = _convert_request(name, work, entry, record, receipt)
                 puts += [(keys.ABANDONED_OUTPUTS + name, outputs.value)] if outputs else []
-            changes.append(Change(puts, [work, *filter(None, (record, receipt, outputs))]))
+            changes.append(Change(puts, [entry, *filter(None, (record, receipt, outputs))]))
         await migration.apply_changes(changes)
 
 
 def _convert_request(
-    migration: Migration,
     name: bytes,
+    work: Work | None,
     work_entry: Entry,
     record_entry: Entry,
     receipt_entry: Entry | None,
-    time_s: float,
 ) -> list[tuple[bytes, bytes]]:
     """A corrupt value is moved as it is, so that the adopter fails its request."""
-    work, record = decode_old(work_entry, Work), decode_old(record_entry, _OldRecord)
-    work_value = work_entry.value
-    if work:
-        info = origin.convert_info(migration, work.info, time_s)
-        work_value = encode_value(replace(work, info=info, prompt=_add_features(work.prompt)))
+    record = decode_old(record_entry, _OldRecord)
+    work_value = encode_value(work) if work else work_entry.value
     puts = [(keys.RECORD + name, record_entry.value), (keys.WORK + name, work_value)]
     receipt = decode_old(receipt_entry, _OldReceipt)
     if work and work.info.mode is Mode.BACKGROUND and not (record and record.has_receipts):
