@@ -6,7 +6,7 @@
 
 **Workaround:** Retry, or use flex
 
-**Status:** partly fixed. A burst of interactive turns beyond about 500 reads a second from a metro 60 ms away still gets 429.
+**Status:** partly fixed. A burst of interactive turns beyond about 500 reads a second from a metro 60 ms away still gets 429. Of 96 simultaneous ninth turns, all are accepted while the conversation has its copy (two reads each), and 32 after the copy has expired.
 
 **Found by:** an independent model-run test. The fixes of [K352](K352.md) and [K379](K379.md) caused it.
 

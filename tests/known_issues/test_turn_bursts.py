@@ -8,7 +8,7 @@ from tests.support.api_fixtures import api_server, catalogue, http, port, servic
 from tests.support.simulation.requests import expect_failure
 
 
-@expect_failure("K469: 32 concurrent reads of 60 ms serve about 30 turns in 0.5 s")
+@expect_failure("K469: 32 concurrent reads of 60 ms serve about 30 turns in 0.5 s without copies")
 async def test_burst_of_interactive_turns_from_a_distant_metro_is_accepted(http, service):
     responses, latest_id = Responses(), None
     for _ in range(8):
@@ -18,10 +18,14 @@ async def test_burst_of_interactive_turns_from_a_distant_metro_is_accepted(http,
         await asyncio.sleep(0.06)
         return await responses.read_state(response_id)
 
+    async def read_expired_copy(tenant, response_id, copy, key_hash):
+        await asyncio.sleep(0.06)
+        return b""
+
     async def send_request():
         body = {"model": MODEL, "input": "a", "previous_response_id": latest_id}
         async with http.post("/v1/responses", json=body) as reply:
             return reply.status
 
-    service.read_output = read_output
+    service.read_output, service.read_conversation = read_output, read_expired_copy
     assert set(await asyncio.gather(*(send_request() for _ in range(96)))) == {200}
