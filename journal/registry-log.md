@@ -42,5 +42,5 @@ One log of create-only objects, a cache of it in each journal, and a copy in eac
 
 - A metro that cannot reach the store accepts a key that was revoked meanwhile. The alternative is to stop serving.
 - A stolen router can write its own metro's cache until its revocation, which makes routers rebuild that from the log. It can overwrite the log unless the bucket's policy forbids it.
-- No command starts a new log from a router's copy, so after the loss of the bucket routers serve but the registry cannot change.
+- No command starts a new log from a router's copy, so after the loss of the bucket routers serve but the registry cannot change ([K621](bugs/K621.md)).
 - A router keeps each revoked key's hash, so that no import or `--key-hash` revives it.

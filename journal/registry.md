@@ -1,5 +1,7 @@
 # The registry, with one key for each entry
 
+[The registry log](registry-log.md) has replaced this design.
+
 ## Problem
 
 One value held about 22,000 keys, and every change decoded and rewrote it on the event loop. A revocation did not reach a metro

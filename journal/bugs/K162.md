@@ -12,7 +12,7 @@
 files and changes. The admin port, the API and the enrolment port refuse an empty secret even if its hash is stored.
 
 **Test:** `tests/router/test_empty_secrets.py`, `tests/operations/test_fleet_file.py::test_empty_or_truncated_admin_token_is_refused` and
-`tests/operations/test_registry_merges.py::test_hash_of_the_empty_secret_is_refused`.
+`tests/registry/test_changes.py::test_hash_of_the_empty_secret_is_refused`.
 
 **Cost:** A self-made admin token of under 20 characters must be replaced. A router whose file has the empty hash does not start.
 

@@ -14,8 +14,7 @@ two more gaps: a link that opened before the router had read its registry was ne
 clocks say. Links from before the first read are checked after it. An open link is closed once a certificate of a later enrolment has been used;
 renewals close none.
 
-**Test:** `tests/operations/test_registry_merges.py::test_latest_used_certificate_applies_in_every_metro_whatever_their_clocks_say` and
-`tests/router/test_home_links.py`.
+**Test:** `tests/registry/test_changes.py::test_unused_certificates_are_ordered_by_their_issue`
 
 **Cost:** One more registry entry for each home in every metro. A neighbour that the new machine does not reach learns only through replication, which
 takes seconds. A router of 0.7.0 passes the entries on, but does not enforce them.

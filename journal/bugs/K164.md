@@ -11,7 +11,7 @@
 **Fix:** The registry records the highest issued serial number before the certificate is signed. An enrolment starts at the next multiple of 4,096
 generations, which the earlier machine's renewals do not reach. Renewals from one certificate count upwards.
 
-**Test:** `tests/operations/test_registry_merges.py::test_unused_certificates_are_ordered_by_their_issue`.
+**Test:** `tests/registry/test_changes.py::test_unused_certificates_are_ordered_by_their_issue`
 
 **Cost:** One more registry write for each enrolment. Format 1 still stores nothing about certificates.
 

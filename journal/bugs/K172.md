@@ -12,8 +12,7 @@
 **Fix:** Each field of a tenant or a model has a version, and entries are merged field by field. A command raises only the versions of the fields that
 it names. The starting values of a new entry rank below every explicit change. See `registry/fields.py`.
 
-**Test:** `tests/operations/test_registry_merges.py::test_each_field_has_the_value_of_its_latest_change`, `test_repeated_creation_undoes_no_update`
-and `test_change_of_a_model_keeps_the_fields_that_its_command_had_not_seen`.
+**Test:** `tests/registry/test_changes.py::test_change_of_a_model_keeps_the_fields_that_it_does_not_name`
 
 **Cost:** A change through a router of 0.7.0 still writes every field.
 

@@ -11,7 +11,7 @@
 **Fix:** It names the fields that it changes, as in [K172](K172.md). It also changes nothing if a read fails and no metro that answered has a
 catalogue, because the models that homes claim would otherwise end.
 
-**Test:** `tests/operations/test_model_changes.py`.
+**Test:** `tests/registry/test_changes.py::test_change_of_a_model_keeps_the_fields_that_it_does_not_name`
 
 **Cost:** The first `model add` needs every metro that it addresses.
 

@@ -10,7 +10,7 @@
 
 **Fix:** It logs the number of canaries instead.
 
-**Test:** `tests/operations/test_model_changes.py::test_log_of_a_registry_change_holds_no_canary`.
+**Test:** `tests/operations/test_model_changes.py::test_log_of_a_change_holds_no_canary`
 
 **Cost:** None.
 

@@ -11,7 +11,7 @@
 **Fix:** The file accepts 0, and at most 1e9 for a limit or a weight. A stored infinite limit is read as none, and an infinite weight as 1e6.
 
 **Test:** `tests/protocol/test_addresses.py::test_infinite_limit_of_a_seed_is_refused` and
-`tests/operations/test_registry_merges.py::test_stored_infinite_limits_are_read_as_finite_ones`.
+`tests/migrations/test_registry_import.py::test_infinite_limits_of_format_1_become_finite`.
 
 **Cost:** A router whose file has such a value does not start until it is corrected.
 

@@ -10,7 +10,7 @@
 
 **Fix:** Each row has a CRC-32. A row that fails it is skipped and logged, and the others apply. A file with a damaged schema is replaced. A file without checksums gets them when it is first read.
 
-**Test:** `tests/journal/test_local_database.py`
+**Test:** None. The [registry log](../registry-log.md) has replaced the mechanism.
 
 **Cost:** A damaged row's revocation or delete outlasts a restore only through the other routers' files.
 

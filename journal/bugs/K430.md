@@ -10,7 +10,7 @@
 
 **Fix:** Only a key from between the rotation's time and the present is spared.
 
-**Test:** `tests/operations/test_repeated_rotations.py::test_rotation_revokes_a_key_that_a_fast_clock_has_dated`
+**Test:** `tests/registry/test_changes.py::test_only_a_new_rotation_revokes_a_later_key`
 
 **Cost:** None.
 

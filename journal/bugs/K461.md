@@ -10,7 +10,7 @@
 
 **Fix:** It copies the file's entry instead, and says so. While any metro lacks entries, every metro must answer.
 
-**Test:** `tests/operations/test_model_changes.py::test_metro_without_entries_does_not_reset_another_metros_file`
+**Test:** None. The [registry log](../registry-log.md) has replaced the mechanism.
 
 **Cost:** A copied entry no longer follows the file. The first version caused [K496](K496.md).
 

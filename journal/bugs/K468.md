@@ -10,7 +10,7 @@
 
 **Fix:** It reads every metro, and a starting router without entries answers 503.
 
-**Test:** The tests of claims in `tests/operations/test_model_changes.py`
+**Test:** `tests/operations/test_model_changes.py::test_first_entry_keeps_the_claims_of_every_metro_or_is_refused`
 
 **Cost:** The first entry needs every metro, also with `--metro`.
 

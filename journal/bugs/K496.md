@@ -10,7 +10,7 @@
 
 **Fix:** One change carries all copies.
 
-**Test:** `tests/operations/test_model_changes.py::test_first_entry_keeps_every_model_of_a_file_if_one_metro_fails`
+**Test:** None. The [registry log](../registry-log.md) has replaced the mechanism.
 
 **Cost:** A router of 0.7.0 refuses a change with copies, and gets it only from other metros. Any router refuses one above 512 KiB.
 

@@ -10,7 +10,7 @@
 
 **Fix:** The addressed metros come first.
 
-**Test:** `tests/operations/test_model_changes.py::test_change_in_one_metro_keeps_the_settings_of_that_metros_file`
+**Test:** None. The [registry log](../registry-log.md) has replaced the mechanism.
 
 **Cost:** None. The registry's entry still overrides every metro's file.
 

@@ -10,7 +10,7 @@
 
 **Fix:** With a forwarding table, it copies every entry of the other metros.
 
-**Test:** `tests/operations/test_model_changes.py::test_first_entry_keeps_a_forwarded_model_without_homes`
+**Test:** None. The [registry log](../registry-log.md) has replaced the mechanism.
 
 **Cost:** Those entries no longer follow the files, and the limits of [K496](K496.md) apply to them.
 

@@ -10,7 +10,7 @@
 
 **Fix:** It skips one only if the registry has a model, and either has the changed one or that is replaced or removed.
 
-**Test:** `tests/operations/test_model_changes.py::test_unreachable_metro_keeps_its_claims_and_its_file`
+**Test:** `tests/operations/test_model_changes.py::test_first_entry_keeps_the_claims_of_every_metro_or_is_refused`
 
 **Cost:** While a metro is unreachable, the registry's first model is refused, and a new one needs `--replace`.
 

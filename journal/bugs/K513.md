@@ -10,7 +10,7 @@
 
 **Fix:** The command changes nothing, and says to list the model in the files of the metros without a catalogue.
 
-**Test:** `tests/operations/test_model_changes.py::test_copy_does_not_override_a_file_with_other_settings`
+**Test:** None. The [registry log](../registry-log.md) has replaced the mechanism.
 
 **Cost:** That manual step.
 

@@ -10,7 +10,7 @@
 
 **Fix:** The message names every model that the command would have catalogued.
 
-**Test:** `tests/operations/test_model_changes.py::test_refused_copy_names_every_model_that_a_new_file_must_list`
+**Test:** None. The [registry log](../registry-log.md) has replaced the mechanism.
 
 **Cost:** None.
 

@@ -1,8 +1,10 @@
 """The registries of earlier releases, imported into a log that has a signer list."""
 
 import contextlib
+import math
 import sqlite3
 
+import msgspec
 import pytest
 
 from hearthline.migrations import registry as step
@@ -10,6 +12,7 @@ from hearthline.migrations.migration import Migration
 from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.registry.changes import AddKey, DeleteTenant, DrainHome
 from hearthline.registry.imports import FinishImport
+from hearthline.registry.state import Tenant
 from hearthline.runtime import Runtime
 from hearthline.store.interface import Transaction
 from hearthline.testbed.simulator.database import MemoryDatabase
@@ -103,3 +106,12 @@ async def test_corrupt_registry_of_format_1_is_refused(tmp_path):
     await migration.store.transact(Transaction(puts=[(b"registry", b"\0\x01\xc1")]))
     with pytest.raises(step.ImportRefusedError, match="any key may have been revoked"):
         await step.check_import(migration)
+
+
+async def test_infinite_limits_of_format_1_become_finite(tmp_path):
+    migration, _ = load_release(tmp_path, "0.6.0", objects := MemoryObjectStore())
+    old = {"tenants": {"a": {"weight": math.inf, "requests_per_s": math.inf}}}
+    value = b"\0\x01" + msgspec.msgpack.encode(old)
+    await migration.store.transact(Transaction(puts=[(b"registry", value)]))
+    await step.migrate_registry(migration)
+    assert (await read_log(objects)).current.tenants["a"] == Tenant(1e6, 0.0)

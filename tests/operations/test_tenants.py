@@ -4,6 +4,7 @@ import functools
 import json
 import os
 import re
+import shutil
 import signal
 
 import openai
@@ -11,7 +12,7 @@ import pytest
 
 from hearthline.protocol.pki.credentials import hash_secret
 from tests.support.cluster import start_cluster
-from tests.support.operations import TWO_METROS, administer_cluster, call_url
+from tests.support.operations import TWO_METROS, administer_cluster, call_url, invoke_command
 from tests.support.sdk import build_chat_request, fetch_text
 from tests.support.waiting import wait_until
 
@@ -172,3 +173,26 @@ def test_forwarding_commands_through_different_metros_both_take_effect(cluster):
         administer_cluster(cluster, "forwarding", "set", *options)
     output = administer_cluster(cluster, "forwarding", "show", "--metro", "west").stdout
     assert {"first", "second"} <= set(output.split())
+
+
+def test_signer_list_takes_effect_at_a_reload_and_ends_a_removed_tokens_changes(tmp_path):
+    paths = {name: tmp_path / f"{name}-token" for name in ("admin", "other")}
+    with start_cluster(tmp_path / "state", node_count=1, router_count=1) as cluster:
+        directory, (router,) = cluster.state_directory, cluster.description.routers
+        token = cluster.description.admin_token
+        paths["admin"].write_text(f"\ufeff{token}\r\n")
+        invoke_command("credentials", "create-admin-token", paths["other"])
+
+        def sign_tokens(name):
+            options = f"{paths[name]}=all", "--authority-directory", directory
+            invoke_command("credentials", "sign-tokens", *options)
+            shutil.copy(directory / "signers.json", directory / router.id / "credentials")
+            os.kill(router.pid, signal.SIGHUP)
+            url = f"{router.admin_url}/registry/tables/signer_lists"
+            wait_until(lambda: paths[name].name in call_url(url, token)[1])
+
+        sign_tokens("admin")
+        create_key(cluster, "signed")
+        sign_tokens("other")
+        result = administer_cluster(cluster, "tenant", "delete", "signed", exit_code=1)
+        assert "not in the signer list" in result.stderr
