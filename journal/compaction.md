@@ -1,5 +1,7 @@
 # Compaction, and why outcomes are packed
 
+[archive.md](archive.md) has replaced the batches, packs and rewritten outcomes of this entry.
+
 ## Problem
 
 etcd keeps every revision until a compaction, which we ran every 120 s. In the reference metro at 2x,

@@ -1,5 +1,7 @@
 # Retention, and the journal at its full size
 
+[archive.md](archive.md) has replaced the batches, packs and rewritten outcomes of this entry.
+
 ## Problem
 
 An outcome is readable for an hour and is then deleted with its idempotency key. Its usage record

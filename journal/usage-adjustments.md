@@ -1,5 +1,7 @@
 # Usage that depends on a delivery, and the export
 
+[archive.md](archive.md) has replaced the batches, packs and rewritten outcomes of this entry.
+
 ## Problem
 
 A closed stream is billed up to its close, unless it is fetched within the hour. So a record cannot be both final and prompt.
