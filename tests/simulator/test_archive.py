@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from hearthline.journal.archive_position import may_have_requests
 from hearthline.store import keys
 from hearthline.testbed.simulator.scheduler import ProcessState
 from hearthline.testbed.simulator.usage import list_written_usage
@@ -149,6 +150,32 @@ def test_delete_erases_the_archived_record(delay_s):
         assert not any(value in each.data for each in service.database.objects.values())
         assert not any(path.startswith("erasing/") for path in service.database.objects)
         assert list_billed_ids(cluster) == [request_id]
+
+    run_script(cluster, run_steps)
+
+
+def test_metro_has_requests_until_its_archived_outcomes_expire():
+    """`forwarding show` tells from this when a metro can be removed."""
+    cluster = create_cluster(duration_s=600)
+    router_id = next(iter(cluster.routers))
+
+    async def has_requests():
+        return await call_router(
+            cluster, router_id, lambda r: may_have_requests(r.store, r.objects)
+        )
+
+    async def run_steps():
+        await asyncio.sleep(5)
+        assert not await has_requests()
+        cluster.routers[router_id].router.journal.get_tenant_retention_s = lambda name: 300.0
+        await submit_request(cluster, router_id)
+        await asyncio.sleep(ARCHIVED_S)
+        assert list_outcome_keys(cluster) == [] and await has_requests()
+        await asyncio.sleep(ARCHIVED_S)
+        assert not await has_requests()
+        cluster.object_service.state = ProcessState.PAUSED
+        assert await has_requests()
+        cluster.object_service.state = ProcessState.RUNNING
 
     run_script(cluster, run_steps)
 

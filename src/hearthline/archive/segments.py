@@ -119,6 +119,10 @@ class Segments:
         if not await self._objects.replace_object(path, bytes(data), stored.version):
             raise ObjectStoreUnavailableError(f"{path} was changed during its erasure")
 
+    async def has_unexpired_segment(self, time_s: float) -> bool:
+        after = f"{self._directory}/{int(time_s) + 1:012}"
+        return bool(await self._objects.list_objects(self._directory, after, limit=1))
+
     async def list_expired_paths(self, time_s: float) -> list[str]:
         """Return the first of the segments that have expired at the archive time `time_s`."""
         paths = (each.path for each in await self._objects.list_objects(self._directory))

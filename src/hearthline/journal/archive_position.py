@@ -1,5 +1,6 @@
 """How far a journal has been archived."""
 
+import asyncio
 from typing import NamedTuple
 
 from hearthline.archive.archive import Archive
@@ -10,8 +11,11 @@ from hearthline.journal.queue import Transactor
 from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableError
 from hearthline.store import keys
 from hearthline.store.corruption import decode_entry
-from hearthline.store.interface import Transaction
+from hearthline.store.interface import Store, Transaction
+from hearthline.store.scans import has_any_request
 from hearthline.store.values import CorruptValueError, Stored
+
+_LIST_TIMEOUT_S = 2.0
 
 
 class ArchivePosition(Stored, frozen=True):
@@ -94,6 +98,19 @@ async def open_archive(store: Transactor, objects: ObjectStore) -> tuple[Archive
     """Return the journal's archive, or raise `ArchiveNotReadyError`."""
     view = await read_journal_view(store)
     return Archive(objects, view.require_position().archive_name), view
+
+
+async def may_have_requests(store: Store, objects: ObjectStore) -> bool:
+    """Whether the journal or its archive has a request. True if the archive cannot be read."""
+    if await has_any_request(store):  # First, because outcomes move from there to the archive.
+        return True
+    try:
+        archive, view = await open_archive(store, objects)
+        async with asyncio.timeout(_LIST_TIMEOUT_S):
+            time_s = view.convert_to_archive_time(view.time_s)
+            return await archive.segments.has_unexpired_segment(time_s)
+    except (ObjectStoreUnavailableError, TimeoutError):
+        return True
 
 
 async def open_usage_export(

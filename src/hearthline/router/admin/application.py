@@ -11,6 +11,7 @@ from prometheus_client import ProcessCollector
 from prometheus_client.aiohttp import make_aiohttp_handler
 
 from hearthline.archive.usage import CursorDeletedError, CursorMismatchError
+from hearthline.journal.archive_position import may_have_requests
 from hearthline.journal.checked_store import CheckedStore
 from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.protocol.pki.trust import TrustStore
@@ -26,7 +27,6 @@ from hearthline.router.audit.collector import AuditCollector
 from hearthline.router.core import Router
 from hearthline.router.rpc.methods import PeerUnavailableError
 from hearthline.store.interface import StoreUnavailableError
-from hearthline.store.scans import has_any_request
 
 _MAX_SEARCH_LENGTH = 200
 _DASHBOARD_FILES = {
@@ -149,7 +149,7 @@ class _Endpoints:
         routing, state = router.get_routing(), router.claims.state
         unsettled_metros = state.homes.list_unsettled_metros(routing) if state and routing else []
         has_weight = routing and routing.weights.get(router.config.metro)
-        has_requests = not has_weight and await has_any_request(router.store)
+        has_requests = not has_weight and await may_have_requests(router.store, router.objects)
         return _create_response(ForwardingState(routing, unsettled_metros, has_requests))
 
     async def _get_history(self, request: web.Request) -> web.Response:

@@ -44,7 +44,7 @@ class Storage:
                 self.objects,
                 runtime,
                 config.metro,
-                config.journal.retention_s,
+                config.journal.retention.outcome_s,
                 config.router_id,
                 config.journal.state_directory or config.credentials_directory,
                 credentials,
