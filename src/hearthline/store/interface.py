@@ -73,7 +73,7 @@ class Transaction(msgspec.Struct, frozen=True):
     prompt: a store that prompts have filled would otherwise stay full.
     """
     is_bulk: bool = False
-    """Whether it moves many keys or large values, which other transactions should not queue behind."""
+    """Whether it moves many keys or large values, which others should not queue behind."""
     is_urgent: bool = False
     """Whether it is a heartbeat, which must not queue behind other transactions."""
     tenant: str = ""
