@@ -9,6 +9,7 @@ import pytest
 from hearthline.node.engines.structured import syntaxes
 from hearthline.node.engines.structured.parser import AnswerParser
 from hearthline.node.engines.structured.schemas import find_violation
+from hearthline.protocol.engine_request import MAX_TOOL_COUNT
 from tests.support.exact_answers import (
     STRING,
     Answer,
@@ -230,3 +231,15 @@ def test_arguments_may_precede_the_name(name):
     assert parse_each_split(plan, matcher, text) == (Answer(calls=calls), True)
     truncated_text = text[: text.index('"name"')]
     assert parse_each_split(plan, matcher, truncated_text) == (Answer(truncated_text), False)
+
+
+@for_each_syntax
+def test_most_tools_that_a_request_may_have_stay_within_llguidances_limits(name):
+    """At a limit, vLLM would end the answer as if the model had."""
+    tools = [
+        build_tool(f"get_{index}", build_object(**{f"key_{index}": STRING}), strict=True)
+        for index in range(MAX_TOOL_COUNT)
+    ]
+    matcher = Matcher(build_plan(SYNTAXES[name], tools=tools))
+    text = 'Not {"name": "get"}. ' + render_calls(name, [("get_7", {"key_7": "a"})])
+    assert matcher.allows_text(text, computes_masks=True)

@@ -45,12 +45,17 @@ class Matcher:
         self._matcher = llguidance.LLMatcher(_get_tokenizer(), self.compiled.grammar, log_level=0)
         assert not self._matcher.is_error(), self._matcher.get_error()
 
-    def allows_text(self, text):
+    def allows_text(self, text, computes_masks=False):
         token_ids = []
         for part in _MARKER_PATTERN.split(text):
             token_ids += [self._marker_ids[part]] if part in self._marker_ids else part.encode()
         matcher = self._matcher.deep_copy()
-        return matcher.try_consume_tokens(token_ids) == len(token_ids) and matcher.is_accepting()
+        for token_id in token_ids:
+            if computes_masks:
+                matcher.compute_bitmask()
+            if not matcher.try_consume_tokens([token_id]):
+                return False
+        return matcher.is_accepting()
 
     def sample_text(self, generator, max_length=400):
         """Return a random text of the grammar, or None if it has not ended within `max_length`."""

@@ -39,6 +39,8 @@ from hearthline.node.engines.structured.syntaxes import (
 from hearthline.node.engines.structured.values import ANY_OBJECT, ValueCompiler, list_properties
 
 _PYTHON_CONSTANTS = {"boolean": ("True", "False"), "null": ("None",)}
+_MAX_PARALLEL_SCHEMA_COUNT = 128
+"""Arguments before their name must be parsed by every schema at once."""
 _MAX_OUTLINE_DEPTH = 6
 _MAX_OUTLINE_NODE_COUNT = 4096
 _MAX_LONG_INTEGER = 2**63 - 2
@@ -111,10 +113,10 @@ class AnswerCompiler:
         grammar.define_rule(ending, " | ".join(endings))
         heads = {syntax.format_name(name): f"{rule} {ending}" for name, rule in arguments.items()}
         choices = [f"{grammar.format_markup(head)} {rest}" for head, rest in heads.items()]
-        if syntax.allows_name_last:
-            names: defaultdict[str, list[str]] = defaultdict(list)
-            for name, rule in arguments.items():
-                names[rule].append(quote_text(format_last_name(name)))
+        names: defaultdict[str, list[str]] = defaultdict(list)
+        for name, rule in arguments.items():
+            names[rule].append(quote_text(format_last_name(name)))
+        if syntax.allows_name_last and len(names) <= _MAX_PARALLEL_SCHEMA_COUNT:
             bodies = (f"{rule} {join_alternatives(names[rule])}" for rule in names)
             choices.append(f"{quote_text(ARGUMENTS_FIRST)} {join_alternatives(bodies)} {ending}")
         grammar.define_rule(call, " | ".join(choices))

@@ -3,6 +3,7 @@
 Both write literals, `|`, `( )`, `?`, `*` and `{m,n}` alike, so an expression is a string.
 """
 
+import os
 import re
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
@@ -139,43 +140,29 @@ class LarkGrammar(Grammar):
         return " ".join(self._tokens.get(part) or quote_text(part) for part in parts) or '""'
 
     def add_free_text(self, continuations: Mapping[str, str], *, may_end: bool) -> str:
-        """Of the special tokens, the keys may have only one, at their start."""
-        text = self._any_text
-        marker = next(filter(None, map(self._marker_pattern.match, continuations)), [""])[0]
-        rests = {
-            key.removeprefix(marker): following
-            for key, following in continuations.items()
-            if marker and key.startswith(marker)
-        }
-        endings = self._list_endings(text, continuations, may_end)
-        others = [token for name, token in self._tokens.items() if name != marker]
-        loops = [f"{text} {join_alternatives(others)}"] if others else []
-        if "" in rests:
-            endings.append(f"{text} {self._tokens[marker]} {rests['']}")
-        elif rests:
-            # The token is part of the text unless the rest of a key follows it.
-            key_start = f"{join_alternatives(map(quote_text, rests))} {text}"
-            other_text = self.add_lexeme(f"{text} & ~({key_start})")
-            start = f"{text} {self._tokens[marker]} ({other_text} {self._tokens[marker]})*"
-            token_endings = self._list_endings(other_text, continuations, may_end)
-            token_endings += [f"{quote_text(rest)} {value}" for rest, value in rests.items()]
-            endings.append(f"{start} {join_alternatives(token_endings)}")
-            loops += [f"{start} {other_text} {join_alternatives(others)}"] if others else []
-        loop = f"{join_alternatives(loops)}* " if loops else ""
-        return self.add_rule(loop + join_alternatives(endings))
+        """The keys share a stem, which may be a special token. They have no other one."""
+        text, keys = self._any_text, list(continuations)
+        marker = next(filter(None, map(self._marker_pattern.match, keys)), [""])[0]
+        stem = marker or os.path.commonprefix(keys)  # noqa: RUF071
+        rests = {key.removeprefix(stem): following for key, following in continuations.items()}
+        tokens = [token for name, token in self._tokens.items() if name != marker]
 
-    def _list_endings(
-        self, text: str, continuations: Mapping[str, str], may_end: bool
-    ) -> list[str]:
-        """Return the endings of a `text` in which any key is spelled with ordinary tokens."""
-        keys: defaultdict[str, list[str]] = defaultdict(list)
-        for key, following in continuations.items():
-            keys[following].append(quote_text(key))
-        endings = [text] * may_end
-        for following, quoted_keys in keys.items():
-            lexeme = f"({self._any_text} {join_alternatives(quoted_keys)}) & {text}"
-            endings.append(f"{self.add_rule(lexeme, 'lazy')} {following}")
-        return endings
+        def build_lead(before: str) -> str:
+            """Return the expression for the text `before`, up to the first stem."""
+            spelled = self.add_rule(f"({text} {quote_text(stem)}) & {before}", "lazy")
+            return f"({spelled} | {before} {self._tokens[marker]})" if marker else spelled
+
+        # A stem is part of the text unless the rest of a key follows it.
+        texts, start = [text], build_lead(text)
+        if "" not in rests:
+            rest = join_alternatives(map(quote_text, rests))
+            other_text = self.add_lexeme(f"{text} & ~({rest} {text})")
+            start = self.add_rule(f"{start} {build_lead(other_text)}*")
+            texts.append(f"{start} {other_text}")
+        choices = (f"{quote_text(rest)} {following}" for rest, following in rests.items())
+        endings = [f"{start} {join_alternatives(choices)}", *texts * may_end]
+        loop = f"({join_alternatives(texts)} {join_alternatives(tokens)})* " if tokens else ""
+        return self.add_rule(loop + join_alternatives(endings))
 
     def encode_rules(self, start: str) -> str:
         # Only llguidance reads the first line, so vLLM never chooses another backend.
