@@ -43,4 +43,17 @@ a supervisor of 0.8.0 found compressed values without its checksum, and overwrot
 | Convert each value when it is read | The old formats would stay in the live paths |
 | Only 0.8.0 as a source | A user of 0.6.0 would have to run two releases. The other formats cost about 40 lines |
 
-The wrapper costs one future and two callbacks for each transaction.
+## Old backups
+
+| Case | Rule | Why |
+|---|---|---|
+| The metro's log is ahead of the backup | Drop its requests | The log has billed them, and the archive has those that were not erased. A first draft kept the outcomes, which revives deletes that no router's log still has. The price: a journal that is lost within minutes of its migration loses the outcomes that were not yet archived |
+| The metro was never upgraded | The log gets the backup's journal ID, a later cursor continues after its batches, and nothing else of it is billed | The export no longer searches its file for repeats. Billing too little is the safe side |
+
+The migration writes the archiver's position. Without one, the archiver would take every bill for a backup's, and discard the outcomes that are older than the longest retention.
+
+## Costs
+
+The wrapper costs one future and two callbacks for each transaction. The package has 1,800 lines, against an estimate of 300, which covered only 0.8.0 and a drained metro.
+
+45,000 outcomes took 38 s on etcd, and 30,000 took 7.3 s on SQLite. On etcd the router used 23% of a core, so the serial round trips bind. Converting several pages at once was not tried.

@@ -25,7 +25,7 @@ from hearthline.testbed.simulator.scheduler import ProcessState, SimulationError
 from tests.support.journal_simulation import call_router
 from tests.support.release_data import unpack_release
 from tests.support.releases import RELEASE_COMMITS
-from tests.support.simulator import create_cluster
+from tests.support.simulator import create_cluster, submit_request
 
 CURRENT_FORMAT = encode_value(JournalFormat(FORMAT_VERSION))
 REQUEST_PREFIXES = (
@@ -262,3 +262,21 @@ def test_old_backup_that_is_restored_after_the_upgrade_adds_nothing():
 
     results = metro.cluster.scheduler.run(restore_backup())
     assert results == ["completed", "request_deleted", "completed"]
+
+
+def test_corrupt_format_is_written_again_without_a_migration():
+    cluster, migrators = create_cluster(), []
+    (journal,) = cluster.journals.values()
+
+    def record_migrator(process, transaction, result):
+        migrators.extend(v for k, v in transaction.puts if k == FORMAT_KEY and v != CURRENT_FORMAT)
+
+    async def corrupt_format():
+        await cluster.wait_until_ready()
+        journal.observers.append(record_migrator)
+        journal.database.apply_transaction(Transaction(puts=[(FORMAT_KEY, b"\0damaged")]))
+        await asyncio.sleep(10)
+        return await submit_request(cluster, next(iter(cluster.routers)))
+
+    assert cluster.scheduler.run(corrupt_format()).calls[0].result == "completed"
+    assert (journal.database.entries[FORMAT_KEY].value, migrators) == (CURRENT_FORMAT, [])

@@ -31,7 +31,3 @@ def extract_release(release: str) -> tuple[str, ...]:
             except OSError:
                 assert directory.exists()  # Another worker has extracted it meanwhile.
     return ("env", f"PYTHONPATH={directory / 'src'}", sys.executable, "-m", "hearthline")
-
-
-def extract_previous_release() -> tuple[str, ...]:
-    return extract_release("0.6.0")

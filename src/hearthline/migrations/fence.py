@@ -8,8 +8,14 @@ import asyncio
 
 import msgspec
 
-from hearthline.migrations.migration import Change, Migration
-from hearthline.store.interface import Entry, StoreUnavailableError, Transaction, select_prefix
+from hearthline.migrations.migration import OLD_KEYS, Change, Migration
+from hearthline.store.interface import (
+    Entry,
+    KeyRange,
+    StoreUnavailableError,
+    Transaction,
+    select_prefix,
+)
 from hearthline.store.keys import FORMAT_VERSION
 from hearthline.store.witness.messages import SUPERVISORS_KEY
 
@@ -55,6 +61,13 @@ async def check_replicas(migration: Migration, *, needs_all: bool) -> None:
             "upgrade and start every replica before the routers; these are of an earlier release, "
             f"or do not answer: {', '.join(old_urls)}"
         )
+
+
+async def has_old_entries(migration: Migration) -> bool:
+    """Return whether any old key has another value than the fence's."""
+    page = KeyRange(OLD_KEYS.start, OLD_KEYS.end, len(FENCE_KEYS) + 1)
+    entries = await migration.read_entries([page])
+    return any(_FENCE_VALUES.get(key) != entry.value for key, entry in entries.items())
 
 
 def plan_fence(entries: dict[bytes, Entry]) -> Transaction:

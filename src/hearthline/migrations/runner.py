@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from hearthline.config import ConfigError
 from hearthline.migrations import fence, journal, origin
-from hearthline.migrations.migration import FORMAT_KEY, OLD_KEYS, Migration, MigrationConflictError
+from hearthline.migrations.migration import FORMAT_KEY, Migration, MigrationConflictError
 from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.store import keys
 from hearthline.store.commit_queue import TRANSACTION_TIMEOUT_S
@@ -166,10 +166,10 @@ class MigratedStore:
 
     async def _migrate_journal(self) -> None:
         migration = self._migration
-        has_old_entries = bool(await migration.read_entries([OLD_KEYS]))
+        has_old_entries = await fence.has_old_entries(migration)
         await fence.check_replicas(migration, needs_all=has_old_entries)
         if not has_old_entries:
-            await self._write_format(fence.plan_fence({}))
+            await self._write_format(replace(fence.plan_fence({}), deletes=[_HEARTBEAT_KEY]))
             return
         for check in journal.CHECKS:
             await check(migration)

@@ -8,7 +8,7 @@ SESSION = PREFIX + b"session/"
 """By session ID: a `Member`, rewritten by every heartbeat."""
 
 ROSTER = PREFIX + b"roster"
-"""Format 2, one key: the `RosterEntry` of each router that the metro should have, by its ID."""
+"""One key: the `RosterEntry` of each router that the metro should have, by its ID."""
 
 CLOCK = PREFIX + b"clock"
 """One key: the `ClockReading` that defines journal time."""

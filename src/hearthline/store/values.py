@@ -12,6 +12,8 @@ import zstandard
 from hearthline.store.interface import StoreUnavailableError
 
 _MAX_DECODED_BYTES = 1 << 30
+_VERSION = 1
+"""Migrated values that were moved unchanged can have 2, with the same encoding."""
 _COMPRESSED_FLAG = 0x80
 _MIN_COMPRESSED_BYTES = 512
 """Without compression, one router's serial batches fall behind below 300 requests/s."""
@@ -35,13 +37,12 @@ class Stored(msgspec.Struct, frozen=True, omit_defaults=True):
     """Base class of the journal's values."""
 
 
-def encode_value(value: object, version: int = 1) -> bytes:
-    """Use `version` 2 for a value that release 0.6.0 must refuse instead of rewriting it."""
+def encode_value(value: object) -> bytes:
     payload = msgspec.msgpack.encode(value)
     if len(payload) < _MIN_COMPRESSED_BYTES:
-        return bytes([version]) + payload
+        return bytes([_VERSION]) + payload
     compressor = _small_compressor if len(payload) <= _MAX_SMALL_BYTES else _compressor
-    return bytes([version | _COMPRESSED_FLAG]) + compressor.compress(payload)
+    return bytes([_VERSION | _COMPRESSED_FLAG]) + compressor.compress(payload)
 
 
 def decode_value(data: bytes, value_type: type[_T]) -> _T:
