@@ -3,9 +3,11 @@
 import contextlib
 
 import openai
+import pytest
 
-from tests.support.operations import invoke_command
-from tests.support.sdk import build_chat_request
+from tests.support.cluster import start_cluster
+from tests.support.operations import administer_cluster, invoke_command
+from tests.support.sdk import build_chat_request, build_response_request, expect_error
 from tests.support.sqlite_journal import run_on_small_disk
 from tests.support.waiting import wait_until
 
@@ -61,6 +63,44 @@ def create_completion(cluster, router_index):
 
 def test_outcomes_expire_on_a_full_disk_and_service_resumes(tmp_path):
     assert run_on_small_disk(tmp_path, FULL_DISK_SCRIPT) == ""
+
+
+@pytest.mark.parametrize("is_store_lost", [False, True])
+def test_backup_restores_the_embedded_object_store_only_if_that_is_lost(tmp_path, is_store_lost):
+    def export_usage(name, exit_code=0):
+        administer_cluster(cluster, "usage", "export", tmp_path / name, exit_code=exit_code)
+        return (tmp_path / name).read_text()
+
+    def create_exported_response(name):
+        response_id = client.responses.create(**build_response_request()).id
+        wait_until(lambda: response_id.partition("_")[2] in export_usage(name))
+        return response_id
+
+    with start_cluster(tmp_path / "state") as cluster, cluster.create_client() as client:
+        directory = cluster.state_directory
+        arguments = tmp_path / "backup", "--sqlite-path", directory / "local.sqlite"
+        first_id = create_exported_response("usage")
+        invoke_command("journal", "backup", *arguments)
+        later_id = create_exported_response("usage")
+    for path in [*directory.glob("local.sqlite*"), *directory.glob("object-store.db*")]:
+        if is_store_lost or path.name.startswith("local"):
+            path.unlink()
+    if is_store_lost:
+        (directory / "object-store.db").touch()
+        invoke_command("journal", "restore", *arguments, exit_code=2)
+        (directory / "object-store.db").unlink()
+    invoke_command("journal", "restore", *arguments)
+    with start_cluster(tmp_path / "state") as cluster, cluster.create_client() as client:
+        client = client.with_options(max_retries=8)
+        assert client.responses.retrieve(first_id).status == "completed"
+        if is_store_lost:
+            with expect_error(410, "request_lost"):
+                client.responses.retrieve(later_id)
+            create_exported_response("new-usage")
+            export_usage("usage", exit_code=1)
+        else:
+            assert client.responses.retrieve(later_id).status == "completed"
+            create_exported_response("usage")
 
 
 def test_completions_after_a_restore_of_lost_files_survive_the_routers(create_cluster, tmp_path):

@@ -13,8 +13,9 @@ from hearthline.archive.concurrency import MAX_CONCURRENT_CALLS, map_concurrentl
 from hearthline.archive.encoding import DamagedObjectError, decode_object, encode_object
 from hearthline.archive.log import LogEntry
 from hearthline.billing.usage import UsageRecord
-from hearthline.objects.interface import ObjectStoreUnavailableError
+from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableError
 
+_DIRECTORY = "usage"
 _CHECKSUM_CURSOR_OFFSET = 10**15
 _CHECKSUM_MODULUS = 10**6
 """Exporters hold cursors of migrated journals, which have a checksum after the entry's number."""
@@ -30,7 +31,7 @@ class CursorMismatchError(Exception):
 
 class ExportState(msgspec.Struct, frozen=True):
     journal_id: str
-    """Distinguishes the log from that of another object store. It never changes."""
+    """Distinguishes the log from that of another object store, or of another copy of this one."""
     acknowledged_number: int = 0
     """The first entry that no exporter has acknowledged."""
     migrated_end_number: int = 0
@@ -129,13 +130,22 @@ async def create_export_state(archive: Archive, state: ExportState) -> None:
     await archive.objects.create_object(_get_state_path(archive), encode_object(state))
 
 
+async def invalidate_cursors(objects: ObjectStore, new_journal_id: str) -> None:
+    """For a store that is rolled back, whose logs will reuse the numbers that exporters hold."""
+    for info in await objects.list_objects(_DIRECTORY):
+        if stored := await objects.get_object(info.path):
+            state = decode_object(info.path, stored.data, ExportState)
+            data = encode_object(replace(state, journal_id=new_journal_id))
+            await objects.replace_object(info.path, data, stored.version)
+
+
 async def read_acknowledged_number(archive: Archive) -> int:
     stored = await archive.objects.get_object(path := _get_state_path(archive))
     return decode_object(path, stored.data, ExportState).acknowledged_number if stored else 0
 
 
 def _get_state_path(archive: Archive) -> str:
-    return f"usage/{archive.name}"
+    return f"{_DIRECTORY}/{archive.name}"
 
 
 def _parse_cursor(cursor: int, state: ExportState) -> int:

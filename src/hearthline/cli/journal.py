@@ -96,7 +96,13 @@ def back_up_journal(load: _ConfigLoader, output_path: Path, sqlite_path: Path | 
         if sqlite_path:
             backups.back_up_sqlite(sqlite_path, output_path)
         else:
-            asyncio.run(backups.back_up_etcd(load(), output_path))
+            asyncio.run(backups.back_up_etcd(config := load(), output_path))
+            if config.object_store and (store_path := config.object_store.sqlite_path):
+                click.echo(
+                    f"Warning: the backup lacks the object store {store_path}, "
+                    "without which it cannot serve; see docs/journal.md",
+                    err=True,
+                )
     except OSError as error:
         raise ConfigError(f"cannot write {output_path}: {error.strerror}") from error
     click.echo(f"Wrote {output_path} ({output_path.stat().st_size:,} bytes)")
@@ -113,9 +119,13 @@ def restore_journal(
     """Replace the journal with the backup at BACKUP_PATH. Routers may keep running."""
     try:
         if sqlite_path:
-            backups.restore_sqlite(
+            if backups.restore_sqlite(
                 backup_path, sqlite_path, accept_data_loss, is_backup_entry_intact
-            )
+            ):
+                click.echo(
+                    "Restored the object store. Restart the routers, repeat the deletes and "
+                    "revocations since the backup, and export usage to a new file."
+                )
             click.echo(f"Restored {sqlite_path}")
         else:
             config = load()

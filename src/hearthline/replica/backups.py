@@ -10,11 +10,13 @@ from pathlib import Path
 from typing import BinaryIO
 
 from hearthline.config import ConfigError
+from hearthline.objects.config import DEFAULT_SQLITE_NAME
 from hearthline.protocol.files import sync_directory
 from hearthline.replica.config import SupervisorConfig
 from hearthline.replica.data_check import DataCheck
 from hearthline.replica.database_scan import scan_file
 from hearthline.replica.group import Group
+from hearthline.replica.object_backups import add_objects, extract_objects
 from hearthline.replica.programs import find_tool
 from hearthline.replica.restore_marker import encode_restore_marker
 from hearthline.replica.snapshots import save_snapshot
@@ -54,11 +56,15 @@ async def back_up_etcd(config: SupervisorConfig, output_path: Path) -> None:
 
 
 def back_up_sqlite(sqlite_path: Path, output_path: Path) -> None:
-    """Write a copy of the database, followed by its SHA-256 digest, which SQLite ignores."""
-    if output_path.exists() and sqlite_path.exists() and output_path.samefile(sqlite_path):
-        raise ConfigError(f"{output_path} is the journal itself")
+    """Copy the journal and the object store beside it. Append a digest, which SQLite ignores."""
+    store_path = sqlite_path.with_name(DEFAULT_SQLITE_NAME)
+    for path, name in (sqlite_path, "journal"), (store_path, "object store"):
+        if output_path.exists() and path.exists() and output_path.samefile(path):
+            raise ConfigError(f"{output_path} is the {name} itself")
     with _create_atomically(output_path) as path:
         _copy_sqlite_journal(sqlite_path, path, _BACKUP_APPLICATION_ID)
+        if store_path.exists():
+            add_objects(store_path, path)
         with path.open("r+b") as file:
             file.write(_compute_digest(file, path.stat().st_size))
 
@@ -68,10 +74,11 @@ def restore_sqlite(
     sqlite_path: Path,
     may_replace: bool,
     is_entry_intact: _EntryCheck = has_checksum,
-) -> None:
+) -> bool:
     """Replace the journal's file, also a damaged one. Running routers then open the new one.
 
     A file without a digest, such as a copy of a closed journal, must pass `is_entry_intact`.
+    Return whether the object store was absent, and was restored too.
     """
     if sqlite_path.exists() and not may_replace:
         raise ConfigError(
@@ -82,6 +89,8 @@ def restore_sqlite(
         path = Path(directory) / "journal"
         _copy_sqlite_journal(backup_path, path, application_id=0)
         with _open_database(path) as copy:
+            store_path = sqlite_path.with_name(DEFAULT_SQLITE_NAME)
+            is_store_restored = extract_objects(copy, store_path, Path(directory) / "objects")
             copy.execute("DROP TABLE IF EXISTS identity")
             copy.execute(f"CREATE TABLE identity AS SELECT {secrets.randbits(63)} AS cluster_id")
             _record_restore(copy)
@@ -89,6 +98,7 @@ def restore_sqlite(
             query = "DELETE FROM entries WHERE key >= ? AND key < ?"
             copy.execute(query, (sessions.start, sessions.end))
         replace_journal(path, sqlite_path)
+    return is_store_restored
 
 
 def _record_restore(copy: sqlite3.Connection) -> None:
