@@ -17,16 +17,16 @@ The one explicit failure is an answer that violates `not`. The cases are in `tes
 
 ## The grammar on llama-server
 
-Its stock build has no llguidance. Five fields with lengths, a date, bounds and an enum; four prompts that do not show the schema; three alternating runs, on two threads of a busy machine:
+Its stock build has no llguidance. Five fields with lengths, a date, bounds and an enum; four prompts that do not show the schema; two series of alternating runs, on two threads of a busy machine:
 
 | Option | ms for each token | Engine calls | The client's CPU for an answer | Valid |
 |---|---|---|---|---|
 | No grammar | 75, 83, 71 | 1 | 3 to 5 ms | 0 of 4 |
 | A grammar of any object, and the validator | 76, 77, 78 | 1 | 6 to 9 ms | 0 of 4 |
-| **The agent's own GBNF, and the validator** | 107, 80, 93 | 1 | 9 to 17 ms | 4 of 4 |
-| A restart loop: llguidance checks each token in the agent, which restarts the engine at a rejected one | 133, 104 (two runs) | 19 | 66 to 70 ms | 4 of 4 |
+| **The agent's own GBNF, and the validator** | 107, 80, 93; then 94, 93, 97 | 1 | 9 to 17 ms | 4 of 4 |
+| A restart loop: llguidance checks each token in the agent, which restarts the engine at a rejected one | 133, 104; then 113, 124, 129 | 19 | 66 to 76 ms | 4 of 4 |
 
-The restart loop took 24% and 30% longer for each token in the same runs. It also needs the vocabulary in the agent, and runs a tenant's grammar between every two tokens.
+The restart loop took 20% to 34% longer for each token in the same runs. It also needs the vocabulary in the agent, and runs a tenant's grammar between every two tokens.
 On a GPU a step is shorter while a restart's HTTP call and tokenization are not, so the gap should grow; that was not measured. The loosest grammar is useless, because the model never sees the schema.
 
 ## One compiler, two notations
@@ -59,6 +59,11 @@ With Mistral's own tokenizer, vLLM finds no special token in a text. The first d
 
 The first grammar forced `name` before `arguments`. A model that wanted the other order then invented an argument, so both orders are allowed.
 
+## Many tools
+
+With one lazy lexeme for each tool, 128 strict tools in Llama's syntax exceeded llguidance's limit for a lexer, at which vLLM's source ends the answer as if the model had. So free text has one lazy lexeme, for the stem of all calls.
+With 512 strict tools, a token's mask then takes 1.4 ms on average and 8 ms at most, for 49,152 tokens of vocabulary, and the agent compiles the grammar in under 1 s.
+
 ## Tools that are not strict
 
 Their grammar is any JSON object. A schema's grammar fixes an order, and a model that wrote two optional arguments the other way round would silently lose one. A forced call keeps the schema, because programs use it to extract data.
@@ -66,3 +71,15 @@ Their grammar is any JSON object. A schema's grammar fixes an order, and a model
 ## Ollama
 
 It has no interface for raw text under a grammar, and its repairs took 800 lines. A managed home has a GGUF file, which llama-server runs with four slots instead of one. So Ollama serves only text.
+
+## Cost
+
+The adapters have 3,843 lines instead of 4,827. The goal of 3,000 was missed: the compiler has 1,200, and the path for unknown syntaxes stays.
+
+Plain chat does not reach the new code, except for a reasoning model on vLLM, whose text the agent now parses. The agent's CPU time for a request with 200 tokens from a scripted engine, as the best of 150 batches, in three alternating runs:
+
+| Adapter | 0.8.0 (ms) | Now (ms) |
+|---|---|---|
+| vLLM | 1.43, 1.35, 1.40 | 1.38, 1.45, 1.39 |
+| llama-server | 1.54, 1.61, 1.62 | 1.58, 1.61, 1.68 |
+| Ollama | 1.40, 1.38, 1.33 | 1.29, 1.28, 1.28 |
