@@ -109,7 +109,9 @@ def start_old_fleet(fleet, metros, machine_count=1):
         options = "--config", fleet.install_home(f"{metro}-home", metro)
         fleet.start_process(f"{metro}-watchdog", *fleet.program, "node", "watchdog", *options)
         fleet.start_process(f"{metro}-home", *fleet.program, "node", *options)
-    fleet.run_admin_command("model", "add", MODEL, "--allow-field", "fake_*")
+    # Release 0.8.0 refuses the first `model add` until the homes have had the time to link.
+    arguments = "model", "add", MODEL, "--allow-field", "fake_*"
+    wait_until(lambda: has_succeeded(fleet.run_admin_command, *arguments))
     return fleet.run_admin_command("key", "create", "acme").stdout.strip()
 
 
