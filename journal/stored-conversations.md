@@ -22,7 +22,7 @@ Each turn names its conversation's root. A follow-up reads the latest response, 
 - The delete also blocks that key for ten minutes, and a write is conditional on the block's absence. Otherwise a follow-up that had read the turn could write it back. A router writes no copy 150 s after its reads.
 - The block precedes the erasure marker, because a repeated delete can no longer read the root afterwards.
 - A copy from before a recovery is ignored, since its removal may have been lost.
-- Once the root looks expired by the wall clock, the copy is ignored and the outcomes are read. So no clock ends a conversation.
+- Each turn's outcome states its expiry, which the copy keeps. After that wall time the outcome is read instead, so no clock ends a conversation. The first version compared the root's age with the router's setting, and so served turns past a tenant's shorter retention.
 - Copies have their own budget of 128 MiB for each router. Beyond it a conversation is only slower.
 
 Without a copy, a turn's stored IDs of up to 28 ancestors, at distances with one non-zero octal digit, reach 200 turns in four rounds of parallel reads.
@@ -31,4 +31,4 @@ Without a copy, a turn's stored IDs of up to 28 ancestors, at distances with one
 
 A conversation no longer outlives its first turn, nor the metro of any turn. Each follow-up writes the conversation to etcd a second time, beside its prompt.
 Snapshots that release 0.8.0 stored do not name their origins, so a delete cannot erase them. They keep their old retention.
-A turn that expires before the configured retention, because it was migrated or the setting was raised, stays in the copy until its conversation has been idle for ten minutes.
+An expired turn is not served, but its bytes stay in the last copy for up to ten minutes.

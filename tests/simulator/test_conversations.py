@@ -15,7 +15,7 @@ from hearthline.testbed.simulator import api
 from tests.support.api_conversations import build_question
 from tests.support.journal_simulation import call_router, restore_database, run_script
 from tests.support.simulation.bills import ENTRY_ROUTER, create_fleet
-from tests.support.simulation.references import resolve_conversation
+from tests.support.simulation.references import ServiceReader, resolve_conversation
 from tests.support.simulator import METRO, create_cluster, submit_request
 
 SECRET = "the first question"
@@ -136,11 +136,8 @@ def test_delete_of_the_first_turn_erases_it_and_ends_the_conversation(
 
 @pytest.mark.parametrize("skew_s", [0, 10_000])
 def test_conversation_lasts_as_long_as_its_first_turn_whatever_the_clock(monkeypatch, skew_s):
-    """With `skew_s`, every root looks expired to the routers that read its copy."""
-    parse_creation_time = conversations.parse_creation_time
-    monkeypatch.setattr(
-        conversations, "parse_creation_time", lambda i: parse_creation_time(i) - skew_s
-    )
+    """With `skew_s`, every turn looks expired to the router that reads the copy."""
+    monkeypatch.setattr(ServiceReader, "clock_skew_s", skew_s)
     chat = Chat(
         cluster := create_fleet(journal=Journal(retention_s=300)), monkeypatch, [ENTRY_ROUTER]
     )
@@ -148,6 +145,24 @@ def test_conversation_lasts_as_long_as_its_first_turn_whatever_the_clock(monkeyp
     async def run_steps():
         await asyncio.sleep(3)
         await chat.add_turns(6, interval_s=58)
+        await chat.expect_end("is past the retention")
+
+    run_script(cluster, run_steps)
+
+
+@pytest.mark.parametrize("later_retention_s", [300.0, None])
+def test_copy_serves_no_turn_past_its_tenants_retention(monkeypatch, later_retention_s):
+    chat = Chat(cluster := create_cluster(), monkeypatch)
+
+    def set_tenant_retention(retention_s):
+        for member in cluster.routers.values():
+            member.router.journal.get_tenant_retention_s = lambda tenant: retention_s
+
+    async def run_steps():
+        set_tenant_retention(300.0)
+        await chat.add_turns(1, interval_s=58)
+        set_tenant_retention(later_retention_s)
+        await chat.add_turns(5, interval_s=58)
         await chat.expect_end("is past the retention")
 
     run_script(cluster, run_steps)

@@ -143,7 +143,7 @@ def test_reference_to_text_that_was_lost_with_owner_and_home_is_refused(monkeypa
 
     async def read_error_code(request_id):
         reference = {"type": "item_reference", "id": f"msg_{request_id}_1_0"}
-        reader = ServiceReader(other.router.service)
+        reader = ServiceReader(other.router)
         try:
             await Conversation(None, [reference], reader).resolve_items()
         except RequestError as error:

@@ -19,6 +19,9 @@ class Responses:
     def __init__(self):
         self.outcomes, self.copies, self.read_count = {}, {}, 0
 
+    def get_wall_time(self):
+        return 0.0
+
     async def read_state(self, response_id):
         self.read_count += 1
         if isinstance(state := self.outcomes[response_id], RequestInfo):
@@ -44,6 +47,7 @@ class Responses:
             events=build_text_events(response_id),
             usage=json.dumps(USAGE).encode(),
             history=conversation.encode_turn(),
+            retention_s=10**10,
         )
         return response_id, texts
 

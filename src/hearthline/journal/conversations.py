@@ -8,7 +8,7 @@ any turn removes that copy. See journal/stored-conversations.md.
 import asyncio
 import collections
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -18,7 +18,6 @@ from hearthline.journal.generation import predates_restore
 from hearthline.journal.queue import Put, format_time_key, parse_time_s
 from hearthline.journal.records import Outcome
 from hearthline.journal.state import JournalState
-from hearthline.protocol.request_ids import parse_creation_time
 from hearthline.store import keys
 from hearthline.store.corruption import decode_entry
 from hearthline.store.interface import ABSENT, BATCH_DELAY_S, KeyRange, Store, Transaction
@@ -62,15 +61,7 @@ class _WrittenCopy(NamedTuple):
 class ConversationCopies:
     """The content of a copy is opaque here. The caller checks that the tenant owns `root_id`."""
 
-    def __init__(
-        self,
-        store: Store,
-        state: JournalState,
-        retention_s: float,
-        get_wall_time: Callable[[], float],
-    ) -> None:
-        self._retention_s = retention_s
-        self._get_wall_time = get_wall_time
+    def __init__(self, store: Store, state: JournalState) -> None:
         self._store = store
         self._state = state
         self._written = collections.OrderedDict[str, _WrittenCopy]()
@@ -79,9 +70,7 @@ class ConversationCopies:
         self._total_bytes = 0
 
     async def read_copy(self, tenant: str, root_id: str) -> bytes:
-        """Return nothing if a turn may have expired, or a recovery may have lost a removal."""
-        if (parse_creation_time(root_id) or 0) + self._retention_s < self._get_wall_time():
-            return b""
+        """Return nothing if a recovery may have lost a removal."""
         key = keys.CONVERSATION_COPY + root_id.encode()
         read = Transaction(reads=[key, keys.GENERATION], is_bulk=True, tenant=tenant)
         result = await self._store.transact(read)

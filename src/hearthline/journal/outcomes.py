@@ -122,7 +122,7 @@ class OutcomeStore:
         """An upper bound on the retention of a tenant's new outcomes."""
         self.unwritten_s = 0.0
         """For how long a full disk has stopped journal time. Outcomes expire meanwhile."""
-        self.conversations = ConversationCopies(store, state, retention.stored_s, get_wall_time)
+        self.conversations = ConversationCopies(store, state)
         self._store = store
         self._objects = objects
         self._get_wall_time = get_wall_time
@@ -194,6 +194,8 @@ class OutcomeStore:
         if outcome.failure or not info.is_stored:
             open_s = min(open_s, UNDELIVERED_RETENTION_S)
         bill = Bill(summary, time_s + _MAX_TIME_LAG_S + open_s)
+        if outcome.history:
+            outcome = replace(outcome, retention_s=int(retention_s))
         return encode_outcome(outcome, bill, retention_s + MAX_STEP_S, time_s)
 
     async def _read_archived_outcome(

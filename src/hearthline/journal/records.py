@@ -150,6 +150,8 @@ class Outcome(Stored, frozen=True):
     """None if there was no token, or if another router had accepted the request."""
     abandoned_outputs: tuple[AttemptOutput, ...] = ()
     """Only with `history`: what was streamed before a move, for references to its items."""
+    retention_s: int = 0
+    """Only with `history`: how long it is kept at least. Its commit sets this."""
 
 
 class Receipt(Stored, frozen=True):

@@ -166,6 +166,8 @@ class _Converter:
         )
         if is_restored_text or request_id in self.erased_ids:
             outcome = build_tombstone(outcome)
+        if outcome.history:
+            outcome = replace(outcome, retention_s=int(retention_s))
         puts = encode_outcome(outcome, bill, retention_s, time_s)
         is_delivered = deferred.is_billed if deferred else not unbilled.adjustment
         if is_delivered and not outcome.info.is_stored:

@@ -12,9 +12,13 @@ class ServiceReader:
     """A `TurnReader` without the limits of a connection."""
 
     hold_read_slot = contextlib.nullcontext
+    clock_skew_s = 0.0
 
-    def __init__(self, service):
-        self._service = service
+    def __init__(self, router):
+        self._service, self._runtime = router.service, router.runtime
+
+    def get_wall_time(self):
+        return self._runtime.get_wall_time() + self.clock_skew_s
 
     async def read_state(self, response_id):
         return await self._service.read_output("tenant", response_id)
@@ -28,7 +32,7 @@ async def resolve_conversation(cluster, router_id, parent_id, items):
     """Return the `Conversation` and its items, or raise its `RequestError`."""
 
     async def resolve_items(router):
-        conversation = Conversation(parent_id, items, ServiceReader(router.service))
+        conversation = Conversation(parent_id, items, ServiceReader(router))
         try:
             return conversation, await conversation.resolve_items()
         except RequestError as error:

@@ -46,6 +46,8 @@ class TurnReader(Protocol):
 
     def hold_read_slot(self) -> AbstractAsyncContextManager[None]: ...
 
+    def get_wall_time(self) -> float: ...
+
     async def read_state(self, response_id: str) -> PartialOutput | Outcome: ...
 
     async def read_copy(self, response_id: str, root_id: str) -> bytes:
@@ -65,6 +67,8 @@ class _Turn(msgspec.Struct, omit_defaults=True):
     """None if the response cannot be continued, or was read only for its output."""
     cause: str = ""
     """Why the response cannot be continued."""
+    expires_at: float = 0.0
+    """From this wall time on, only the outcome can tell whether the turn still exists."""
 
     @property
     def size_bytes(self) -> int:
@@ -187,7 +191,8 @@ class Conversation:
         for response_id in response_ids:
             if response_id not in self._turns:
                 turn = (await self._load_copy(response_id)).get(response_id)
-                if turn and (turn.stored or not needs_input):
+                is_retained = turn and self._reader.get_wall_time() < turn.expires_at
+                if turn and is_retained and (turn.stored or not needs_input):
                     self._add_turn(response_id, turn)
                 else:
                     unread_ids.append(response_id)
@@ -254,6 +259,7 @@ async def _build_turn(state: PartialOutput | Outcome) -> _Turn:
     if isinstance(state, Outcome) and state.history:
         turn.stored = msgspec.json.decode(state.history, type=StoredTurn)
         turn.root_id = turn.stored.root_id or info.request_id
+        turn.expires_at = state.finished_at + state.retention_s
     return turn
 
 

@@ -60,6 +60,7 @@ class _TurnReader:
         self, service: RequestService, request: Request, tenant: str, runtime: Runtime
     ) -> None:
         self.is_flex = False
+        self.get_wall_time = runtime.get_wall_time
         self._service = service
         self._request = request
         self._tenant = tenant
