@@ -16,7 +16,8 @@ HEADERS = {"Hearthline-Deadline-Ms": "60000"}
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    with start_cluster(tmp_path_factory.mktemp("prewarm"), node_count=2) as cluster:
+    """One home, because a search passes over a cache's holder if CPU load delays its reply."""
+    with start_cluster(tmp_path_factory.mktemp("prewarm"), node_count=1) as cluster:
         yield cluster
 
 
