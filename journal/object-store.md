@@ -36,3 +36,15 @@ So `bootstrap` checks where the machine has them anyway, and the check that cann
 
 An independent model-run review attacked the design before it was built. `tests/models/` has its explicit-state models of the registry log, both claim protocols,
 the archive and billing. With all rules none has a violation, and omitting any one of 42 gives one. They model the design, not the code.
+
+## The effect on the main job
+
+`hearthline bench scenarios/realistic.toml --seed 9301 --homes-per-process 25` on 32 AMD EPYC cores, alternating release 0.8.0 with commit 963631dd, which has the archive, the registry log and votes on the embedded store:
+
+| | 0.8.0 | 963631dd |
+|---|---|---|
+| Clean, % | 99.83, 99.84; 95.65 in a run that was invalid, because the hypervisor withheld a core | 99.83, 99.84, 99.82 |
+| Router CPU, ms a request | 6.28, 5.87; 7.07 | 6.29, 5.99, 6.96 |
+| etcd and supervisors, CPU seconds | 707, 668; 589 | 653, 639, 660 |
+
+Each valid run completed all 48,026 requests, and no run had a violation.
