@@ -6,6 +6,8 @@ Customers call one URL, and a request could use only the metro that it entered a
 
 ## Decisions
 
+The first two were later replaced by [votes](idempotency-votes.md), and the last by [one streamed call](#one-streamed-call).
+
 **The table is a set of routings that merges by union.** A single versioned value fails when two operators write the same version:
 two metros each own a key, and neither lists the other as an earlier owner. With a union, the common earlier owner passes each
 routing to the other side before it answers "absent". The registry's replication is not used for it, because there the last writer wins.
@@ -106,3 +108,11 @@ Each row lasts until 10 s after the repair, so the second slow disk includes the
 ## Not built
 
 A client could name the next metro in a new key when its owner is down. Until then such a request gets 503.
+
+## One streamed call
+
+A forwarded stream took three calls before its receipt: submit, confirm and follow. Its first token could not leave the owner until two round trips after the acceptance.
+Now one call carries all three. The entering router sends a receipt for the answer, and the owner confirms and starts to relay at once, one round trip after the acceptance.
+A keyed request needs no receipt, so it is relayed as soon as it has won. A broken call continues by ID, as before.
+
+The client's 200 still waits for the owner's confirmation. Without that wait, a lost receipt would cancel a request whose client has its ID.

@@ -26,3 +26,5 @@ packs. One run each, on 32 cores that other work kept at a load average of 7 to 
 | Creates over 100 ms, of 27,000 | 143 | 4 |
 
 Both columns include the read of the bucket. No other number of buckets was tried.
+
+The buckets were later replaced by [a filter before the object store](idempotency-votes.md#a-day-of-claims).

@@ -11,7 +11,7 @@
 **Fix:** A reply or a forwarded submission above 16 KiB waits in order until the link has at most 1 MiB unsent. Smaller messages and a stream's events
 never wait.
 
-**Test:** `tests/router/test_rpc.py`
+**Test:** `tests/router/test_rpc.py`, and with a stock SDK over a link of 200 Mbit/s `tests/metros/test_shared_link.py`. The original reproduction sent random bytes as its image, which homes now refuse.
 
 **Cost:** A large message polls the buffer every 5 ms while it waits. Replays of streams are not paced. In the original scenario the 20 streams now
 complete, and 84 of the burst's own 100 turns get 503, because the link needs 3.6 s for their bodies.

@@ -14,7 +14,7 @@
 
 **Fix:** None was needed in the test: 150 ms was already a strict expected failure, beside the enforced 300 ms.
 
-**Test:** `tests/simulator/test_overload.py::test_onset_of_an_overload_meets_the_busy_reply_target`
+**Test:** `tests/simulator/test_overload.py::test_tenant_within_its_share_gets_a_busy_reply_within_the_target`
 
 **Cost:** None.
 

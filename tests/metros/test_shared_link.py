@@ -1,4 +1,4 @@
-"""One tenant's large transfers between two routers, beside another tenant's streams."""
+"""Large transfers of some tenants between two routers, beside another tenant's streams."""
 
 import base64
 import contextlib
@@ -10,6 +10,7 @@ import threading
 import time
 import zlib
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import openai
 from msgspec.structs import replace
@@ -47,13 +48,16 @@ def build_image_url(side=474):
 
 @contextlib.contextmanager
 def run_slow_proxy(get_target_address):
-    """Yield the address of a proxy that passes `BYTES_PER_S` in each direction of a connection."""
+    """Yield a proxy that passes `BYTES_PER_S` in each direction of a connection."""
+    proxy = SimpleNamespace(byte_count=0, closed_count=0)
 
     def copy_data(source, destination):
         with contextlib.suppress(OSError):
             while data := source.recv(64 << 10):
                 destination.sendall(data)
+                proxy.byte_count += len(data)
                 time.sleep(len(data) / BYTES_PER_S)
+        proxy.closed_count += 1
         with contextlib.suppress(OSError):
             destination.shutdown(socket.SHUT_RDWR)
 
@@ -70,7 +74,8 @@ def run_slow_proxy(get_target_address):
         server.daemon_threads = True
         threading.Thread(target=server.serve_forever, daemon=True).start()
         try:
-            yield "{}:{}".format(*server.server_address)
+            proxy.address = "{}:{}".format(*server.server_address)
+            yield proxy
         finally:
             server.shutdown()
 
@@ -83,32 +88,43 @@ def test_burst_of_turns_about_a_large_image_cuts_no_other_stream(tmp_path):
     def use_proxy(member_id, config):
         if member_id == "east-router-0":
             link_addresses.append(split_address(config.link_address))
-            return replace(config, advertised_link_address=proxy_address)
+            return replace(config, advertised_link_address=proxy.address)
         if member_id == "entry-router-0":
             (east,) = config.metros
-            return replace(config, metros=(replace(east, link_addresses=(proxy_address,)),))
+            return replace(config, metros=(replace(east, link_addresses=(proxy.address,)),))
         return config
 
     with (
-        run_slow_proxy(lambda: link_addresses[0]) as proxy_address,
-        start_cluster(tmp_path, scenario=scenario, adjust_config=use_proxy) as cluster,
+        run_slow_proxy(lambda: link_addresses[0]) as proxy,
+        start_cluster(
+            tmp_path, scenario=scenario, adjust_config=use_proxy, tenant_count=4
+        ) as cluster,
         cluster.create_client() as client,
-        client.with_options(api_key=cluster.description.api_keys[1]) as other_client,
         ThreadPoolExecutor(STREAM_COUNT + TURN_COUNT) as threads,
     ):
         content = [{"type": "input_image", "image_url": build_image_url()}]
         request = build_response_request() | {"input": [{"role": "user", "content": content}]}
-        turn = build_response_request(
-            previous_response_id=other_client.responses.create(**request).id
-        )
+        others = [client.with_options(api_key=key) for key in cluster.description.api_keys[1:]]
+        parents = [(other, other.responses.create(**request).id) for other in others]
 
-        def send_turn(_):
+        def send_turn(index):
+            other, parent_id = parents[index % len(parents)]
             with contextlib.suppress(openai.RateLimitError, openai.InternalServerError):
-                return other_client.responses.create(**turn).status
+                other.responses.create(**build_response_request(previous_response_id=parent_id))
+
+        def fetch_parent(index):
+            """Turns share one read of their parent, so only this gets 100 large replies."""
+            other, parent_id = parents[index % len(parents)]
+            with contextlib.suppress(openai.RateLimitError, openai.InternalServerError):
+                other.responses.retrieve(parent_id)
 
         request = build_chat_request(TOKEN_COUNT, stream=True)
         streams = [client.chat.completions.create(**request) for _ in range(STREAM_COUNT)]
         texts = [threads.submit(join_text, stream) for stream in streams]
-        assert "completed" in list(threads.map(send_turn, range(TURN_COUNT)))
+        closed_count, byte_count = proxy.closed_count, proxy.byte_count
+        list(threads.map(send_turn, range(TURN_COUNT)))
+        list(threads.map(fetch_parent, range(TURN_COUNT)))
         for text in texts:
             assert_single_run(text.result(), TOKEN_COUNT)
+        assert proxy.closed_count == closed_count
+        assert proxy.byte_count - byte_count > 50e6

@@ -49,4 +49,4 @@ class Election(NamedTuple):
         return all(sum(v in metros for v in each.voters) >= each.quorum for each in self.ballots)
 
     def _has_all_metros(self, metros: Collection[str]) -> bool:
-        return all(metro in metros for metro in self.all_metros)
+        return bool(self.all_metros) and all(metro in metros for metro in self.all_metros)

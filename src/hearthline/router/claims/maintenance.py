@@ -66,7 +66,8 @@ class ClaimMaintenance:
         seen: object = None
         while True:
             cluster_id = self._membership.journal_state.cluster_id
-            if (current := (self._table.state, self._get_routing(), cluster_id)) != seen:
+            state = self._table.state and replace(self._table.state, log_number=0)
+            if (current := (state, self._get_routing(), cluster_id)) != seen:
                 seen, changed_at = current, get_time()
             is_changing = get_time() < changed_at + _CHANGE_DURATION_S
             if self._membership.session_id and (
