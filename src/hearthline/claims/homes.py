@@ -23,7 +23,7 @@ from hearthline.runtime import Runtime
 from hearthline.store.values import Stored
 
 HOMES_PATH = "claims/homes"
-VOTER_COUNT = 1
+VOTER_COUNT = 3
 
 
 class HomeSet(Stored, frozen=True):
@@ -78,7 +78,8 @@ class KeyHomes(Stored, frozen=True):
             ballots.append(Ballot(self.independent_metros, len(self.independent_metros)))
         for home_set in self.sets.values():
             ranked = home_set.rank_metros(key_hash, tenant, route)
-            ballots.append(Ballot(ranked, 1))
+            # Of two metros, the second only keeps a copy, so that its outage blocks no key.
+            ballots.append(Ballot(ranked, 2) if len(ranked) > 2 else Ballot(ranked[:1], 1))
             first_metros += (metro for metro in ranked if metro in self.metros)
         return Election(ballots, list(dict.fromkeys(first_metros)), self.metros)
 
@@ -110,7 +111,7 @@ class KeyHomes(Stored, frozen=True):
         independent.difference_update(routing.lost_metros)
         # Without a majority to gain, an entry as a voter would only add an outage and a hop.
         serving = members.intersection(routing.list_serving_metros())
-        new_set = HomeSet(_sort_metros(serving))
+        new_set = HomeSet(_sort_metros(members if len(members) >= VOTER_COUNT else serving))
         unmigrated = listed.intersection(self.metros) - members
         sets = self.sets
         is_changed = sets.get(self.version) != new_set or not members.issubset(self.metros)
