@@ -116,3 +116,6 @@ Now one call carries all three. The entering router sends a receipt for the answ
 A keyed request needs no receipt, so it is relayed as soon as it has won. A broken call continues by ID, as before.
 
 The client's 200 still waits for the owner's confirmation. Without that wait, a lost receipt would cancel a request whose client has its ID.
+
+On real processes at 22 requests/s, three runs each, the routers used 16.5 to 19.4 ms of CPU per request before and 16.6 to 17.8 ms after, with idle work. The median first token was 350 to 382 ms and 367 to 383 ms.
+So no gain was measurable there: the prefill hides a hop of 30 ms.
