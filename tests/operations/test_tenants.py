@@ -161,6 +161,8 @@ def test_admin_port_takes_many_changes_at_once_and_the_list_pages_through_them(c
         body = [{"type": "CreateTenant", "name": name} for name in part]
         assert call_url(f"{url}/registry", token, body)[0] == 200
     assert len(json.loads(call_url(f"{url}/registry", token)[1])["tenants"]) == 1000
+    # The command may ask the other metro, which the calls above have not waited for.
+    administer_cluster(cluster, "tenant", "create", "confirmed-in-each-metro")
     options = "--after", names[99], "--limit", 1200
     rows = administer_cluster(cluster, "tenant", "list", *options).stdout.splitlines()
     assert [row.split()[0] for row in rows[1:]] == names[100:1300]

@@ -129,7 +129,7 @@ async def add_learner(
     while retired := _find_next_removal(members, config):  # An earlier rejoin can have left one.
         await commit_barrier(voter, timeout_s)
         members = await _call_cluster(voter, b"remove", timeout_s, ID=retired.member_id)
-    status = await call_method(voter, b"maintenance/status", {}, MemberStatus)
+    status = await call_method(voter, b"maintenance/status", {}, MemberStatus, timeout_s)
     peer_urls = {member.get_replica_name(config): member.peer_urls[0] for member in members}
     return status.raft_index, format_membership_flags("existing", peer_urls)
 
