@@ -9,7 +9,7 @@ A key was stored in the metro that the routing hash named. So its location depen
 
 In both designs, the tenant and the key select the metros. The running metro commits the claim with the record, and proposes it during the prefill.
 
-- **One home:** one metro decides. The commit "Try one home for each idempotency key" has it, with `scripts/compare-claims`.
+- **One home:** one metro decides. Commit 1aad4485 has it, with `scripts/compare-claims`.
 - **Votes:** two of three metros decide. This was chosen, because a metro's outage then costs keyed requests no more than others.
 
 `scenarios/key-faults.toml` has an entry and three metros, 75 requests/s, and keys on half of them. A metro loses a third of its servers, then is killed for 12 s, then is silent for 12 s.
