@@ -83,6 +83,24 @@ def translate_item(item: JsonObject, path: str) -> JsonObject:
     raise create_unsupported_error(f"{path}.type", advice)
 
 
+def is_continuation(previous_item: JsonObject, item: JsonObject) -> bool:
+    """Return whether `item` is the output that continued the prefill `previous_item`.
+
+    Only an output message has a `status`.
+    """
+    are_answers = all(
+        each.get("role") == "assistant" and (each.get("type") or "message") == "message"
+        for each in (previous_item, item)
+    )
+    return are_answers and bool(item.get("status")) and not previous_item.get("status")
+
+
+def join_continuation(prefill: JsonObject, continuation: JsonObject) -> JsonObject:
+    """Return one message with both contents, and no separator between them."""
+    contents = [_join_contents([each["content"]]) for each in (prefill, continuation)]
+    return {"role": "assistant", "content": _join_contents(contents, separator="")}
+
+
 def merge_messages(messages: list[JsonObject]) -> list[JsonObject]:
     """Return one system message, first, and one message for each run of the assistant's items.
 
@@ -125,14 +143,16 @@ def _merge_assistant_messages(messages: list[JsonObject]) -> list[JsonObject]:
     return [merged]
 
 
-def _join_contents(contents: list[str | list[JsonObject]]) -> str | list[JsonObject]:
+def _join_contents(
+    contents: list[str | list[JsonObject]], separator: str = "\n\n"
+) -> str | list[JsonObject]:
     parts = [
         part
         for content in contents
         for part in ([{"type": "text", "text": content}] if isinstance(content, str) else content)
     ]
     if all(part["type"] == "text" for part in parts):
-        return "\n\n".join(part["text"] for part in parts)
+        return separator.join(part["text"] for part in parts)
     return parts
 
 

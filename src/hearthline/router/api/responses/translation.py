@@ -18,7 +18,12 @@ from hearthline.protocol.validation import (
 )
 from hearthline.router.api.parsing import Label, Metadata, ParsedRequest, RouterOptions
 from hearthline.router.api.prompt_notes import Verbosity
-from hearthline.router.api.responses.input_items import merge_messages, translate_item
+from hearthline.router.api.responses.input_items import (
+    is_continuation,
+    join_continuation,
+    merge_messages,
+    translate_item,
+)
 from hearthline.router.api.responses.tools import (
     JsonObject,
     ToolAlias,
@@ -152,9 +157,14 @@ def translate_request(
     reasoning = _parse_reasoning(settings.reasoning or {})
     instructions = filter(None, [settings.instructions, *tools.namespace_notes])
     messages = [{"role": "system", "content": text} for text in instructions]
+    previous_item: JsonObject = {}
     for index, item in enumerate(items, len(options.list_items()) - len(items)):
         path = f"input[{index}]" if index >= 0 else "previous_response_id"
-        messages.append(translate_item(item, path))
+        message = translate_item(item, path)
+        if is_continuation(previous_item, item):
+            message = join_continuation(messages.pop(), message)
+        messages.append(message)
+        previous_item = item
     chat_fields = {key: value for key, value in fields.items() if key not in _CONSUMED_FIELDS}
     chat_fields |= _translate_settings(settings, tools)
     if items and items[-1].get("status"):  # An earlier response's output is a finished answer.
