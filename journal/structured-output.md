@@ -59,6 +59,18 @@ With Mistral's own tokenizer, vLLM finds no special token in a text. The first d
 
 The first grammar forced `name` before `arguments`. A model that wanted the other order then invented an argument, so both orders are allowed.
 
+## GLM
+
+GLM's calls share the code of Qwen's XML, with four differences:
+
+- Nothing ends a function's name, so `get` would start a call before the model could write `get_all`. The shortest name is the trigger, and the rest of a longer one follows it.
+- The tags of arguments may be special tokens. The agent asks for their IDs only after it has found this syntax.
+- `<|observation|>` and `<|user|>` end an answer. vLLM gives llguidance only the tokenizer's EOS token, so the grammar names them. Otherwise a model could prefer a second call to the only end that is left.
+- The templates of GLM-4.5 and GLM-4.6 have a line break before `<think>`. Allowing whitespace there for every syntax made SmolLM2 reason instead of making a forced call, so only GLM has it.
+
+No GLM weights or tokenizer were available. The tests use SmolLM2, with the argument tags as special tokens and `<|observation|>` as a second end token.
+Of 95 chat templates in TRL 1.21.1, the 10 of GLM are detected, and the calls that they render pass the grammar and the parser unchanged. The other 85 keep their result.
+
 ## Many tools
 
 With one lazy lexeme for each tool, 128 strict tools in Llama's syntax exceeded llguidance's limit for a lexer, at which vLLM's source ends the answer as if the model had. So free text has one lazy lexeme, for the stem of all calls.

@@ -38,6 +38,7 @@ CITY_PARAMETERS = build_object(city={"enum": ["Paris", "Oslo"]})
 CITY_TOOL = build_tool("set_city", CITY_PARAMETERS, strict=True)
 CITY_FORMAT = build_format(build_object(city=STRING))
 THINK_TOKEN_ID = "5"
+GLM_SYNTAXES = ("glm", "glm_compact")
 NAMED_CHOICE = {"type": "function", "function": {"name": "set_city"}}
 
 on_each_engine = pytest.mark.parametrize("kind", KINDS)
@@ -120,7 +121,7 @@ async def test_known_answer_is_exact(open_engine, name):
 
 @on_each_engine
 @with_each_model
-@pytest.mark.parametrize("syntax", CALL_TEXTS)
+@pytest.mark.parametrize("syntax", [name for name in CALL_TEXTS if name not in GLM_SYNTAXES])
 async def test_each_syntax_has_chosen_and_forced_calls(open_engine, syntax):
     repetition = build_repetition(CALL_TEXTS[syntax], tools=[WEATHER_TOOL])
     forced = {"messages": QUESTION, "tools": [WEATHER_TOOL, CITY_TOOL], "tool_choice": NAMED_CHOICE}
@@ -163,6 +164,54 @@ async def test_raw_arguments_keep_their_whitespace_and_type(open_engine):
     async with open_engine(syntax="qwen_xml") as engine:
         answer = await fetch_answer(engine, request)
     assert answer.calls == [("edit", {"code": "    return 1", "line": 12, "note": None})]
+
+
+@on_each_engine
+@with_each_model
+@pytest.mark.parametrize("syntax", GLM_SYNTAXES)
+async def test_chosen_glm_call_is_parsed(open_engine, syntax):
+    request = build_repetition(CALL_TEXTS[syntax], tools=[WEATHER_TOOL])
+    async with open_engine(syntax=syntax) as engine:
+        assert await fetch_answer(engine, request) == Answer(calls=WEATHER_CALLS)
+
+
+@on_each_engine
+@with_each_model
+async def test_forced_glm_call_is_enforced(open_engine):
+    request = {"messages": QUESTION, "tools": [WEATHER_TOOL, CITY_TOOL]}
+    # After GLM's `reasoning_prefix`, this model would spell `<think>` and never end its reasoning.
+    request |= {"tool_choice": NAMED_CHOICE, "reasoning_effort": "none"}
+    async with open_engine(syntax="glm", thinking_mode="optional") as engine:
+        answer = await fetch_answer(engine, request)
+    assert answer in [Answer(calls=[("set_city", {"city": city})]) for city in ("Paris", "Oslo")]
+
+
+@on_each_engine
+@pytest.mark.parametrize("name", ["last <", "last <tool", "marker in text"])
+async def test_text_that_resembles_a_glm_call_is_unchanged(open_engine, name):
+    async with open_engine(syntax="glm") as engine:
+        CASES[name].check_answer(await fetch_answer(engine, CASES[name].request))
+
+
+@on_each_engine
+@pytest.mark.parametrize("model", ["markers"])
+@pytest.mark.parametrize("choice", ["auto", "required"])
+async def test_glm_end_token_ends_the_answer(open_engine, choice):
+    text = CALL_TEXTS["glm"] + "<|observation|>" + CALL_TEXTS["glm"]
+    request = build_repetition(text, tools=[WEATHER_TOOL], tool_choice=choice)
+    async with open_engine(syntax="glm") as engine:
+        assert await fetch_answer(engine, request) == Answer(calls=WEATHER_CALLS)
+
+
+@on_each_engine
+async def test_glm_arguments_keep_their_whitespace_and_digits(open_engine):
+    values = {"code": "    return 1", "line": 123456789012345678901234}
+    members = (f"<arg_key>{k}</arg_key>\n<arg_value>{v}</arg_value>\n" for k, v in values.items())
+    tool = build_tool("edit", build_object(code=STRING, line={"type": "integer"}), strict=True)
+    text = f"<tool_call>edit\n{''.join(members)}</tool_call>"
+    async with open_engine(syntax="glm") as engine:
+        answer = await fetch_answer(engine, build_repetition(text, tools=[tool], max_tokens=120))
+    assert answer == Answer(calls=[("edit", values)])
 
 
 @on_each_engine

@@ -24,6 +24,8 @@ THINK = syntaxes.REASONING_TAGS[0]
 SYNTAXES = {
     "hermes": syntaxes.HERMES,
     "qwen_xml": syntaxes.QWEN_XML,
+    "glm": syntaxes.GLM,
+    "glm_compact": syntaxes.GLM,
     "mistral_list": syntaxes.MISTRAL_LIST,
     "mistral": syntaxes.MISTRAL,
     "bare_json": syntaxes.BARE_JSON,
@@ -44,6 +46,8 @@ TEXT_PARTS = (
         "</param",
         "12",
         "null",
+        "<arg_key>",
+        "</arg_val",
     ),
 )
 
@@ -96,6 +100,13 @@ def render_calls(syntax_name, calls):
     texts = []
     for name, arguments in calls:
         values = {k: json.dumps(v) if isinstance(v, list) else v for k, v in arguments.items()}
+        if syntax_name.startswith("glm"):
+            tags = [f"<tool_call>{name}"]
+            for key, value in values.items():
+                text = "null" if value is None else value
+                tags += [f"<arg_key>{key}</arg_key>", f"<arg_value>{text}</arg_value>"]
+            texts.append(("\n" if syntax_name == "glm" else "").join([*tags, "</tool_call>"]))
+            continue
         members = "".join(f"<parameter={k}>\n{v}\n</parameter>\n" for k, v in values.items())
         texts.append(f"<tool_call>\n<function={name}>\n{members}</function>\n</tool_call>")
     return "\n".join(texts)
@@ -141,7 +152,7 @@ def test_each_text_of_an_exact_grammar_is_a_valid_answer(name, has_special_token
     plan = build_plan(SYNTAXES[name], **fields)
     matcher, call_count = Matcher(plan, has_special_tokens), 0
     assert matcher.compiled.is_exact
-    for text in filter(None, (matcher.sample_text(generator) for _ in range(60))):
+    for text in filter(None, (matcher.sample_text(generator) for _ in range(150))):
         answer, is_complete = parse_pieces(plan, matcher, text)
         assert is_complete and bool(answer.content) != bool(answer.calls), text
         assert answer.calls or (choice == "auto" and not find_violation(schema, answer.content))
@@ -201,13 +212,37 @@ def test_truncated_call_never_counts_as_complete_with_other_arguments(name):
         ({}, "01234", "01234"),
     ],
 )
-def test_raw_argument_gets_the_type_of_its_schema(schema, text, expected):
-    plan = build_plan(
-        syntaxes.QWEN_XML, tools=[build_tool("f", build_object(a=schema), strict=True)]
-    )
-    matcher, text = Matcher(plan), render_calls("qwen_xml", [("f", {"a": text})])
+@pytest.mark.parametrize("name", ["qwen_xml", "glm", "glm_compact"])
+@with_each_tokenizer
+def test_raw_argument_gets_the_type_of_its_schema(name, has_special_tokens, schema, text, expected):
+    plan = build_plan(SYNTAXES[name], tools=[build_tool("f", build_object(a=schema), strict=True)])
+    matcher, text = Matcher(plan, has_special_tokens), render_calls(name, [("f", {"a": text})])
     assert matcher.allows_text(text)
     assert parse_each_split(plan, matcher, text) == (Answer(calls=[("f", {"a": expected})]), True)
+
+
+@for_each_syntax
+@with_each_tokenizer
+@pytest.mark.parametrize("choice", ["required", "auto"])
+def test_names_may_be_prefixes_of_each_other(name, has_special_tokens, choice):
+    parameters = build_object(STRING, city=STRING)
+    tools = [build_tool(one, parameters, strict=True) for one in ("get_all", "get", "get_a", "go")]
+    plan = build_plan(SYNTAXES[name], THINK, tools=tools, tool_choice=choice)
+    calls = [(tool["function"]["name"], {"city": "a", "cite": "b", "c": ""}) for tool in tools]
+    matcher = Matcher(plan, has_special_tokens)
+    text = "\n" * name.startswith("glm") + "<think>r</think>\n" + render_calls(name, calls)
+    assert matcher.allows_text(text)
+    assert parse_each_split(plan, matcher, text) == (Answer("", calls, "r"), True)
+
+
+@pytest.mark.parametrize("choice", ["required", "auto"])
+@pytest.mark.parametrize("allows_parallel_calls", [True, False])
+def test_glm_may_end_with_its_own_end_tokens(choice, allows_parallel_calls):
+    fields = {"tool_choice": choice, "parallel_tool_calls": allows_parallel_calls}
+    plan = build_plan(syntaxes.GLM, THINK, tools=TOOLS, **fields)
+    matcher = Matcher(plan, has_special_tokens=True)
+    assert matcher.allows_text(render_calls("glm", [("get_all", {})]) + "<|observation|>")
+    assert matcher.allows_text("Hello.<|user|>") == (choice == "auto")
 
 
 @pytest.mark.parametrize("starts_in_reasoning", [False, True])
@@ -234,12 +269,20 @@ def test_arguments_may_precede_the_name(name):
 
 
 @for_each_syntax
-def test_most_tools_that_a_request_may_have_stay_within_llguidances_limits(name):
+@with_each_tokenizer
+@pytest.mark.parametrize(
+    ("choice", "prefix"), [("auto", 'Not {"name": "get"}. '), ("required", "")]
+)
+def test_most_tools_that_a_request_may_have_stay_within_llguidances_limits(
+    name, has_special_tokens, choice, prefix
+):
     """At a limit, vLLM would end the answer as if the model had."""
     tools = [
         build_tool(f"get_{index}", build_object(**{f"key_{index}": STRING}), strict=True)
         for index in range(MAX_TOOL_COUNT)
     ]
-    matcher = Matcher(build_plan(SYNTAXES[name], tools=tools))
-    text = 'Not {"name": "get"}. ' + render_calls(name, [("get_7", {"key_7": "a"})])
+    matcher = Matcher(
+        build_plan(SYNTAXES[name], tools=tools, tool_choice=choice), has_special_tokens
+    )
+    text = prefix + render_calls(name, [("get_7", {"key_7": "a"})])
     assert matcher.allows_text(text, computes_masks=True)

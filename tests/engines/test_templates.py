@@ -22,6 +22,10 @@ from tests.support.engine_calls import (
 from tests.support.node import build_engine_config
 
 ARGUMENTS = '{"probe_argument": "probe_value"}'
+GLM_CALL = (
+    "<tool_call>probe_function\n<arg_key>probe_argument</arg_key>\n"
+    "<arg_value>probe_value</arg_value>\n</tool_call>"
+)
 
 
 async def inspect(call_text="", header="", ending="", tokens=(), template_text="", has_names=False):
@@ -59,6 +63,10 @@ async def inspect(call_text="", header="", ending="", tokens=(), template_text="
         ),
         (f'<call>{{"name": "probe_function", "parameters": {ARGUMENTS}}}</call>', None),
         (f'<tool_call>{{"name": "probe_function", "arguments": {json.dumps(ARGUMENTS)}}}', None),
+        (GLM_CALL, syntaxes.GLM),
+        (GLM_CALL.replace("\n", ""), syntaxes.GLM),
+        (GLM_CALL.replace("probe_value", '"probe_value"'), None),
+        (f"<tool_calls>{GLM_CALL}</tool_calls>", None),
         ("[probe_function(probe_argument='probe_value')]", None),
     ],
 )

@@ -38,6 +38,10 @@ CALL_TEXTS = {
     "hermes": '<tool_call>\n{"name": "get_weather", "arguments": {"city": "Oslo"}}\n</tool_call>',
     "qwen_xml": "<tool_call>\n<function=get_weather>\n<parameter=city>\nOslo\n</parameter>\n"
     "</function>\n</tool_call>",
+    "glm": "<tool_call>get_weather\n<arg_key>city</arg_key>\n<arg_value>Oslo</arg_value>\n"
+    "</tool_call>",
+    "glm_compact": "<tool_call>get_weather<arg_key>city</arg_key><arg_value>Oslo</arg_value>"
+    "</tool_call>",
     "mistral_list": '[TOOL_CALLS][{"name": "get_weather", "arguments": {"city": "Oslo"}}]',
     "mistral": '[TOOL_CALLS]get_weather[ARGS]{"city": "Oslo"}',
     "bare_json": '{"name": "get_weather", "parameters": {"city": "Oslo"}}',

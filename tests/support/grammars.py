@@ -11,7 +11,10 @@ from hearthline.protocol.engine_request import rebuild_request
 from tests.support.engine_calls import build_request
 from tests.support.exact_answers import build_format
 
-MARKERS = ("<tool_call>", "</tool_call>", "<think>", "</think>", "[TOOL_CALLS]", "[ARGS]")
+MARKERS = (
+    *("<tool_call>", "</tool_call>", "<think>", "</think>", "[TOOL_CALLS]", "[ARGS]"),
+    *("<arg_key>", "</arg_key>", "<arg_value>", "</arg_value>", "<|observation|>", "<|user|>"),
+)
 MARKER_IDS = {marker: 257 + index for index, marker in enumerate(MARKERS)}
 END_TOKEN_ID = 256
 _MARKER_PATTERN = re.compile(f"({'|'.join(map(re.escape, MARKERS))})")
@@ -70,6 +73,8 @@ class Matcher:
             if token_id == END_TOKEN_ID:
                 return text.decode()
             matcher.consume_token(token_id)
+            if token_id in (MARKER_IDS["<|observation|>"], MARKER_IDS["<|user|>"]):
+                return text.decode() if matcher.is_stopped() else None
             text += _Vocabulary.tokens[token_id]
         return None
 

@@ -192,7 +192,9 @@ class LlamaServerAdapter(TemplateAdapter):
     ) -> tuple[JsonObject, StreamDecoder]:
         fields = request | self._config.extra_request_fields
         body = {name: value for name, value in fields.items() if name not in PROMPT_FIELDS}
-        markers = [marker for marker in self._profile.marker_ids if marker not in SILENT_MARKERS]
+        syntax = self._profile.call_syntax
+        silent_markers = SILENT_MARKERS + (syntax.end_markers if syntax else ())
+        markers = [marker for marker in self._profile.marker_ids if marker not in silent_markers]
         body |= {"prompt": prompt.value, "preserved_tokens": markers}
         body["response_fields"] = (
             _LAST_CHUNK_FIELDS  # The others repeat the prompt and the grammar.

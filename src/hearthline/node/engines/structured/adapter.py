@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+from collections.abc import Iterable
 from typing import ClassVar, NamedTuple, TypeVar
 
 import msgspec
@@ -134,6 +135,9 @@ class TemplateAdapter(EngineAdapter):
         """Return the capabilities that the template lacks."""
         marker_ids = await self._fetch_marker_ids()
         profile = await inspect_template(self._render_probe, marker_ids, template_text)
+        if syntax := profile.call_syntax:
+            extra_ids = await self._tokenize_markers(syntax.list_extra_markers())
+            profile = replace(profile, marker_ids=marker_ids | extra_ids)
         self._profile = profile
         support = {
             Capability.TOOLS: profile.renders_tools,
@@ -144,8 +148,12 @@ class TemplateAdapter(EngineAdapter):
         return frozenset(capability for capability, value in support.items() if not value)
 
     async def _fetch_marker_ids(self) -> dict[str, int]:
+        return await self._tokenize_markers(MARKERS)
+
+    async def _tokenize_markers(self, markers: Iterable[str]) -> dict[str, int]:
+        """Return the token ID of each of `markers` that is a single token."""
         marker_ids = {}
-        for marker in MARKERS:
+        for marker in markers:
             body = {self.text_field: marker, "add_special_tokens": False}
             with contextlib.suppress(ValueError):
                 (marker_ids[marker],) = (await self._fetch_json("/tokenize", Tokens, body)).tokens

@@ -73,6 +73,11 @@ class AnswerCompiler:
         if self._marker_ids.keys() >= set(SILENT_MARKERS) and not plan.allows_text():
             before, after = map(grammar.format_markup, SILENT_MARKERS)
             start = f"{before}? {start} {after}?"
+        if plan.call_syntax and isinstance(grammar, LarkGrammar):
+            # llguidance masks each end token but the tokenizer's EOS. llama-server allows them all.
+            end_markers = [one for one in plan.call_syntax.end_markers if one in self._marker_ids]
+            if end_markers:
+                start += f" {join_alternatives(map(grammar.format_markup, end_markers))}?"
         if tags := plan.reasoning_tags:
             # A vLLM with a reasoning parser starts the whole grammar after the reasoning.
             start = grammar.add_rule(f"{'' if plan.allows_text() else self._values.space} {start}")
@@ -80,7 +85,10 @@ class AnswerCompiler:
             if plan.starts_in_reasoning:
                 start = reasoning
             else:
-                start = f"{grammar.format_markup(tags.start)} {reasoning} | {start}"
+                opener = grammar.format_markup(tags.start)
+                if plan.call_syntax and (prefix := plan.call_syntax.reasoning_prefix):
+                    opener = f"{quote_text(prefix)}? {opener}"
+                start = f"{opener} {reasoning} | {start}"
         return CompiledPlan(
             grammar.encode_rules(start),
             self._is_exact,
@@ -103,9 +111,8 @@ class AnswerCompiler:
                 arguments[name] = self._compile_arguments(name, schema, syntax)
         if syntax is None:
             return []
-        call, ending, text = (grammar.reserve_rule() for _ in range(3))
+        call, calls, ending, text = (grammar.reserve_rule() for _ in range(4))
         closer = join_alternatives(map(grammar.format_markup, syntax.closers))
-        calls = f"{join_alternatives(map(grammar.format_markup, syntax.openers))} {call}"
         endings = [closer]
         if plan.allows_parallel_calls:
             endings = [f"{closer} {text if plan.allows_text() else f'({space} {calls})?'}"]
@@ -120,17 +127,32 @@ class AnswerCompiler:
             bodies = (f"{rule} {join_alternatives(names[rule])}" for rule in names)
             choices.append(f"{quote_text(ARGUMENTS_FIRST)} {join_alternatives(bodies)} {ending}")
         grammar.define_rule(call, " | ".join(choices))
-        if not plan.allows_text():
-            return [calls]
         if syntax.is_opener_text:
-            triggers = {one + head: rest for one in syntax.openers for head, rest in heads.items()}
+            stems = self._merge_prefixed_heads(heads)
+            triggers = {one + stem: rest for one in syntax.openers for stem, rest in stems.items()}
+            # llguidance's lexer does not backtrack from a longer opener into the head.
+            starts = [f"{grammar.format_markup(key)} {rest}" for key, rest in triggers.items()]
         else:
             triggers = {
                 opener: call
                 for opener in syntax.openers
                 if not any(opener != other and opener.endswith(other) for other in syntax.openers)
             }
+            starts = [f"{grammar.format_markup(opener)} {call}" for opener in syntax.openers]
+        if not plan.allows_text():
+            return [grammar.define_rule(calls, " | ".join(starts))]
         return [grammar.define_rule(text, grammar.add_free_text(triggers, may_end=True))]
+
+    def _merge_prefixed_heads(self, heads: dict[str, str]) -> dict[str, str]:
+        """Return the same language without a key that extends another, for `add_free_text`."""
+        choices: dict[str, list[str]] = {}
+        stem = None
+        for head in sorted(heads):
+            if stem is not None and head.startswith(stem):
+                choices[stem].append(f"{quote_text(head.removeprefix(stem))} {heads[head]}")
+            else:
+                stem, choices[head] = head, [heads[head]]
+        return {key: self._grammar.add_rule(" | ".join(each)) for key, each in choices.items()}
 
     def _compile_arguments(self, name: str, schema: Schema, syntax: CallSyntax | None) -> str:
         """A call that is neither strict nor forced may have any arguments, in any order."""
@@ -147,27 +169,30 @@ class AnswerCompiler:
         return f"{self._values.space} {value}"
 
     def _compile_tagged_object(self, schemas: list[Any], tags: ArgumentTags) -> str | None:
-        grammar, values, line_break = self._grammar, self._values, quote_text("\n")
+        grammar, values = self._grammar, self._values
+        separator = grammar.add_rule(" | ".join(map(quote_text, tags.separators)))
+        name_start, end = map(grammar.format_markup, (tags.name_start, tags.end))
+        name_end = grammar.add_rule(" | ".join(map(grammar.format_markup, tags.name_ends)))
         any_value = grammar.add_free_text({tags.value_end: '""'}, may_end=False)
 
-        def compile_member(start: str, value_schemas: list[Any]) -> str | None:
+        def compile_member(key: str, value_schemas: list[Any]) -> str | None:
             value = self._compile_raw_value(value_schemas, tags, any_value)
-            return value and grammar.add_rule(f"{start} {value} {line_break}")
+            return value and grammar.add_rule(f"{name_start} {key} {name_end} {value} {separator}")
 
-        name_character = grammar.format_class([(32, 61), (63, 0xD7FF)])
-        any_name = grammar.add_lexeme(f"{name_character}+ {quote_text(tags.name_end)}")
+        delimiter = ord(tags.name_ends[0][0])
+        name_character = grammar.format_class([(32, delimiter - 1), (delimiter + 1, 0xD7FF)])
+        any_name = grammar.add_lexeme(f"{name_character}+")
         objects = []
         alternatives = values.list_alternatives(schemas)
         for parts in alternatives:
             properties, required, other_schemas = list_properties(parts)
             members = {
-                name: compile_member(quote_text(tags.name_start + name + tags.name_end), each)
-                for name, each in properties.items()
+                name: compile_member(quote_text(name), each) for name, each in properties.items()
             }
-            other = compile_member(f"{quote_text(tags.name_start)} {any_name}", other_schemas)
+            other = compile_member(any_name, other_schemas)
             values.is_exact &= not other and len(alternatives) == 1 and not list_constants(parts)
             if (content := values.join_members(members, required, other, "")) is not None:
-                objects.append(f"{line_break} {content} {quote_text(tags.end)}")
+                objects.append(f"{separator} {content} {end}")
         return join_alternatives(objects) if objects else None
 
     def _compile_raw_value(
@@ -192,7 +217,7 @@ class AnswerCompiler:
         values.is_exact &= "string" not in types or types <= {"string", "null"}
         if any_value in expressions:
             return any_value
-        end = quote_text(tags.padding + tags.value_end)
+        end = self._grammar.format_markup(tags.padding + tags.value_end)
         return f"{join_alternatives(expressions)} {end}" if expressions else None
 
 

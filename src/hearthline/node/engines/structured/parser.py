@@ -157,7 +157,7 @@ class AnswerParser:
 
     def _read_tagged_arguments(self, tool_name: str, tags: ArgumentTags) -> _Reader[None]:
         types_by_name = self._argument_types[tool_name]
-        starts, name_ends = _Literals([tags.name_start, tags.end]), _Literals([tags.name_end])
+        starts, name_ends = _Literals([tags.name_start, tags.end]), _Literals(tags.name_ends)
         value_ends = _Literals([tags.value_end, tags.padding + tags.value_end])
         self._add_arguments("{")
         separator = ""

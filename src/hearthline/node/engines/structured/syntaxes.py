@@ -12,12 +12,17 @@ class ArgumentTags(msgspec.Struct, frozen=True):
     """The tags of arguments that a model writes one by one, with each string as raw text."""
 
     name_start: str
-    name_end: str
+    name_ends: tuple[str, ...]
+    """Each may separate a name from its value."""
     value_end: str
     padding: str
     """Precedes `value_end`, and is no part of the value."""
     end: str
     """Follows the last argument."""
+    separators: tuple[str, ...] = ("\n",)
+    """One of them precedes each `name_start`, and `end`."""
+    markers: tuple[str, ...] = ()
+    """The parts of the other fields that may be special tokens."""
 
 
 class CallSyntax(msgspec.Struct, frozen=True):
@@ -37,6 +42,14 @@ class CallSyntax(msgspec.Struct, frozen=True):
     """Whether ordinary text may have an opener, so that only a tool's name starts a call."""
     allows_name_last: bool = False
     """Whether `ARGUMENTS_FIRST`, the arguments and `format_last_name` may follow an opener."""
+    end_markers: tuple[str, ...] = ()
+    """The special tokens that end an answer, besides the tokenizer's EOS token."""
+    reasoning_prefix: str = ""
+    """The whitespace that the model may write before the tag that starts its reasoning."""
+
+    def list_extra_markers(self) -> tuple[str, ...]:
+        """Return the markers that `MARKERS` lacks, because only this syntax needs them."""
+        return (*(self.argument_tags.markers if self.argument_tags else ()), *self.end_markers)
 
     def format_name(self, name: str) -> str:
         if '"NAME"' in self.name_template:
@@ -68,9 +81,28 @@ QWEN_XML = CallSyntax(
     openers=(*(f"<tool_call>{space}<function=" for space in _SPACES), "<function="),
     name_template="NAME>",
     closers=(*(f"{space}</tool_call>" for space in _SPACES), ""),
-    argument_tags=ArgumentTags("<parameter=", ">\n", "</parameter>", "\n", "</function>"),
+    argument_tags=ArgumentTags("<parameter=", (">\n",), "</parameter>", "\n", "</function>"),
     markers=("<tool_call>", "</tool_call>"),
 )
+GLM = CallSyntax(
+    openers=("<tool_call>", "<tool_call>\n"),
+    name_template="NAME",
+    closers=("",),
+    argument_tags=ArgumentTags(
+        name_start="<arg_key>",
+        name_ends=("</arg_key><arg_value>", "</arg_key>\n<arg_value>"),
+        value_end="</arg_value>",
+        padding="",
+        end="</tool_call>",
+        separators=("", "\n"),
+        markers=("<arg_key>", "</arg_key>", "<arg_value>", "</arg_value>"),
+    ),
+    markers=("<tool_call>", "</tool_call>"),
+    is_opener_text=True,
+    end_markers=("<|observation|>", "<|user|>"),
+    reasoning_prefix="\n",
+)
+"""Of GLM-4.5 and GLM-4.6, which write line breaks between the tags, and of later models."""
 MISTRAL_LIST = CallSyntax(
     openers=("[TOOL_CALLS][{", "[TOOL_CALLS] [{"),
     name_template=_JSON_NAME,
@@ -96,7 +128,7 @@ BARE_JSON = CallSyntax(
 )
 """Of Llama 3.1 to 3.3. A forced call has it too if the model's own syntax is unknown."""
 
-CALL_SYNTAXES = (HERMES, QWEN_XML, MISTRAL_LIST, MISTRAL, BARE_JSON)
+CALL_SYNTAXES = (HERMES, QWEN_XML, GLM, MISTRAL_LIST, MISTRAL, BARE_JSON)
 REASONING_TAGS = (ReasoningTags("<think>", "</think>"), ReasoningTags("[THINK]", "[/THINK]"))
 SILENT_MARKERS = ("<|python_tag|>", "<|eom_id|>")
 """Special tokens of Llama 3 that may precede and follow a call. They are no part of the text."""

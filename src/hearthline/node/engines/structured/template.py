@@ -114,8 +114,9 @@ async def inspect_template(
 def _find_call_syntax(call_text: str) -> CallSyntax | None:
     call_text = call_text.replace("[CALL_ID]call00001", "")  # Mistral's models may omit it.
     for syntax in CALL_SYNTAXES:
-        tags = syntax.argument_tags
-        argument = tags.name_start + _ARGUMENT_NAME if tags else f'{{"{_ARGUMENT_NAME}"'
+        argument = f'{{"{_ARGUMENT_NAME}"'
+        if tags := syntax.argument_tags:
+            argument = tags.name_start + _ARGUMENT_NAME + tags.name_ends[0] + _ARGUMENT_VALUE
         starts = (one + syntax.format_name(_FUNCTION_NAME) + argument for one in syntax.openers)
         if any(call_text.startswith("".join(start.split())) for start in starts):
             return syntax
