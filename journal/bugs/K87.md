@@ -6,9 +6,9 @@
 
 **Symptom:** No test showed that random faults reach that state.
 
-**Cause:** Only 8 of 650 seeds do.
+**Cause:** About one seed in 80 does.
 
-**Fix:** A test runs those seeds with the bug planted.
+**Fix:** A test runs three such seeds with the bug planted.
 
 **Test:** `tests/simulator/test_planted_bugs.py::test_random_faults_expose_a_write_by_an_ended_session`
 

@@ -11,11 +11,15 @@ from hearthline.testbed.simulator.random_faults import trial
 
 RETENTION_S = 400
 MAX_EXPIRY_DELAY_S = 70
-EXPIRING_PREFIXES = keys.OUTCOME, keys.TEXT
+EXPIRING_PREFIXES = keys.OUTCOME, keys.TEXT, keys.CLAIM, keys.CLAIM_FILTER, keys.CLAIM_INDEX
 
 
 @pytest.mark.parametrize("seed", range(3))
 def test_every_outcome_of_a_seed_expires(monkeypatch, seed):
+    """Claims outlast `RETENTION_S` by a margin and a sweep, shortened here to 60 s in total."""
+    monkeypatch.setattr("hearthline.claims.records.RUN_MARGIN_S", 30.0)
+    monkeypatch.setattr("hearthline.claims.table.RUN_MARGIN_S", 30.0)
+    monkeypatch.setattr("hearthline.router.claims.maintenance.SWEEP_DURATION_S", 30.0)
     scenario, run_phases = trial.generate_scenario(seed), trial._Trial.run_phases
     scenario = replace(scenario, journal=replace(scenario.journal, retention_s=RETENTION_S))
 

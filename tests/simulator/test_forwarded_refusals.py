@@ -15,7 +15,9 @@ from tests.support.simulation.forwarding import (
 from tests.support.simulator import create_cluster
 
 
-@pytest.mark.parametrize(("rtt_ms", "expected_count"), [(0, 2), (250, 2), (400, 1), (530, 1)])
+@pytest.mark.parametrize(
+    ("rtt_ms", "expected_count"), [(0, 2), (250, 2), (400, 1), (530, 1), (550, 1)]
+)
 def test_second_metro_is_asked_only_if_it_can_answer_in_time(rtt_ms, expected_count):
     """The metros are 60 ms apart. A router counts as silent after 600 to 800 ms, by its ticks."""
     [call], refusal_count = submit_to_busy_metros(rtt_ms)

@@ -99,6 +99,8 @@ def test_slow_router_gets_fewer_requests():
         slow_id = cluster.plan.faults[0].target_id
         owners = (trace.records[0][1].owner.split(".")[0] for trace in run.audit.traces.values())
         counts.update("slow" if each == slow_id else each.split("-")[0] for each in owners)
+        if seed == 1:
+            assert 2 * counts["slow"] < counts["east"]
     assert 2 * counts["slow"] < counts["east"]
 
 

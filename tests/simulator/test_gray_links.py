@@ -57,6 +57,7 @@ def test_no_request_fails_or_runs_twice_while_every_link_turns_gray():
         assert "failed" not in statuses
         assert len(run.history.engine_runs) <= 1.02 * statuses.count("completed")
         completed_counts.append(statuses[-60:].count("completed"))
+    assert min(completed_counts[:2]) > 45
     assert statistics.mean(completed_counts) > 46
 
 

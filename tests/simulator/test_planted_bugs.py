@@ -137,6 +137,16 @@ def test_planted_bug_is_found(monkeypatch, plant_bug, expected_finding):
     )
 
 
+def test_random_faults_expose_a_write_by_an_ended_session(monkeypatch):
+    """About one seed in 80 does. These seeds came from a search with the bug planted."""
+    ignore_session_end(monkeypatch)
+    assert any(
+        failure.startswith("P1 unfenced_write")
+        for seed in (58, 120, 151)
+        for failure in run_trial(seed).failures
+    )
+
+
 @pytest.mark.parametrize("has_bug", [False, True])
 def test_only_the_session_condition_stops_a_write_by_an_ended_session(monkeypatch, has_bug):
     """Random faults need about 80 seeds to end a session just before its router writes."""

@@ -112,8 +112,11 @@ def test_request_completes_without_regeneration(steps, action, drain_timeout_s):
         assert len(labels) == len(set(labels)), context
         # Only a client that had no acknowledgement yet may submit a second request.
         max_run_count = 1 if record.acknowledged_at <= fault.failed_at else 2
-        # The first may have been granted without its commit, and then has no trace.
         assert len(run.audit.traces) <= len(labels) <= max_run_count, context
+        # The grant is concurrent with the commit, so an engine may start a request without a trace.
+        is_committed = "commit record" in fault.steps[: step_index + 1]
+        if is_committed or step not in ("Reserve", "Grant", "Release"):
+            assert len(labels) == len(run.audit.traces), context
         for committed_at, version in trace.records[1:]:
             assert version.owner != trace.records[0][1].owner, context
             assert committed_at - fault.failed_at < MAX_ADOPTION_DELAY_S, context

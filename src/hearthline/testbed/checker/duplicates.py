@@ -26,9 +26,6 @@ def check_duplicates(
     outages: Outages,
     tolerances: Tolerances,
 ) -> Iterator[Violation]:
-    is_repeated = record.has_idempotency_key and sum(c.kind == "submit" for c in record.calls) > 1
-    if is_repeated and plan.scenario.forwarding:
-        return  # Another metro may start a second request, whose output no client gets.
     stoppable_runs = (
         run
         for run in runs
