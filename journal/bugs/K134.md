@@ -12,7 +12,7 @@
 gets 409. A custom exporter must pass it too. The cursor itself is unchanged, because routers of 0.6.0 would take a larger number as a
 batch.
 
-**Test:** `tests/journal/test_usage_restores.py`.
+**Test:** `tests/journal/test_usage_export.py::test_recovery_skips_and_repeats_no_record`.
 
 **Cost:** None.
 

@@ -11,7 +11,7 @@ histories divide one total differently.
 
 **Fix:** `cli/_usage_repeats.py` compares counts, and appends only the part that the exported records lack, as an adjustment.
 
-**Test:** `tests/journal/test_usage_restores.py`, for each pair of histories.
+**Test:** `tests/journal/test_usage_export.py::test_closed_stream_is_billed_once_in_whichever_history_it_is_fetched`.
 
 **Cost:** The checkpoint keeps one record for each request whose first record shrank.
 

@@ -11,7 +11,7 @@
 **Fix:** The checkpoint stores the journal's ID ([K134](K134.md)). For a new file, the journal stores the cluster ID of the last
 acknowledgement.
 
-**Test:** `tests/journal/test_usage_restores.py`.
+**Test:** `tests/journal/test_usage_export.py::test_cursor_of_another_log_is_reported_once`.
 
 **Cost:** One key.
 

@@ -11,7 +11,7 @@
 **Fix:** A snapshot keeps the reference to an unfinished answer, and names its response as a source. That response ends after the snapshot's creation,
 so it is retained long enough. Snapshots that 0.7.0 stored keep their placeholder until they expire.
 
-**Test:** `tests/api/test_histories.py::test_snapshot_does_not_replace_an_answer_that_was_still_running`
+**Test:** `tests/api/test_histories.py::test_answer_that_was_still_running_is_not_copied`
 
 **Cost:** None measured.
 

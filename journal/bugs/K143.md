@@ -10,7 +10,7 @@
 
 **Fix:** The agent waits for the usage, and reports `length` if the answer reached the token limit or the context.
 
-**Test:** `tests/node/test_engine_fields.py`, `test_tool_call_that_vllm_truncates_ends_with_length`. vLLM was a mock
+**Test:** `tests/engines/test_adapters.py::test_truncated_call_ends_with_length`. The engine is a mock.
 
 **Cost:** A call that ends exactly at the limit is `length` too.
 

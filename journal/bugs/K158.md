@@ -10,8 +10,7 @@
 
 **Fix:** It counts only the responses that a request needs, and is documented. An engine's request may have one more message than a client's.
 
-**Test:** `tests/api/test_histories.py::test_sources_of_unrelated_conversations_do_not_count_towards_the_limit`, and
-`tests/api/test_responses.py::test_instructions_do_not_count_towards_the_limit_on_items`
+**Test:** `tests/api/test_responses.py::test_instructions_do_not_count_towards_the_limit_on_items`. The test of the limit on references was deleted when conversations were redesigned.
 
 **Cost:** A home of 0.7.0 still refuses the 4,097th message.
 

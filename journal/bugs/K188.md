@@ -11,7 +11,7 @@
 **Fix:** With tools, the agent asks for logprobs, which Ollama sends while it buffers, and discards them. The first one shows that the prefill is over. If none
 comes, the cancel is sent once the prefill must be over at the configured rate, counting a token for each byte.
 
-**Test:** `tests/node/test_engine_errors.py`, `test_cancel_stops_a_tool_call_that_ollama_buffers`
+**Test:** None. Its test was deleted when the agent began to parse calls and reasoning itself.
 
 **Cost:** Ollama computes a log probability for each token of a request with tools.
 

@@ -1,6 +1,12 @@
 # K189: Deletes were missing from a tenant's share
 
-**Status:** fixed
+**Status:** partly fixed
+
+**Severity:** availability
+
+**Issue:** On a nearly full journal, a tenant that has deleted its responses through another router can still get 503 `journal_unavailable` for a few minutes
+
+**Workaround:** Retry, or raise the journal's quota
 
 **Found by:** an independent model-run test.
 
@@ -8,13 +14,13 @@
 
 **Cause:** A delete lowered no count, and the pack that it rewrote was exempt and uncounted.
 
-**Fix:** A delete, or the delivery of a `store: false` text, lowers the count at the router that wrote the outcome. The outcome names that router,
-and the deleting one tells it with its next `Counters`. No count exceeds the journal's space in use. Rewritten bytes count separately for about two minutes, and deletes
-get 503 once they equal the free space.
+**Fix:** A delete lowers the count at the router that executes it. No count exceeds the journal's space in use.
 
-**Test:** `tests/journal/test_space.py`, and `tests/simulator/test_journal_shares.py::test_deletes_through_another_router_lower_the_writers_count`.
+**Why it remains:** The fix for other routers was lost with the archive: no router tells the writer of a delete any more. The writer's count only decays,
+with a time constant of 150 s for an outcome. In the test, the sixth of 40 submissions is refused; all were accepted before.
 
-**Cost:** On a small or nearly full journal, a burst of deletes must be retried. An outcome has about 25 more bytes before compression.
-If a link loses the report, or a router of 0.7.0 takes part, the count falls only with time.
+**Test:** `tests/known_issues/test_deletes.py::test_deletes_through_another_router_lower_the_writers_count` is an expected failure.
+
+**Cost:** None.
 
 **Failed attempts:** None.

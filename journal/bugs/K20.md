@@ -11,7 +11,7 @@
 **Fix:** The export also searches the other files of the directory whose checkpoints show acknowledged records of that period, and compares
 the journal's ID ([K134](K134.md)). It cannot know files that were moved away. For those that only 0.7.0 wrote, see [K272](K272.md).
 
-**Test:** `tests/journal/test_usage_restores.py`.
+**Test:** `tests/journal/test_usage_export.py::test_recovery_skips_and_repeats_no_record`.
 
 **Cost:** After a restore, each page with old records reads those files.
 

@@ -10,7 +10,7 @@
 
 **Fix:** The registry's periodic pull also carries the table and the settled IDs.
 
-**Test:** `tests/simulator/test_forwarding.py::test_table_reaches_a_metro_that_forwards_nothing`
+**Test:** None. Its test was deleted when idempotency keys and the forwarding table were redesigned.
 
 **Cost:** None measured.
 

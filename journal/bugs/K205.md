@@ -10,7 +10,7 @@
 
 **Fix:** A seed's ID begins with 0. Its stored version stays 1, so routers of 0.7.0 decode it.
 
-**Test:** `tests/journal/test_routing.py::test_seed_never_outranks_an_operators_table`
+**Test:** None. Its test was deleted when idempotency keys and the forwarding table were redesigned.
 
 **Cost:** None measured.
 

@@ -10,8 +10,7 @@
 
 **Fix:** An answer to another metro states the owner's retention, and the shortest among a turn's sources decides.
 
-**Test:** `tests/simulator/test_calls_between_metros.py::test_entry_learns_the_retention_of_the_requests_metro` checks the exchange. No test runs the
-whole conversation.
+**Test:** None. Its test was deleted when conversations were redesigned.
 
 **Cost:** One more field in an answer. An owner of 0.7.0 omits it, and the entry then uses its own retention as before.
 

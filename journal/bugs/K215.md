@@ -11,7 +11,7 @@
 **Fix:** `forwarding set` drops a metro that the admin file no longer has, if it had settled without a weight or a fixed tenant. Settlements reach the
 other metros with the registry ([K204](K204.md)). The refusal now names `--lost`.
 
-**Test:** `tests/journal/test_routing.py::test_removed_metro_does_not_keep_earlier_routings`
+**Test:** None. Its test was deleted when idempotency keys and the forwarding table were redesigned.
 
 **Cost:** None measured.
 

@@ -12,7 +12,7 @@ journal had deleted.
 **Fix:** The checkpoint announces each append's length first, and has a checksum of the file's last 4 KiB. The export refuses a file that
 fits neither.
 
-**Test:** `tests/journal/test_usage_restores.py`.
+**Test:** `tests/journal/test_usage_export.py::test_export_truncates_no_acknowledged_record`.
 
 **Cost:** One more synced write for each page. Whole records of an append that 0.7.0 left interrupted must be cut off by hand, to the size
 that the error names.

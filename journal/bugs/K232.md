@@ -10,7 +10,7 @@
 
 **Fix:** The journal's ID is compared first: see [K134](K134.md).
 
-**Test:** `tests/journal/test_usage_restores.py`.
+**Test:** `tests/journal/test_usage_export.py::test_cursor_of_another_log_is_reported_once`.
 
 **Cost:** None.
 

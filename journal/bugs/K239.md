@@ -10,7 +10,7 @@
 
 **Fix:** Root gives it to the owner of the exported file.
 
-**Test:** `tests/journal/test_usage_restores.py`, only as root.
+**Test:** `tests/journal/test_usage_export.py::test_export_as_root_leaves_the_checkpoint_to_the_files_owner`, only as root.
 
 **Cost:** None.
 

@@ -10,7 +10,7 @@
 
 **Fix:** Such a run notes the highest ID of the whole file.
 
-**Test:** `tests/journal/test_usage_restores.py`.
+**Test:** `tests/journal/test_usage_export.py::test_records_that_were_kept_and_acknowledged_later_are_not_repeated`.
 
 **Cost:** The first export reads a file of 0.7.0 once.
 

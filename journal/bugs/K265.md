@@ -10,7 +10,7 @@
 
 **Fix:** Such a metro is shown as `needs an upgrade`.
 
-**Test:** `tests/metros/test_one_url.py::test_metro_of_release_0_7_0_is_not_known_to_be_settled`
+**Test:** None. Its test was deleted when support for routers of 0.7.0 ended.
 
 **Cost:** None measured.
 

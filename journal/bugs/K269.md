@@ -11,8 +11,7 @@
 **Fix:** For such a template, the agent has llama-server render a first turn (`/apply-template`). The model always reasons if that prompt has `<think>` and does
 not end with `</think>`.
 
-**Test:** `tests/node/test_engine_fields.py`, `test_reasoning_effort_that_the_template_cannot_apply_is_refused`. The case that showed the bug passes on the real
-llama-server.
+**Test:** None. Its test was deleted when the agent began to parse calls and reasoning itself.
 
 **Cost:** One more query when the agent reads such an engine's limits. A model that reasons although its prompt has no `<think>` counts as one that never
 does, because its template looks the same: an effort gets 400, and `none` has no effect. No such model was run.

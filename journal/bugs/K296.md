@@ -10,7 +10,7 @@
 
 **Fix:** A slot changes its tenant only at a progress chunk that counts a processed prompt token. The request that showed the bug is refused ([K297](K297.md)).
 
-**Test:** `tests/node/test_empty_prompts.py`, and `test_empty_prefill_changes_no_answer_and_is_no_prompt` on the real llama-server
+**Test:** `tests/node/test_empty_prompts.py`. No test checks this on the real llama-server any more.
 
 **Cost:** A llama-server that ignores `return_progress` never reuses its cache.
 

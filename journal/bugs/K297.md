@@ -10,7 +10,7 @@
 
 **Fix:** The agent refuses a request whose only message is an empty one of the assistant. If a template renders any other request as no token, the usage shows it, and that is a refusal too.
 
-**Test:** `tests/node/test_empty_prompts.py`, and `test_empty_prefill_changes_no_answer_and_is_no_prompt` on the real llama-server
+**Test:** `tests/node/test_empty_prompts.py`. No test checks this on the real llama-server any more.
 
 **Cost:** Such a request gets 400 instead of an empty answer.
 

@@ -10,7 +10,7 @@
 
 **Fix:** The agent omits that message. After another message of the assistant it stays, and llama-server refuses the request as before.
 
-**Test:** `tests/node/test_empty_prompts.py`, and `test_empty_prefill_changes_no_answer_and_is_no_prompt` on the real llama-server
+**Test:** `tests/node/test_empty_prompts.py`. No test checks this on the real llama-server any more.
 
 **Cost:** None.
 

@@ -10,7 +10,7 @@
 
 **Fix:** It looks again every 10 s of journal time. Buckets needed no change: each is deleted with the last batch that wrote it.
 
-**Test:** `tests/simulator/test_metro_changes.py::test_metro_settles_once_its_journal_has_no_claim`, and `test_metro_settles_soon_after_its_last_key_has_expired` with real expiry.
+**Test:** None. Its test was deleted when idempotency keys and the forwarding table were redesigned.
 
 **Cost:** One read for each router every 10 s while its metro is not settled.
 

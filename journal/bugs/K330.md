@@ -10,7 +10,7 @@
 
 **Fix:** After two unrelated responses, the rest are read together, and then their sources, 64 at a time. The first two are still read alone, because a chat's latest response holds or names all its other items. A failed read counts only if its response is needed.
 
-**Test:** `tests/api/test_histories.py::test_unrelated_responses_are_read_in_few_round_trips`. With 64 references, the tester's script gets 200 after 0.26 s.
+**Test:** None. Its test was deleted when conversations were redesigned.
 
 **Cost:** A request with three or more unrelated responses may read some that it does not need.
 

@@ -13,7 +13,7 @@ no full journal was produced.
 **Fix:** A receipt that rewrites a pack, or leaves the bill open, counts in a ledger of its own with the same limit. Beyond it the receipt is repeated
 later. A complete receipt of an unpacked outcome is not counted: it copies that outcome once.
 
-**Test:** `tests/journal/test_receipt_orders.py::test_receipts_rewrite_packs_only_within_the_tenants_share`
+**Test:** None. Its test was deleted when the archive replaced packs and the routers' logs of deletes.
 
 **Cost:** A receipt that finds no space for 5 minutes is not billed. A fetch that a router of 0.7.0 forwards gets 503 while there is none.
 

@@ -10,7 +10,7 @@
 
 **Fix:** `RequestJournal` reports no request or idempotency key as absent while a restore is unregistered, and raises an error that becomes 503. The lookups of keys by other metros and the check that settles a metro had the same mistake.
 
-**Test:** `tests/journal/test_unregistered_restores.py::test_unregistered_journal_denies_no_request_and_no_key`.
+**Test:** `tests/journal/test_unregistered_restores.py::test_unregistered_journal_denies_no_request`.
 
 **Cost:** A call for an ID that the journal lacks makes one more read.
 

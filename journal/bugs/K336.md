@@ -10,7 +10,7 @@
 
 **Fix:** A repeat stays pending while the request has a record, and an answer about an unfinished request consults the logs of deletes too.
 
-**Test:** `tests/simulator/test_erasures.py::test_delete_of_a_request_that_is_unfinished_in_the_backup_is_repeated`.
+**Test:** `tests/simulator/test_erasures.py::test_delete_of_a_request_that_is_unfinished_in_the_backup_holds`.
 
 **Cost:** One more read for each repeated delete.
 

@@ -1,6 +1,12 @@
-# K355: A restore undid a delete that had committed but timed out
+# K355: A delete that timed out is not completed at once
 
-**Status:** fixed
+**Status:** partly fixed
+
+**Severity:** minor
+
+**Issue:** After a delete that got 503 or whose client left, fetches can return the text for a few minutes, and then get 410 `request_deleted`
+
+**Workaround:** Repeat a delete until it is confirmed
 
 **Found by:** a model's reading of the code, and then the simulator
 
@@ -8,10 +14,13 @@
 
 **Cause:** A router logged a delete only after the journal had confirmed it.
 
-**Fix:** A delete whose commit is unconfirmed goes to the routers' logs under the cluster ID 0. They repeat it within about a second, as after a restore, and then log it under the journal's ID. A router that crashes between the commit and the log still loses it; that client has no confirmation.
+**Fix:** A delete writes its marker to the object store before it commits the tombstone, so a restore cannot undo a committed delete.
 
-**Test:** `tests/simulator/test_erasures.py::test_delete_whose_commit_is_unconfirmed_is_completed_and_logged`.
+**Why it remains:** If the delete stops between those two writes, no router repeats the commit, as the routers' logs of deletes once did within a second.
+In the simulator, a fetch returned the text after 5 s, and 410 after 205 s and after a restore.
 
-**Cost:** Such a delete takes effect even if it had not committed. Until the routers have repeated it, a fetch of an outcome also queries the other routers.
+**Test:** `tests/known_issues/test_deletes.py::test_delete_whose_commit_is_unconfirmed_is_completed`. The cases without a commit are expected failures.
+
+**Cost:** Such a delete takes effect even if it had not committed.
 
 **Failed attempts:** None.

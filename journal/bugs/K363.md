@@ -10,7 +10,7 @@
 
 **Fix:** `JournalConfig.state_directory` is the one default for all of them, so `JournalWitnessNotDurable` covers it on etcd. With SQLite, it is a directory beside the journal, where a router can write anyway.
 
-**Test:** `tests/journal/test_erasure_log.py::test_delete_writes_nothing_to_the_credentials_directory_of_a_router`.
+**Test:** None. Its test was deleted when the archive replaced packs and the routers' logs of deletes.
 
 **Cost:** With SQLite's default, the loss of the journal's disk also loses these logs, unless a router keeps running. Deletes still get 503 if the directory is not writable, and with SQLite only the router's log says why.
 

@@ -10,7 +10,7 @@
 
 **Fix:** They are repeated in a loop of their own. A batch may then pack an outcome that is still to be erased, and the erasure rewrites that pack.
 
-**Test:** `tests/simulator/test_erasures.py::test_usage_is_batched_while_deletes_are_repeated`.
+**Test:** None. Its test was deleted when the archive replaced packs and the routers' logs of deletes.
 
 **Cost:** None. The repeats take as long as before, and meanwhile a fetch still queries the routers that have not finished them.
 

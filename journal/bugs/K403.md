@@ -10,7 +10,7 @@
 
 **Fix:** A metro with a fixed tenant is polled. A drained one, which may still store responses, is asked for its addresses once a minute.
 
-**Test:** `tests/simulator/test_metro_changes.py::test_routers_of_a_settled_metro_of_weight_0_are_learned`
+**Test:** `tests/simulator/test_metro_changes.py::test_routers_of_a_metro_of_weight_0_are_learned`
 
 **Cost:** One TLS handshake a minute from each router to each drained metro.
 

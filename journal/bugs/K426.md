@@ -10,7 +10,7 @@
 
 **Fix:** The submission carries its denial.
 
-**Test:** `tests/simulator/test_rate_limits.py::test_denied_grant_outlasts_a_wait_before_admission`
+**Test:** None. Its test was deleted when the wait before admission was removed.
 
 **Cost:** None.
 

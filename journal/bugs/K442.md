@@ -10,7 +10,7 @@
 
 **Fix:** A metro that has reported routers, or that a call by ID has named, is asked too.
 
-**Test:** `tests/simulator/test_metro_changes.py::test_routers_of_a_settled_metro_of_weight_0_are_learned`
+**Test:** `tests/simulator/test_metro_changes.py::test_routers_of_a_metro_of_weight_0_are_learned`
 
 **Cost:** As in K403.
 

@@ -10,7 +10,7 @@
 
 **Fix:** The expiry uses the larger of the two margins.
 
-**Test:** `tests/journal/test_retention.py::test_history_gets_the_margin_of_a_raised_retention` and `test_maintenance_applies_the_margin_of_its_present_retention`
+**Test:** None. Its test was deleted when the archive replaced packs and the routers' logs of deletes.
 
 **Cost:** None.
 

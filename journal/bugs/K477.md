@@ -10,7 +10,7 @@
 
 **Fix:** A router that opens a registered journal under another name stores that name.
 
-**Test:** `tests/journal/test_usage_restores.py::test_renamed_metro_restores_its_later_backups`
+**Test:** `tests/journal/test_usage_export.py::test_renamed_metro_restores_its_later_backups`.
 
 **Cost:** A router that is started on another metro's running journal renames it, until one of that metro restarts.
 

@@ -10,7 +10,7 @@
 
 **Fix:** That limit starts with the response's headers.
 
-**Test:** `test_ollamas_slow_prefill_is_no_hang` in `tests/node/test_silent_calls.py`
+**Test:** None. Its test was deleted when the agent began to parse calls and reasoning itself.
 
 **Cost:** A request with tools on an Ollama that hangs before its first token is again silent for 300 s ([K30](K30.md)).
 
