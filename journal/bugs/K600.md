@@ -2,11 +2,11 @@
 
 **Severity:** availability
 
-**Issue:** No backup of an etcd journal includes the object store, and no command accepts an empty one. With the embedded store, the loss of that one disk stops the fleet
+**Issue:** If the routers' machine has no replica, no backup includes its embedded object store, and the loss of that disk stops the fleet
 
-**Workaround:** Use an S3 service with etcd
+**Workaround:** Run a replica on the routers' machine, or use an S3 service
 
-**Status:** open
+**Status:** partly fixed. A backup on a machine with both routers and a replica includes the store.
 
 **Found by:** an independent test, before the release
 
@@ -14,9 +14,11 @@
 
 **Cause:** The registry, the archive and the erasure markers are only in the object store. A journal refuses an empty store, which would undo every delete and revocation.
 
-**Partial fix:** The backup of an SQLite journal includes the default store, and its restore creates that if it is absent
-(`tests/faults/test_sqlite_journal.py::test_backup_restores_the_embedded_object_store_only_if_that_is_lost`). An etcd backup warns if the replica's file names an embedded store.
+**Fix:** `journal backup` writes etcd's snapshot and then the embedded store into one SQLite file, so a job that copies the file copies both. `journal restore` creates the store if it is absent.
 
-**Why it remains:** There was no time for more. An etcd snapshot cannot hold the objects, so it needs a second file. `replica/object_backups.py` has the copy and the restore.
+**Test:** `tests/faults/test_etcd_backups.py`
+
+**Why it remains:** Both commands need a replica's credential, and read the store from the local disk. On another machine, `backup` prints a note.
+A command that copies only the store would cover the rest, if it ran after the journal's backup, and the restore checked that order.
 
 **Failed attempts:** None.

@@ -6,9 +6,10 @@ import openai
 import pytest
 
 from tests.support.cluster import start_cluster
-from tests.support.operations import administer_cluster, invoke_command
-from tests.support.sdk import build_chat_request, build_response_request, expect_error
+from tests.support.operations import invoke_command
+from tests.support.sdk import build_chat_request, expect_error
 from tests.support.sqlite_journal import run_on_small_disk
+from tests.support.usage_files import create_exported_response, export_usage
 from tests.support.waiting import wait_until
 
 FULL_DISK_SCRIPT = """
@@ -67,21 +68,12 @@ def test_outcomes_expire_on_a_full_disk_and_service_resumes(tmp_path):
 
 @pytest.mark.parametrize("is_store_lost", [False, True])
 def test_backup_restores_the_embedded_object_store_only_if_that_is_lost(tmp_path, is_store_lost):
-    def export_usage(name, exit_code=0):
-        administer_cluster(cluster, "usage", "export", tmp_path / name, exit_code=exit_code)
-        return (tmp_path / name).read_text()
-
-    def create_exported_response(name):
-        response_id = client.responses.create(**build_response_request()).id
-        wait_until(lambda: response_id.partition("_")[2] in export_usage(name))
-        return response_id
-
-    with start_cluster(tmp_path / "state") as cluster, cluster.create_client() as client:
+    with start_cluster(tmp_path / "state") as cluster:
         directory = cluster.state_directory
         arguments = tmp_path / "backup", "--sqlite-path", directory / "local.sqlite"
-        first_id = create_exported_response("usage")
+        first_id = create_exported_response(cluster, tmp_path / "usage")
         invoke_command("journal", "backup", *arguments)
-        later_id = create_exported_response("usage")
+        later_id = create_exported_response(cluster, tmp_path / "usage")
     for path in [*directory.glob("local.sqlite*"), *directory.glob("object-store.db*")]:
         if is_store_lost or path.name.startswith("local"):
             path.unlink()
@@ -96,11 +88,11 @@ def test_backup_restores_the_embedded_object_store_only_if_that_is_lost(tmp_path
         if is_store_lost:
             with expect_error(410, "request_lost"):
                 client.responses.retrieve(later_id)
-            create_exported_response("new-usage")
-            export_usage("usage", exit_code=1)
+            create_exported_response(cluster, tmp_path / "new-usage")
+            export_usage(cluster, tmp_path / "usage", exit_code=1)
         else:
             assert client.responses.retrieve(later_id).status == "completed"
-            create_exported_response("usage")
+            create_exported_response(cluster, tmp_path / "usage")
 
 
 def test_completions_after_a_restore_of_lost_files_survive_the_routers(create_cluster, tmp_path):

@@ -3,6 +3,7 @@
 import asyncio
 import secrets
 import signal
+import tempfile
 from collections.abc import Callable
 from pathlib import Path
 
@@ -51,7 +52,14 @@ def command(context: click.Context, /, config_path: Path | None, **overrides: ob
 def bootstrap_group(load: _ConfigLoader) -> None:
     """Create the journal, once, after starting every replica on an empty disk."""
     config = load()
-    if config.object_store:
+    if store_path := config.embedded_store_path:
+        # On a temporary file, because the routers could not open a store that root has created.
+        try:
+            with tempfile.TemporaryDirectory(dir=store_path.parent, prefix=".check-") as directory:
+                asyncio.run(_check_object_store(ObjectStoreConfig(Path(directory, "objects"))))
+        except OSError as error:
+            raise ConfigError(f"cannot write in {store_path.parent}: {error.strerror}") from error
+    elif config.object_store:
         asyncio.run(_check_object_store(config.object_store))
     asyncio.run(operations.bootstrap_group(config))
     click.echo("Bootstrap accepted by every replica.")
@@ -95,14 +103,14 @@ def back_up_journal(load: _ConfigLoader, output_path: Path, sqlite_path: Path | 
     try:
         if sqlite_path:
             backups.back_up_sqlite(sqlite_path, output_path)
-        else:
-            asyncio.run(backups.back_up_etcd(config := load(), output_path))
-            if config.object_store and (store_path := config.object_store.sqlite_path):
-                click.echo(
-                    f"Warning: the backup lacks the object store {store_path}, "
-                    "without which it cannot serve; see docs/journal.md",
-                    err=True,
-                )
+        elif not asyncio.run(backups.back_up_etcd(config := load(), output_path)) and not (
+            config.object_store and config.object_store.endpoint
+        ):
+            click.echo(
+                f"Note: {config.name} has no embedded object store, so the backup has none. "
+                "Unless the fleet uses S3, back up on the routers' machine; see docs/journal.md",
+                err=True,
+            )
     except OSError as error:
         raise ConfigError(f"cannot write {output_path}: {error.strerror}") from error
     click.echo(f"Wrote {output_path} ({output_path.stat().st_size:,} bytes)")
@@ -119,20 +127,21 @@ def restore_journal(
     """Replace the journal with the backup at BACKUP_PATH. Routers may keep running."""
     try:
         if sqlite_path:
-            if backups.restore_sqlite(
+            is_store_restored = backups.restore_sqlite(
                 backup_path, sqlite_path, accept_data_loss, is_backup_entry_intact
-            ):
-                click.echo(
-                    "Restored the object store. Restart the routers, repeat the deletes and "
-                    "revocations since the backup, and export usage to a new file."
-                )
+            )
             click.echo(f"Restored {sqlite_path}")
         else:
             config = load()
-            asyncio.run(operations.restore_group(config, backup_path, accept_data_loss))
+            is_store_restored = backups.restore_etcd(config, backup_path, accept_data_loss)
             _announce_new_journal(config)
     except OSError as error:
         raise ConfigError(f"cannot restore {backup_path}: {error}") from error
+    if is_store_restored:
+        click.echo(
+            "Restored the object store. Restart the routers, repeat the deletes and "
+            "revocations since the backup, and export usage to a new file."
+        )
 
 
 @command.command("force-recovery")

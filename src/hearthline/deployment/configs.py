@@ -103,8 +103,8 @@ def format_replica_config(fleet: FleetFile, site: Entry, machine: Machine) -> by
         "credentials_directory": "journal-credentials",
         "replicas": _list_replicas(site),
     }
-    if machine.router_count and fleet.resolve_object_store().endpoint:
-        table["object_store"] = _build_object_store_table(fleet)  # Others lack the credentials.
+    if machine.router_count:  # Other machines lack the credentials, or the embedded store's file.
+        table["object_store"] = _build_object_store_table(fleet)
     return _format_config(SupervisorConfig, table, fleet.replica, "replica")
 
 

@@ -1,6 +1,12 @@
-"""Backups of a running journal, and the restore of an SQLite journal."""
+"""Backups of a running journal, and their restore.
 
+With an embedded object store, an etcd backup is an SQLite file with the tables `snapshot` and
+`objects`, and a digest. Otherwise it is etcd's snapshot.
+"""
+
+import asyncio
 import contextlib
+import functools
 import hashlib
 import secrets
 import sqlite3
@@ -12,11 +18,12 @@ from typing import BinaryIO
 from hearthline.config import ConfigError
 from hearthline.objects.config import DEFAULT_SQLITE_NAME
 from hearthline.protocol.files import sync_directory
+from hearthline.replica import operations
 from hearthline.replica.config import SupervisorConfig
 from hearthline.replica.data_check import DataCheck
 from hearthline.replica.database_scan import scan_file
 from hearthline.replica.group import Group
-from hearthline.replica.object_backups import add_objects, extract_objects
+from hearthline.replica.object_backups import add_objects, has_table, restore_objects
 from hearthline.replica.programs import find_tool
 from hearthline.replica.restore_marker import encode_restore_marker
 from hearthline.replica.snapshots import save_snapshot
@@ -27,13 +34,64 @@ from hearthline.store.sqlite.file import replace_journal
 
 _BACKUP_APPLICATION_ID = int.from_bytes(b"HLBK")
 """In the database header. It tells a backup that has lost its digest from one that had none."""
+_SQLITE_HEADER = b"SQLite format 3\0"
 _DIGEST_BYTES = 32
 _READ_BYTES = 1 << 20
 
 _EntryCheck = Callable[[bytes, bytes], bool]
 
 
-async def back_up_etcd(config: SupervisorConfig, output_path: Path) -> None:
+async def back_up_etcd(config: SupervisorConfig, output_path: Path) -> bool:
+    """Copy the journal, and then the embedded object store. Return whether there was one."""
+    store_path = config.embedded_store_path
+    if not (store_path and store_path.exists()):
+        await _save_current_snapshot(config, output_path)
+        return False
+    if output_path.exists() and output_path.samefile(store_path):
+        raise ConfigError(f"{output_path} is the object store itself")
+    with _create_atomically(output_path) as path:
+        await _save_current_snapshot(config, snapshot_path := path.with_name("snapshot"))
+        with _open_database(path) as backup, snapshot_path.open("rb") as snapshot:
+            backup.execute(f"PRAGMA application_id = {_BACKUP_APPLICATION_ID}")
+            backup.execute("CREATE TABLE snapshot (number INTEGER PRIMARY KEY, data BLOB)")
+            chunks = iter(functools.partial(snapshot.read, _READ_BYTES), b"")
+            backup.execute("BEGIN")
+            backup.executemany("INSERT INTO snapshot VALUES (?, ?)", enumerate(chunks))
+            backup.execute("COMMIT")
+        snapshot_path.unlink()
+        add_objects(store_path, path)
+        _append_digest(path)
+    return True
+
+
+def restore_etcd(config: SupervisorConfig, backup_path: Path, may_replace: bool) -> bool:
+    """Start a new journal from a backup. Return whether the object store was restored too.
+
+    That happens only if `config` names an embedded store, and its file is absent.
+    """
+    with backup_path.open("rb") as file:
+        has_objects = file.read(len(_SQLITE_HEADER)) == _SQLITE_HEADER
+    if not has_objects:
+        asyncio.run(operations.restore_group(config, backup_path, may_replace))
+        return False
+    if not may_replace:
+        asyncio.run(operations.check_group_is_empty(config))
+    _verify_backup(backup_path, has_checksum)
+    store_path = config.embedded_store_path
+    parent = (store_path or config.data_directory).parent
+    with tempfile.TemporaryDirectory(dir=parent, prefix=".restore-") as directory:
+        snapshot_path, temporary_path = Path(directory, "snapshot"), Path(directory, "objects")
+        with _open_database(backup_path, "rw") as backup, snapshot_path.open("wb") as snapshot:
+            if not has_table(backup, "snapshot"):
+                raise ConfigError(f"{backup_path} is no backup of etcd; pass --sqlite-path")
+            rows = backup.execute("SELECT data FROM snapshot ORDER BY number")
+            snapshot.writelines(data for (data,) in rows)
+            is_restored = bool(store_path and restore_objects(backup, store_path, temporary_path))
+        asyncio.run(operations.restore_group(config, snapshot_path, may_replace))
+    return is_restored
+
+
+async def _save_current_snapshot(config: SupervisorConfig, output_path: Path) -> None:
     """Save a snapshot with every write that was acknowledged before this call."""
     find_tool("etcdctl", config.etcd_command)
     all_names, errors = [replica.name for replica in config.replicas], []
@@ -65,8 +123,7 @@ def back_up_sqlite(sqlite_path: Path, output_path: Path) -> None:
         _copy_sqlite_journal(sqlite_path, path, _BACKUP_APPLICATION_ID)
         if store_path.exists():
             add_objects(store_path, path)
-        with path.open("r+b") as file:
-            file.write(_compute_digest(file, path.stat().st_size))
+        _append_digest(path)
 
 
 def restore_sqlite(
@@ -90,7 +147,10 @@ def restore_sqlite(
         _copy_sqlite_journal(backup_path, path, application_id=0)
         with _open_database(path) as copy:
             store_path = sqlite_path.with_name(DEFAULT_SQLITE_NAME)
-            is_store_restored = extract_objects(copy, store_path, Path(directory) / "objects")
+            is_store_restored = False
+            if has_table(copy, "objects"):
+                is_store_restored = restore_objects(copy, store_path, Path(directory) / "objects")
+                copy.executescript("DROP TABLE objects; VACUUM")
             copy.execute("DROP TABLE IF EXISTS identity")
             copy.execute(f"CREATE TABLE identity AS SELECT {secrets.randbits(63)} AS cluster_id")
             _record_restore(copy)
@@ -126,6 +186,11 @@ def _verify_backup(path: Path, is_entry_intact: _EntryCheck) -> None:
         ):
             if not (key and value and is_entry_intact(key, value)):
                 raise sqlite3.DatabaseError(f"key {key!r} of table entries is damaged")
+
+
+def _append_digest(path: Path) -> None:
+    with path.open("r+b") as file:
+        file.write(_compute_digest(file, path.stat().st_size))
 
 
 def _compute_digest(file: BinaryIO, size_bytes: int) -> bytes:

@@ -38,7 +38,7 @@ class SupervisorConfig(Config, frozen=True):
     will not return. See journal/cold-start.md.
     """
     object_store: ObjectStoreConfig | None = None
-    """Only for `bootstrap`, which checks it. A replica does not use it."""
+    """`bootstrap` checks it, and `backup` and `restore` include an embedded store."""
 
     def __post_init__(self) -> None:
         names = [replica.name for replica in self.replicas]
@@ -68,6 +68,10 @@ class SupervisorConfig(Config, frozen=True):
     @property
     def own_replica(self) -> ReplicaConfig:
         return self.get_replica(self.name)
+
+    @property
+    def embedded_store_path(self) -> Path | None:
+        return self.object_store.sqlite_path if self.object_store else None
 
     @property
     def other_replicas(self) -> list[ReplicaConfig]:

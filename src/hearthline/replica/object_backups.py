@@ -1,7 +1,8 @@
-"""The embedded object store, as the table `objects` in the backup of an SQLite journal."""
+"""The embedded object store, as the table `objects` in a journal's backup."""
 
 import asyncio
 import contextlib
+import os
 import secrets
 import sqlite3
 from pathlib import Path
@@ -11,6 +12,23 @@ from hearthline.config import ConfigError
 from hearthline.objects.identity import IDENTITY_PATH
 from hearthline.objects.sqlite import SqliteObjectStore
 from hearthline.protocol.files import sync_directory
+
+_CONFLICT_QUERY = """
+SELECT path FROM main.objects AS saved
+WHERE (path = ? OR path GLOB 'erased/*' OR path GLOB 'registry/entries/*' OR path GLOB 'log/*')
+AND NOT coalesce(
+    (SELECT data = saved.data FROM store.objects WHERE path = saved.path),
+    path GLOB 'log/*' AND EXISTS (
+        SELECT 1 FROM store.objects
+        WHERE path > saved.path AND path < rtrim(saved.path, '0123456789') || ':'
+    )
+)
+LIMIT 1
+"""
+"""Finds an immutable object of the backup that differs in the store, or is absent there.
+
+An absent log entry has expired if its log has a later one. ':' sorts directly after the digits.
+"""
 
 
 def add_objects(store_path: Path, backup_path: Path) -> None:
@@ -23,23 +41,27 @@ def add_objects(store_path: Path, backup_path: Path) -> None:
         raise ConfigError(f"cannot copy the object store {store_path}: {error}") from error
 
 
-def extract_objects(backup: sqlite3.Connection, store_path: Path, temporary_path: Path) -> bool:
-    """Remove the objects from `backup`. Return whether `store_path` was absent and now has them.
+def has_table(database: sqlite3.Connection, name: str) -> bool:
+    return bool(database.execute("SELECT 1 FROM sqlite_schema WHERE name = ?", [name]).fetchall())
+
+
+def restore_objects(backup: sqlite3.Connection, store_path: Path, temporary_path: Path) -> bool:
+    """Create `store_path` from the objects of `backup` if it is absent. Return whether it was.
 
     An existing store is kept, because it has the deletes and revocations since the backup.
     """
-    if not backup.execute("SELECT 1 FROM sqlite_schema WHERE name = 'objects'").fetchall():
-        return False
     if is_lost := not store_path.exists():
         _write_store(backup, temporary_path)
+        if os.geteuid() == 0:  # The routers run as the directory's owner.
+            directory_status = store_path.parent.stat()
+            os.chown(temporary_path, directory_status.st_uid, directory_status.st_gid)
         for suffix in ("-wal", "-shm"):
             store_path.with_name(store_path.name + suffix).unlink(missing_ok=True)
         sync_directory(temporary_path)  # It syncs a regular file too.
         store_path.hardlink_to(temporary_path)
         sync_directory(store_path.parent)
     else:
-        _check_identity(backup, store_path)
-    backup.executescript("DROP TABLE objects; VACUUM")
+        _check_history(backup, store_path)
     return is_lost
 
 
@@ -57,16 +79,18 @@ def _write_store(backup: sqlite3.Connection, path: Path) -> None:
     asyncio.run(copy_objects())
 
 
-def _check_identity(backup: sqlite3.Connection, store_path: Path) -> None:
-    query = "SELECT data FROM objects WHERE path = ?"
-    expected_rows = backup.execute(query, [IDENTITY_PATH]).fetchall()
-    with (
-        contextlib.suppress(sqlite3.Error),
-        contextlib.closing(sqlite3.connect(store_path)) as store,
-    ):
-        if expected_rows in ([], store.execute(query, [IDENTITY_PATH]).fetchall()):
+def _check_history(backup: sqlite3.Connection, store_path: Path) -> None:
+    """Raise `ConfigError` unless the store continues the backup's.
+
+    One from an older backup has the same identity, but may lack deletes and revocations.
+    """
+    with contextlib.suppress(sqlite3.Error):
+        backup.execute("ATTACH ? AS store", [str(store_path)])
+        conflicts = backup.execute(_CONFLICT_QUERY, [IDENTITY_PATH]).fetchall()
+        backup.execute("DETACH store")
+        if not conflicts:
             return
     raise ConfigError(
-        f"{store_path} is damaged, or is not the backup's object store; "
-        "stop the routers and move it away to restore the backup's"
+        f"{store_path} is damaged, is not the backup's object store, or lacks part of the backup's "
+        "history; to replace it with the backup's, stop the routers and move it away"
     )

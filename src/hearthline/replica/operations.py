@@ -130,16 +130,22 @@ def _list_candidate_indexes(
 
 async def restore_group(config: SupervisorConfig, backup_path: Path, may_replace: bool) -> None:
     """Start a new journal from a backup, on replica `config.name`. The others then rejoin."""
+    if not may_replace:
+        await check_group_is_empty(config)
     with backup_path.open("rb") as backup:
         async with Group(config) as group:
-            for replica in () if may_replace else config.replicas:
-                status = await group.fetch_supervisor_status(replica)
-                if not (status and status.is_empty):
-                    raise ConfigError(
-                        f"{replica.name} {'has data' if status else 'is unreachable'}; pass "
-                        "--accept-data-loss to discard every write since the backup"
-                    )
             await group.send_command(config.own_replica, "restore", backup)
+
+
+async def check_group_is_empty(config: SupervisorConfig) -> None:
+    async with Group(config) as group:
+        for replica in config.replicas:
+            status = await group.fetch_supervisor_status(replica)
+            if not (status and status.is_empty):
+                raise ConfigError(
+                    f"{replica.name} {'has data' if status else 'is unreachable'}; pass "
+                    "--accept-data-loss to discard every write since the backup"
+                )
 
 
 async def find_leader(config: SupervisorConfig) -> str | None:

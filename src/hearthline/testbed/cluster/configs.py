@@ -94,7 +94,8 @@ class ConfigBuilder:
                 ReplicaConfig(r.replica_id, r.client_address, r.peer_address, r.supervisor_address)
                 for r in metro.replicas
             ),
-            object_store=self.settings.object_store,
+            object_store=self.settings.object_store
+            or (None if self.layout.object_store else prepare_client_config(self.state, None)),
         )
         return self._adjust_config(replica.replica_id, config)
 
