@@ -13,6 +13,7 @@ from hearthline.testbed.report.figures import Window
 from hearthline.testbed.simulator.cluster import SimulatedCluster
 from hearthline.testbed.simulator.configs import SimulationSettings
 from hearthline.testbed.simulator.runner import replay_scenario
+from hearthline.testbed.workload.schedule import list_tenants
 from tests.support.commands import run_hearthline
 from tests.support.fleet import prepare_bundle
 
@@ -38,13 +39,10 @@ def finished_run(tmp_path_factory):
     directory = tmp_path_factory.mktemp("bundle")
     assert prepare_bundle(directory, SCENARIO, MACHINES).returncode == 0
     bundle = Bundle(directory / "bundle")
-    entry, cluster = (
-        bundle.assignments["entry-host"],
-        SimulatedCluster(bundle.plan, SimulationSettings()),
-    )
-    history = cluster.scheduler.run(
-        replay_scenario(cluster, bundle.read_requests(entry), lambda: None)
-    )
+    entry = bundle.assignments["entry-host"]
+    requests = bundle.read_requests(entry)
+    cluster = SimulatedCluster(bundle.plan, SimulationSettings(), list_tenants(requests))
+    history = cluster.scheduler.run(replay_scenario(cluster, requests, lambda: None))
     owners = records.compute_owners(bundle, entry)
     for record in history.requests:
         record.owner = owners[record.label]

@@ -251,7 +251,9 @@ def test_token_is_limited_to_its_scope_and_named_in_the_log(fleet, tmp_path):
         result = fleet.run_admin_command(*arguments, token_name=token_name, exit_code=1)
         assert f"the admin token {token_name} has the scope" in result.stderr
     fleet.run_admin_command("home", "undrain", "garage", token_name="installers")
-    fleet.wait_for_log("denver/r1/router@0", '"token_name": "installers"')
+    # A change goes through the metro that answers first.
+    log_paths = [fleet.get_log_path(f"{each}/router@0") for each in ("denver/r1", "east/e1")]
+    wait_until(lambda: any('"token_name": "installers"' in each.read_text() for each in log_paths))
     invoke_command(
         *export, "--admin-config", fleet.get_bundle_directory("denver/r2") / "admin.toml"
     )

@@ -161,9 +161,12 @@ def test_overloaded_fleet_refuses_at_once():
 def test_overloaded_fleet_of_many_metros_refuses_after_one_hop():
     metros = [Metro(f"metro-{index}", nodes=1, journal_replicas=1) for index in range(12)]
     links = Links(inter_metro_rtt_ms=70)
-    cluster = create_cluster(metros=(Metro("entry", 0), *metros), forwarding=True, links=links)
+    names = [f"tenant-{index}" for index in range(40)]
+    cluster = create_cluster(
+        metros=(Metro("entry", 0), *metros), forwarding=True, links=links, tenant_names=names
+    )
     requests = [
-        replace(request, row=replace(request.row, tenant=f"tenant-{index % 40}"))
+        replace(request, row=replace(request.row, tenant=names[index % 40]))
         for index, request in enumerate(create_requests(600, interval_ms=4, output_tokens=300))
     ]
     hop_counts = Counter()

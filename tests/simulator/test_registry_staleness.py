@@ -323,12 +323,13 @@ def test_router_without_a_registry_is_not_ready():
 
 
 def test_owner_that_missed_a_new_key_lets_the_next_metro_serve(monkeypatch):
-    cluster, submit = create_fleet(), Submitter.submit
+    submit = Submitter.submit
     monkeypatch.setattr(
         Submitter,
         "submit",
         lambda self, each: submit(self, replace(each, key_hash=KEY_HASH)),
     )
+    cluster = create_fleet()  # A router binds `submit` when it is built.
 
     async def run_steps():
         cut_off_store(cluster, "east-router-0", "east-router-1")
@@ -336,6 +337,22 @@ def test_owner_that_missed_a_new_key_lets_the_next_metro_serve(monkeypatch):
             await commit_change(cluster, router_id, AddKey("tenant", KEY_HASH))
         for request in create_requests(8, output_tokens=2):
             assert (await submit_once(cluster, request)).calls[0].result == "completed"
+
+    run_script(cluster, run_steps)
+
+
+@pytest.mark.parametrize("key_hash", ["", KEY_HASH], ids=["no_key", "unknown_key"])
+def test_owner_refuses_a_forwarded_submission_without_a_key_of_its_tenant(monkeypatch, key_hash):
+    submit = Submitter.submit
+    monkeypatch.setattr(
+        Submitter, "submit", lambda self, each: submit(self, replace(each, key_hash=key_hash))
+    )
+    cluster = create_fleet()  # A router binds `submit` when it is built.
+
+    async def run_steps():
+        record = await submit_once(cluster, create_requests(1, output_tokens=2)[0])
+        assert record.calls[0].result != "completed"
+        assert not record.request_id
 
     run_script(cluster, run_steps)
 

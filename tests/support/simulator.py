@@ -24,7 +24,9 @@ from hearthline.testbed.workload.trace import TraceRow
 METRO = "denver"
 
 
-def create_cluster(*, drain_timeout_s: float = 30.0, **scenario_fields) -> SimulatedCluster:
+def create_cluster(
+    *, drain_timeout_s: float = 30.0, tenant_names=("tenant", "other"), **scenario_fields
+) -> SimulatedCluster:
     """Return 4 homes and 3 routers, unless `scenario_fields` say otherwise."""
     fields = {
         "duration_s": 30,
@@ -35,7 +37,9 @@ def create_cluster(*, drain_timeout_s: float = 30.0, **scenario_fields) -> Simul
     settings = SimulationSettings(
         token_interval_s=0.5, is_exhaustive=True, drain_timeout_s=drain_timeout_s
     )
-    return SimulatedCluster(build_plan(Scenario(**fields | scenario_fields)), settings)
+    return SimulatedCluster(
+        build_plan(Scenario(**fields | scenario_fields)), settings, tenant_names
+    )
 
 
 def create_request(

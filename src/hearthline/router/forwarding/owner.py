@@ -116,8 +116,7 @@ class Owner:
     def _check_submission(self, submission: Submission, clock_id: int) -> None:
         if clock_id != self._clock_id:
             raise RequestError(failures.NOT_READY)
-        if submission.key_hash:
-            self._tenants.check_forwarded_key(submission.key_hash, submission.tenant)
+        self._tenants.check_forwarded_key(submission.key_hash, submission.tenant)
         due_s = max(TARGET_FIRST_TOKEN_S, (submission.deadline_ms or 0) / 1000)
         is_late = self._dependencies.runtime.get_time() > submission.received_at + due_s
         if is_late and not submission.is_flex:

@@ -35,7 +35,7 @@ class Submission(msgspec.Struct, frozen=True):
     waited_s: float = 0.0
     """How long its last byte had been in the socket at `received_at`, as far as is known."""
     key_hash: str = ""
-    """Of the API key, if the request has one."""
+    """Of the API key. A metro refuses a forwarded submission without it."""
     is_flex: bool = False
     is_stored: bool = True
     """False after an explicit `store: false`."""

@@ -11,6 +11,7 @@ import msgspec
 from hearthline.journal.records import Mode, Outcome, Receipt, RequestInfo
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.events import Event
+from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.registry.routing import Route, hash_conversation
 from hearthline.router.api.errors import build_error_headers
 from hearthline.router.placement.prompts import build_prompt
@@ -78,6 +79,7 @@ class _Handler:
             deadline_ms=request.deadline_ms,
             idempotency_key=key,
             body_hash=hashlib.sha256(body).digest() if key else b"",
+            key_hash=hash_secret(tenant),
             is_flex=request.is_flex,
             is_retry=is_retry,
             route=Route(hash_conversation(tenant, MODEL, None, fields["messages"])),

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import math
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from hearthline.config import ConfigError
 from hearthline.journal.generation import encode_generation
@@ -38,7 +38,10 @@ _logger = logging.getLogger(__name__)
 class SimulatedCluster:
     """It implements `faults.FaultInjector`."""
 
-    def __init__(self, plan: Plan, settings: SimulationSettings) -> None:
+    def __init__(
+        self, plan: Plan, settings: SimulationSettings, tenant_names: Collection[str] = ()
+    ) -> None:
+        """`tenant_names` get API keys, beside the scenario's tenants and its workload's."""
         if any(event.action == "slow_disk" for event in plan.scenario.events):
             raise ConfigError("the simulator has no disks, so 'slow_disk' needs `hearthline bench`")
         self.plan = plan
@@ -53,6 +56,7 @@ class SimulatedCluster:
         self.journals: dict[str, SimulatedJournal] = {}
         self.transport = RouterTransport(self.fabric, self.routers)
         self._settings = settings
+        self._tenant_names = tenant_names
         self._replicas: dict[str, Replica] = {}
         self._programs: dict[tuple[TargetRole, str], list[Program]] = {}
         self.object_service = SimulatedObjectService(self.scheduler)
@@ -185,7 +189,7 @@ class SimulatedCluster:
         for router_id in metro.router_ids:
             host = self.hosts[router_id] = Host(router_id, metro.name)
             program = self.routers[router_id] = SimulatedRouter(
-                build_router_config(self.plan, metro, router_id, settings),
+                build_router_config(self.plan, metro, router_id, settings, self._tenant_names),
                 self.fabric,
                 host,
                 self.journals[metro.name],

@@ -1,5 +1,6 @@
 """The configuration of each simulated member. No path or URL in it is ever opened."""
 
+from collections.abc import Collection
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -7,9 +8,11 @@ import msgspec
 
 from hearthline.journal.config import JournalConfig
 from hearthline.node.config import NodeConfig
+from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.router.config import MetroConfig, RouterConfig, TenantConfig
 from hearthline.testbed.engine_configs import build_agent_engine_config, build_catalogue
 from hearthline.testbed.plan import Home, MetroPlan, Plan
+from hearthline.testbed.workload.generator import list_workload_tenants
 
 _UNUSED_PATH = Path("/nonexistent")
 _UNUSED_URL = "http://simulated.invalid"
@@ -29,7 +32,11 @@ class SimulationSettings:
 
 
 def build_router_config(
-    plan: Plan, metro: MetroPlan, router_id: str, settings: SimulationSettings
+    plan: Plan,
+    metro: MetroPlan,
+    router_id: str,
+    settings: SimulationSettings,
+    tenant_names: Collection[str],
 ) -> RouterConfig:
     return RouterConfig(
         router_id,
@@ -42,7 +49,7 @@ def build_router_config(
             for name, other in plan.metros.items()
             if other is not metro
         ),
-        tenants=tuple(TenantConfig(each.name, (), each.weight) for each in plan.scenario.tenants),
+        tenants=_build_tenants(plan, tenant_names),
         drain_timeout_s=settings.drain_timeout_s,
         models=build_catalogue(plan.scenario),
         forwarding_weights=plan.forwarding_weights,
@@ -64,6 +71,17 @@ def build_node_config(plan: Plan, home: Home, settings: SimulationSettings) -> N
         # Below this interval the agent would find one batch of the engine in each frame anyway.
         coalesce_ms=coalesce_ms if coalesce_ms > 1000 * settings.token_interval_s else 0.0,
     )
+
+
+def _build_tenants(plan: Plan, extra_names: Collection[str]) -> tuple[TenantConfig, ...]:
+    """A tenant's API key is its name. Only a forwarded request needs its tenant registered."""
+    names = [*extra_names]
+    if workload := plan.scenario.workload:
+        names += list_workload_tenants(workload)
+        names += (burst.tenant for burst in workload.bursts if burst.tenant)
+    weights = dict.fromkeys(names if len(plan.metros) > 1 else (), 1.0)
+    weights |= {each.name: each.weight for each in plan.scenario.tenants}
+    return tuple(TenantConfig(name, (hash_secret(name),), each) for name, each in weights.items())
 
 
 def _get_link_address(router_id: str) -> str:

@@ -12,7 +12,7 @@ from hearthline.testbed.scenario import Scenario
 from hearthline.testbed.simulator.cluster import SimulatedCluster
 from hearthline.testbed.simulator.configs import SimulationSettings
 from hearthline.testbed.workload.bodies import Request
-from hearthline.testbed.workload.schedule import build_requests
+from hearthline.testbed.workload.schedule import build_requests, list_tenants
 
 _HOMES_PER_CHECKER = 50
 _MAX_CHECK_COUNT = 40_000
@@ -29,7 +29,7 @@ def simulate_scenario(
     started_cpu_s = time.process_time()
     plan = build_plan(scenario)
     requests = build_requests(scenario, load_factor)
-    cluster = SimulatedCluster(plan, settings)
+    cluster = SimulatedCluster(plan, settings, list_tenants(requests))
     history = cluster.scheduler.run(replay_scenario(cluster, requests, handle_progress))
     details = {
         "policy": settings.policy,

@@ -41,6 +41,11 @@ def generate_trace(
     )
 
 
+def list_workload_tenants(workload: Workload) -> list[str]:
+    """Return the names in the order of their Zipf rank."""
+    return [f"tenant-{rank}" for rank in range(1, workload.tenants + 1)]
+
+
 def generate_tenant_rows(
     scenario: Scenario, tenant: Tenant, load_factor: float
 ) -> Iterator[TraceRow]:
@@ -80,7 +85,7 @@ class _Generator:
         self._rng = random.Random(f"{seed}/workload")
         self._sample_lengths = _select_length_sampler(workload)
         ranks = range(1, workload.tenants + 1)
-        self._tenants = [f"tenant-{rank}" for rank in ranks]
+        self._tenants = list_workload_tenants(workload)
         self._cumulative_weights = list(
             itertools.accumulate(rank**-workload.zipf_exponent for rank in ranks)
         )

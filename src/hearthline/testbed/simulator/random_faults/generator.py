@@ -48,7 +48,7 @@ _RELATED_KINDS: tuple[tuple[_FaultKind, ...], ...] = (
     (("reclaim", "node"), ("pause", "journal_leader"), ("partition", "node")),
 )
 """Faults whose handling interacts. Each seed enables one group."""
-_TENANTS = ("first", "second")
+TENANT_NAMES = ("first", "second")
 
 
 def draw_duration_s(rng: random.Random) -> float:
@@ -98,7 +98,7 @@ def generate_requests(scenario: Scenario) -> list[Request]:
         TraceRow(
             arrival_ms=1000 * rng.uniform(0, DURATION_S),
             metro=rng.choice(scenario.metros).name,
-            tenant=rng.choice(_TENANTS),
+            tenant=rng.choice(TENANT_NAMES),
             conversation="",
             prompt_tokens=rng.randint(1, rng.choice((200, 2500))),
             output_tokens=rng.randint(1, rng.choice((3, 60, 400))),

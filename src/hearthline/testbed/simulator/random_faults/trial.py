@@ -23,6 +23,7 @@ from hearthline.testbed.simulator.cluster import SimulatedCluster
 from hearthline.testbed.simulator.leaks import wait_until_idle
 from hearthline.testbed.simulator.random_faults.clients import RequestActivity, run_random_clients
 from hearthline.testbed.simulator.random_faults.generator import (
+    TENANT_NAMES,
     generate_requests,
     generate_scenario,
     generate_settings,
@@ -54,7 +55,9 @@ class TrialResult:
 def run_trial(
     seed: int, prepare_cluster: Callable[[SimulatedCluster], None] = lambda cluster: None
 ) -> TrialResult:
-    cluster = SimulatedCluster(build_plan(generate_scenario(seed)), generate_settings(seed))
+    cluster = SimulatedCluster(
+        build_plan(generate_scenario(seed)), generate_settings(seed), TENANT_NAMES
+    )
     prepare_cluster(cluster)
     trial = _Trial(cluster)
     try:
