@@ -4,6 +4,8 @@ import os
 import random
 import struct
 
+import pytest
+
 from hearthline.replica import database_file
 from hearthline.replica.database_file import find_damage
 from hearthline.replica.group import Group
@@ -13,11 +15,14 @@ from tests.support.journal import BLOCK_BYTES, corrupt_value
 from tests.support.replica_damage import store_value
 from tests.support.waiting import wait_for_result
 
+KEYS = [b"KEY/%03d-%03d" % (index, index) for index in range(200)]
+"""No flipped bit turns one into another. A separate test has that case."""
+
 
 async def write_random_history(group, store, rng):
     """Leave a tree of two levels, with overflow pages, deletions and a compaction."""
     for round_index in range(60):
-        keys = rng.sample([b"KEY/%03d" % index for index in range(200)], 12)
+        keys = rng.sample(KEYS, 12)
         puts = [(key, rng.randbytes(rng.choice((0, 20, 20, 200, 5000)))) for key in keys[:8]]
         write = Transaction(puts=puts, deletes=keys[8:])
         result = await wait_for_result(lambda write=write: store.transact(write))
@@ -74,6 +79,29 @@ async def test_flipped_bit_is_found_or_changes_no_entry(start_group, monkeypatch
         assert found_count > 200
         file.truncate(max(page_ids) * BLOCK_BYTES)
         assert find_damage(file).structure_error
+
+
+@pytest.mark.parametrize(
+    "is_other_key_stored",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K762")
+        ),
+    ],
+)
+async def test_flipped_bit_in_the_key_of_a_deletion_is_found(start_group, is_other_key_stored):
+    group, load = await start_group(1)
+    puts = [(b"KEY/0", b"value"), *[(b"KEY/1", b"value")] * is_other_key_stored]
+    for write in (Transaction(puts=puts), Transaction(deletes=[b"KEY/0"])):
+        await wait_for_result(lambda write=write: load.store.transact(write))
+    path, deletion = group.directory / "a/etcd/member/snap/db", b"t\x0a\x05KEY/0"
+    await wait_for_result(lambda: deletion in path.read_bytes())
+    await load.wait_for_writes(100)
+    group.kill("a")
+    path.write_bytes(path.read_bytes().replace(deletion, deletion[:-1] + b"1"))
+    with path.open("rb") as file:
+        assert find_damage(file)
 
 
 async def test_damage_to_a_replaced_version_is_found(start_group):
