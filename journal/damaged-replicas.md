@@ -70,3 +70,8 @@ A running member's file changes during a scan, so the periodic scan reads a snap
 
 What no scan finds is a database that is valid and wrong: an outdated page from before the last compaction, or a replica that has missed a write and has since deleted the damaged entry.
 The comparison of hashes finds those, and a copy still counts as no independent vote until it has equalled every other replica.
+
+## A defragmentation just after a start
+
+A defragmentation ends with a rename, so the gate kills etcd for it unless the supervisor has already seen the space alarm. A client that retried at once reached each new etcd before its first status, and the replica restarted without end:
+4 of 24 runs of `test_replicas_restart_during_a_space_alarm`. After such a kill, the gate now only suspends etcd for 30 s, as it does during an alarm.

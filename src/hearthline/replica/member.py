@@ -5,6 +5,7 @@ import contextlib
 import dataclasses
 import logging
 import math
+import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
@@ -52,6 +53,7 @@ DATA_CHECK_INTERVAL_S = 30.0
 ARCHIVE_AGE_INTERVAL_S = 60
 
 _logger = logging.getLogger(__name__)
+_DEFRAGMENTATION_RETRY_S = 30.0
 _DATA_CHECK_INTERVAL_FACTOR = 100
 """The least mean time between two comparisons, as a multiple of their duration."""
 _DISPUTE_INTERVAL_S = 1.0
@@ -80,6 +82,8 @@ class MemberRunner:
         """Held during each check of a start or a snapshot. Their requests have own timeouts."""
         self._snapshot_count = 0
         """How many of a leader's databases etcd has been allowed to install."""
+        self._defragmentation_until = 0.0
+        """A defragmentation has killed etcd, and its retry can precede the next status."""
         self._is_source_verified = False
         """From the checks of one copy of a database, until etcd has installed the next."""
         self._election_timeout_ms = replica.config.election_timeout_ms
@@ -341,6 +345,8 @@ class MemberRunner:
                     accepted_inode = path.stat().st_ino if path.exists() and not is_installed else 0
                     self._is_source_verified = not is_installed
                 if not gate.is_alive():
+                    if paths == [replica.disk.database_path]:
+                        self._defragmentation_until = time.monotonic() + _DEFRAGMENTATION_RETRY_S
                     return "restarting etcd, which may now install the leader's database"
                 if accepted_inode:
                     await self._mark_as_copy()
@@ -356,6 +362,7 @@ class MemberRunner:
         """A learner has no data to lose. During a space alarm, a router defragments the file."""
         status = self._replica.etcd_status
         is_full = bool(status and status.has_space_alarm)
+        is_full |= time.monotonic() < self._defragmentation_until
         return self._is_source_verified or self._exchange.state.is_learner or is_full
 
     async def _check_database(self, path: Path) -> None:

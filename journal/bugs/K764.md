@@ -1,0 +1,11 @@
+# K764: Small faults of `input_items`, final messages and `forwarding show`
+
+**Severity:** minor
+
+**Issue:** Two final messages of the assistant in a chat get 400 on llama-server. A listed `item_reference` gets 404 when it is sent back as input. After an upgrade, `input_items` of some older turns includes the earlier turns. `forwarding show` lists a deleted tenant as fixed. The fake engine refuses `tools` with a `response_format`
+
+**Status:** open
+
+**Found by:** an independent model-run test. No test in the suite shows them.
+
+**Failed attempts:** None.
