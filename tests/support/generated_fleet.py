@@ -1,7 +1,6 @@
 """A fleet file on loopback, and the processes that run its generated files without systemd."""
 
 import contextlib
-import random
 import re
 import shlex
 import shutil
@@ -13,11 +12,11 @@ from pathlib import Path
 import openai
 import tomli_w
 
-from hearthline.config import ConfigError, load_config
+from hearthline.config import load_config
 from hearthline.deployment.fleet_file import FleetFile
 from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.pki.authority import Authority
-from hearthline.testbed.cluster.ports import PORT_RANGE, PortReservations
+from hearthline.testbed.cluster.ports import PortReservations
 from hearthline.testbed.fake_engine.config import MODEL
 from tests.support.commands import HEARTHLINE
 from tests.support.operations import invoke_command, run_program
@@ -155,7 +154,4 @@ class GeneratedFleet(contextlib.ExitStack):
         return self.enter_context(client)
 
     def _reserve_port_range(self) -> int:
-        while True:
-            first_port = random.SystemRandom().choice(PORT_RANGE[:-3])
-            with contextlib.suppress(ConfigError):
-                return min(self.ports.reserve_port(first_port + offset) for offset in range(3))
+        return self.ports.reserve_free_range(3)

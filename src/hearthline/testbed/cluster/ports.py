@@ -32,10 +32,15 @@ class PortReservations:
     def reserve_free_port(self, preferred_port: int | None = None) -> int:
         if preferred_port and self._bind_port(preferred_port, is_exclusive=False):
             return preferred_port
+        return self.reserve_free_range(1)
+
+    def reserve_free_range(self, port_count: int) -> int:
+        """Return the first of `port_count` consecutive ports that nobody else has reserved."""
         rng = random.SystemRandom()
         for _ in range(_MAX_ATTEMPT_COUNT):
-            if self._bind_port(port := rng.choice(PORT_RANGE), is_exclusive=True):
-                return port
+            first_port = rng.randint(PORT_RANGE.start, PORT_RANGE.stop - port_count)
+            if all(self._bind_port(first_port + i, is_exclusive=True) for i in range(port_count)):
+                return first_port
         raise ConfigError(f"no free port from {PORT_RANGE.start} to {PORT_RANGE.stop - 1}")
 
     def close(self) -> None:

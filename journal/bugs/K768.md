@@ -1,0 +1,13 @@
+# K768: Three failures on busy cores are unexplained
+
+**Severity:** checks
+
+**Issue:** Each was seen once on busy cores: a 503 `journal_unavailable` in `test_deploy.py`, a 503 `metro_unavailable` for a keyed call in `test_fleet_upgrade.py`, and an entry's journal that stayed unavailable after `bootstrap` in `test_generated_fleet.py`
+
+**Status:** open
+
+**Found by:** runs of the test suite beside other work. Their logs were lost, and none repeated.
+
+**Cause:** Unknown. The third may have been a port collision: generated fleets could take ports that another test had reserved, which is fixed.
+
+**Failed attempts:** None.
