@@ -12,7 +12,7 @@ so an adapter can rely on it for a body that an older router queued. Agents of 0
 | Where | In each adapter; in the router | The router: only it knows the catalogue, and homes of 0.8.0 cannot be updated remotely |
 | Default sampling | The model's own `generation_config.json`; OpenAI's | OpenAI's, unless the catalogue has others. A GGUF file may lack the former, so it would still depend on the home |
 | "No `top_k`" | 0; -1 | -1, because SGLang refuses 0 |
-| A last message of the assistant | Continue it; answer again, as OpenAI does; decide by its final punctuation | Continue it, unless a field, a tool call or an output item's `status` shows a finished answer. The first version always answered again, which silently changed the prefills that 0.8.0 documents for llama-server. Punctuation would be a guess. A framework that ends a chat request on a whole answer gets an empty continuation, unless it sends `continue_final_message: false` |
+| A last message of the assistant | Continue it; answer again, as OpenAI does; decide by its final punctuation | Chat continues it, unless a field or a tool call shows a finished answer. Responses answer again unless a field says otherwise: continuing there broke the Agents SDK's handoffs ([K763](bugs/K763.md)). The first version always answered again, which silently changed the prefills that 0.8.0 documents for llama-server. Punctuation would be a guess. A framework that ends a chat request on a whole answer gets an empty continuation, unless it sends `continue_final_message: false` |
 | How to answer again | A request field; an empty message of the assistant; an empty message of the user | The last. llama-server has only a command-line flag for it, and refuses two messages of the assistant at the end. Templates that require alternating roles accept this form |
 | An effort that contradicts `enable_thinking` | 400; the switch wins | The switch wins, as it did on llama-server. Frameworks send a default effort beside the user's switch |
 

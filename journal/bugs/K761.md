@@ -1,12 +1,6 @@
 # K761: A conversation had a blank line between a prefill and its continuation
 
-**Severity:** wrong
-
-**Issue:** In Responses, if a turn ends with a message of the assistant and sets `continue_final_message` against its default, later turns join that message and the answer as the default would: without a blank line before a new answer, or with one before a continuation
-
-**Workaround:** In such a conversation, send the earlier turns as `input`, joined as you need
-
-**Status:** partly fixed
+**Status:** fixed
 
 **Found by:** an independent model-run test on real llama-server. Release 0.8.0 has it too.
 
@@ -14,6 +8,8 @@
 
 **Cause:** Each run of the assistant's items was joined with a blank line.
 
-**Fix:** An output message that follows a message of the assistant without a `status` is joined to it without a separator. The stored items do not record an explicit `continue_final_message`, which the remainder needs.
+**Fix:** The output item of a continuation has `hearthline.is_continuation`, so a response ID, a reference and a resent item all carry the fact.
 
-**Test:** `tests/api/test_prefill_turns.py`
+**Test:** `tests/e2e/test_conversations.py::test_later_turn_joins_only_a_continuation_to_its_beginning`
+
+**Failed attempts:** The first fix inferred a continuation from the two items' `status`. That was wrong for a turn that set `continue_final_message` against its default.

@@ -1,17 +1,13 @@
-# K763: The Agents SDK's nested handoff history counts as a prefill
+# K763: The Agents SDK's nested handoff history counted as a prefill
 
-**Severity:** wrong
+**Status:** fixed
 
-**Issue:** With `nest_handoff_history=True`, the Agents SDK ends its input with a summary as a message of the assistant. The model continues that summary instead of answering, or with an `output_type` the call gets 400
+**Found by:** an independent model-run test on real llama-server, where release 0.8.0 also continued such a message.
 
-**Workaround:** Set `extra_body={"continue_final_message": False}`
+**Symptom:** With `nest_handoff_history=True`, the Agents SDK ends its input with a summary as a message of the assistant. The model continued that summary instead of answering, or with an `output_type` the call got 400.
 
-**Status:** open
+**Cause:** A last message of the assistant was continued by default, and nothing in this one shows that it is finished. See [request-normalization.md](../request-normalization.md).
 
-**Found by:** an independent model-run test on real llama-server, where release 0.8.0 also continued such a message. On vLLM it is new.
+**Fix:** Responses start a new answer unless `continue_final_message` is true, as OpenAI's API does. Only Chat Completions continue by default.
 
-**Cause:** A last message of the assistant is continued by default, and nothing in this one shows that it is finished. OpenAI's API answers again. See [request-normalization.md](../request-normalization.md).
-
-**Fix:** None. One to try: Responses answers again by default, and only Chat Completions continues.
-
-**Failed attempts:** None.
+**Test:** `tests/e2e/test_conversations.py::test_agent_answers_after_a_nested_handoff`

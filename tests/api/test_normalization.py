@@ -154,11 +154,21 @@ def test_agent_changes_no_normalized_request(parts):
     assert is_prefill == ("continue_final_message" in request)
 
 
+@pytest.mark.parametrize("item_fields", [{}, {"status": "completed"}])
 @pytest.mark.parametrize(
-    ("fields", "expected"), [({}, ANSWER), ({"status": "completed"}, EMPTY_QUESTION)]
+    ("fields", "expected"),
+    [
+        ({}, EMPTY_QUESTION),
+        ({"continue_final_message": None}, EMPTY_QUESTION),
+        ({"continue_final_message": True}, ANSWER),
+        ({"add_generation_prompt": False}, ANSWER),
+    ],
 )
-async def test_output_item_of_a_response_is_not_continued(sdk, service, fields, expected):
-    await sdk.responses.create(model=REQUEST["model"], input=[*MESSAGES, ANSWER | fields])
+async def test_responses_continue_a_message_only_on_request(
+    sdk, service, item_fields, fields, expected
+):
+    items = [*MESSAGES, ANSWER | item_fields]
+    await sdk.responses.create(model=REQUEST["model"], input=items, extra_body=fields)
     assert json.loads(service.submissions[0].prompt.body)["messages"][-1] == expected
 
 

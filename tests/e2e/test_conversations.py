@@ -115,6 +115,43 @@ async def test_agent_has_several_turns_with_tools(client, engine, uses_response_
     assert script.requests[-1]["messages"] == expected_messages
 
 
+@pytest.mark.parametrize("output_type", [None, list[str]])
+async def test_agent_answers_after_a_nested_handoff(client, engine, output_type):
+    function = {"name": "transfer_to_guide", "arguments": "{}"}
+    calls = [{"id": "call_1", "type": "function", "function": function}]
+    handoff = build_reply({"tool_calls": calls}, finish_reason="tool_calls")
+    answer = '{"response":["Oslo"]}'
+    script = set_replies(engine, handoff, build_reply({"content": answer}))
+    agents.set_tracing_disabled(True)
+    async with openai.AsyncOpenAI(base_url=client.base_url, api_key=client.api_key) as sdk:
+        model = agents.OpenAIResponsesModel(MODEL, sdk)
+        guide = agents.Agent("guide", model=model, output_type=output_type)
+        agent = agents.Agent("triage", model=model, handoffs=[guide])
+        config = agents.RunConfig(nest_handoff_history=True)
+        result = await agents.Runner.run(agent, "Name a city", run_config=config)
+    assert result.final_output == (["Oslo"] if output_type else answer)
+    assert [each["role"] for each in script.requests[-1]["messages"]][-2:] == ["assistant", "user"]
+
+
+@pytest.mark.parametrize("history", ["response ID", "reference", "items"])
+@pytest.mark.parametrize(
+    ("is_continued", "expected"), [(True, "x = 12345"), (False, "x = 123\n\n45")]
+)
+def test_later_turn_joins_only_a_continuation_to_its_beginning(
+    client, engine, history, is_continued, expected
+):
+    script = set_replies(engine, *[build_reply({"content": "45"})] * 2)
+    question = {"role": "user", "content": "Go on"}
+    items = [question, {"role": "assistant", "content": "x = 123"}]
+    first = create_response(client, items, extra_body={"continue_final_message": is_continued})
+    if history == "response ID":
+        create_response(client, [question], previous_response_id=first.id)
+    else:
+        answer = build_reference(first.output[0].id) if history == "reference" else first.output[0]
+        create_response(client, [*items, answer, question])
+    assert get_last_contents(script) == ["Go on", expected, "Go on"]
+
+
 @pytest.mark.parametrize("cause", ["deleted", "not stored", "other tenant"])
 def test_unavailable_response_cannot_be_continued_or_referred_to(cluster, client, engine, cause):
     script = set_replies(engine, build_reply({"content": "secret"}))

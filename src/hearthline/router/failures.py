@@ -150,7 +150,7 @@ def describe_missing_capabilities(model: str, names: Sequence[str], param: str) 
     )
     if param == "continue_final_message":
         message += (
-            " A last assistant message is continued by default. "
+            " Chat Completions continue a last assistant message by default. "
             "Send `continue_final_message: false` to get a new answer."
         )
     return Failure(400, UNSUPPORTED_CODE, message, param)

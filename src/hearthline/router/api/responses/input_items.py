@@ -11,9 +11,14 @@ from hearthline.protocol.validation import create_unsupported_error, validate_fi
 from hearthline.router.api.responses.tools import CustomArguments, JsonObject, qualify_name
 
 
+class _MessageExtension(msgspec.Struct):
+    is_continuation: bool = False
+
+
 class _Message(msgspec.Struct):
     role: Literal["system", "developer", "user", "assistant"]
     content: str | list[JsonObject]
+    hearthline: _MessageExtension | None = None
 
 
 class _Call(msgspec.Struct, kw_only=True):
@@ -63,7 +68,10 @@ def translate_item(item: JsonObject, path: str) -> JsonObject:
             message = validate_fields(item, _Message, path=path)
             # Most chat templates of open models have no `developer` role.
             role = "system" if message.role == "developer" else message.role
-            return {"role": role, "content": _translate_content(message.content, f"{path}.content")}
+            content = _translate_content(message.content, f"{path}.content")
+            if role == "assistant" and message.hearthline and message.hearthline.is_continuation:
+                return {"role": role, "content": content, "is_continuation": True}
+            return {"role": role, "content": content}
         case "function_call":
             call = validate_fields(item, _FunctionCall, path=path)
             return _translate_call(call, call.arguments)
@@ -83,24 +91,6 @@ def translate_item(item: JsonObject, path: str) -> JsonObject:
     raise create_unsupported_error(f"{path}.type", advice)
 
 
-def is_continuation(previous_item: JsonObject, item: JsonObject) -> bool:
-    """Return whether `item` is the output that continued the prefill `previous_item`.
-
-    Only an output message has a `status`.
-    """
-    are_answers = all(
-        each.get("role") == "assistant" and (each.get("type") or "message") == "message"
-        for each in (previous_item, item)
-    )
-    return are_answers and bool(item.get("status")) and not previous_item.get("status")
-
-
-def join_continuation(prefill: JsonObject, continuation: JsonObject) -> JsonObject:
-    """Return one message with both contents, and no separator between them."""
-    contents = [_join_contents([each["content"]]) for each in (prefill, continuation)]
-    return {"role": "assistant", "content": _join_contents(contents, separator="")}
-
-
 def merge_messages(messages: list[JsonObject]) -> list[JsonObject]:
     """Return one system message, first, and one message for each run of the assistant's items.
 
@@ -117,7 +107,7 @@ def merge_messages(messages: list[JsonObject]) -> list[JsonObject]:
 
 
 def _convert_system_turns(messages: list[JsonObject]) -> Iterator[JsonObject]:
-    """Give a turn of only system messages to the user. Moving it would make a prefill."""
+    """Give a turn of only system messages to the user. Moving it would merge two answers."""
     runs = [(role, list(run)) for role, run in itertools.groupby(messages, lambda m: m["role"])]
     for index, (role, run) in enumerate(runs):
         previous = runs[index - 1][1][-1] if index else {}
@@ -130,7 +120,12 @@ def _convert_system_turns(messages: list[JsonObject]) -> Iterator[JsonObject]:
 
 
 def _merge_assistant_messages(messages: list[JsonObject]) -> list[JsonObject]:
-    contents = [message["content"] for message in messages if "content" in message]
+    contents: list[str | list[JsonObject]] = []
+    for message in messages:
+        if "is_continuation" in message and contents:
+            contents.append(_join_contents([contents.pop(), message["content"]], separator=""))
+        elif "content" in message:
+            contents.append(message["content"])
     calls = [call for message in messages for call in message.get("tool_calls", ())]
     reasoning = "".join(message.get("reasoning", "") for message in messages)
     if not (contents or calls or reasoning):

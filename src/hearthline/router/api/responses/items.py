@@ -2,7 +2,7 @@
 
 import abc
 import re
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator
 from typing import Any, TypeAlias
 
 import msgspec
@@ -10,6 +10,7 @@ import msgspec
 from hearthline.protocol.events import Event
 from hearthline.router.api.completions import extend_name, get_tool_call_fragments
 from hearthline.router.api.responses.tools import CustomArguments, ToolAlias
+from hearthline.router.api.responses.translation import Context
 
 StreamEvent: TypeAlias = tuple[str, dict[str, Any]]
 """The `type` of a Responses stream event, and its fields other than its position."""
@@ -92,13 +93,16 @@ class _TextItem(_Item):
 class _MessageItem(_TextItem):
     id_prefix = "msg"
     event_prefix = "response.output_text"
+    is_continuation = False
+    """A later request's input joins such an item to the message before it, with no separator."""
 
     def __init__(self, attempt_id: str, output_index: int) -> None:
         super().__init__(attempt_id, output_index)
         self._location["logprobs"] = []
 
     def render(self, status: str) -> dict[str, Any]:
-        return {"type": "message", "role": "assistant", **super().render(status)}
+        extension = {"hearthline": {"is_continuation": True}} if self.is_continuation else {}
+        return {"type": "message", "role": "assistant", **super().render(status), **extension}
 
     def _render_part(self) -> dict[str, Any]:
         return {"type": "output_text", "text": self._get_text(), "annotations": [], "logprobs": []}
@@ -167,15 +171,14 @@ class OutputBuilder:
     all later items. Thus no client runs a tool before the outcome is committed.
     """
 
-    def __init__(
-        self, request_id: str, attempt: int, tool_aliases: Mapping[str, ToolAlias], is_prewarm: bool
-    ) -> None:
+    def __init__(self, request_id: str, attempt: int, context: Context) -> None:
         self.finish_reason: str | None = None
         self.held_item_count = 0
         """The items for which `add_events` has returned no event yet."""
         self._attempt_id = f"{request_id}_{attempt}"
-        self._tool_aliases = tool_aliases
-        self._is_prewarm = is_prewarm
+        self._tool_aliases = context.tool_aliases or {}
+        self._awaits_continuation = context.is_continuation
+        self._is_prewarm = context.is_prewarm
         """Then an empty answer has no item. Otherwise it is an empty message."""
         self._items: list[_Item] = []
         self._text_items: dict[type[_TextItem], _TextItem] = {}
@@ -192,7 +195,7 @@ class OutputBuilder:
                 self.finish_reason = choice.get("finish_reason")
                 self._add_delta(choice.get("delta", {}), output)
                 if self.finish_reason and not (self._items or self._is_prewarm):
-                    self._items.append(_MessageItem(self._attempt_id, 0))
+                    self._append_text_item(_MessageItem)
         return output
 
     def close_items(self, status: str) -> list[StreamEvent]:
@@ -237,13 +240,18 @@ class OutputBuilder:
         item = self._text_items.get(item_type)
         if item is None:
             self._close_text_items(output)
-            item = self._text_items[item_type] = item_type(self._attempt_id, len(self._items))
-            self._items.append(item)
+            item = self._text_items[item_type] = self._append_text_item(item_type)
             if self._calls:
                 self.held_item_count += 1
             else:
                 output += item.open()
         output += item.append(text)
+
+    def _append_text_item(self, item_type: type[_TextItem]) -> _TextItem:
+        self._items.append(item := item_type(self._attempt_id, len(self._items)))
+        if isinstance(item, _MessageItem):
+            item.is_continuation, self._awaits_continuation = self._awaits_continuation, False
+        return item
 
     def _close_text_items(self, output: list[StreamEvent]) -> None:
         if self._text_items and not self._calls:

@@ -164,8 +164,7 @@ def _decode_context(info: RequestInfo) -> Context:
 
 
 def _create_builder(info: RequestInfo, attempt: int) -> OutputBuilder:
-    context = _decode_context(info)
-    return OutputBuilder(info.request_id, attempt, context.tool_aliases or {}, context.is_prewarm)
+    return OutputBuilder(info.request_id, attempt, _decode_context(info))
 
 
 def _render_failed(info: RequestInfo, failure: Failure) -> dict[str, Any]:

@@ -18,12 +18,7 @@ from hearthline.protocol.validation import (
 )
 from hearthline.router.api.parsing import Label, Metadata, ParsedRequest, RouterOptions
 from hearthline.router.api.prompt_notes import Verbosity
-from hearthline.router.api.responses.input_items import (
-    is_continuation,
-    join_continuation,
-    merge_messages,
-    translate_item,
-)
+from hearthline.router.api.responses.input_items import merge_messages, translate_item
 from hearthline.router.api.responses.tools import (
     JsonObject,
     ToolAlias,
@@ -90,6 +85,8 @@ class Context(Settings, kw_only=True):
     previous_response_id: str | None = None
     tool_aliases: dict[str, ToolAlias] | None = None
     is_prewarm: bool = False
+    is_continuation: bool = False
+    """The answer continues the last message of the input."""
 
 
 class ResponsesOptions(RouterOptions, kw_only=True):
@@ -157,18 +154,13 @@ def translate_request(
     reasoning = _parse_reasoning(settings.reasoning or {})
     instructions = filter(None, [settings.instructions, *tools.namespace_notes])
     messages = [{"role": "system", "content": text} for text in instructions]
-    previous_item: JsonObject = {}
     for index, item in enumerate(items, len(options.list_items()) - len(items)):
         path = f"input[{index}]" if index >= 0 else "previous_response_id"
-        message = translate_item(item, path)
-        if is_continuation(previous_item, item):
-            message = join_continuation(messages.pop(), message)
-        messages.append(message)
-        previous_item = item
+        messages.append(translate_item(item, path))
     chat_fields = {key: value for key, value in fields.items() if key not in _CONSUMED_FIELDS}
     chat_fields |= _translate_settings(settings, tools)
-    if items and items[-1].get("status"):  # An earlier response's output is a finished answer.
-        chat_fields.setdefault("continue_final_message", False)
+    if fields.get("continue_final_message") is None:  # OpenAI's API starts a new answer.
+        chat_fields["continue_final_message"] = fields.get("add_generation_prompt") is False
     if reasoning.effort:
         chat_fields["reasoning_effort"] = reasoning.effort
     is_current_only = reasoning.context == "current_turn"
@@ -185,6 +177,7 @@ def translate_request(
         **msgspec.structs.asdict(settings),
         tool_aliases=tools.aliases or None,
         is_prewarm=options.is_prewarm,
+        is_continuation=chat_fields["continue_final_message"] is True,
     )
     return ParsedRequest(
         options,
