@@ -8,10 +8,10 @@
 
 **Cause:** The entering router decided by its own retention when a turn must copy the conversation.
 
-**Fix:** An answer to another metro states the owner's retention, and the shortest among a turn's sources decides.
+**Fix:** Each turn's outcome states its own retention, and the entry's setting is not used. No turn copies its conversation to outlast its parent any longer ([K34](K34.md)).
 
-**Test:** None. Its test was deleted when conversations were redesigned.
+**Test:** `tests/simulator/test_conversations.py::test_retention_of_the_entry_does_not_affect_a_conversation`
 
-**Cost:** One more field in an answer. An owner of 0.7.0 omits it, and the entry then uses its own retention as before.
+**Cost:** None.
 
 **Failed attempts:** None.

@@ -10,7 +10,7 @@
 
 **Fix:** The limit is gone. It measured a proxy, and `scripts/core-benchmark` measures the CPU time itself.
 
-**Test:** None.
+**Test:** `test_stream_spawns_no_task` in `tests/simulator/test_common_path.py`, and its counterpart in `tests/api/test_chat.py`, keep the other assertion of the deleted test.
 
 **Cost:** None.
 

@@ -10,11 +10,10 @@ no full journal was produced.
 
 **Cause:** Only deletes were counted in `JournalSpace.rewrites`.
 
-**Fix:** A receipt that rewrites a pack, or leaves the bill open, counts in a ledger of its own with the same limit. Beyond it the receipt is repeated
-later. A complete receipt of an unpacked outcome is not counted: it copies that outcome once.
+**Fix:** A receipt is appended to the archiving queue, and rewrites nothing. Packs are gone.
 
-**Test:** None. Its test was deleted when the archive replaced packs and the routers' logs of deletes.
+**Test:** `tests/journal/test_receipt_orders.py::test_late_receipts_copy_no_outcome`
 
-**Cost:** A receipt that finds no space for 5 minutes is not billed. A fetch that a router of 0.7.0 forwards gets 503 while there is none.
+**Cost:** Those entries are not counted in a tenant's share. Each has under 250 bytes, and stays until the archiver's next pass.
 
 **Failed attempts:** None.

@@ -8,10 +8,10 @@
 
 **Cause:** The logs of deletes and revocations and the trust list defaulted to the router's own credentials. The manual, the witness and its metric use the journal's credentials, and SQLite had needed no such directory.
 
-**Fix:** `JournalConfig.state_directory` is the one default for all of them, so `JournalWitnessNotDurable` covers it on etcd. With SQLite, it is a directory beside the journal, where a router can write anyway.
+**Fix:** A delete writes a marker to the object store, and no file. The router's other files default to `JournalConfig.state_directory`.
 
-**Test:** None. Its test was deleted when the archive replaced packs and the routers' logs of deletes.
+**Test:** `tests/e2e/test_main_job.py::test_router_writes_nothing_to_its_credentials_directory`
 
-**Cost:** With SQLite's default, the loss of the journal's disk also loses these logs, unless a router keeps running. Deletes still get 503 if the directory is not writable, and with SQLite only the router's log says why.
+**Cost:** None.
 
 **Failed attempts:** None.

@@ -8,10 +8,10 @@
 
 **Cause:** The loop that batches usage first repeated all logged deletes.
 
-**Fix:** They are repeated in a loop of their own. A batch may then pack an outcome that is still to be erased, and the erasure rewrites that pack.
+**Fix:** A restore repeats no log of deletes, because their markers are in the object store. Archived text is erased in a loop of its own.
 
-**Test:** None. Its test was deleted when the archive replaced packs and the routers' logs of deletes.
+**Test:** `tests/simulator/test_erasures.py::test_usage_is_exported_after_a_restore_while_deletes_are_erased`
 
-**Cost:** None. The repeats take as long as before, and meanwhile a fetch still queries the routers that have not finished them.
+**Cost:** None.
 
 **Failed attempts:** None.

@@ -8,9 +8,9 @@
 
 **Cause:** The fix of [K248](K248.md) turned a denial into a short block of the tenant, which ended while the key's earlier owner was asked.
 
-**Fix:** The submission carries its denial.
+**Fix:** The submission's `TenantPermit` carries its denial.
 
-**Test:** None. Its test was deleted when the wait before admission was removed.
+**Test:** `tests/simulator/test_rate_limits.py::test_denied_grant_outlasts_a_wait_before_admission`
 
 **Cost:** None.
 

@@ -1,6 +1,6 @@
 # K467: Raising `retention_s` ended new conversations early
 
-**Status:** fixed
+**Status:** removed
 
 **Found by:** an independent model-run test
 
@@ -8,9 +8,9 @@
 
 **Cause:** A turn may depend on responses that are a tenth of the present retention older. Their batch had stored a tenth of the former one.
 
-**Fix:** The expiry uses the larger of the two margins.
+**Fix:** The margin is gone. A conversation lasts as long as its first turn ([K34](K34.md)), which keeps the retention that it was written with.
 
-**Test:** None. Its test was deleted when the archive replaced packs and the routers' logs of deletes.
+**Test:** `tests/simulator/test_conversations.py::test_raised_retention_ends_no_conversation_early`
 
 **Cost:** None.
 

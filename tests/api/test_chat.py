@@ -1,5 +1,6 @@
 """Chat Completions on the wire, against a scripted service."""
 
+import asyncio
 import json
 
 import openai
@@ -177,3 +178,19 @@ async def test_readiness_follows_the_service_and_liveness_does_not(http, service
     service.is_ready = False
     assert (await http.get("/readyz")).status == 503
     assert (await http.get("/healthz")).status == 200
+
+
+async def test_stream_spawns_no_task_besides_its_handler(http):
+    await read_stream(http)
+    names, loop = [], asyncio.get_running_loop()
+
+    def create_task(loop, coroutine, **options):
+        names.append(coroutine.__qualname__)
+        return asyncio.Task(coroutine, loop=loop, **options)
+
+    loop.set_task_factory(create_task)
+    try:
+        assert (await read_stream(http))[-1] == "[DONE]"
+    finally:
+        loop.set_task_factory(None)
+    assert [name for name in names if "ClientRequest" not in name] == ["Application.serve_request"]

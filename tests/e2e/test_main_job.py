@@ -254,3 +254,13 @@ def test_repeat_may_write_a_number_in_another_form(client, temperatures):
     request = build_chat_request(3, extra_headers=create_key_header())
     first, repeat = (client.chat.completions.create(**request, temperature=t) for t in temperatures)
     assert first == repeat
+
+
+def test_router_writes_nothing_to_its_credentials_directory(cluster, client):
+    """That directory may be read-only, and `witness_directory` is unset."""
+    model = cluster.description.model
+    response = client.responses.create(model=model, input="text", max_output_tokens=16)
+    client.responses.delete(response.id)
+    for router in cluster.description.routers:
+        paths = (cluster.state_directory / router.id / "credentials").iterdir()
+        assert {path.name for path in paths} == {"authority.pem", "credential.pem"}

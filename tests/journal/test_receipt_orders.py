@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
@@ -178,3 +179,20 @@ async def test_unstored_text_is_erased_a_minute_after_its_delivery(journal, stor
         assert (await read_outcome_at(delivered_s + 66)).is_deleted
     assert await list_keys(store, keys.TEXT) == []
     assert not any(b"private" in entry.value for entry in await read_all_entries(store))
+
+
+async def test_late_receipts_copy_no_outcome(journal, store):
+    """etcd keeps each put until a compaction, so copies would bypass the tenant's share."""
+    text = random.Random(1).randbytes(50_000).hex()
+    for index in range(50):
+        await finish_request(journal, index, replace(COMPLETION, events=[text]), Receipt(1, 1))
+    await run_maintenance(store, 40)
+    journal.state.time_s = 40
+    with patch.object(store, "transact", wraps=store.transact) as transact:
+        for index in range(50):
+            await send_receipt(journal, build_id(index), FETCH_RECEIPT)
+        await run_maintenance(store, 41)
+    puts = [put for call in transact.call_args_list for put in call.args[0].puts]
+    assert sum(len(key) + len(value) for key, value in puts) < 50 * 250
+    records, _ = await read_usage(store)
+    assert sum(each.completion_tokens for each in records) == 50 * TOKEN_COUNT

@@ -6,6 +6,7 @@ import functools
 import pytest
 
 from hearthline.journal import conversations
+from hearthline.journal.config import Retention
 from hearthline.journal.conversations import COPY_RETENTION_S, ConversationCopy
 from hearthline.protocol.errors import RequestError
 from hearthline.router.requests.interfaces import Submission
@@ -146,6 +147,35 @@ def test_conversation_lasts_as_long_as_its_first_turn_whatever_the_clock(monkeyp
         await asyncio.sleep(3)
         await chat.add_turns(6, interval_s=58)
         await chat.expect_end("is past the retention")
+
+    run_script(cluster, run_steps)
+
+
+@pytest.mark.parametrize("entry_retention_s", [15.0, 3600.0])
+def test_retention_of_the_entry_does_not_affect_a_conversation(monkeypatch, entry_retention_s):
+    cluster = create_fleet(journal=Journal(retention_s=300))
+    chat, entry = Chat(cluster, monkeypatch, [ENTRY_ROUTER]), cluster.routers[ENTRY_ROUTER].router
+    entry.journal.retention = Retention(entry_retention_s, entry_retention_s)
+
+    async def run_steps():
+        await asyncio.sleep(3)
+        await chat.add_turns(6, interval_s=58)
+        await chat.expect_end("is past the retention")
+
+    run_script(cluster, run_steps)
+
+
+def test_raised_retention_ends_no_conversation_early(monkeypatch):
+    chat = Chat(cluster := create_cluster(journal=Journal(retention_s=300)), monkeypatch)
+
+    async def run_steps():
+        await chat.add_turns(1, interval_s=58)
+        for member in cluster.routers.values():
+            member.router.journal.retention = Retention(3000.0, 3000.0)
+        await chat.add_turns(5, interval_s=58)
+        await chat.expect_end("is past the retention")
+        chat.response_ids.clear()
+        await chat.add_turns(3, interval_s=400)
 
     run_script(cluster, run_steps)
 

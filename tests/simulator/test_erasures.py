@@ -5,12 +5,14 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from hearthline.archive import janitor
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.sessions import Membership
 from hearthline.protocol.errors import RequestError
 from hearthline.store.interface import StoreUnavailableError
 from hearthline.testbed.scenario import Metro
 from hearthline.testbed.simulator.scheduler import ProcessState
+from hearthline.testbed.simulator.usage import list_written_usage
 from tests.support.journal_simulation import (
     call_router,
     delete_and_restore,
@@ -167,5 +169,29 @@ def test_delete_on_an_empty_journal_holds_after_the_restore():
         await asyncio.sleep(10)
         results = [await fetch_result(cluster, router_id, each) for each in request_ids]
         assert results == ["request_deleted", "completed"]
+
+    run_script(cluster, run_steps)
+
+
+def test_usage_is_exported_after_a_restore_while_deletes_are_erased(monkeypatch):
+    cluster, erasure_metros = create_cluster(), []
+    database, router_id = cluster.journals[METRO].database, next(iter(cluster.routers))
+
+    async def erase_slowly(archive, metro, *arguments):
+        """Takes as long as a backlog of many deletes."""
+        erasure_metros.append(metro)
+        await asyncio.sleep(600)
+
+    async def run_steps():
+        deleted_id = (await submit_request(cluster, router_id)).request_id
+        backup = dict(database.entries)
+        monkeypatch.setattr(janitor, "erase_deleted_outcomes", erase_slowly)
+        assert await delete_request(cluster, router_id, deleted_id) is None
+        restore_database(database, backup)
+        await asyncio.sleep(20)
+        assert erasure_metros
+        request_id = (await submit_request(cluster, router_id)).request_id
+        await asyncio.sleep(30)
+        assert request_id in {each.request_id for each in list_written_usage(cluster, METRO)}
 
     run_script(cluster, run_steps)

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from hearthline.router.admission.rate_limits import RateLimits
 from hearthline.router.admission.tenants import Tenants
 from hearthline.router.failures import ROUTER_BUSY
+from hearthline.router.submission.local import LocalSubmitter
 from tests.support.simulation.blame import submit_labelled_request
 from tests.support.simulation.forwarding import (
     create_fleet,
@@ -51,6 +52,27 @@ def test_burst_of_a_rate_limit_applies_to_all_routers_together(monkeypatch):
         )
 
     assert list(map(get_error_code, cluster.scheduler.run(send_burst()))).count(None) <= 7
+
+
+def test_denied_grant_outlasts_a_wait_before_admission(monkeypatch):
+    monkeypatch.setattr(Tenants, "get_rate_limit", lambda self, name: 5.0)
+    cluster, submit = create_metro(4, 6), LocalSubmitter.submit
+
+    async def submit_after_delay(*arguments):
+        await asyncio.sleep(0.25)
+        return await submit(*arguments)
+
+    async def send_burst():
+        await cluster.wait_until_ready()
+        calls = (
+            submit_request(cluster, router_id, 1, idempotency_key=str(index), is_background=True)
+            for index, router_id in enumerate([*cluster.routers] * 6)
+        )
+        return await asyncio.gather(*calls)
+
+    monkeypatch.setattr(LocalSubmitter, "submit", submit_after_delay)
+    codes = Counter(map(get_error_code, cluster.scheduler.run(send_burst())))
+    assert codes == {None: 6, "rate_limit_exceeded": 30}
 
 
 @pytest.mark.parametrize("router_index", range(3))
