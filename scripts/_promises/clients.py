@@ -180,6 +180,22 @@ async def revisit_outcome(recorder):
     await fetch_outcome(recorder, request)
 
 
+async def revisit_earlier_request(recorder):
+    """Fetch, replay, repeat or delete a request of any age."""
+    request = recorder.random.choice(recorder.requests or [None])
+    if not (request and request.get_id() and request.get_outcome()):
+        return
+    draw = recorder.random.random()
+    if draw < 0.1:
+        await recorder.send_call(request, "delete")
+    elif draw < 0.3 and request.key:
+        await submit_request(recorder, request)
+    elif draw < 0.5:
+        await recorder.send_call(request, "resume", "?stream=true")
+    else:
+        await fetch_outcome(recorder, request)
+
+
 async def read_sdk_stream(recorder):
     options = [(False, 0), (False, 0), (True, 0), (False, openai.DEFAULT_MAX_RETRIES)]
     has_key, max_retries = recorder.random.choice(options)

@@ -1,11 +1,8 @@
 """Directed sequences. Each reaches a limit or a condition that the docs attach to a promise."""
 
 import asyncio
-import contextlib
 import hashlib
-import shutil
 import signal
-import sqlite3
 import sys
 import time
 
@@ -16,7 +13,6 @@ from .floods import FLOODS
 from .record import RESPONSES_PATH, read_json_lines
 
 CRASHING_PROMPT_TOKENS = 16_000
-ARCHIVE_DELAY_S = 5
 
 
 async def start_long_stream(recorder, duration_s, **fields):
@@ -228,19 +224,10 @@ async def restore_journal(injector, recorder):
     """A `data_loss` fault spans the writes that docs/journal.md allows to be lost."""
     deployment = injector.deployment
     first, *others = replicas = deployment.metros[0].replicas
-
-    async def recover_from_loss(names, command):
-        await deployment.stop_services(replicas)
-        await asyncio.sleep(0.5)
-        for name in names:
-            await asyncio.to_thread(shutil.rmtree, deployment.directory / f"{name}-data")
-        deployment.start_services(replicas)
-        await deployment.run_command(f"journal --config {first}.toml {command}")
-
     await asyncio.sleep(10)
     with injector.record_fault("data_loss", replicas) as fault:
         fault.start -= 0.5
-        await recover_from_loss(others, "force-recovery --accept-data-loss")
+        await injector.recover_journal(others, "force-recovery --accept-data-loss")
     with injector.record_fault("empty_disk", others):
         await injector.wait_for_voters(first)
     await asyncio.sleep(10)
@@ -248,39 +235,12 @@ async def restore_journal(injector, recorder):
         await deployment.run_command(f"journal --config {first}.toml backup journal.backup")
         await deployment.run_command("usage export usage.jsonl")
         await revoke_key(recorder)
-        await recover_from_loss(replicas, "restore journal.backup")
+        await injector.recover_journal(replicas, "restore journal.backup")
     with injector.record_fault("empty_disk", others):
         await injector.wait_for_voters(first)
     await asyncio.sleep(5)
     call = await recorder.send_call(recorder.create_request("hooli"), "submit")
     recorder.record_expectation("revocation survives a restore", call.status == 401, call.status)
-
-
-async def interrupt_archive(injector, recorder):
-    """The object store refuses writes while routers fail, and later every disk is lost."""
-    deployment = injector.deployment
-    first, *others = replicas = deployment.metros[0].replicas
-    await asyncio.sleep(10)
-    with (
-        injector.record_fault("object_store", []),
-        contextlib.closing(sqlite3.connect(deployment.directory / "objects.sqlite")) as database,
-    ):
-        database.execute("BEGIN IMMEDIATE")
-        await injector.kill_services(deployment.routers[:1], 10)
-        await asyncio.sleep(20)
-    await injector.pause_services(deployment.routers[:1], 6)
-    await asyncio.sleep(20)
-    with injector.record_fault("data_loss", replicas, "bootstrap") as fault:
-        fault.start -= ARCHIVE_DELAY_S
-        await deployment.stop_services(replicas)
-        await asyncio.sleep(0.5)
-        for name in replicas:
-            await asyncio.to_thread(shutil.rmtree, deployment.directory / f"{name}-data")
-        deployment.start_services(replicas)
-        await deployment.run_command(f"journal --config {first}.toml bootstrap")
-    with injector.record_fault("empty_disk", others):
-        await injector.wait_for_voters(first)
-    await asyncio.sleep(5)
 
 
 async def flood_router(injector, recorder):

@@ -88,6 +88,8 @@ class Deployment(ServiceManager):
     def __init__(self, directory, record, metros):
         super().__init__(directory, record)
         self.metros = metros
+        self.s3_store = None
+        """Without it, the routers share the embedded object store."""
         self.routers = [router for metro in metros for router in metro.routers]
         self.homes = record.homes = [home for metro in metros for home in metro.homes]
         record.is_forwarding = not metros[0].homes
@@ -201,7 +203,11 @@ class Deployment(ServiceManager):
                 "authority_directory": "authority",
             },
             "journal": (etcd if urls else {"sqlite_path": "journal.db"}) | metro.journal_settings,
-            "object_store": {"sqlite_path": "objects.sqlite"},
+            "object_store": (
+                self.s3_store.build_config(name)
+                if self.s3_store
+                else {"sqlite_path": "objects.sqlite"}
+            ),
             "models": {MODEL: {"allowed_fields": ["fake_*"]}},
             "forwarding_weights": weights if self.record.is_forwarding else {},
             "tenants": [

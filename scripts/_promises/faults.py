@@ -113,6 +113,16 @@ class Injector:
             deployment.start_services([replica, *others])
             await self.wait_for_voters(replica)
 
+    async def recover_journal(self, names, command):
+        """Kill the first metro's replicas, delete the disks of `names`, and run `command`."""
+        deployment, replicas = self.deployment, self.deployment.metros[0].replicas
+        await deployment.stop_services(replicas)
+        await asyncio.sleep(0.5)
+        for name in names:
+            await asyncio.to_thread(shutil.rmtree, deployment.directory / f"{name}-data")
+        deployment.start_services(replicas)
+        await deployment.run_command(f"journal --config {replicas[0]}.toml {command}")
+
     async def wait_for_voters(self, replica):
         """Wait until all replicas of the metro of `replica` vote and have equal data."""
         try:

@@ -106,6 +106,10 @@ class Record(msgspec.Struct):
     """What a directed sequence must cause: the rule, whether it held, and details."""
     run_queue_delays: list[tuple[float, str, float]] = []
     """Sample time, process, and the seconds that it waited for a core since the last sample."""
+    store_failure_times: list[float] = []
+    """Of the calls to the S3 store that its proxies have failed."""
+    stored_runs: set[str] | None = None
+    """The generations of which the S3 store holds text at the end. None without that store."""
 
 
 def read_json_lines(path):

@@ -1,6 +1,7 @@
 """Records one scenario: `python -m _promises.run SCENARIO SEED DIRECTORY`, in new namespaces."""
 
 import asyncio
+import contextlib
 import gc
 import os
 import sys
@@ -15,11 +16,14 @@ from .deployment import Deployment
 from .faults import Injector, run_program
 from .record import Record
 from .recorder import Recorder
+from .s3_store import run_s3_store
 from .scenarios import SCENARIOS
 
 FAULT_FREE_S = 5
 # A usage record can be exported at most 30 s after the call that causes it.
 USAGE_DELAY_S = 40
+JOURNAL_RETENTION_S = 130
+"""After this, only the archive has an outcome, and the bytes of a deleted one are erased."""
 
 
 async def fetch_outcomes(recorder):
@@ -55,9 +59,11 @@ async def record_scenario(scenario, injector, recorder):
     recorder.record_expectation("service resumes", "completed" in outcomes, outcomes)
     await recorder.deployment.run_command("usage export usage.jsonl")
     await fetch_outcomes(recorder)
-    await asyncio.sleep(USAGE_DELAY_S)
+    await asyncio.sleep(JOURNAL_RETENTION_S if scenario.has_s3_store else USAGE_DELAY_S)
     await fetch_outcomes(recorder)
     await recorder.deployment.run_command("usage export usage.jsonl")
+    if scenario.has_s3_store:
+        await recorder.deployment.s3_store.record_content(recorder.deployment.record)
 
 
 async def main(name, seed, directory):
@@ -71,8 +77,12 @@ async def main(name, seed, directory):
     try:
         async with (
             aiohttp.ClientSession(connector=connector) as session,
+            contextlib.AsyncExitStack() as stack,
             asyncio.TaskGroup() as group,
         ):
+            if scenario.has_s3_store:
+                store = run_s3_store(deployment.directory, deployment.routers, f"{name} {seed}")
+                deployment.s3_store = await stack.enter_async_context(store)
             supervisor = group.create_task(deployment.supervise_services())
             recorder = Recorder(deployment, session, Random(f"{name} {seed}"))
             await record_scenario(scenario, Injector(deployment, session), recorder)

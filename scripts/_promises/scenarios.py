@@ -7,7 +7,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, replace
 from random import Random
 
-from . import clients, conditions
+from . import archive_faults, clients, conditions
 from .deployment import FULL_WATTS, Metro, list_home_services
 
 RANDOM_DURATION_S = 60
@@ -224,6 +224,7 @@ class Scenario:
     inject_faults: Callable
     loads: tuple = ((clients.MIXED_BEHAVIOURS, 12),)
     """Pairs of behaviours and their rate per second."""
+    has_s3_store: bool = False
 
 
 ONE_METRO = (Metro("denver", 3, 3, 5),)
@@ -242,6 +243,7 @@ LIGHT_LOADS = ((clients.MIXED_BEHAVIOURS, 4),)
 VICTIM_LOADS = (([clients.read_stream], 2), (clients.MIXED_BEHAVIOURS, 2))
 CACHE_LOADS = (*LIGHT_LOADS, ([clients.share_prompt_with_other_tenant], 0.3))
 REVISITING_LOADS = (*LIGHT_LOADS, ([clients.revisit_outcome], 4))
+ARCHIVE_LOADS = ((clients.MIXED_BEHAVIOURS, 6), ([clients.revisit_earlier_request], 4))
 ALL_FAULTS = (fail_random_router, fail_random_replica, fail_random_home, reclaim_random_home)
 SCENARIOS = {
     "random": Scenario(ONE_METRO, repeat_faults(*ALL_FAULTS, interrupt_export)),
@@ -276,7 +278,19 @@ SCENARIOS = {
     "sqlite": Scenario((Metro("denver", 3, 0, 4),), conditions.fail_sqlite_routers),
     "slow-paths": Scenario(ONE_METRO, conditions.slow_links_and_journal),
     "restores": Scenario(ONE_METRO, conditions.restore_journal),
-    "archive": Scenario(ONE_METRO, conditions.interrupt_archive),
+    "archive": Scenario(ONE_METRO, archive_faults.lock_embedded_store),
+    **{
+        f"s3-{name}": Scenario(ONE_METRO, inject_faults, ARCHIVE_LOADS, has_s3_store=True)
+        for name, inject_faults in {
+            "crashes": archive_faults.kill_archiver_at_each_step,
+            "two-archivers": archive_faults.pause_archiver_at_each_step,
+            "deletes": archive_faults.delete_at_each_step,
+            "disks": archive_faults.lose_disks_and_store,
+            "random": repeat_faults(
+                *ALL_FAULTS[:2], archive_faults.fail_random_store_path, interrupt_export
+            ),
+        }.items()
+    },
     "floods": Scenario((Metro("denver", 1, 1, 5),), conditions.flood_router, VICTIM_LOADS),
     "full-journal": Scenario(
         (Metro("denver", 2, 1, 5, journal_settings={"quota_bytes": 8 << 20}),),

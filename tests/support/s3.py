@@ -8,7 +8,8 @@ import shutil
 import socket
 import subprocess
 import threading
-from collections.abc import Iterator
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -91,7 +92,7 @@ class S3Proxy:
     """The fields may change while the proxy runs."""
 
     config: ObjectStoreConfig
-    """Of the store behind the proxy, until `run_s3_proxy` replaces the endpoint."""
+    """With the proxy's endpoint."""
     delay_range_s: tuple[float, float] = (0.02, 0.15)
     error_probability: float = 0.0
     """Share of calls that get 503 without reaching the server."""
@@ -99,20 +100,21 @@ class S3Proxy:
     """Share of calls that the server applies, and whose connection then closes without a reply."""
     rng: random.Random = field(default_factory=lambda: random.Random(1))
     call_count: int = 0
+    hold_call: Callable[[web.Request, bool], Awaitable[None]] | None = None
+    """Awaited with False before the server gets a call, and with True before the reply is sent."""
+    failure_times: list[float] = field(default_factory=list)
+    """The wall time of each 503 and each lost reply."""
 
 
 @contextlib.contextmanager
 def run_s3_proxy(config: ObjectStoreConfig, **fields) -> Iterator[S3Proxy]:
     """Serve in a thread, so that blocking tests can use it."""
-    proxy, loop = S3Proxy(config, **fields), asyncio.new_event_loop()
-    listener, stack = socket.create_server((LOOPBACK_HOST, 0)), contextlib.AsyncExitStack()
-    proxy.config = replace(config, endpoint=f"http://{LOOPBACK_HOST}:{listener.getsockname()[1]}")
+    loop, stack = asyncio.new_event_loop(), contextlib.AsyncExitStack()
     loop_thread = threading.Thread(target=loop.run_forever)
     loop_thread.start()
     try:
-        start = _start_proxy(stack, proxy, config.endpoint, listener)
-        asyncio.run_coroutine_threadsafe(start, loop).result()
-        yield proxy
+        start = stack.enter_async_context(serve_s3_proxy(config, **fields))
+        yield asyncio.run_coroutine_threadsafe(start, loop).result()
     finally:
         asyncio.run_coroutine_threadsafe(stack.aclose(), loop).result()
         loop.call_soon_threadsafe(loop.stop)
@@ -120,30 +122,43 @@ def run_s3_proxy(config: ObjectStoreConfig, **fields) -> Iterator[S3Proxy]:
         loop.close()
 
 
-async def _start_proxy(stack, proxy: S3Proxy, endpoint: str, listener: socket.socket) -> None:
+@contextlib.asynccontextmanager
+async def serve_s3_proxy(config: ObjectStoreConfig, **fields) -> AsyncIterator[S3Proxy]:
+    listener = socket.create_server((LOOPBACK_HOST, 0))
+    endpoint = f"http://{LOOPBACK_HOST}:{listener.getsockname()[1]}"
+    proxy = S3Proxy(replace(config, endpoint=endpoint), **fields)
+
     async def forward_request(request: web.Request) -> web.Response:
         proxy.call_count += 1
         body = await request.read()
         await asyncio.sleep(proxy.rng.uniform(*proxy.delay_range_s))
         if proxy.rng.random() < proxy.error_probability:
+            proxy.failure_times.append(time.time())
             return web.Response(status=503, text="<Error><Code>SlowDown</Code></Error>")
-        url = yarl.URL(endpoint + request.raw_path, encoded=True)
+        if proxy.hold_call:
+            await proxy.hold_call(request, False)
+        url = yarl.URL(config.endpoint + request.raw_path, encoded=True)
         async with session.request(
             request.method, url, headers=request.headers, data=body or None
         ) as reply:
             headers = {k: v for k, v in reply.headers.items() if k.lower() not in _HOP_HEADERS}
             response = web.Response(status=reply.status, headers=headers, body=await reply.read())
+        if proxy.hold_call:
+            await proxy.hold_call(request, True)
         if proxy.rng.random() < proxy.loss_probability and request.transport:
+            proxy.failure_times.append(time.time())
             request.transport.abort()
         return response
 
-    session = aiohttp.ClientSession(
-        auto_decompress=False, skip_auto_headers=("Accept-Encoding", "Content-Type")
-    )
-    await stack.enter_async_context(session)
     application = web.Application(client_max_size=2 * MAX_OBJECT_BYTES)
     application.router.add_route("*", "/{path:.*}", forward_request)
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=1)
-    await runner.setup()
-    stack.push_async_callback(runner.cleanup)
-    await web.SockSite(runner, listener).start()
+    async with aiohttp.ClientSession(
+        auto_decompress=False, skip_auto_headers=("Accept-Encoding", "Content-Type")
+    ) as session:
+        await runner.setup()
+        try:
+            await web.SockSite(runner, listener).start()
+            yield proxy
+        finally:
+            await runner.cleanup()

@@ -7,6 +7,7 @@ RUN_CHECKS = (
     power.check_graceful_stops,
     admission.check_crashes,
     billing.check_unknown_bills,
+    outcomes.check_stored_text,
 )
 REQUEST_CHECKS = (
     admission.check_admission,

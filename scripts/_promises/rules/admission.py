@@ -110,6 +110,18 @@ def check_deadline(verdicts, evidence, request):
         )
 
 
+def may_lack_archive(evidence, request, call):
+    """No first submission needs the object store. A recovered journal first reads its log."""
+    if call is request.calls[0]:
+        return False
+    return (
+        any(call.start <= each <= call.end for each in evidence.record.store_failure_times)
+        or evidence.list_faults("object-store", call.start, call.end)
+        or evidence.list_faults(call.router, call.start - RECOVERY_S, call.end)
+        or evidence.list_faults("", call.start - RECOVERY_S, call.end, ["data_loss"])
+    )
+
+
 def check_availability(verdicts, evidence, request):
     """A late refusal must not pass as a 503, nor a dropped stream as a router's crash."""
     for call in request.list_calls():
@@ -125,6 +137,8 @@ def check_availability(verdicts, evidence, request):
         elif is_broken or (call.status > 500 and not call.outcome):
             if call.error_code == "router_stalled":
                 has_cause = evidence.list_faults("-router-", start, call.end, ["pause"])
+            elif call.error_code == "archive_unavailable":
+                has_cause = may_lack_archive(evidence, request, call)
             elif call.transport_error == "SocketTimeoutError" and not request.fields.get("stream"):
                 # Without a stream, a call is silent while its work waits for a slot.
                 has_cause = is_flex(request) or evidence.list_faults("", call.start, call.end)

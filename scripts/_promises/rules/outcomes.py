@@ -167,6 +167,21 @@ def check_erasure(verdicts, evidence, request):
             verdicts.check_rule("P2 outcome expires", not call.text, *details)
 
 
+def check_stored_text(verdicts, evidence):
+    """The object store has each completion that the last fetch gave, and no erased text."""
+    if (stored_runs := evidence.record.stored_runs) is None:
+        return
+    for request in evidence.record.requests:
+        names = {generation.name for generation in evidence.generations[request.prompt_tokens]}
+        calls, label = request.list_calls(), get_label(request)
+        is_deleted = any(call.error_code == "request_deleted" for call in calls)
+        is_deleted |= any(call.status == 200 for call in request.list_calls("delete"))
+        if is_deleted or request.fields.get("store") is False:
+            verdicts.check_rule("P2 store has no erased text", not names & stored_runs, label)
+        elif calls and calls[-1].outcome == "completed":
+            verdicts.check_rule("P2 store has the text", names & stored_runs, label)
+
+
 def count_runs(generations):
     """An agent cancels a prefill that is overtaken, and resubmits it within the same attempt."""
     return len(generations) - sum(
