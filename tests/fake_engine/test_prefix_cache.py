@@ -1,3 +1,6 @@
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
 from hearthline.testbed.fake_engine.prefix_cache import PrefixCache, build_prompt
 
 
@@ -41,3 +44,22 @@ def test_turns_of_one_conversation_are_stored_once():
 def test_prompt_beyond_the_capacity_keeps_its_start():
     assert get_cached_tokens(create_cache(32, b"a" * 640), b"a" * 640) == 32
     assert get_cached_tokens(create_cache(0, b"a" * 640), b"a" * 640) == 0
+
+
+def test_shared_prefix_is_stored_once_and_outlives_the_questions_after_it():
+    prompts = [b"s" * 640 + letter * 68 for letter in (b"a", b"b", b"c", b"d")]
+    cache = create_cache(160 + 3 * 16, *prompts)
+    assert [get_cached_tokens(cache, prompt) for prompt in prompts] == [160, 176, 176, 176]
+
+
+@settings(derandomize=True, max_examples=200, deadline=None)
+@given(st.lists(st.text("ab", min_size=1, max_size=6), min_size=1, max_size=12), st.integers(6, 30))
+def test_cache_holds_the_latest_prompt_and_at_most_its_capacity(words, capacity_blocks):
+    def encode_blocks(word):
+        return "".join(64 * letter for letter in word).encode() + b"rest"
+
+    cache = create_cache(16 * capacity_blocks, *map(encode_blocks, words))
+    prefixes = {word[:end] for word in words for end in range(1, len(word) + 1)}
+    cached = {p for p in prefixes if get_cached_tokens(cache, encode_blocks(p)) == 16 * len(p)}
+    assert words[-1] in cached and len(cached) <= capacity_blocks
+    assert cached == prefixes or len(prefixes) > capacity_blocks

@@ -20,7 +20,7 @@ from hearthline.testbed.workload.bodies import build_body, plan_requests
 from hearthline.testbed.workload.generator import generate_trace
 from hearthline.testbed.workload.scaling import scale_trace
 from hearthline.testbed.workload.schedule import build_rows
-from hearthline.testbed.workload.trace import TraceRow, read_trace
+from hearthline.testbed.workload.trace import TraceRow, read_trace, write_trace
 from tests.support.histories import create_scenario_table
 
 HEADER = "arrival_ms,metro,tenant,conversation,prompt_tokens,output_tokens,stream\n"
@@ -172,6 +172,51 @@ def test_each_turn_has_its_exact_size_and_extends_the_one_before(lengths):
         assert later[-1]["role"] == "user"
         if len(join_contents(later)) > len(join_contents(earlier)):
             assert later[: len(earlier)] == earlier
+
+
+def test_rows_of_one_tenant_and_prefix_share_only_their_system_message(tmp_path):
+    lines = ["0,m,t,,90,5,1,p,60", "1,m,t,c,70,5,1,p,60", "2,m,t,c,99,5,1,p,60"]
+    lines += ["3,m,u,,90,5,1,p,60", "4,m,t,,90,5,1,q,60", "5,m,t,,90,5,1,,0", "6,m,t,,90,5,1"]
+    header = HEADER.replace("\n", ",prefix,prefix_tokens\n")
+    (tmp_path / "trace").write_text(header + "\n".join(lines))
+    rows = read_trace(tmp_path / "trace", ["m"])
+    write_trace(tmp_path / "copy", rows)
+    assert read_trace(tmp_path / "copy", ["m"]) == rows
+    single, first, second, *others = prompts = build_messages(rows)
+    assert [len(join_contents(each)) for each in prompts] == [4 * r.prompt_tokens for r in rows]
+    assert (single[0]["role"], len(single[0]["content"])) == ("system", 240)
+    assert single[0] == first[0] and single[1]["content"][:12] != first[1]["content"][:12]
+    assert second[:2] == first
+    assert len({join_contents(each)[:12] for each in (single, *others)}) == 5
+    assert [each[0]["role"] for each in others] == ["system", "system", "user", "user"]
+
+
+@pytest.mark.parametrize("cell", ["", "91", "x"])
+def test_prefix_needs_a_size_within_the_prompt(tmp_path, cell):
+    header = HEADER.replace("\n", ",prefix,prefix_tokens\n")
+    (tmp_path / "trace").write_text(f"{header}0,m,t,,90,5,1,p,{cell}\n")
+    with pytest.raises(ConfigError, match=f"row 2: `prefix_tokens` is '{cell}'"):
+        read_trace(tmp_path / "trace", ["m"])
+
+
+def test_each_assistant_has_one_system_prompt_before_its_questions():
+    rows = generate_rows(profile="assistants")
+    sizes = {(row.tenant, row.prefix, row.prefix_tokens) for row in rows}
+    assert len(sizes) == 20 and all(1000 <= size <= 8000 for _, _, size in sizes)
+    question_tokens = statistics.median(row.prompt_tokens - row.prefix_tokens for row in rows)
+    assert question_tokens == pytest.approx(486, rel=0.05)
+
+
+def test_loops_of_a_tenant_grow_within_the_context_at_its_rate(tmp_path):
+    tenant = {"name": "t", "requests_per_s": 100, "prefix_tokens": 500, "prompt_tokens": 100}
+    tenant |= {"turns": [5, 15], "added_tokens": 30, "output_tokens": 20, "think_time_s": 0.1}
+    rows = build_rows(load_scenario(write_scenario(tmp_path, duration_s=110, tenants=[tenant])))
+    assert sum(row.arrival_ms >= 10_000 for row in rows) == pytest.approx(10_000, rel=0.1)
+    for request in plan_requests(rows, 1):
+        assert request.row.prompt_tokens == 600 + 50 * len(request.earlier_turns)
+    keys = {"tenants": [tenant], "engines": {"context_tokens": 800}}
+    rows = build_rows(load_scenario(write_scenario(tmp_path, **keys)))
+    assert max(row.prompt_tokens for row in rows) == 750
 
 
 def test_prompt_compresses_like_prose():

@@ -89,6 +89,8 @@ class RequestRecord(Record):
     """In order. A `check` is a fetch after the client had an outcome, or had given up."""
     previous_prompt_tokens: int = 0
     """Of the conversation's previous turn, whose prompt is a prefix of this one."""
+    prefix_tokens: int = 0
+    """Of the system message that the request shares with others."""
     has_idempotency_key: bool = False
     is_flex: bool = False
     requested_deadline_ms: int | None = None

@@ -19,6 +19,7 @@ Share = Annotated[float, msgspec.Meta(ge=0, le=1)]
 Count = Annotated[int, msgspec.Meta(ge=0)]
 PromptTokens = Annotated[int, msgspec.Meta(ge=1, le=MAX_PROMPT_TOKENS)]
 OutputTokens = Annotated[int, msgspec.Meta(ge=1, le=MAX_OUTPUT_TOKENS)]
+TurnCount = Annotated[int, msgspec.Meta(ge=1, le=1000)]
 ShortName = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9._-]{0,47}$")]
 
 EventAction: TypeAlias = Literal[
@@ -180,12 +181,14 @@ class Workload(Config, frozen=True):
     lengths: Path | None = None
     """An Azure-format CSV to sample lengths from, instead of the built-in distribution."""
     bursts: tuple[Burst, ...] = ()
-    profile: Literal["azure", "mooncake"] = "azure"
-    """The public trace whose quantiles apply. "mooncake" also sets turns and think times."""
+    profile: Literal["azure", "mooncake", "assistants"] = "azure"
+    """The quantiles that apply. "mooncake" also sets turns, and "assistants" system prompts."""
 
     def __post_init__(self) -> None:
         if self.profile == "mooncake" and (self.lengths or self.follow_up_share):
             raise ValueError("`lengths` and `follow_up_share` do not apply to `profile` 'mooncake'")
+        if self.profile == "assistants" and self.lengths:
+            raise ValueError("`lengths` does not apply to `profile` 'assistants'")
 
 
 class Tenant(Config, frozen=True):
@@ -198,16 +201,25 @@ class Tenant(Config, frozen=True):
     background: bool = False
     """Submits background responses and fetches their outcomes. They never stream."""
     requests_per_s: NonNegative = 0.0
-    """Poisson arrivals between `start_s` and `end_s`."""
+    """Between `start_s` and `end_s`. The first turns are Poisson arrivals."""
     start_s: NonNegative = 0.0
     end_s: NonNegative = 1e9
     prompt_tokens: PromptTokens | Annotated[tuple[PromptTokens, ...], _PAIR] | None = None
     """A pair is a uniform range. None is the distribution of the workload."""
     output_tokens: OutputTokens | Annotated[tuple[OutputTokens, ...], _PAIR] | None = None
     stream_share: Share = 1.0
+    prefix_tokens: Annotated[int, msgspec.Meta(ge=0, le=MAX_PROMPT_TOKENS)] = 0
+    """A system message that precedes `prompt_tokens` in all of this load."""
+    turns: TurnCount | Annotated[tuple[TurnCount, ...], _PAIR] = 1
+    """Of each conversation. It ends earlier if a turn would exceed the engines' context."""
+    added_tokens: PromptTokens | Annotated[tuple[PromptTokens, ...], _PAIR] = 80
+    """What a later turn adds to the previous prompt and its answer."""
+    think_time_s: Positive = 10.0
+    """Mean time from an answer's expected end to the next turn."""
 
     def __post_init__(self) -> None:
         _check_ranges(prompt_tokens=self.prompt_tokens, output_tokens=self.output_tokens)
+        _check_ranges(turns=self.turns, added_tokens=self.added_tokens)
         if self.start_s > self.end_s:
             raise ValueError(f"`start_s` is {self.start_s:g}, after `end_s` ({self.end_s:g})")
 

@@ -3,12 +3,16 @@
 import bisect
 import zlib
 from array import array
+from collections import OrderedDict
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import NamedTuple, TypeAlias
 
 BYTES_PER_TOKEN = 4
 BLOCK_TOKENS = 16
 _BLOCK_BYTES = BLOCK_TOKENS * BYTES_PER_TOKEN
+
+_SegmentKey: TypeAlias = tuple[int, int]
+"""The index and the hash of a segment's first block."""
 
 
 class Prompt(NamedTuple):
@@ -31,41 +35,51 @@ def build_prompt(content: bytes, cache_salt: bytes = b"") -> Prompt:
 
 
 class PrefixCache:
-    """Whole prompts, as in llama-server. A prompt replaces the entry that it extends."""
+    """A prefix tree that, like vLLM, stores shared blocks once and evicts a prompt's end first.
+
+    The unit of eviction is a segment, which holds the blocks that one prompt added.
+    """
 
     def __init__(self, capacity_tokens: int) -> None:
         self._capacity_blocks = capacity_tokens // BLOCK_TOKENS
         self._block_count = 0
-        self._entries: list[Sequence[int]] = []  # Least recently used first.
+        self._segments: OrderedDict[_SegmentKey, Sequence[int]] = OrderedDict()
+        """Least recently used first, so each precedes the segment that it continues."""
 
     def get_cached_tokens(self, prompt: Prompt) -> int:
         """Return the tokens that need no prefill. The last token always needs it."""
-        shared_blocks, _ = self._find_longest_match(prompt.block_hashes)
+        shared_blocks, _ = self._find_path(prompt.block_hashes)
         return min(shared_blocks * BLOCK_TOKENS, prompt.token_count - 1)
 
     def insert_prompt(self, prompt: Prompt) -> None:
-        entry = prompt.block_hashes[: self._capacity_blocks]
-        if not entry:
-            return
-        shared_blocks, index = self._find_longest_match(entry)
-        if shared_blocks and shared_blocks == min(len(entry), len(self._entries[index])):
-            replaced = self._entries.pop(index)
-            self._block_count -= len(replaced)
-            entry = max(entry, replaced, key=len)
-        self._entries.append(entry)
-        self._block_count += len(entry)
+        hashes, segments = prompt.block_hashes[: self._capacity_blocks], self._segments
+        shared_blocks, path = self._find_path(hashes)
+        if shared_blocks < len(hashes):
+            if path:
+                self._split_segment(path[-1], shared_blocks)
+            segments[shared_blocks, hashes[shared_blocks]] = hashes[shared_blocks:]
+            self._block_count += len(hashes) - shared_blocks
+        for key in reversed(path):
+            segments.move_to_end(key)
         while self._block_count > self._capacity_blocks:
-            self._block_count -= len(self._entries.pop(0))
+            self._block_count -= len(segments.popitem(last=False)[1])
 
-    def _find_longest_match(self, hashes: Sequence[int]) -> tuple[int, int]:
-        """Return the number of shared blocks and the index of the entry, or (0, 0)."""
-        first_hash = hashes[0] if hashes else None
-        matches = (
-            (_count_shared_blocks(entry, hashes), index)
-            for index, entry in enumerate(self._entries)
-            if entry[0] == first_hash
-        )
-        return max(matches, default=(0, 0))
+    def _find_path(self, hashes: Sequence[int]) -> tuple[int, list[_SegmentKey]]:
+        """Return the number of cached blocks, and the segments that hold them."""
+        index, path = 0, []
+        while index < len(hashes) and (
+            segment := self._segments.get(key := (index, hashes[index]))
+        ):
+            path.append(key)
+            index += _count_shared_blocks(segment, hashes[index : index + len(segment)])
+        return index, path
+
+    def _split_segment(self, key: _SegmentKey, block_index: int) -> None:
+        """End the segment `key` before `block_index`. Its remainder becomes a segment."""
+        segment, length = self._segments[key], block_index - key[0]
+        if length < len(segment):
+            self._segments[key] = segment[:length]
+            self._segments[block_index, segment[length]] = segment[length:]
 
 
 class IdleSlots:

@@ -308,6 +308,7 @@ def _create_record(request: Request, scheduled_at: float) -> RequestRecord:
         scheduled_at=scheduled_at,
         sent_at=scheduled_at,
         previous_prompt_tokens=request.earlier_turns[-1][0] if request.earlier_turns else 0,
+        prefix_tokens=row.prefix_tokens,
         has_idempotency_key=request.idempotency_key is not None,
         is_flex=request.is_flex,
         requested_deadline_ms=request.deadline_ms,

@@ -26,7 +26,7 @@ from hearthline.testbed.report.samples import (
 )
 from hearthline.testbed.report.stages import summarize_slowest
 from hearthline.testbed.report.stalls import Stalls
-from hearthline.testbed.report.usage import FleetUsage
+from hearthline.testbed.report.usage import FleetUsage, compute_joules
 
 Report: TypeAlias = dict[str, Any]
 
@@ -87,6 +87,7 @@ def build_report(
         "invalid_reasons": invalid_reasons,
         **figures,
         **usage.summarize_all(),
+        "joules_per_request": divide(compute_joules(plan, history), figures["completed"]),
         **_summarize_reclaim(plan, samples, figures["clean_800_share"]),
         "router_cpu_ms_per_request": None if cpu_s is None else divide(cpu_s * 1000, len(samples)),
         "failure_codes": dict(Counter(s.failure_code for s in samples if s.failure_code)),

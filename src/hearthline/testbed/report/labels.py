@@ -26,6 +26,7 @@ FIGURE_LABELS = {
     "slot_share": "Slots held",
     "gpu_time_share": "GPU time",
     "wasted_gpu_time_share": "Wasted GPU time",
+    "joules_per_request": "Energy per request",
     "attempts_per_request": "Attempts per request",
     "duplicate_generations": "Duplicate generations",
     "fetched_again": "Fetched again by ID",
@@ -50,6 +51,8 @@ def format_figure(key: str, value: float | None) -> str:
         return f"{value:.3%}" if 0 < value < 0.01 else f"{value:.2%}"
     if "_ms" in key:
         return f"{value:,.0f} ms" if value >= 100 else f"{value:.3g} ms"
+    if key.startswith("joules_"):
+        return f"{value:,.0f} J"
     if key.endswith("_per_s"):
         return f"{value:,.1f}/s"
     return f"{value:,}" if isinstance(value, int) else f"{value:.3f}"

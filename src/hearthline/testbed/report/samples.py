@@ -57,7 +57,7 @@ class Sample(msgspec.Struct, gc=False):
     is_infeasible: bool
     """No GPU's nominal rate prefills the whole prompt within the target."""
     is_feasible: bool
-    """An idle GPU of the fastest class, with the previous turn cached, starts it in 700 ms."""
+    """An idle GPU of the fastest class, with `reusable_tokens` cached, starts it in 700 ms."""
     ttft_ms: float
     """Infinite if no token arrived."""
     tpot_ms: float | None
@@ -65,6 +65,8 @@ class Sample(msgspec.Struct, gc=False):
     lag_ms: float
     prompt_tokens: int
     previous_prompt_tokens: int
+    reusable_tokens: int
+    """The previous turn's prompt, or else the shared system message."""
     output_tokens: int
     submission_count: int
     work: EngineWork
@@ -88,7 +90,8 @@ def create_sample(
     start_ms = ttft_ms if record.is_interactive_stream else 0
     deadline_ms = compute_deadline_ms(record.prompt_tokens)
     is_completed = status == "completed"
-    response, cached_tokens = find_first_response(record), record.previous_prompt_tokens
+    response = find_first_response(record)
+    cached_tokens = max(record.previous_prompt_tokens, record.prefix_tokens)
     best_prefill_s = cached_tokens * engines.cache_restore_s_per_1k_tokens / 1000 + (
         compute_prefill_work(
             record.prompt_tokens, cached_tokens, engines.prefill_slowdown_per_1k_tokens
@@ -127,6 +130,7 @@ def create_sample(
         lag_ms=max(0.0, record.sent_at - record.scheduled_at) * 1000,
         prompt_tokens=record.prompt_tokens,
         previous_prompt_tokens=record.previous_prompt_tokens,
+        reusable_tokens=cached_tokens,
         output_tokens=record.output_tokens,
         submission_count=sum(call.kind == "submit" for call in record.calls),
         work=work,
@@ -164,9 +168,7 @@ def summarize_samples(samples: Sequence[Sample], duration_s: float) -> dict[str,
         "reachable_duplicate_generations": sum(s.work.reachable_duplicate_count for s in samples),
         "resubmitted_prefills": sum(sample.work.resubmission_count for sample in samples),
         "cached_prompt_share": divide(sum(s.work.cached_tokens for s in accepted), prompt_tokens),
-        "reusable_prompt_share": divide(
-            sum(s.previous_prompt_tokens for s in accepted), prompt_tokens
-        ),
+        "reusable_prompt_share": divide(sum(s.reusable_tokens for s in accepted), prompt_tokens),
         "fetched_again": sum(sample.is_verified for sample in samples),
         "load_generator_lag_p99_ms": get_quantile(sorted(s.lag_ms for s in samples), 0.99),
         "infeasible_share": divide(sum(sample.is_infeasible for sample in samples), len(samples)),

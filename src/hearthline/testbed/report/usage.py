@@ -9,6 +9,21 @@ from hearthline.testbed.report.engine_work import EngineWork
 from hearthline.testbed.report.samples import divide
 
 
+def compute_joules(plan: Plan, history: History) -> float:
+    """Return the energy above idle during the scored time. A GPU works while a run has a slot."""
+    scenario, joules = plan.scenario, 0.0
+    end_at = history.started_at + scenario.duration_s
+    runs_by_gpu = group_by(history.engine_runs, lambda run: (run.node_id, run.gpu_index))
+    for (node_id, gpu_index), runs in runs_by_gpu.items():
+        gpu = plan.homes[node_id].gpus[gpu_index]
+        watts = gpu.active_watts or gpu.slots * gpu.watts_per_slot
+        counted_until = history.started_at + scenario.warmup_s
+        for since, until in sorted(interval for run in runs for interval in run.intervals):
+            joules += watts * max(0.0, min(until, end_at) - max(since, counted_until))
+            counted_until = max(counted_until, until)
+    return joules
+
+
 class FleetUsage:
     """Shares are of all planned GPUs, including those without power or on gray links."""
 

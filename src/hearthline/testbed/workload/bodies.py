@@ -25,7 +25,7 @@ class Request(msgspec.Struct, array_like=True, frozen=True, gc=False):
     label: str
     row: TraceRow
     text_key: str
-    """Determines the prompt's text. Only the turns of one conversation share it."""
+    """Determines the text after the system message. Only the turns of one conversation share it."""
     earlier_turns: tuple[tuple[int, int], ...] = ()
     """Prompt and output tokens of each earlier turn that this prompt contains."""
     idempotency_key: str | None = None
@@ -53,6 +53,8 @@ def plan_requests(
         earlier: tuple[tuple[int, int], ...] = ()
         if row.conversation:
             key = f"{seed}/conversation/{row.conversation}"
+            if row.prefix:
+                key += f"/{row.tenant}/{row.prefix}/{row.prefix_tokens}"
             earlier = tuple(t for t in turns_by_key.get(key, ()) if t[0] < row.prompt_tokens)
             turns_by_key[key] = (*earlier, (row.prompt_tokens, row.output_tokens))
         tenant = tenants_by_name.get(row.tenant, _DEFAULT_TENANT)
@@ -107,9 +109,10 @@ def _build_common_fields(request: Request, label: str) -> dict[str, object]:
 
 def build_messages(request: Request) -> list[dict[str, str]]:
     row = request.row
-    text = build_text(request.text_key, row.prompt_tokens * BYTES_PER_TOKEN)
+    text = build_text(f"prefix/{row.tenant!r}/{row.prefix}", row.prefix_tokens * BYTES_PER_TOKEN)
+    text += build_text(request.text_key, row.prompt_tokens * BYTES_PER_TOKEN - len(text))
     # A later turn repeats the earlier messages, then adds an answer and a question.
-    ends: list[tuple[str, int]] = []
+    ends = [("system", row.prefix_tokens)]
     turns = (*request.earlier_turns, (row.prompt_tokens, 0))
     for (prompt_tokens, output_tokens), (next_prompt_tokens, _) in itertools.pairwise(turns):
         answer_end = min(prompt_tokens + output_tokens, next_prompt_tokens - 1)

@@ -1,14 +1,19 @@
 """Seeded traces: Poisson arrivals, Zipf tenants, bursts and multi-turn conversations."""
 
+import functools
 import itertools
 import random
+import statistics
 from collections.abc import Iterator, Mapping
+
+from msgspec.structs import replace
 
 from hearthline.testbed.scenario import Burst, Scenario, Tenant, Workload
 from hearthline.testbed.workload import mooncake
 from hearthline.testbed.workload.lengths import (
     LengthSampler,
     load_length_sampler,
+    sample_assistant_lengths,
     sample_default_lengths,
 )
 from hearthline.testbed.workload.trace import TraceRow
@@ -17,6 +22,8 @@ _MAX_CONTEXT_TOKENS = 16_384
 _READING_TOKENS_PER_S = 50
 _MEAN_QUESTION_TOKENS = 80
 _LEAD_IN_TURNS = 4
+_SYSTEM_PROMPT_TOKENS = 1000, 8000
+_PREFIX_NAME = "system"
 
 
 def generate_trace(
@@ -35,6 +42,8 @@ def generate_trace(
     ]
     for burst in workload.bursts:
         rows += generator.generate_burst_rows(burst, load_factor)
+    if workload.profile == "assistants":
+        rows = list(map(_add_system_prompt, rows))
     return sorted(
         (row for row in rows if 0 <= row.arrival_ms < duration_s * 1000),
         key=lambda row: row.arrival_ms,
@@ -53,28 +62,70 @@ def generate_tenant_rows(
     rng = random.Random(f"{scenario.seed}/tenant/{tenant.name}")
     sample_lengths = _select_length_sampler(scenario.workload or Workload(0))
     metros, weights = zip(*scenario.get_traffic_weights().items(), strict=True)
-    rate, end_s = tenant.requests_per_s * load_factor, min(tenant.end_s, scenario.duration_s)
+    mean_turns = statistics.mean(tenant.turns) if isinstance(tenant.turns, tuple) else tenant.turns
+    rate = tenant.requests_per_s * load_factor / mean_turns
+    end_s = min(tenant.end_s, scenario.duration_s)
 
-    def draw_tokens(setting: int | tuple[int, ...] | None, default: int) -> int:
+    def draw_count(setting: int | tuple[int, ...] | None, default: int = 0) -> int:
         return rng.randint(*setting) if isinstance(setting, tuple) else setting or default
 
-    arrival_s = tenant.start_s
+    def generate_later_turns(row: TraceRow, turn_count: int) -> Iterator[TraceRow]:
+        for _ in range(turn_count - 1):
+            pause_s = row.output_tokens / _READING_TOKENS_PER_S
+            pause_s += rng.expovariate(1 / tenant.think_time_s)
+            row = replace(
+                row,
+                arrival_ms=row.arrival_ms + round(1000 * pause_s),
+                prompt_tokens=row.prompt_tokens
+                + row.output_tokens
+                + draw_count(tenant.added_tokens),
+                output_tokens=draw_count(tenant.output_tokens, sample_lengths(rng)[1]),
+            )
+            total_tokens = row.prompt_tokens + row.output_tokens
+            if row.arrival_ms >= 1000 * end_s or total_tokens > scenario.engines.context_tokens:
+                return
+            yield row
+
+    arrival_s, conversation_numbers = tenant.start_s, itertools.count()
     while rate and (arrival_s := arrival_s + rng.expovariate(rate)) < end_s:
         prompt_tokens, output_tokens = sample_lengths(rng)
-        yield TraceRow(
+        turn_count = draw_count(tenant.turns)
+        first_turn = TraceRow(
             int(arrival_s * 1000),
             rng.choices(metros, weights)[0],
             tenant.name,
-            "",
-            draw_tokens(tenant.prompt_tokens, prompt_tokens),
-            draw_tokens(tenant.output_tokens, output_tokens),
+            f"{tenant.name}/{next(conversation_numbers)}" if turn_count > 1 else "",
+            tenant.prefix_tokens + draw_count(tenant.prompt_tokens, prompt_tokens),
+            draw_count(tenant.output_tokens, output_tokens),
             rng.random() < tenant.stream_share,
+            _PREFIX_NAME if tenant.prefix_tokens else "",
+            tenant.prefix_tokens,
         )
+        yield first_turn
+        yield from generate_later_turns(first_turn, turn_count)
+
+
+def _add_system_prompt(row: TraceRow) -> TraceRow:
+    prefix_tokens = _draw_system_prompt_tokens(row.tenant)
+    return replace(
+        row,
+        prompt_tokens=prefix_tokens + row.prompt_tokens,
+        prefix=_PREFIX_NAME,
+        prefix_tokens=prefix_tokens,
+    )
+
+
+@functools.cache
+def _draw_system_prompt_tokens(tenant: str) -> int:
+    """The size does not depend on the seed, because the largest tenants' sizes set the capacity."""
+    return random.Random(f"{tenant}/0").randint(*_SYSTEM_PROMPT_TOKENS)
 
 
 def _select_length_sampler(workload: Workload) -> LengthSampler:
     if workload.profile == "mooncake":
         return lambda rng: mooncake.sample_conversation(rng)[0][1:]
+    if workload.profile == "assistants":
+        return sample_assistant_lengths
     return load_length_sampler(workload.lengths) if workload.lengths else sample_default_lengths
 
 

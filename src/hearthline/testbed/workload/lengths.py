@@ -79,6 +79,15 @@ _BANDS = (
     ),
 )
 _CUMULATIVE_SHARES = tuple(itertools.accumulate(band.share for band in _BANDS))
+_QUESTION_LEVELS = (0, 0.1, 0.5, 0.9, 0.99, 1)
+_QUESTION_QUANTILES = (5, 25, 486, 1236, 3066, 4000)
+"""The tokens that follow the most frequent prefix in Mooncake's tool and agent trace."""
+
+
+def sample_assistant_lengths(rng: random.Random) -> tuple[int, int]:
+    """Return the tokens of a question after a system prompt, and those of a chat answer."""
+    question_tokens = interpolate_quantile(_QUESTION_QUANTILES, rng.random(), _QUESTION_LEVELS)
+    return question_tokens, sample_default_lengths(rng)[1]
 
 
 def sample_default_lengths(rng: random.Random) -> tuple[int, int]:

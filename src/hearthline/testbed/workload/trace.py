@@ -5,7 +5,7 @@ import gzip
 import io
 import math
 import zlib
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import TextIO, TypeVar
 
@@ -27,6 +27,8 @@ COLUMNS = (
     "output_tokens",
     "stream",
 )
+PREFIX_COLUMNS = ("prefix", "prefix_tokens")
+"""They are optional, and are written only if a row has a prefix."""
 
 _STREAM_VALUES = {"1": True, "0": False, "1.0": True, "0.0": False, "true": True, "false": False}
 _T = TypeVar("_T")
@@ -37,54 +39,68 @@ class TraceRow(msgspec.Struct, array_like=True, frozen=True, gc=False):
     metro: str
     tenant: str
     conversation: str
-    """Empty for a request that shares its prefix with no other."""
+    """Empty for a request that is not one of several turns."""
     prompt_tokens: int
     output_tokens: int
     is_streaming: bool
+    prefix: str = ""
+    """The tenant's rows with this name begin with one system message. Empty for none."""
+    prefix_tokens: int = 0
+    """The part of `prompt_tokens` that is in that message."""
 
 
 def read_trace(path: Path, metro_names: Sequence[str]) -> list[TraceRow]:
     """Return the rows of a plain or gzip trace, in order of arrival."""
 
     def parse_row(cells: Sequence[str]) -> TraceRow:
-        arrival, metro, tenant, conversation, prompt, output, stream = cells
+        arrival, metro, tenant, conversation, prompt, output, stream, prefix, prefix_size = cells
         if metro not in metro_names:
             raise ValueError(f"`metro` is {metro!r}, expected one of {list(metro_names)}")
         if not tenant:
             raise ValueError("`tenant` is empty")
         if stream.lower() not in _STREAM_VALUES:
             raise ValueError(f"`stream` is {stream!r}, expected 1 or 0")
+        prompt_tokens = parse_token_count("prompt_tokens", prompt, MAX_PROMPT_TOKENS)
         return TraceRow(
             _parse_number("arrival_ms", arrival),
             metro,
             tenant,
             conversation,
-            parse_token_count("prompt_tokens", prompt, MAX_PROMPT_TOKENS),
+            prompt_tokens,
             parse_token_count("output_tokens", output, MAX_OUTPUT_TOKENS),
             _STREAM_VALUES[stream.lower()],
+            prefix,
+            parse_token_count("prefix_tokens", prefix_size, prompt_tokens) if prefix else 0,
         )
 
-    return sorted(read_table(path, COLUMNS, parse_row), key=lambda row: row.arrival_ms)
+    rows = read_table(path, COLUMNS, parse_row, PREFIX_COLUMNS)
+    return sorted(rows, key=lambda row: row.arrival_ms)
 
 
-def write_trace(path: Path, rows: Iterable[TraceRow]) -> None:
+def write_trace(path: Path, rows: Sequence[TraceRow]) -> None:
     """Write a trace, with gzip if `path` ends in `.gz`."""
+    columns = COLUMNS + PREFIX_COLUMNS if any(row.prefix for row in rows) else COLUMNS
     try:
         with _open_text(path, "w", is_gzip=path.suffix == ".gz") as file:
             writer = csv.writer(file, lineterminator="\n")
-            writer.writerow(COLUMNS)
+            writer.writerow(columns)
             for row in rows:
-                arrival_ms, *cells, is_streaming = msgspec.structs.astuple(row)
-                writer.writerow((f"{arrival_ms:.0f}", *cells, int(is_streaming)))
+                arrival_ms, *cells, is_streaming, prefix, tokens = msgspec.structs.astuple(row)
+                cells = [f"{arrival_ms:.0f}", *cells, int(is_streaming), prefix, tokens]
+                writer.writerow(cells[: len(columns)])
     except OSError as error:
         raise ConfigError(f"{path}: {error}") from error
 
 
 def read_table(
-    path: Path, columns: Sequence[str], parse_row: Callable[[Sequence[str]], _T]
+    path: Path,
+    columns: Sequence[str],
+    parse_row: Callable[[Sequence[str]], _T],
+    optional_columns: Sequence[str] = (),
 ) -> list[_T]:
     """Call `parse_row` with the cells of `columns` for each row of a plain or gzip CSV file.
 
+    The cells of `optional_columns` follow, and are empty if the header or the row lacks them.
     Other columns, empty rows and lines above the header are ignored.
     """
     location = str(path)
@@ -102,7 +118,10 @@ def read_table(
                 try:
                     if len(cells) <= max(indices) or "".join(cells[len(names) :]).strip():
                         raise ValueError(f"has {len(cells)} cells, the header has {len(names)}")
-                    parsed_rows.append(parse_row([cells[index].strip() for index in indices]))
+                    values = [cells[index] for index in indices]
+                    cells_by_name = dict(zip(names, cells, strict=False))
+                    values += (cells_by_name.get(column, "") for column in optional_columns)
+                    parsed_rows.append(parse_row([value.strip() for value in values]))
                 except ValueError:
                     location = f"{path}: row {header_number + reader.line_num}"
                     raise
