@@ -1,12 +1,6 @@
 # K355: A delete that timed out is not completed at once
 
-**Status:** partly fixed
-
-**Severity:** minor
-
-**Issue:** After a delete that got 503 or whose client left, fetches can return the text for a few minutes, and then get 410 `request_deleted`
-
-**Workaround:** Repeat a delete until it is confirmed
+**Status:** fixed
 
 **Found by:** a model's reading of the code, and then the simulator
 
@@ -14,13 +8,11 @@
 
 **Cause:** A router logged a delete only after the journal had confirmed it.
 
-**Fix:** A delete writes its marker to the object store before it commits the tombstone, so a restore cannot undo a committed delete.
+**Fix:** A delete commits an `ERASURE` key, creates its marker in the object store, and then commits the tombstone, which deletes that key.
+So a restore cannot undo a committed delete, and the first router completes an interrupted one within 2 s, or 5 s if it was the one that died.
 
-**Why it remains:** If the delete stops between those two writes, no router repeats the commit, as the routers' logs of deletes once did within a second.
-In the simulator, a fetch returned the text after 5 s, and 410 after 205 s and after a restore.
+**Test:** `tests/simulator/test_deletes.py`
 
-**Test:** `tests/known_issues/test_deletes.py::test_delete_whose_commit_is_unconfirmed_is_completed`. The cases without a commit are expected failures.
+**Cost:** One more commit for each delete. A delete that got 503 can take effect, at the latest when the object store returns.
 
-**Cost:** Such a delete takes effect even if it had not committed.
-
-**Failed attempts:** None.
+**Failed attempts:** With only the marker and the tombstone, a delete that stopped between them left the text readable for 205 s.

@@ -1,5 +1,6 @@
 """Stored outcomes. An outcome is written once, and only its erasure replaces it."""
 
+import contextlib
 import math
 from collections.abc import Callable, Mapping, Sequence
 
@@ -40,6 +41,7 @@ from hearthline.store.interface import (
     Entry,
     Result,
     Store,
+    StoreFullError,
     StoreUnavailableError,
     Transaction,
 )
@@ -149,7 +151,23 @@ class OutcomeStore:
         return await self._read_archived_outcome(unknown_info, outcome)
 
     async def erase_request(self, request_id: str, outcome: Outcome) -> None:
-        """Hide a finished request's text at once, and have every copy of it erased."""
+        """Hide a finished request's text at once, and have every copy of it erased.
+
+        If this call stops after its first commit, `ErasureFinisher` completes it.
+        """
+        name = request_id.encode()
+        intent = Transaction(
+            [(keys.OUTCOME + name, PRESENT)],
+            [(keys.ERASURE + name, encode_value(outcome.info.tenant))],
+            is_quota_exempt=True,
+        )
+        if not outcome.is_deleted:
+            with contextlib.suppress(StoreFullError):  # A `TEXT` key is deleted without a put.
+                await self._store.transact(intent)
+        await self.complete_erasure(request_id, outcome)
+
+    async def complete_erasure(self, request_id: str, outcome: Outcome) -> None:
+        """Create the marker, which outlasts a restore, and only then commit the tombstone."""
         # A repeat finds the conversation only before the marker exists. The block of the first call
         # can expire while this router is paused.
         await self.conversations.erase_copy(outcome)
@@ -158,12 +176,12 @@ class OutcomeStore:
         await (request_erasure if may_be_archived else create_marker)(self._objects, request_id)
         await self.conversations.erase_copy(outcome)
         name, tenant = request_id.encode(), outcome.info.tenant
-        write = Transaction(deletes=[keys.TEXT + name], tenant=tenant)
+        write = Transaction(deletes=[keys.TEXT + name, keys.ERASURE + name], tenant=tenant)
         if outcome.info.is_stored:
             put = keys.OUTCOME + name, encode_value(build_tombstone(outcome))
             write = replace(write, conditions=[(put[0], PRESENT)], puts=[put], is_quota_exempt=True)
-        if (await self._store.transact(write)).is_applied and not outcome.is_deleted:
-            self.space.free_outcome(outcome.info, len(encode_value(outcome)))
+        if (await self._store.transact(write)).is_applied:
+            self.space.record_deletion(request_id)
 
     async def append_deliveries(
         self, deliveries: Mapping[str, Delivery], unstored_ids: Sequence[str], name: str

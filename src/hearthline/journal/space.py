@@ -3,11 +3,13 @@
 A tenant may hold at most `FREE_SPACE_MULTIPLE` times the space that is still free. So one tenant
 can use most of an empty journal, and the smaller ones always find room. Each router applies this
 to its own writes and to an equal part of the free space. Adopted requests came from any router's
-part, so they count against all parts.
+part, so they count against all parts. A router reports to the others what it deletes of theirs.
 """
 
 import math
 from collections import OrderedDict, deque
+
+import msgspec
 
 from hearthline.journal.records import RequestInfo
 from hearthline.journal.state import JournalState
@@ -37,7 +39,16 @@ _UNDELIVERED_LIFETIME_S = 3600.0
 _BILL_BYTES = 500
 """Of an open bill and its timer."""
 _MAX_REMEMBERED_OUTCOMES = 10_000
-"""An outcome that is delivered after this many later ones counts as undelivered."""
+"""An outcome that is delivered or deleted after this many later ones stays in its count."""
+
+
+class _CountedOutcome(msgspec.Struct, gc=False):
+    tenant: str
+    size_bytes: float
+    """Its part of `JournalSpace.outcomes`, at `journal_s`."""
+    open_bytes: float
+    """Of its bill and its `TEXT` key, until its delivery."""
+    journal_s: float
 
 
 class _Ledger:
@@ -78,8 +89,9 @@ class JournalSpace:
         """It does not decay while the archiver is behind."""
         self._undelivered = _Ledger(_UNDELIVERED_LIFETIME_S)
         """Open bills, and the texts of `store: false` requests."""
-        self._undelivered_by_id = OrderedDict[str, tuple[str, float]]()
-        """The tenant and the bytes of the latest additions to `_undelivered`."""
+        self._counted_by_id = OrderedDict[str, _CountedOutcome]()
+        """The latest outcomes that this router has committed."""
+        self._unsent_deleted_ids = deque[str](maxlen=_MAX_REMEMBERED_OUTCOMES)
         self._flex_growth = _Ledger(_RECENT_LIFETIME_S)
         """Above `_MAX_GROWTH_FRACTION`, of the flex requests that have ended beyond the share."""
         self._prompt_bytes: dict[str, int] = {}
@@ -120,15 +132,18 @@ class JournalSpace:
         self.outcomes.added_bytes += (1 - share) * size_bytes + text_bytes
         undelivered_bytes = share * (text_bytes + _BILL_BYTES)
         self._undelivered.add_bytes(info.tenant, undelivered_bytes)
-        self._undelivered_by_id[info.request_id] = info.tenant, undelivered_bytes
-        if len(self._undelivered_by_id) > _MAX_REMEMBERED_OUTCOMES:
-            self._undelivered_by_id.popitem(last=False)
+        self._counted_by_id[info.request_id] = _CountedOutcome(
+            info.tenant, share * size_bytes, undelivered_bytes, self._state.time_s
+        )
+        if len(self._counted_by_id) > _MAX_REMEMBERED_OUTCOMES:
+            self._counted_by_id.popitem(last=False)
 
     def record_delivery(self, request_id: str) -> None:
-        if undelivered := self._undelivered_by_id.pop(request_id, None):
-            tenant, size_bytes = undelivered
-            self._undelivered.add_bytes(tenant, -size_bytes)
-            self.outcomes.add_bytes(tenant, max(0.0, size_bytes - _BILL_BYTES))
+        if counted := self._counted_by_id.get(request_id):
+            text_bytes = max(0.0, counted.open_bytes - _BILL_BYTES)
+            self._undelivered.add_bytes(counted.tenant, -counted.open_bytes)
+            self.outcomes.add_bytes(counted.tenant, text_bytes)
+            counted.size_bytes, counted.open_bytes = counted.size_bytes + text_bytes, 0.0
 
     def add_prompt_bytes(self, tenant: str, size_bytes: int, *, is_adopted: bool = False) -> None:
         """`size_bytes` is negative when this router stops owning the request."""
@@ -175,11 +190,26 @@ class JournalSpace:
         limit_bytes = self._compute_limit_bytes(reserved_bytes)
         return self._get_outcome_bytes(tenant) + reserved_bytes < limit_bytes
 
-    def free_outcome(self, info: RequestInfo, size_bytes: int) -> None:
-        if not info.is_stored:
-            self.record_delivery(info.request_id)
-        decay = self.outcomes.compute_decay(info.created_journal_s or 0.0)
-        self.outcomes.add_bytes(info.tenant, -decay * size_bytes)
+    def record_deletion(self, request_id: str) -> None:
+        """Lower the count of the outcome's writer, which may be another router."""
+        if not self.free_outcome(request_id):
+            self._unsent_deleted_ids.append(request_id)
+
+    def take_deleted_ids(self) -> list[str]:
+        """Return the requests for which the other routers must call `free_outcome`."""
+        request_ids = list(self._unsent_deleted_ids)
+        self._unsent_deleted_ids.clear()
+        return request_ids
+
+    def free_outcome(self, request_id: str) -> bool:
+        """Return whether this router has counted the outcome."""
+        if not (counted := self._counted_by_id.get(request_id)):
+            return False
+        self._undelivered.add_bytes(counted.tenant, -max(0.0, counted.open_bytes - _BILL_BYTES))
+        decay = self.outcomes.compute_decay(counted.journal_s)
+        self.outcomes.add_bytes(counted.tenant, -decay * counted.size_bytes)
+        counted.size_bytes, counted.open_bytes = 0.0, min(counted.open_bytes, _BILL_BYTES)
+        return True
 
     def update_limit(
         self, status: StoreStatus, router_count: int, archive_lag_s: float = 0.0
@@ -194,7 +224,7 @@ class JournalSpace:
         self._free_bytes = free_bytes / router_count
         self._max_free_bytes = max_free_bytes / router_count
         self._added_prompt_bytes = self.outcomes.added_bytes = 0
-        # Another router's delete or delivery is not counted here, but shows in the space in use.
+        # Another router's delivery, or its lost report of a delete, shows in the space in use.
         time_s, max_bytes = self._state.time_s, status.used_bytes
         self._undelivered.apply_decay(time_s, max_bytes)
         for ledger in (self.outcomes, self._flex_growth):

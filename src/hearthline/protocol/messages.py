@@ -254,6 +254,8 @@ class Counters(Fields, frozen=True):
     """Without a catalogue: the models whose homes have left, which a new router cannot know."""
     refund_counts: dict[str, _Count] = {}
     """Requests of earlier `request_counts` that were repeats of an idempotency key."""
+    deleted_ids: list[str] = []
+    """Of other routers' outcomes that were deleted since the previous `Counters`."""
 
 
 class Ping(Fields, frozen=True, tag=5):

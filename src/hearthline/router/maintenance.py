@@ -14,6 +14,7 @@ from hearthline.journal.archiver import Archiver, FencedError
 from hearthline.journal.checked_store import CheckedStore
 from hearthline.journal.clock import MAX_STEP_S, JournalClock
 from hearthline.journal.conversations import expire_copies
+from hearthline.journal.erasures import ErasureFinisher
 from hearthline.journal.expiry import drop_restored_texts, expire_texts, remove_archived_outcomes
 from hearthline.journal.outcomes import OutcomeStore
 from hearthline.journal.sessions import Membership
@@ -53,6 +54,7 @@ class JournalMaintenance:
         self._clock = JournalClock(store, membership.journal_state, runtime)
         metro = membership.journal_state.metro
         self._archiver = Archiver(metro, runtime, store, objects, outcomes.retention)
+        self._erasures = ErasureFinisher(store, outcomes)
         self._archive_error: str | None = None
         """Empty after a successful pass, and None before the first pass."""
         self._totalled_number = 0
@@ -62,7 +64,7 @@ class JournalMaintenance:
 
     async def run(self) -> None:
         """Each step has its own loop, because a compaction can take a minute."""
-        steps = self._check_quota, self._expire_outcomes, self._reclaim_space
+        steps = self._check_quota, self._expire_outcomes, self._finish_erasures, self._reclaim_space
         async with asyncio.TaskGroup() as group:
             group.create_task(self._repeat_step(self._advance_clock, self._get_clock_interval_s))
             group.create_task(
@@ -154,6 +156,10 @@ class JournalMaintenance:
             await expire_texts(self._store, time)
             await expire_copies(self._store, time)
         await remove_archived_outcomes(self._store, time)
+
+    async def _finish_erasures(self) -> None:
+        if self._membership.is_first_member:
+            await self._erasures.finish_interrupted_erasures()
 
     async def _reclaim_space(self) -> None:
         if self._should_free_space:

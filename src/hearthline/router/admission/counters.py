@@ -39,6 +39,7 @@ class MetroCounters:
         self.compute_reservable_bytes = space.compute_reservable_bytes
         self.router_count = 1
         self._fleet = fleet
+        self._space = space
         self._crashes = DecayingSums(_CRASH_HALF_LIFE_S / math.log(2))
         self._reports: dict[str, tuple[Counters, float]] = {}
         """The latest counters of each other router, and when they arrived."""
@@ -83,8 +84,9 @@ class MetroCounters:
             bool(slots),
         )
         models, self._unsent_models = self._unsent_models, ()
-        counters = Counters(slots, requests, crashes, models, refund_counts=refunds)
-        return counters if has_news or models else None
+        deleted_ids = self._space.take_deleted_ids()
+        counters = Counters(slots, requests, crashes, models, refunds, deleted_ids)
+        return counters if has_news or models or deleted_ids else None
 
     def record_remote_counters(self, router_id: str, counters: Counters, now: float) -> None:
         if previous := self._reports.get(router_id):
@@ -94,6 +96,8 @@ class MetroCounters:
         if counters.absent_models:
             self._fleet.add_claimed_models(counters.absent_models)
         self.rate_limits.record_remote_requests(counters.request_counts, now)
+        for request_id in counters.deleted_ids:
+            self._space.free_outcome(request_id)
         for tenant, count in counters.refund_counts.items():
             self.rate_limits.record_remote_requests({tenant: -count}, now)
 

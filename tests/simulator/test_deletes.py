@@ -1,4 +1,4 @@
-"""Deletes that another router's count misses, and deletes that stop before their commit."""
+"""Deletes through another router than the writer, and deletes that are interrupted."""
 
 import asyncio
 
@@ -7,15 +7,14 @@ import pytest
 from hearthline.archive.markers import request_erasure
 from hearthline.journal.outcomes import OutcomeStore
 from hearthline.protocol.errors import RequestError
+from hearthline.store import keys
 from hearthline.store.interface import StoreUnavailableError, Transaction
 from hearthline.testbed.scenario import GpuClass, Journal, Metro
 from tests.support.journal_simulation import call_router, fetch_result, restore_database, run_script
 from tests.support.simulation.limits import QUOTA_BYTES
-from tests.support.simulation.requests import expect_failure
 from tests.support.simulator import METRO, create_cluster, submit_request
 
 
-@expect_failure("K189: a delete lowers only the count of the router that executes it")
 def test_deletes_through_another_router_lower_the_writers_count(monkeypatch):
     monkeypatch.setattr("hearthline.store.values._MIN_COMPRESSED_BYTES", 1 << 30)
     cluster = create_cluster(
@@ -39,19 +38,16 @@ def test_deletes_through_another_router_lower_the_writers_count(monkeypatch):
     run_script(cluster, submit_and_delete)
 
 
-@pytest.mark.parametrize(
-    "is_committed",
-    [True, pytest.param(False, marks=expect_failure("K355: no router repeats the commit"))],
-)
+@pytest.mark.parametrize("is_committed", [True, False])
 @pytest.mark.parametrize("is_cancelled", [False, True])
 def test_delete_whose_commit_is_unconfirmed_is_completed(monkeypatch, is_committed, is_cancelled):
-    cluster, erase_request = create_cluster(), OutcomeStore.erase_request
+    cluster, complete_erasure = create_cluster(), OutcomeStore.complete_erasure
     database, (router_id, other_id, _) = cluster.journals[METRO].database, cluster.routers
 
     async def lose_reply(journal, request_id, outcome):
         monkeypatch.undo()
         if is_committed:
-            await erase_request(journal, request_id, outcome)
+            await complete_erasure(journal, request_id, outcome)
         else:
             await request_erasure(cluster.routers[router_id].router.objects, request_id)
         await asyncio.sleep(1)
@@ -65,7 +61,7 @@ def test_delete_whose_commit_is_unconfirmed_is_completed(monkeypatch, is_committ
     async def run_steps():
         request_id = (await submit_request(cluster, router_id)).request_id
         backup = dict(database.entries)
-        monkeypatch.setattr(OutcomeStore, "erase_request", lose_reply)
+        monkeypatch.setattr(OutcomeStore, "complete_erasure", lose_reply)
         await call_router(cluster, router_id, lambda router: abandon_delete(router, request_id))
         await asyncio.sleep(5)
         assert await fetch_result(cluster, other_id, request_id) == "request_deleted"
@@ -73,5 +69,35 @@ def test_delete_whose_commit_is_unconfirmed_is_completed(monkeypatch, is_committ
         restore_database(database, backup)
         await asyncio.sleep(8)
         assert await fetch_result(cluster, other_id, request_id) == "request_deleted"
+
+    run_script(cluster, run_steps)
+
+
+@pytest.mark.parametrize("has_marker", [True, False])
+@pytest.mark.parametrize("router_index", range(3))
+def test_delete_whose_router_dies_is_completed(monkeypatch, has_marker, router_index):
+    cluster = create_cluster()
+    database, other_ids = cluster.journals[METRO].database, list(cluster.routers)
+    deleter = cluster.routers[other_ids.pop(router_index)]
+
+    async def hang_before_tombstone(objects, request_id):
+        monkeypatch.undo()
+        if has_marker:
+            await request_erasure(objects, request_id)
+        await asyncio.Event().wait()
+
+    async def run_steps():
+        request_id = (await submit_request(cluster, other_ids[0])).request_id
+        backup = dict(database.entries)
+        monkeypatch.setattr("hearthline.journal.outcomes.request_erasure", hang_before_tombstone)
+        deleter.process.start_task(deleter.router.service.delete("tenant", request_id))
+        await asyncio.sleep(0.5)
+        deleter.kill()
+        await asyncio.sleep(5)
+        assert await fetch_result(cluster, other_ids[0], request_id) == "request_deleted"
+        assert not any(key.startswith(keys.ERASURE) for key in database.entries)
+        restore_database(database, backup)
+        await asyncio.sleep(8)
+        assert await fetch_result(cluster, other_ids[0], request_id) == "request_deleted"
 
     run_script(cluster, run_steps)
