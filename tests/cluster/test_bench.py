@@ -39,6 +39,8 @@ def test_process_and_power_events_run_on_loopback_with_packed_homes(tmp_path):
     }
     assert report["links"] == "none"
     assert report["router_cpu_ms_per_request"] > 0
+    assert {"router", "etcd", "supervisor"} == report["server_cpu_parts_ms"].keys()
+    assert report["server_cpu_ms_per_request"] > report["router_cpu_ms_per_request"]
     assert report["resources"]["roles"]["router"]["peak_process_rss_mb"] > 0
 
 

@@ -10,6 +10,7 @@ from hearthline.testbed.history import Call, History, TextSpan
 from hearthline.testbed.load.client import RetryingClient
 from hearthline.testbed.load.transport import CallRecorder, UnreachableError
 from hearthline.testbed.outcomes import get_status, get_ttft_ms
+from hearthline.testbed.scenario import Clients
 from hearthline.testbed.simulator.scheduler import Scheduler
 from hearthline.testbed.workload.bodies import plan_requests
 from hearthline.testbed.workload.trace import TraceRow
@@ -67,7 +68,7 @@ async def stay_silent(router_id, recorder):
     await asyncio.Event().wait()
 
 
-def run_client(*responses, request_count=1, is_streaming=True, has_request_ids=True):
+def run_client(*responses, request_count=1, is_streaming=True, has_request_ids=True, **clients):
     scheduler = Scheduler(1)
     runtime = scheduler.main_process.runtime
     client = RetryingClient(
@@ -76,7 +77,8 @@ def run_client(*responses, request_count=1, is_streaming=True, has_request_ids=T
     rows = [TraceRow(10 * i, "m", "t", "", 100, 10, is_streaming) for i in range(request_count)]
 
     async def replay():
-        records = await client.replay(plan_requests(rows, 1), runtime.get_wall_time())
+        requests = plan_requests(rows, 1, clients=Clients(**clients))
+        records = await client.replay(requests, runtime.get_wall_time())
         await client.fetch_again(records)
         return records
 
@@ -180,3 +182,23 @@ def test_text_is_reduced_to_spans(texts, expected):
     for text in texts:
         recorder.record_text(text)
     assert call.text == [TextSpan(*span) for span in expected]
+
+
+@pytest.mark.parametrize(("stock_sdk", "expected"), [(True, "completed"), (False, "broken")])
+def test_only_a_stock_sdk_waits_through_silence(stock_sdk, expected):
+    async def pause_stream(router_id, recorder):
+        recorder.record_headers(200, "id", 800)
+        recorder.record_text("a.0 ")
+        await asyncio.sleep(20)
+        await create_stream(start=1)(router_id, recorder)
+
+    (record,) = run_client(pause_stream, create_stream(), stock_sdk=stock_sdk)
+    assert record.calls[0].result == expected
+    assert record.calls[0].chunk_gaps_ms == [20_000] * stock_sdk
+
+
+def test_stock_sdk_repeats_a_failed_connection_twice_after_its_backoff():
+    (record,) = run_client(refuse_connection, stock_sdk=True)
+    first, second, third = record.calls
+    assert 0.375 <= second.started_at - first.ended_at <= 0.5
+    assert 0.75 <= third.started_at - second.ended_at <= 1

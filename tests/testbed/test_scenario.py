@@ -19,7 +19,10 @@ def create_events(**keys):
     return {"events": [{"at_s": 1, "action": "kill", **keys}]}
 
 
-@pytest.mark.parametrize("path", sorted(SCENARIO_DIRECTORY.glob("*.toml")), ids=lambda p: p.stem)
+SHIPPED_PATHS = [*SCENARIO_DIRECTORY.glob("*.toml"), *SCENARIO_DIRECTORY.glob("peak/*.toml")]
+
+
+@pytest.mark.parametrize("path", sorted(SHIPPED_PATHS), ids=lambda p: f"{p.parent.name}/{p.stem}")
 def test_shipped_scenario_has_a_plan_and_a_load(path):
     scenario = load_scenario(path)
     assert scenario.name == path.stem
@@ -34,6 +37,10 @@ def test_shipped_scenario_has_a_plan_and_a_load(path):
         ({"duration_s": float("inf")}, "duration_s"),
         ({"duration_s": float("nan")}, "duration_s"),
         ({"warmup_s": 200}, "warmup_s"),
+        ({"metros": [{"name": "m", "nodes": 1, "sites": 2}]}, "site 0 of m has a majority"),
+        (create_events(role="site", site=1), "has the sites 0 to 0"),
+        (create_events(role="router", site=0), "`site` is for the role 'site'"),
+        (create_events(role="site", action="degrade_link"), "'site' needs an action"),
         ({"links": {"gray_share": 2}}, "links.gray_share"),
         ({"links": {"rtt_ms": [45, 10]}}, "rtt_ms"),
         ({"links": {"rtt_ms": [1, 2, 3]}}, "links.rtt_ms"),
@@ -127,3 +134,32 @@ def test_event_without_a_metro_applies_to_each_metro():
     metros = [{"name": name, "nodes": 10} for name in "ab"]
     plan = create_plan(metros=metros, **create_events(share=0.01))
     assert [fault.metro for fault in plan.faults] == ["a", "b"]
+
+
+def test_site_event_targets_every_server_of_one_site():
+    metros = [{"name": "m", "nodes": 1, "routers": 5, "sites": 3}]
+    plan = create_plan(metros=metros, **create_events(role="site", site=1))
+    assert {(fault.role, fault.target_id) for fault in plan.faults} == {
+        ("router", "m-router-1"),
+        ("router", "m-router-4"),
+        ("journal", "m-journal-1"),
+    }
+
+
+def test_extending_scenario_inherits_missing_keys_with_their_own_paths(tmp_path):
+    (directory := tmp_path / "faults").mkdir()
+    base = create_scenario_table(trace="trace.csv", warmup_s=5)
+    (tmp_path / "base.toml").write_text(tomli_w.dumps(base))
+    (path := directory / "short.toml").write_text('extends = "../base.toml"\nduration_s = 9')
+    scenario = load_scenario(path, seed=4)
+    assert (scenario.duration_s, scenario.warmup_s, scenario.seed) == (9, 5, 4)
+    assert scenario.trace.resolve() == tmp_path / "trace.csv"
+    (tmp_path / "base.toml").write_text('extends = "faults/short.toml"')
+    with pytest.raises(ConfigError, match="leads back"):
+        load_scenario(path)
+
+
+def test_scale_multiplies_homes_and_load_but_not_servers():
+    scenario = load_scenario(SCENARIO_DIRECTORY / "peak/spike.toml", scale=0.25)
+    assert (scenario.metros[0].nodes, scenario.metros[0].routers) == (100, 5)
+    assert (scenario.workload.requests_per_s, scenario.workload.bursts[0].count) == (75, 750)

@@ -21,6 +21,10 @@ report_option = click.option(
     help="JSON file. An HTML page is written beside it.",
 )
 
+scale_option = click.option(
+    "--scale", default=1.0, show_default=True, help="Scales the homes and the load together."
+)
+
 
 def scenario_options(command: Callable[..., None]) -> Callable[..., None]:
     """Add the parameters `scenario_path`, `seed` and `load_factor`."""

@@ -8,7 +8,7 @@ from pathlib import Path
 import click
 
 from hearthline.cli._bench_options import homes_per_process_option, links_option
-from hearthline.cli._options import report_option, scenario_options
+from hearthline.cli._options import report_option, scale_option, scenario_options
 from hearthline.config import ConfigError
 from hearthline.testbed.bench.runner import Benchmark, run_benchmark
 from hearthline.testbed.links import Backend
@@ -20,6 +20,7 @@ from hearthline.testbed.scenario import load_scenario
 
 @click.command()
 @scenario_options
+@scale_option
 @click.option(
     "--policy",
     type=click.Choice([*PLACERS, *PROXY_POLICIES]),
@@ -40,6 +41,7 @@ def command(
     policy: str,
     load_factor: float,
     seed: int | None,
+    scale: float,
     backend: Backend | None,
     report_path: Path | None,
     homes_per_process: int,
@@ -49,7 +51,7 @@ def command(
 
     Exits with 1 if a promise was violated, and with 2 if the run could not be made.
     """
-    scenario = load_scenario(scenario_path, seed)
+    scenario = load_scenario(scenario_path, seed, scale)
     if backend == "none" and scenario.needs_link_emulation:
         click.echo("`--links none` ignores the scenario's [links] table.", err=True)
     if state_directory and any(state_directory.glob("*")):

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import click
 
-from hearthline.cli._options import report_option
+from hearthline.cli._options import report_option, scale_option
 from hearthline.config import ConfigError
 from hearthline.testbed.history import merge_histories, read_history
 from hearthline.testbed.plan import build_plan
@@ -18,15 +18,20 @@ from hearthline.testbed.scenario import load_scenario
 @click.argument("scenario_path", metavar="SCENARIO", type=Path)
 @click.argument("history_paths", metavar="HISTORY...", type=Path, nargs=-1, required=True)
 @click.option("--seed", type=int, help="The run's seed, if it replaced the scenario's.")
+@scale_option
 @report_option
 def command(
-    scenario_path: Path, history_paths: tuple[Path, ...], seed: int | None, report_path: Path | None
+    scenario_path: Path,
+    history_paths: tuple[Path, ...],
+    seed: int | None,
+    scale: float,
+    report_path: Path | None,
 ) -> None:
     """Merge the HISTORY files of one run of SCENARIO, check the promises and report.
 
     Exits with 1 if a promise was violated.
     """
-    plan = build_plan(load_scenario(scenario_path, seed))
+    plan = build_plan(load_scenario(scenario_path, seed, scale))
     history = merge_histories(read_history(path) for path in history_paths)
     unknown_names = {request.metro for request in history.requests} - plan.metros.keys()
     unknown_names |= {

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import click
 
-from hearthline.cli._options import report_option, scenario_options
+from hearthline.cli._options import report_option, scale_option, scenario_options
 from hearthline.testbed.report.output import publish_report
 from hearthline.testbed.scenario import load_scenario
 from hearthline.testbed.simulator.cluster import POLICIES
@@ -19,6 +19,7 @@ _DEFAULTS = SimulationSettings()
 
 @click.command()
 @scenario_options
+@scale_option
 @click.option(
     "--policy",
     type=click.Choice(POLICIES),
@@ -37,6 +38,7 @@ _DEFAULTS = SimulationSettings()
 def command(
     scenario_path: Path,
     seed: int | None,
+    scale: float,
     load_factor: float,
     policy: str,
     token_interval_ms: int,
@@ -46,7 +48,7 @@ def command(
 
     Exits with 1 if a promise was violated or simulated code failed, and with 2 on bad input.
     """
-    scenario = load_scenario(scenario_path, seed)
+    scenario = load_scenario(scenario_path, seed, scale)
     settings = SimulationSettings(policy, token_interval_ms / 1000)
     length = int(scenario.duration_s)
     try:

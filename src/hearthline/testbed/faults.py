@@ -51,7 +51,7 @@ class FaultInjector(Protocol):
         """Start a killed or draining target anew, without waiting for it to become ready."""
 
     async def drain(self, role: TargetRole, target_id: str) -> None:
-        """Send SIGTERM to a router, without waiting for it to exit."""
+        """Send SIGTERM to a router or a replica's supervisor, without waiting for it to exit."""
 
     async def pause(self, role: TargetRole, target_id: str) -> None: ...
 
@@ -95,8 +95,7 @@ class FaultRunner:
         await asyncio.gather(*self._due_tasks)
 
     async def _run_fault(self, fault: Fault, started_at: float) -> None:
-        event = fault.event
-        role: TargetRole = "journal" if event.role == "journal_leader" else event.role
+        event, role = fault.event, fault.role
         if event.restart_disk == "old":
             await self._sleep_until(started_at + fault.start_s / 2)
             replica_ids = self._plan.metros[fault.metro].replica_ids

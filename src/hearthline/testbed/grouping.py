@@ -1,7 +1,7 @@
 """Grouping of records by a key."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from typing import TypeVar
 
 _T = TypeVar("_T")
@@ -14,3 +14,11 @@ def group_by(items: Iterable[_T], get_key: Callable[[_T], _Key]) -> defaultdict[
     for item in items:
         groups[get_key(item)].append(item)
     return groups
+
+
+def sum_by_key(tables: Iterable[Mapping[str, float]]) -> dict[str, float]:
+    totals: defaultdict[str, float] = defaultdict(float)
+    for table in tables:
+        for key, value in table.items():
+            totals[key] += value
+    return dict(totals)

@@ -11,6 +11,7 @@ from typing import Literal, TypeAlias
 import msgspec
 
 from hearthline.config import ConfigError
+from hearthline.testbed.grouping import sum_by_key
 from hearthline.testbed.scenario import RestartDisk
 
 TargetRole: TypeAlias = Literal["node", "agent", "router", "journal", "object_store"]
@@ -67,6 +68,8 @@ class Call(Record):
     text: list[TextSpan] = []
     events: list[EventSpan] = []
     retry_after_ms: int | None = None
+    chunk_gaps_ms: list[int] = []
+    """The time between each two successive reads that had text."""
 
 
 class RequestRecord(Record):
@@ -96,6 +99,7 @@ class RequestRecord(Record):
     requested_deadline_ms: int | None = None
     owner: str | None = None
     """The metro that the forwarding table ranks first. Only a run on several machines sets it."""
+    is_stock_sdk: bool = False
 
     @property
     def is_interactive_stream(self) -> bool:
@@ -172,6 +176,8 @@ class History(msgspec.Struct):
     stalls: list[Stall] = []
     is_simulated: bool = False
     """Its times are exact, because no process waits for a core."""
+    server_cpu_s: dict[str, float] = {}
+    """As `router_cpu_s`, for each kind of server process."""
 
 
 def format_submission_label(record: RequestRecord, call_index: int) -> str:
@@ -210,4 +216,5 @@ def merge_histories(histories: Iterable[History]) -> History:
         faults=[fault for part in parts for fault in part.faults],
         router_cpu_s=sum(cpu_times_s) if cpu_times_s else None,
         stalls=[stall for part in parts for stall in part.stalls],
+        server_cpu_s=sum_by_key(part.server_cpu_s for part in parts),
     )

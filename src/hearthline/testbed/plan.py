@@ -9,6 +9,7 @@ import random
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+from hearthline.testbed.history import TargetRole
 from hearthline.testbed.scenario import Event, GpuClass, Links, Scenario
 
 OBJECT_STORE_ID = "object-store"
@@ -47,6 +48,8 @@ class MetroPlan:
     replica_ids: tuple[str, ...]
     neighbours: tuple[str, ...]
     """The adjacent ones, at most two, on a ring of the metros with homes in file order."""
+    server_sites: dict[str, int]
+    """The index of each router's and replica's site."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -55,6 +58,7 @@ class Fault:
 
     event: Event
     metro: str
+    role: TargetRole
     target_id: str | None
     """None is the metro's journal leader at `start_s`."""
     start_s: float
@@ -106,7 +110,7 @@ def build_plan(scenario: Scenario) -> Plan:
             else:
                 candidates = _order_candidates(event, metros[metro.name], faults, rng)
             for at_s in _list_start_times(event, scenario.duration_s):
-                faults += _plan_event(event, at_s, metro.name, candidates)
+                faults += _plan_event(event, at_s, metros[metro.name], candidates)
                 if event.redraw_targets:
                     rng.shuffle(candidates)
     return Plan(
@@ -141,12 +145,19 @@ def _plan_metro(scenario: Scenario, metro_index: int) -> MetroPlan:
     )
     ring = [other for other in scenario.metros if other.nodes]
     adjacent = (ring[(ring.index(metro) + step) % len(ring)] for step in (1, -1) if metro.nodes)
+    router_ids = tuple(f"{metro.name}-router-{index}" for index in range(metro.routers))
+    replica_ids = tuple(f"{metro.name}-journal-{index}" for index in range(metro.journal_replicas))
     return MetroPlan(
         name=metro.name,
         homes=homes,
-        router_ids=tuple(f"{metro.name}-router-{index}" for index in range(metro.routers)),
-        replica_ids=tuple(f"{metro.name}-journal-{i}" for i in range(metro.journal_replicas)),
+        router_ids=router_ids,
+        replica_ids=replica_ids,
         neighbours=tuple(dict.fromkeys(other.name for other in adjacent if other is not metro)),
+        server_sites={
+            server_id: index % metro.sites
+            for server_ids in (router_ids, replica_ids)
+            for index, server_id in enumerate(server_ids)
+        },
     )
 
 
@@ -181,6 +192,9 @@ def _order_candidates(
             candidates = [OBJECT_STORE_ID]
         case "journal":
             candidates = list(metro_plan.replica_ids)
+        case "site":
+            sites = set(metro_plan.server_sites.values()) if event.site is None else {event.site}
+            candidates = [str(site) for site in sorted(sites)]
         case "router":
             candidates = list(metro_plan.router_ids)
         case _:
@@ -205,15 +219,29 @@ def _list_start_times(event: Event, duration_s: float) -> list[float]:
 
 
 def _plan_event(
-    event: Event, at_s: float, metro: str, candidates: Sequence[str | None]
+    event: Event, at_s: float, metro: MetroPlan, candidates: Sequence[str | None]
 ) -> list[Fault]:
     target_count = _count_targets(event, len(candidates))
-    faults = []
+    faults: list[Fault] = []
     for index, target_id in enumerate(candidates[:target_count]):
         start_s = at_s + event.over_s * index / target_count
         end_s = None if event.for_s is None else start_s + event.for_s
-        faults.append(Fault(event, metro, target_id, start_s, end_s))
+        members = _list_members(event, metro, target_id)
+        faults += (Fault(event, metro.name, *member, start_s, end_s) for member in members)
     return faults
+
+
+def _list_members(
+    event: Event, metro: MetroPlan, target_id: str | None
+) -> list[tuple[TargetRole, str | None]]:
+    """Return the role and the ID of each member of a target. Only a site has several."""
+    if event.role != "site":
+        return [("journal" if event.role == "journal_leader" else event.role, target_id)]
+    return [
+        ("router" if server_id in metro.router_ids else "journal", server_id)
+        for server_id, site in metro.server_sites.items()
+        if str(site) == target_id
+    ]
 
 
 def _count_targets(event: Event, candidate_count: int) -> int:

@@ -1,13 +1,15 @@
 """The scenario file: a fleet, its links, its load and its scripted faults."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
-from typing import Annotated, Literal, TypeAlias
+from typing import Annotated, Any, Literal, TypeAlias
 
 import msgspec
+from msgspec.structs import replace
 
-from hearthline.config import Config, PositiveInt, load_config
+from hearthline.config import Config, ConfigError, PositiveInt, load_config
+from hearthline.deployment.sites import check_replica_sites
 from hearthline.journal.config import DEFAULT_QUOTA_BYTES, DEFAULT_RETENTION_S
 from hearthline.testbed.fake_engine.config import EngineModel, Fraction
 from hearthline.testbed.workload.trace import MAX_OUTPUT_TOKENS, MAX_PROMPT_TOKENS
@@ -27,15 +29,19 @@ EventAction: TypeAlias = Literal[
 ]
 LINK_EVENT_ACTIONS = ("degrade_link", "partition")
 EventRole: TypeAlias = Literal[
-    "node", "agent", "router", "journal", "journal_leader", "object_store"
+    "node", "agent", "router", "journal", "journal_leader", "site", "object_store"
 ]
 RestartDisk: TypeAlias = Literal["intact", "empty", "old"]
 
 # msgspec 0.23 crashes on a union of a constrained float and a fixed-length tuple.
 _PAIR = msgspec.Meta(min_length=2, max_length=2)
 _SHARE_SUM_TOLERANCE = 0.021
-_ROLE_OF_ACTION = {"reclaim": "node", "silence_panel": "node", "drain": "router"}
-_OBJECT_STORE_ACTIONS = ("kill", "pause", "partition")
+_ROLES_OF_ACTION = {
+    "reclaim": ("node",),
+    "silence_panel": ("node",),
+    "drain": ("router", "journal", "journal_leader"),
+}
+_OUTAGE_ACTIONS = ("kill", "pause", "partition")
 _ACTION_OF_OPTION = {
     "budget_fraction": "reclaim",
     "announce_s": "reclaim",
@@ -74,6 +80,14 @@ class Metro(Config, frozen=True):
     """Of the generated requests, those that enter here. If all are 0, `nodes` decides."""
     backbone_rtt_ms: NonNegative | None = None
     """The RTT between two metros is the sum of theirs. None is half of `inter_metro_rtt_ms`."""
+    sites: Annotated[int, msgspec.Meta(ge=1, le=7)] = 1
+    """Router or replica N is in site N modulo this. The homes and clients are near site 0."""
+    site_rtt_ms: NonNegative = 0.0
+    """Between any two sites."""
+
+    def __post_init__(self) -> None:
+        replica_sites = [str(index % self.sites) for index in range(self.journal_replicas)]
+        check_replica_sites(self.name, self.sites, replica_sites)
 
 
 class Links(Config, frozen=True):
@@ -130,24 +144,31 @@ class Event(Config, frozen=True):
     announce_s: NonNegative | None = None
     """Each panel announces its cut this long before it."""
     fsync_ms: Positive | None = None
+    site: Count | None = None
+    """The index of the target of the role `site`. None draws it."""
 
     def __post_init__(self) -> None:
         if self.action == "slow_disk" and not (self.fsync_ms and self.role.startswith("journal")):
             raise ValueError("'slow_disk' needs `fsync_ms`, and the role of a journal replica")
         if self.role == "object_store" and (
-            self.action not in _OBJECT_STORE_ACTIONS or self.metro or self.restart_disk
+            self.action not in _OUTAGE_ACTIONS or self.metro or self.restart_disk
         ):
             raise ValueError(
-                f"the role 'object_store' needs an action in {_OBJECT_STORE_ACTIONS}, "
+                f"the role 'object_store' needs an action in {_OUTAGE_ACTIONS}, "
                 "and takes neither `metro` nor `restart_disk`"
             )
+        if self.role == "site" and self.action not in _OUTAGE_ACTIONS:
+            raise ValueError(f"the role 'site' needs an action in {_OUTAGE_ACTIONS}")
+        if self.site is not None and self.role != "site":
+            raise ValueError(f"`site` is for the role 'site', not {self.role!r}")
         if self.redraw_targets and not self.every_s:
             raise ValueError("`redraw_targets` needs `every_s`")
         if self.share is not None and self.count is not None:
             raise ValueError("`share` and `count` are both set, expected at most one")
-        if (role := _ROLE_OF_ACTION.get(self.action, self.role)) != self.role:
+        if self.role not in (roles := _ROLES_OF_ACTION.get(self.action, (self.role,))):
             raise ValueError(
-                f"`role` is {self.role!r}, but the action {self.action!r} needs {role!r}"
+                f"`role` is {self.role!r}, but the action {self.action!r} needs "
+                + " or ".join(map(repr, roles))
             )
         for key, action in _ACTION_OF_OPTION.items():
             if getattr(self, key) is not None and self.action != action:
@@ -226,11 +247,15 @@ class Tenant(Config, frozen=True):
 
 class Clients(Config, frozen=True):
     idempotency_key_share: Share = 0.0
-    max_retries: Annotated[int, msgspec.Meta(ge=0, le=100)] = 0
-    """Retries of a refusal, with the delays of OpenAI's SDKs, whose own default is 2."""
+    max_retries: Annotated[int, msgspec.Meta(ge=0, le=100)] | None = None
+    """Retries of a refusal, with the delays of OpenAI's SDKs. None is 0, or 2 with `stock_sdk`."""
+    stock_sdk: bool = False
+    """A submission waits through silence, and is repeated only by those retries."""
 
 
 class Scenario(Config, frozen=True, kw_only=True):
+    extends: Path | None = None
+    """A scenario file that supplies each top-level key that this one lacks."""
     name: str = "unnamed"
     seed: int = 1
     duration_s: Positive
@@ -254,6 +279,8 @@ class Scenario(Config, frozen=True, kw_only=True):
     """Routers get a table that weighs each metro by its capacity."""
     load_balancer: bool = False
     """In a benchmark, clients reach each metro over TLS through the generated HAProxy."""
+    preload_journal: bool = False
+    """A benchmark first fills each journal to the size that it has after hours of the load."""
 
     def __post_init__(self) -> None:
         if self.warmup_s >= self.duration_s:
@@ -287,7 +314,8 @@ class Scenario(Config, frozen=True, kw_only=True):
     def needs_link_emulation(self) -> bool:
         """Whether a run on plain loopback would ignore part of the scenario."""
         actions = {event.action for event in self.events}
-        has_delay = self.links != Links() or any(self.get_backbone_rtts_ms().values())
+        rtts_ms = [*self.get_backbone_rtts_ms().values(), *(m.site_rtt_ms for m in self.metros)]
+        has_delay = self.links != Links() or any(rtts_ms)
         return has_delay or not actions.isdisjoint(LINK_EVENT_ACTIONS)
 
     def get_backbone_rtts_ms(self) -> dict[str, float]:
@@ -338,6 +366,11 @@ class Scenario(Config, frozen=True, kw_only=True):
                 f"`{key}.at_s` is {event.at_s:g}, after `duration_s` ({self.duration_s:g})"
             )
         for metro in self.select_metros(event.metro):
+            if (event.site or 0) >= metro.sites:
+                raise ValueError(
+                    f"`{key}.site` is {event.site}, but the metro {metro.name!r} has the sites "
+                    f"0 to {metro.sites - 1}"
+                )
             candidate_count = count_candidates(metro, event.role)
             if (event.count or 0) > candidate_count and (candidate_count or event.metro):
                 raise ValueError(
@@ -350,13 +383,44 @@ def count_candidates(metro: Metro, role: EventRole) -> int:
     """Return how many members of `metro` an event with `role` can target."""
     if role in ("journal_leader", "object_store"):
         return 1
-    counts = {"router": metro.routers, "journal": metro.journal_replicas}
+    counts = {"router": metro.routers, "journal": metro.journal_replicas, "site": metro.sites}
     return counts.get(role, metro.nodes)
 
 
-def load_scenario(path: Path, seed: int | None = None) -> Scenario:
-    """Read a scenario file. `seed` replaces the file's seed."""
-    return load_config(path, Scenario, {"seed": seed})
+def load_scenario(path: Path, seed: int | None = None, scale: float = 1.0) -> Scenario:
+    """Read a scenario file. `seed` replaces its seed, and `scale` multiplies its homes and load."""
+    scenario = _read_scenario(path, seed, ())
+    try:
+        return scenario if scale == 1 else _scale_scenario(scenario, scale)
+    except ValueError as error:
+        raise ConfigError(f"{path} at the scale {scale:g}: {error}") from error
+
+
+def _read_scenario(path: Path, seed: int | None, extending_paths: Sequence[Path]) -> Scenario:
+    if path.resolve() in extending_paths:
+        raise ConfigError(f"{path}: `extends` leads back to this file")
+    table, inherited = load_config(path, dict[str, Any]), {}
+    if isinstance(base_name := table.get("extends"), str):
+        base = _read_scenario(path.parent / base_name, seed, [*extending_paths, path.resolve()])
+        inherited = msgspec.to_builtins(base, enc_hook=lambda each: str(each.absolute()))
+    overrides = {key: value for key, value in inherited.items() if key not in table}
+    return load_config(path, Scenario, overrides | {"seed": seed})
+
+
+def _scale_scenario(scenario: Scenario, scale: float) -> Scenario:
+    if not 0 < scale < math.inf or scenario.trace:
+        raise ValueError("expected a positive scale, and no `trace`")
+    if workload := scenario.workload:
+        bursts = tuple(replace(b, count=math.ceil(b.count * scale)) for b in workload.bursts)
+        workload = replace(workload, requests_per_s=workload.requests_per_s * scale, bursts=bursts)
+    return replace(
+        scenario,
+        metros=tuple(replace(m, nodes=math.ceil(m.nodes * scale)) for m in scenario.metros),
+        workload=workload,
+        tenants=tuple(
+            replace(t, requests_per_s=t.requests_per_s * scale) for t in scenario.tenants
+        ),
+    )
 
 
 def _can_share(event: Event, previous: Event) -> bool:

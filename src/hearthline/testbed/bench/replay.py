@@ -66,6 +66,7 @@ async def replay_scenario(
                 cluster.table,
                 started_at + plan.scenario.warmup_s,
                 started_at + plan.scenario.duration_s,
+                [each for m in plan.metros.values() if not m.homes for each in m.router_ids],
             )
             await replay
         link_statistics = links.get_statistics()
@@ -83,6 +84,7 @@ async def replay_scenario(
         faults=faults.records,
         router_cpu_s=routers.cpu_s if routers else None,
         stalls=read_stalls(cluster.state),
+        server_cpu_s=resources.server_cpu_s,
     )
     return Observations(history, resources, home_core_count, link_statistics, unexpected_exits)
 

@@ -6,19 +6,20 @@ import itertools
 import os
 import statistics
 import time
-from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from collections.abc import Callable, Container, Iterable
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import psutil
 
 from hearthline.testbed.bench.ticker import SATURATED_LOAD
+from hearthline.testbed.cluster import slow_disk
 from hearthline.testbed.cluster.processes import ProcessTable
-from hearthline.testbed.grouping import group_by
+from hearthline.testbed.grouping import group_by, sum_by_key
 from hearthline.testbed.load import worker
 
-_ROUTER_SAMPLE_INTERVAL_S = 0.25
-"""Bounds the CPU time that goes uncounted when a router is killed."""
+_SERVER_SAMPLE_INTERVAL_S = 0.25
+"""Bounds the CPU time that goes uncounted when a server is killed."""
 _FULL_SAMPLE_INTERVAL_S = 5.0
 _MACHINE_SAMPLE_INTERVAL_S = 1.0
 _MAX_SATURATED_SHARE = 0.02
@@ -47,6 +48,8 @@ class ResourceUsage:
     """The share of seconds in which the machine was at least `SATURATED_LOAD` busy."""
     machine_stolen_cores: float = 0.0
     """The part of `machine_busy_cores` in which a hypervisor withheld a runnable core."""
+    server_cpu_s: dict[str, float] = field(default_factory=dict)
+    """Of Hearthline's servers, by part: `router`, `entry`, `etcd` and `supervisor`."""
 
     @property
     def invalid_reason(self) -> str | None:
@@ -61,6 +64,7 @@ class ResourceUsage:
 @dataclass(slots=True)
 class _ProcessUsage:
     role: str
+    server_part: str | None
     initial_cpu_s: float
     initial_run_queue_s: float
     cpu_s: float = 0.0
@@ -68,15 +72,17 @@ class _ProcessUsage:
     peak_rss_bytes: int = 0
 
 
-async def measure_resources(table: ProcessTable, start_at: float, end_at: float) -> ResourceUsage:
+async def measure_resources(
+    table: ProcessTable, start_at: float, end_at: float, entry_ids: Container[str] = ()
+) -> ResourceUsage:
     """Sample this process and its descendants between two wall times."""
     await asyncio.sleep(start_at - time.time())
-    sampler = _Sampler(table)
+    sampler = _Sampler(table, entry_ids)
     await asyncio.to_thread(sampler.sample_all, is_baseline=True)
     initial_steal_s = _read_steal_time()
     loads, *_ = await asyncio.gather(
         _sample_machine_loads(end_at),
-        _repeat_until(end_at, _ROUTER_SAMPLE_INTERVAL_S, sampler.sample_routers),
+        _repeat_until(end_at, _SERVER_SAMPLE_INTERVAL_S, sampler.sample_servers),
         _repeat_until(end_at, _FULL_SAMPLE_INTERVAL_S, sampler.sample_all),
     )
     core_count = len(os.sched_getaffinity(0))
@@ -86,6 +92,7 @@ async def measure_resources(table: ProcessTable, start_at: float, end_at: float)
         machine_busy_cores=round(statistics.fmean(loads) * core_count, 2),
         machine_saturated_share=statistics.fmean(load >= SATURATED_LOAD for load in loads),
         machine_stolen_cores=round((_read_steal_time() - initial_steal_s) / (end_at - start_at), 2),
+        server_cpu_s=sampler.sum_server_cpu_s(),
     )
 
 
@@ -117,18 +124,23 @@ async def _sample_machine_loads(end_at: float) -> list[float]:
 
 
 class _Sampler:
-    def __init__(self, table: ProcessTable) -> None:
+    def __init__(self, table: ProcessTable, entry_ids: Container[str]) -> None:
         self._table = table
+        self._entry_ids = entry_ids
         self._usages: dict[psutil.Process, _ProcessUsage] = {}
 
     def sample_all(self, *, is_baseline: bool = False) -> None:
         harness = psutil.Process()
         self._sample_processes([harness, *harness.children(recursive=True)], is_baseline)
 
-    def sample_routers(self) -> None:
+    def sample_servers(self) -> None:
         usages = list(self._usages.items())  # `sample_all` may add to it in another thread.
-        routers = [process for process, usage in usages if usage.role == "router"]
-        self._sample_processes(routers, is_baseline=False)
+        servers = [process for process, usage in usages if usage.server_part]
+        self._sample_processes(servers, is_baseline=False)
+
+    def sum_server_cpu_s(self) -> dict[str, float]:
+        usages = self._usages.values()
+        return sum_by_key({each.server_part: each.cpu_s} for each in usages if each.server_part)
 
     def summarize_roles(self, duration_s: float) -> dict[str, RoleUsage]:
         by_role = group_by(self._usages.values(), lambda usage: usage.role)
@@ -140,7 +152,8 @@ class _Sampler:
                 cpu_s, run_queue_s = sum(process.cpu_times()[:2]), _read_run_queue_time(process.pid)
                 if process not in self._usages:
                     initial_times = (cpu_s, run_queue_s) if is_baseline else (0.0, 0.0)
-                    self._usages[process] = _ProcessUsage(self._find_role(process), *initial_times)
+                    role, part = self._find_role(process), self._find_server_part(process)
+                    self._usages[process] = _ProcessUsage(role, part, *initial_times)
                 usage = self._usages[process]
                 usage.cpu_s = max(usage.cpu_s, cpu_s - usage.initial_cpu_s)
                 usage.run_queue_s = max(usage.run_queue_s, run_queue_s - usage.initial_run_queue_s)
@@ -150,6 +163,16 @@ class _Sampler:
         if leader := self._table.find_process(os.getpgid(process.pid)):
             return leader.spec.role
         return "load_generator" if worker.__name__ in process.cmdline() else "harness"
+
+    def _find_server_part(self, process: psutil.Process) -> str | None:
+        leader = self._table.find_process(os.getpgid(process.pid))
+        if not leader or leader.spec.role not in ("router", "journal"):
+            return None
+        if leader.spec.role == "router":
+            return "entry" if leader.spec.member_id in self._entry_ids else "router"
+        if process.pid == leader.pid:
+            return "supervisor"
+        return None if slow_disk.__file__ in process.cmdline() else "etcd"
 
 
 def _summarize_usages(usages: list[_ProcessUsage], duration_s: float) -> RoleUsage:

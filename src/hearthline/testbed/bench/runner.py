@@ -10,6 +10,7 @@ from pathlib import Path
 import click
 
 from hearthline.process import run_until_signal
+from hearthline.testbed.bench.preload import preload_journals
 from hearthline.testbed.bench.replay import Observations, replay_scenario
 from hearthline.testbed.cluster.allocation import create_sequential_allocator
 from hearthline.testbed.cluster.launcher import run_cluster
@@ -99,6 +100,8 @@ async def _observe_cluster(
         )
         started_at = time.monotonic()
         async with run_cluster(layout, state, settings) as cluster:
+            if plan.scenario.preload_journal and settings.uses_etcd:
+                await preload_journals(cluster, requests)
             if plan.scenario.load_balancer:
                 await cluster.start_load_balancers(reservations)
             click.echo(

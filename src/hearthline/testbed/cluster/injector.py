@@ -21,6 +21,7 @@ from hearthline.testbed.plan import LinkState
 from hearthline.testbed.scenario import RestartDisk
 
 _KILL_TIMEOUT_S = 10.0
+_REPLICA_STOP_TIMEOUT_S = 90.0
 # Engines are signalled last and continued first, so that no watchdog acts in between.
 _PROCESS_ROLES: dict[TargetRole, tuple[ProcessRole, ...]] = {
     "node": ("watchdog", "agent", "engine"),
@@ -75,12 +76,15 @@ class ClusterInjector:
 
     async def drain(self, role: TargetRole, target_id: str) -> None:
         for process in self._select_processes(role, target_id):
-            process.send_signal(signal.SIGTERM)
+            process.terminate_leader()
         await self.resume(role, target_id)
 
     async def restart(self, role: TargetRole, target_id: str, disk: RestartDisk) -> None:
         if role == "router":  # One that is still draining hands its requests over on SIGINT.
             await self._stop_processes(role, target_id, signal.SIGINT)
+        else:  # A draining replica stops only once the others vote.
+            draining = [p for p in self._select_processes(role, target_id) if p.is_exit_expected]
+            await self._table.wait_for_exits(draining, _REPLICA_STOP_TIMEOUT_S)
         if disk != "intact":
             directory = self._cluster.state.get_data_directory(target_id)
             saved_directory = _get_saved_directory(directory) if disk == "old" else None

@@ -18,6 +18,8 @@ def open_plan_links(plan: Plan, backend: Backend | None) -> AbstractContextManag
             servers=[*metro.router_ids, *metro.replica_ids, *([] if index else store_ids)],
             shaped_servers=_list_degraded_servers(plan, metro),
             backbone_rtt_ms=plan.scenario.get_backbone_rtts_ms()[metro.name],
+            server_sites=metro.server_sites,
+            site_rtt_ms=plan.scenario.metros[index].site_rtt_ms,
         )
         for index, metro in enumerate(plan.metros.values())
     ]

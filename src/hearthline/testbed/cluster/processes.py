@@ -53,6 +53,13 @@ class Process:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(self.pid, signal_number)  # It has only just started, and has no group yet.
 
+    def terminate_leader(self) -> None:
+        """Send SIGTERM to the process but not to its children, as a service manager does."""
+        self.is_exit_expected = True
+        if self.exit_code is None:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(self.pid, signal.SIGTERM)
+
     def describe_exit(self) -> str:
         code = self.exit_code or 0
         cause = f"was killed by signal {-code}" if code < 0 else f"exited with code {code}"

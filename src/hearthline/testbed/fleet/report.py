@@ -17,6 +17,7 @@ from hearthline.testbed.fleet.records import (
     Usage,
 )
 from hearthline.testbed.fleet.validity import find_invalid_metros, select_usages
+from hearthline.testbed.grouping import sum_by_key
 from hearthline.testbed.history import merge_histories
 from hearthline.testbed.report.figures import Report, Window, build_report
 from hearthline.testbed.report.samples import divide
@@ -36,6 +37,8 @@ def build_fleet_report(
     machines = _describe_machines(parts_by_machine, whole_run)
     invalid_metros = find_invalid_metros(bundle, parts_by_machine, whole_run)
     history.router_cpu_s = _sum_router_cpu_s(machines)
+    usages = (usage for part in parts for usage in select_usages(part, whole_run))
+    history.server_cpu_s = sum_by_key(usage.resources.server_cpu_s for usage in usages)
     details = {
         "load_factor": manifest.load_factor,
         "links": "+".join(

@@ -2,7 +2,7 @@
 
 from collections.abc import Collection, Mapping, Sequence
 from contextlib import AbstractContextManager, nullcontext
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Literal, Protocol
 
 from hearthline.testbed.links.namespaces import LinkError, Namespace
@@ -48,6 +48,9 @@ class MetroTopology:
     """The servers whose profile may be set. On TUN, that ability adds about 1 ms to their RTT."""
     backbone_rtt_ms: float = 0.0
     """A path between metros crosses the backbone links of both."""
+    server_sites: Mapping[str, int] = field(default_factory=dict)
+    """Each server's site. Site 0, the default, also has the homes, backbone and harness."""
+    site_rtt_ms: float = 0.0
 
 
 @dataclass(frozen=True, slots=True)

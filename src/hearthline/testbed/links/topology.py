@@ -6,10 +6,13 @@
       |                 |
       +---- control ----+
 
+Each further site of a metro has a gateway for its servers, with a shaper to each other site's.
+
 Metro N has a gateway and owns 10.N.0.0/16: servers from 10.N.0.1 and homes from 10.N.128.0. The
 harness is 10.0.0.1 in the control namespace. No device leads outside these namespaces.
 """
 
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Sequence
@@ -74,17 +77,29 @@ class Topology:
             namespace.run_batch("ip", commands)
 
     def _add_servers(self, metro_number: int, gateway: Namespace, metro: MetroTopology) -> None:
+        sites = {name: metro.server_sites.get(name, 0) for name in metro.servers}
+        gateways = {site: self._add_forwarding_namespace() for site in set(sites.values()) - {0}}
+        gateways[0] = gateway
         for index, name in enumerate(metro.servers):
             host = str(IPv4Address(f"{self.first_octet}.{metro_number}.0.1") + index)
             namespace = self._add_namespace(f"address add {host}/32 dev lo")
-            pair = DevicePair(f"server{index}", namespace, gateway)
+            pair = DevicePair(f"server{index}", namespace, gateways[sites[name]])
             if name in metro.shaped_servers:
                 self.shaped_links[name] = (self._add_shaper(pair, [LinkProfile()]), 0)
             else:
                 pair.create_veth()
             self._add_routes(pair, host, self.reachable_prefix)
             self.endpoints[name] = Endpoint(host, namespace)
-            self.gateways[name] = gateway
+            self.gateways[name] = pair.outer
+        for outer, inner in itertools.combinations(sorted(gateways), 2):
+            pair = DevicePair(f"site{outer}-{inner}", gateways[inner], gateways[outer])
+            self._add_shaper(pair, [LinkProfile(rtt_ms=metro.site_rtt_ms)])
+            for name, site in sites.items():
+                if site in (outer, inner):
+                    source = pair.outer if site == inner else pair.inner
+                    self._add_route(source, pair, self.endpoints[name].host)
+            if outer == 0:
+                self._add_route(pair.inner, pair, self.reachable_prefix)
 
     def _add_homes(self, metro_number: int, gateway: Namespace, metro: MetroTopology) -> None:
         prefix = IPv4Network(f"{self.first_octet}.{metro_number}.128.0/17")

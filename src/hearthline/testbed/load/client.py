@@ -158,6 +158,9 @@ class RetryingClient:
 
     async def _submit_with_failover(self, request: Request, record: RequestRecord) -> None:
         """Try other routers at once, as a load balancer does. An SDK's retries own the 503s."""
+        if request.is_stock_sdk:
+            await self._submit_once(request, record)
+            return
         failover_statuses = (0,) if request.max_retries else (0, HTTPStatus.SERVICE_UNAVAILABLE)
         submission_count = 0
         for _ in range(self._choosers[record.metro].router_count + _MAX_SUBMISSIONS):
@@ -270,7 +273,8 @@ class RetryingClient:
     def _get_silence_timeout_s(self, record: RequestRecord, call: Call) -> float:
         if call.kind == "fetch":
             return 2 * _get_poll_wait_s(record)
-        if call.kind == "submit" and not (record.is_streaming and self._has_request_ids):
+        can_resume = record.is_streaming and self._has_request_ids and not record.is_stock_sdk
+        if call.kind == "submit" and not can_resume:
             return _get_outcome_timeout_s(record)
         if call.kind in ("submit", "resume") and call.first_token_at is None:
             if record.is_flex:
@@ -312,4 +316,5 @@ def _create_record(request: Request, scheduled_at: float) -> RequestRecord:
         has_idempotency_key=request.idempotency_key is not None,
         is_flex=request.is_flex,
         requested_deadline_ms=request.deadline_ms,
+        is_stock_sdk=request.is_stock_sdk,
     )

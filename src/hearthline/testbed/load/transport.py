@@ -91,9 +91,12 @@ class CallRecorder:
         if not text:
             return
         call = self._call
-        call.last_token_at = self.last_activity_at = self._get_wall_time()
-        if call.first_token_at is None:
-            call.first_token_at = call.last_token_at
+        now = self.last_activity_at = self._get_wall_time()
+        if call.last_token_at is None:
+            call.first_token_at = now
+        elif self._record.is_streaming and call.kind != "check":
+            call.chunk_gaps_ms.append(round((now - call.last_token_at) * 1000))
+        call.last_token_at = now
         span = call.text[-1] if call.text else TextSpan(_MALFORMED, 0, 0)
         # One comparison settles the usual case, in which the text continues the last span.
         start, token_count = span.first_index + span.token_count, text.count(" ")

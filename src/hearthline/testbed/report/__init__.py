@@ -28,6 +28,8 @@ At the top level:
 - `recovery_s`: from its end to the last busy reply of the next 10 s.
 
 `per_event` has an entry for each event. Times count from when each fault was applied or undone.
+- `unclean_streams` in the period of `lost_traffic_s`, by cause: `late`, `cut`, or a first reply
+  that was `busy` or `unavailable`. `baseline_unclean_share` is their share outside all periods.
 - `window`: the figures of the requests that arrive within `over_s` + 10 s of `at_s`.
 - Homes: `stop_max_s` until the work fitted the budget; `start_count` and `last_start_s` of engine
   starts during the fault; `return_*` from the undo to a target's next engine start.

@@ -17,6 +17,7 @@ from hearthline.testbed.load.client import SILENCE_TIMEOUT_S
 from hearthline.testbed.outcomes import TTFT_TARGET_MS, find_first_response, get_status, get_ttft_ms
 from hearthline.testbed.plan import Fault, Plan
 from hearthline.testbed.report.engine_work import group_attempts, is_moved
+from hearthline.testbed.report.lost_traffic import measure_lost_traffic
 from hearthline.testbed.report.samples import Sample, divide, get_quantile, summarize_samples
 from hearthline.testbed.scenario import Event
 
@@ -39,7 +40,7 @@ def measure_events(plan: Plan, history: History, samples: Sequence[Sample]) -> l
     """Return the figures of each event, in the order of the scenario."""
     observer = _Observer(plan, history)
     figures = []
-    for event in plan.scenario.events:
+    for event, cost in zip(plan.scenario.events, measure_lost_traffic(plan, history), strict=True):
         faults = [observer.locate_fault(fault) for fault in plan.faults if fault.event is event]
         metros = {fault.metro for fault in faults}
         end_s = event.at_s + event.over_s + WINDOW_S
@@ -48,6 +49,7 @@ def measure_events(plan: Plan, history: History, samples: Sequence[Sample]) -> l
         figures.append(
             {
                 "target_count": len(faults),
+                **cost,
                 **observer.measure_response(event, faults),
                 **forwarding,
                 "window": summarize_samples(window, end_s - event.at_s)
@@ -105,6 +107,8 @@ class _Observer:
     def measure_response(self, event: Event, faults: Sequence[_AppliedFault]) -> dict[str, Any]:
         if event.role == "router":
             return self._measure_takeover(faults)
+        if event.role == "site":
+            return self._measure_takeover(faults) | self._measure_refusals(faults)
         if event.role in ("journal", "journal_leader", "object_store"):
             return self._measure_refusals(faults)
         figures = self._measure_use(event, faults)
@@ -128,7 +132,7 @@ class _Observer:
         responses = filter(None, map(find_first_response, streams))
         silences_s = [
             call.ended_at - (call.last_token_at or call.started_at)
-            if call.result == "broken"
+            if call.result == "broken" and not self._plan.scenario.clients.stock_sdk
             else 0
             for call in responses
             if call.result != "completed" and started_at <= call.ended_at < ended_at + WINDOW_S

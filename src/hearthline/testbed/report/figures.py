@@ -90,6 +90,7 @@ def build_report(
         "joules_per_request": divide(compute_joules(plan, history), figures["completed"]),
         **_summarize_reclaim(plan, samples, figures["clean_800_share"]),
         "router_cpu_ms_per_request": None if cpu_s is None else divide(cpu_s * 1000, len(samples)),
+        **_summarize_server_cpu(history.server_cpu_s, len(samples)),
         "failure_codes": dict(Counter(s.failure_code for s in samples if s.failure_code)),
         **_list_violations(check_history(plan, history), history.started_at, stalls),
         "stalls": stalls.summarize_sources(),
@@ -113,6 +114,12 @@ def build_report(
         ],
         "ttft_distribution": _compute_distribution(samples),
     }
+
+
+def _summarize_server_cpu(cpu_s: Mapping[str, float], request_count: int) -> Report:
+    total_ms = divide(1000 * sum(cpu_s.values()), request_count) if cpu_s else None
+    parts_ms = {part: divide(1000 * cpu_s[part], request_count) for part in sorted(cpu_s)}
+    return {"server_cpu_ms_per_request": total_ms, "server_cpu_parts_ms": parts_ms}
 
 
 def _check_load(figures: Report) -> Iterator[str]:

@@ -13,11 +13,13 @@ FIGURE_LABELS = {
     "completed": "Completed",
     "failed": "Failed",
     "busy": "Busy",
+    "sdk_errors": "SDK errors",
     "goodput_per_s": "Goodput",
     "served_ttft_mean_ms": "First token mean",
     "served_ttft_p50_ms": "First token p50",
     "served_ttft_p99_ms": "First token p99",
     "tpot_p99_ms": "Time per token p99",
+    "chunk_gap_p99_ms": "Time between chunks p99",
     "busy_p99_ms": "Busy reply p99",
     "cut_stream_share": "Cut streams",
     "cached_prompt_share": "Cached prompt tokens",
@@ -31,6 +33,7 @@ FIGURE_LABELS = {
     "duplicate_generations": "Duplicate generations",
     "fetched_again": "Fetched again by ID",
     "router_cpu_ms_per_request": "Router CPU per request",
+    "server_cpu_ms_per_request": "Server CPU per request",
     "load_generator_lag_p99_ms": "Load generator lag p99",
 }
 _SUBSET_FIGURES = (

@@ -46,6 +46,10 @@ class Sample(msgspec.Struct, gc=False):
     """The first accepted response ended without its completion, so a stock SDK raised."""
     cut_s: float | None
     """When that response ended, on the scale of `arrival_s`."""
+    has_sdk_error: bool
+    """No submission was accepted, or the first accepted response was cut."""
+    chunk_gaps_ms: Sequence[int]
+    """Of that response."""
     is_accepted: bool
     is_on_time: bool
     meets_own_deadline: bool
@@ -116,6 +120,8 @@ def create_sample(
         is_clean_800=is_clean_800(record),
         is_cut=(is_cut := response is not None and response.result != "completed"),
         cut_s=response.ended_at - started_at if response and is_cut else None,
+        has_sdk_error=is_cut or response is None,
+        chunk_gaps_ms=response.chunk_gaps_ms if response else (),
         is_accepted=record.request_id is not None or last_call.http_status == HTTPStatus.OK,
         is_on_time=is_completed and start_ms <= deadline_ms,
         meets_own_deadline=is_completed and start_ms <= get_deadline_ms(record),
@@ -151,6 +157,7 @@ def summarize_samples(samples: Sequence[Sample], duration_s: float) -> dict[str,
         "busy": statuses["busy"],
         "accepted": len(accepted),
         "refused_share": divide(len(samples) - len(accepted), len(samples)),
+        "sdk_errors": sum(sample.has_sdk_error for sample in samples),
         **_summarize_streams([sample for sample in samples if sample.is_interactive_stream]),
         "on_time_share": divide(len(on_time), len(samples)),
         "accepted_on_time_share": divide(
@@ -194,6 +201,7 @@ def _summarize_streams(streams: Sequence[Sample]) -> dict[str, Any]:
         "served_ttft_p50_ms": get_quantile(served_ttfts_ms, 0.5),
         "served_ttft_p99_ms": get_quantile(served_ttfts_ms, 0.99),
         "tpot_p99_ms": get_quantile(tpots_ms, 0.99),
+        "chunk_gap_p99_ms": get_quantile(sorted(g for s in streams for g in s.chunk_gaps_ms), 0.99),
         "cut_streams": cut_count,
         "cut_stream_share": divide(cut_count, len(streams)),
         "restarted_streams": restarted_count,

@@ -41,6 +41,10 @@ def print_summary(report: Report) -> None:
     click.secho(_escape_controls(describe_run(report)), bold=True)
     for label, value in list_figures(report):
         click.echo(f"  {label:<38}{value:>12}")
+    for part, cpu_ms in report["server_cpu_parts_ms"].items():
+        click.echo(
+            f"  {'Server CPU per request, ' + part:<38}{format_figure('cpu_ms', cpu_ms):>12}"
+        )
     for code, count in report["failure_codes"].items():
         click.echo(f"  {'Failed with ' + _escape_controls(code):<38}{count:>12,}")
     for name in report["configured_tenants"]:
@@ -49,6 +53,8 @@ def print_summary(report: Report) -> None:
                 f"{FIGURE_LABELS[k].lower()} {format_figure(k, figures[k])}" for k in _TENANT_KEYS
             )
             click.echo(f"  Tenant {name}: {', '.join(values)}")
+    for event, figures in zip(report["events"], report["per_event"], strict=True):
+        click.echo(f"  {_describe_event(event, figures)}")
     for reason in report["invalid_reasons"]:
         click.secho(f"Invalid run: {_escape_controls(reason)}", fg="yellow")
     if not report["violations"]:
@@ -59,6 +65,16 @@ def print_summary(report: Report) -> None:
     for violation in report["violations"][:_MAX_PRINTED_VIOLATIONS]:
         evidence = _escape_controls(violation["evidence"])
         click.echo(f"  {violation['promise']} at {violation['at_s']:.1f} s, {evidence}")
+
+
+def _describe_event(event: Report, figures: Report) -> str:
+    causes = ", ".join(f"{count} {cause}" for cause, count in figures["unclean_streams"].items())
+    return (
+        f"{event['action']} of {event['role']} at {event['at_s']:g} s: "
+        f"{format_figure('lost_traffic_s', figures['lost_traffic_s'])} s of traffic lost "
+        f"({causes or 'all clean'}), {figures['sdk_errors']} SDK errors, "
+        f"longest silence {figures['silence_max_s']:g} s"
+    )
 
 
 def _escape_controls(text: str) -> str:

@@ -49,6 +49,7 @@ class SimulatedCluster:
         self.runtime = self.scheduler.main_process.runtime
         backbone_rtts_ms = plan.scenario.get_backbone_rtts_ms()
         self.fabric = Fabric(self.scheduler, backbone_rtts_ms, uses_codec=settings.is_exhaustive)
+        self._site_rtts_s = {m.name: m.site_rtt_ms / 1000 for m in plan.scenario.metros}
         self.hosts: dict[str, Host] = {}
         self.homes: dict[str, SimulatedHome] = {}
         self.agents: dict[str, SimulatedAgent] = {}
@@ -122,6 +123,7 @@ class SimulatedCluster:
             program.start()
 
     async def drain(self, role: TargetRole, target_id: str) -> None:
+        self._set_service_state(role, target_id, ProcessState.DEAD)
         for program in self._select_programs("drain", role, target_id):
             program.resume()
             if isinstance(program, SimulatedRouter):
@@ -175,8 +177,12 @@ class SimulatedCluster:
             watchdog = SimulatedWatchdog(self.scheduler, config, home.panel, probes, agent)
             self._programs["node", node_id].append(watchdog)
 
+    def _create_server_host(self, metro: MetroPlan, server_id: str) -> Host:
+        site, site_rtt_s = metro.server_sites[server_id], self._site_rtts_s[metro.name]
+        return Host(server_id, metro.name, site=site, site_rtt_s=site_rtt_s if site else 0.0)
+
     def _add_journal(self, metro: MetroPlan) -> None:
-        hosts = [Host(replica_id, metro.name) for replica_id in metro.replica_ids]
+        hosts = [self._create_server_host(metro, replica_id) for replica_id in metro.replica_ids]
         journal = SimulatedJournal(self.scheduler, hosts, self.plan.scenario.journal.quota_bytes)
         generation = encode_generation(journal.database.cluster_id)  # The journal is not new.
         journal.database.apply_transaction(Transaction(puts=[generation]))
@@ -187,7 +193,7 @@ class SimulatedCluster:
     def _add_routers(self, metro: MetroPlan) -> None:
         settings = self._settings
         for router_id in metro.router_ids:
-            host = self.hosts[router_id] = Host(router_id, metro.name)
+            host = self.hosts[router_id] = self._create_server_host(metro, router_id)
             program = self.routers[router_id] = SimulatedRouter(
                 build_router_config(self.plan, metro, router_id, settings, self._tenant_names),
                 self.fabric,

@@ -85,15 +85,19 @@ class SimulatedJournal:
         """Return the caught-up replicas that can be reached."""
         return [each for each in self.replicas.values() if each.is_voter and each.is_reachable]
 
-    def draw_latency_s(self) -> float:
+    def draw_latency_s(self, client: Host) -> float:
         """Return the time of one call: to the leader, and from it to the nearest majority."""
-        delays_s = sorted(self._draw_link_delay_s(voter.host) for voter in self.list_voters())
+        leader_host = self.leader.host if self.leader else client
+        delays_s = sorted(
+            self._draw_link_delay_s(voter.host) + leader_host.get_site_rtt_s(voter.host)
+            for voter in self.list_voters()
+        )
         latency_s = self.process.runtime.rng.lognormvariate(
             math.log(_MEDIAN_LATENCY_S), _LATENCY_SIGMA
         )
         if self.leader and len(delays_s) >= self._majority:
             latency_s += self._draw_link_delay_s(self.leader.host) + delays_s[self._majority - 1]
-        return latency_s
+        return latency_s + client.get_site_rtt_s(leader_host)
 
     def propose(self, commit: Callable[[], None]) -> None:
         """Call `commit` now if there is a leader. Otherwise call it later, or never."""
@@ -230,7 +234,7 @@ class SimulatedStore:
         if self._host.is_partitioned or self._rng.random() < self._host.loss:
             return
         journal = self._journal
-        one_way_s = (journal.draw_latency_s() + self._host.rtt_s) / 2
+        one_way_s = (journal.draw_latency_s(self._host) + self._host.rtt_s) / 2
         is_delayed = is_faulty and self._rng.random() < 0.5
         delay_s = _MAX_COMMIT_DELAY_S * self._rng.random() ** 2 if is_delayed else 0.0
 

@@ -41,6 +41,15 @@ class Host:
     unreachable_hosts: list["Host"] = field(default_factory=list)
     """Its packets to these hosts are dropped."""
     uplink_free_at: float = 0.0
+    site: int = 0
+    site_rtt_s: float = 0.0
+    """To site 0 of its metro, where the homes and the backbone are."""
+
+    def get_site_rtt_s(self, other: "Host") -> float:
+        """Return the part of the RTT to `other` that lies between sites."""
+        if self.metro != other.metro:
+            return self.site_rtt_s + other.site_rtt_s
+        return 0.0 if self.site == other.site else max(self.site_rtt_s, other.site_rtt_s)
 
 
 @contextlib.contextmanager
@@ -247,10 +256,11 @@ class Fabric:
 
     def get_base_rtt_s(self, source: Host, destination: Host) -> float:
         """Return the RTT between two hosts without their access links."""
+        site_rtt_s = source.get_site_rtt_s(destination)
         if source.metro == destination.metro:
-            return 0.0
+            return site_rtt_s
         rtts_ms = self._backbone_rtts_ms
-        return (rtts_ms[source.metro] + rtts_ms[destination.metro]) / 1000
+        return site_rtt_s + (rtts_ms[source.metro] + rtts_ms[destination.metro]) / 1000
 
 
 class SimulatedNetwork:

@@ -15,6 +15,7 @@ from hearthline.testbed.workload.trace import MAX_OUTPUT_TOKENS, TraceRow
 _POOL_BYTES = 1 << 20
 _VOCABULARY_SIZE = 5000
 _TAG_LENGTH = 12
+_SDK_MAX_RETRIES = 2
 _DEFAULT_TENANT = Tenant("default")
 _DEFAULT_CLIENTS = Clients()
 
@@ -35,6 +36,7 @@ class Request(msgspec.Struct, array_like=True, frozen=True, gc=False):
     max_retries: int = 0
     retry_count: int = 0
     """Of this submission. OpenAI's SDKs send it as `x-stainless-retry-count`."""
+    is_stock_sdk: bool = False
 
 
 def plan_requests(
@@ -47,6 +49,8 @@ def plan_requests(
     turns_by_key: dict[str, tuple[tuple[int, int], ...]] = {}
     tenants_by_name = {tenant.name: tenant for tenant in tenants}
     rng = random.Random(f"{seed}/clients")
+    default_retries = _SDK_MAX_RETRIES if clients.stock_sdk else 0
+    max_retries = default_retries if clients.max_retries is None else clients.max_retries
     requests = []
     for index, row in enumerate(rows):
         key = f"{seed}/row/{index}"
@@ -68,7 +72,8 @@ def plan_requests(
             deadline_ms=tenant.deadline_ms,
             is_flex=tenant.service_tier == "flex",
             is_background=tenant.background,
-            max_retries=clients.max_retries,
+            max_retries=max_retries,
+            is_stock_sdk=clients.stock_sdk,
         )
         requests.append(request)
     return requests
