@@ -32,6 +32,20 @@ replay each time.
 
 Replacing an attempt whose link had stopped answering was removed: its cancel cannot arrive either, so both attempts computed.
 
+### An outage of the home's own network
+
+An outage of 4 s closed the links, because TCP's backoff stretched it beyond their 5 s timeout. No router reached the home, so its streams were cut,
+although it redialled a second later and kept its attempts for 10 s.
+
+| Option | Result |
+|---|---|
+| A longer timeout for links | Not built: homes of 0.8.0 close theirs after 5 s anyway, and a new connection has no backoff |
+| Repeat the offers to other routers | Not built: eight calls for each stream and round, and a lone router gains nothing |
+| **Wait 4 s for the redial, and then claim and adopt the request as another router would** | No cut after simulated outages of 4, 5 and 6.5 s |
+
+The client of a home that is really gone learns it about 3.5 s later. Its next attempt starts no later, because the wait for the old one's stop now counts from the link's close.
+A link that was closed while it answered gets no wait: its agent has died, or has sent an invalid frame that a replay would repeat.
+
 ## Blame
 
 Trusting a refusal by the home's recent record cannot be right, since a home that has just broken has a good one. With such a rule, one broken

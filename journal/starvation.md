@@ -76,6 +76,20 @@ a limit of 8 s, 233 with the chosen 5 s, and 74 for release 0.3.0, which served 
 
 The listener also closes a connection whose peer gave up in the backlog, without a handshake.
 
+### With 1,200 links
+
+Both limits failed at the size of a metro with two neighbours. One router, 1,200 emulated homes and 60 requests/s from the moment of readiness, one run each:
+
+| | Ready after | Linked after | Clean until 3 s after that |
+|---|---|---|---|
+| 8 in each iteration, ready after 5 s at most | 6.1 s | 11.6 s | 44.6% |
+| One in each iteration and one more for each 20 ms of it; unready while further homes arrive | 9.2 s | 9.2 s | 100% |
+
+A fixed share of the core was not built: on an idle router it only delays homes, whose dials time out after 5 s. A fixed single handshake would
+starve them on a saturated one. A redial does not prolong the start, or one home could hold it for the whole 30 s.
+Three quarters of a handshake's 5 ms are in OpenSSL 3.0's libcrypto, and a tenth in the interpreter.
+The cost is that a metro whose routers all restart refuses requests until they are linked.
+
 ## uvloop's `Fatal error on SSL protocol`
 
 It was logged when a try cancelled its dial just as the handshake ended: uvloop closes the TCP transport, and

@@ -72,6 +72,24 @@ async def test_accept_limit_spreads_a_backlog_over_iterations(open_listener, add
         assert sorted({0, *await count_by_iteration(protocols)}) == [0, 3, 6, 9, 12]
 
 
+@pytest.mark.parametrize(("iteration_s", "expected_step"), [(0.001, 1), (0.25, 3)])
+async def test_accept_interval_sets_the_connections_of_an_iteration(
+    open_listener, address, monkeypatch, iteration_s, expected_step
+):
+    clock_s, counts = [0.0], set()
+    monkeypatch.setattr(asyncio.get_running_loop(), "time", lambda: clock_s[0])
+    protocols = open_listener(None, 4, 0.1)
+    with contextlib.ExitStack() as stack:
+        for _ in range(10):
+            stack.enter_context(socket.create_connection(address))
+        for _ in range(20):
+            await asyncio.sleep(0)
+            clock_s[0] += iteration_s
+            counts.add(len(protocols))
+    monkeypatch.undo()
+    assert sorted(counts - {0}) == list(range(4, 11, expected_step))
+
+
 async def test_peer_that_left_the_backlog_gets_no_handshake(open_listener, address):
     protocols = open_listener(ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), 1)
     for _ in range(50):

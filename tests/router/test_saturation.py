@@ -72,16 +72,19 @@ def test_commit_lag_counts_only_while_many_writes_are_slow(write_count, expected
     assert commit_lag.get_lag_s(1.1) == expected_s
 
 
-@pytest.mark.parametrize(("last_link_at", "expected_ready_at"), [(1, 2), (3, 3.3), (60, 5)])
+@pytest.mark.parametrize(
+    ("last_link_at", "expected_ready_at"), [(1, 2), (3, 3.3), (12, 12.3), (60, 30)]
+)
 def test_router_refuses_requests_while_its_homes_arrive(last_link_at, expected_ready_at):
     now = 0.0
     readiness = Readiness(Runtime(get_time=lambda: now), None, None, None, None)
     while readiness.is_starting:
         if now <= last_link_at:
-            readiness.record_new_link()
+            readiness.record_new_link(f"home-{now}")
+        readiness.record_new_link("home that redials")
         now += 0.01
     assert now == pytest.approx(expected_ready_at, abs=0.03)
-    readiness.record_new_link()
+    readiness.record_new_link("late home")
     assert not readiness.is_starting
 
 

@@ -82,6 +82,18 @@ def test_no_session_ends_when_all_home_links_are_dark_for_3_s():
     assert len(session_keys) == len(cluster.routers)
 
 
+@pytest.mark.parametrize("router_count", [1, 3])
+@pytest.mark.parametrize("outage_s", [4, 5, 6.5])
+def test_no_stream_is_cut_when_40_percent_of_the_homes_lose_their_links(outage_s, router_count):
+    cluster = create_cluster(
+        metros=(Metro(METRO, nodes=20, routers=router_count),),
+        events=(Event(5, "partition", share=0.4, for_s=outage_s),),
+    )
+    run = run_requests(cluster, create_long_requests(20))
+    assert_no_regeneration(run)
+    assert not any(call.error_code for each in run.history.requests for call in each.calls)
+
+
 @pytest.mark.parametrize("action", ["kill", "pause", "drain"])
 def test_work_on_a_neighbour_s_homes_is_adopted(action):
     cluster = create_cluster(metros=NEIGHBOURS, events=(NO_LOCAL_POWER,), drain_timeout_s=0.5)

@@ -1,4 +1,4 @@
-"""A TCP listener that accepts a set number of connections in each iteration of the event loop.
+"""A TCP listener that limits the connections that it accepts in each iteration of the loop.
 
 uvloop's own server accepts one connection in each iteration. On a busy router, new clients would
 wait in the backlog for seconds, where no deadline covers them.
@@ -7,6 +7,7 @@ wait in the backlog for seconds, where no deadline covers them.
 import asyncio
 import contextlib
 import logging
+import math
 import select
 import socket
 import ssl
@@ -36,7 +37,14 @@ class Listener:
         create_protocol: Callable[[], asyncio.Protocol],
         ssl_context: ssl.SSLContext | None,
         accept_limit: int = _BACKLOG,
+        accept_interval_s: float = 0.0,
     ) -> None:
+        """Beyond its first connection, an iteration accepts one for each `accept_interval_s`.
+
+        So handshakes use all idle CPU time, and a bounded share of a busy loop's.
+        """
+        self._accept_interval_s = accept_interval_s
+        self._accepted_at = -math.inf
         self._connections = weakref.WeakSet[socket.socket]()
         self._accept_limit = accept_limit
         self._next_log_at = 0.0
@@ -76,7 +84,11 @@ class Listener:
             self._loop.add_reader(self._socket.fileno(), self._accept_connections)
 
     def _accept_connections(self) -> None:
-        accepted_count = 0
+        accepted_count, accept_limit = 0, float(self._accept_limit)
+        if self._accept_interval_s:
+            previous_at, self._accepted_at = self._accepted_at, self._loop.time()
+            interval_count = (self._accepted_at - previous_at) / self._accept_interval_s
+            accept_limit = min(accept_limit, 1 + interval_count)
         for _ in range(_BACKLOG):
             try:
                 connection, (host, *_) = self._socket.accept()
@@ -98,7 +110,7 @@ class Listener:
             self._tasks[task] = None
             task.add_done_callback(self._tasks.pop)
             accepted_count += 1
-            if accepted_count == self._accept_limit:
+            if accepted_count + 1 > accept_limit:
                 return
 
     async def _open_transport(self, connection: socket.socket, host: str) -> None:

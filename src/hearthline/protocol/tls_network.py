@@ -38,8 +38,9 @@ CONNECT_TIMEOUT_S = 5.0
 MAX_WRITE_BUFFER_BYTES = 4 * MAX_FRAME_BYTES
 """A link whose peer leaves more than this unread is closed."""
 
-_HANDSHAKES_PER_ITERATION = 8
-"""Each takes a few ms, and all of a metro's homes dial a restarted router within a second."""
+_MAX_HANDSHAKES_PER_ITERATION = 8
+_HANDSHAKE_INTERVAL_S = 0.02
+"""Each takes about 5 ms, so a saturated router spends a quarter of its time on their backlog."""
 _SHUTDOWN_TIMEOUT_S = 1.0
 _MAX_REASON_LENGTH = 500
 _TRUST_INTERVAL_S = 0.5
@@ -214,7 +215,9 @@ class TlsNetwork:
 
     def listen(self, address: str, create_handler: HandlerFactory) -> Listener:
         create_link = functools.partial(_TlsLink, create_handler, self)
-        listener = Listener(address, create_link, None, _HANDSHAKES_PER_ITERATION)
+        listener = Listener(
+            address, create_link, None, _MAX_HANDSHAKES_PER_ITERATION, _HANDSHAKE_INTERVAL_S
+        )
         self.secure_listener(listener, ssl.CERT_REQUIRED)
         return listener
 

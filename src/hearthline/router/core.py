@@ -98,7 +98,7 @@ class Router:
         node = self.fleet.accept_link(link)
         if link.peer.role is Role.NODE:
             self.homes.admit_link(link)
-            self.readiness.record_new_link()
+            self.readiness.record_new_link(link.peer.name)
         else:
             link.close(f"a certificate with the role {link.peer.role} cannot open a link")
         return node

@@ -15,14 +15,15 @@ from hearthline.store.commit_queue import TRANSACTION_TIMEOUT_S
 _REDIAL_S = 2.0
 _REDIAL_GAP_S = 0.3
 """Links that follow each other more closely than this have waited in the listener's backlog."""
-_MAX_START_S = 5.0
+_MAX_START_S = 30.0
+"""Enough for about 6,000 links."""
 
 
 class RouterPhase(enum.IntEnum):
     """The life of a router process. It passes through the phases in order, and may skip some."""
 
     STARTING = enum.auto()
-    """The handshakes of all its homes at once would make requests late, so it takes none."""
+    """Its homes are still linking, so it takes no request, and a rolling restart waits for it."""
     SERVING = enum.auto()
     WITHDRAWN = enum.auto()
     """It reports that it is not ready, so that balancers stop choosing it."""
@@ -55,6 +56,7 @@ class Readiness:
         self._phase = RouterPhase.STARTING
         self._started_at = runtime.get_time()
         self._ready_at = self._started_at + _REDIAL_S
+        self._early_node_ids: set[str] = set()
 
     @property
     def phase(self) -> RouterPhase:
@@ -108,9 +110,10 @@ class Readiness:
         has_redialled = now - started_at > _REDIAL_S
         return self._membership.is_session_certain and has_redialled and now >= self._ready_at
 
-    def record_new_link(self) -> None:
-        """Prolong the start for as long as homes keep arriving."""
-        if self.is_starting:
+    def record_new_link(self, node_id: str) -> None:
+        """Prolong the start for as long as further homes arrive. A home's redial does not count."""
+        if self.is_starting and node_id not in self._early_node_ids:
+            self._early_node_ids.add(node_id)
             ready_at = max(self._ready_at, self._get_time() + _REDIAL_GAP_S)
             self._ready_at = min(ready_at, self._started_at + _MAX_START_S)
 

@@ -7,7 +7,7 @@ import math
 
 from msgspec.structs import replace
 
-from hearthline.protocol.messages import UNCLAIMED_TIMEOUT_S, Fields
+from hearthline.protocol.messages import LINK_TIMEOUT_S, UNCLAIMED_TIMEOUT_S, Fields
 from hearthline.router.failover.recovery import Recovery
 from hearthline.router.fleet.node_link import GpuKind
 from hearthline.router.requests import events
@@ -21,6 +21,9 @@ from hearthline.store.interface import StoreUnavailableError
 
 _TRANSFER_PEER_COUNT = 4
 _OFFER_RETRY_DELAY_S = 0.3
+_REDIAL_TIMEOUT_S = UNCLAIMED_TIMEOUT_S - LINK_TIMEOUT_S - 1.0
+"""From the timeout of a link until a second before its home stops the attempts."""
+_REDIAL_POLL_INTERVAL_S = 0.1
 _ISOLATION_TIMEOUT_S = 2.0
 _WAIT_CHECK_INTERVAL_S = 2.0
 """A request is offered once two consecutive checks have found it waiting."""
@@ -95,8 +98,27 @@ class Transfers:
             if unchanged and (addresses := self._sample_addresses()):
                 await self._offer_waiting_requests(addresses[0], unchanged)
 
-    async def transfer_request(self, request_id: str, revision: int) -> bool:
+    async def transfer_request(self, request_id: str, revision: int, was_silent: bool) -> bool:
         """Return whether a router that reaches its home took the request.
+
+        With `was_silent`, that may be this router, after the home has redialled.
+        """
+        get_time = self._runtime.get_time
+        timeout_at = get_time() + _REDIAL_TIMEOUT_S
+        if await self._offer_request(request_id, revision):
+            return True
+        while was_silent and get_time() < timeout_at:
+            await asyncio.sleep(_REDIAL_POLL_INTERVAL_S)
+            if not (request := self._get_request(request_id, revision, Phase.TRANSFERRING)):
+                break
+            node = self._fleet.nodes.get(request.state.record.node_id or "")
+            if node and not node.health.is_unresponsive:
+                is_taken = await self._take_request(_Offer(request_id, revision))
+                return is_taken or await self._offer_request(request_id, revision)
+        return False
+
+    async def _offer_request(self, request_id: str, revision: int) -> bool:
+        """Return whether another router took the request.
 
         A router that reaches the home may have declined for want of the journal, so the offer is
         repeated for as long as the node keeps the attempt.

@@ -150,6 +150,7 @@ class NodeLink:
         "reputation",
         "silent_tick_count",
         "tick_at",
+        "was_silent",
     )
 
     def __init__(
@@ -169,6 +170,8 @@ class NodeLink:
         self.gpus: list[Gpu] = []
         self.receivers: dict[int, Receiver] = {}
         self.is_open = True
+        self.was_silent = False
+        """Whether the link has closed in an outage, which the home's attempts may outlast."""
         self.is_local = is_local
         """Whether the home is in this router's metro."""
         self.hello: Hello | None = None
@@ -240,8 +243,10 @@ class NodeLink:
             raise
 
     def handle_close(self, reason: str) -> None:
-        self.is_open = False
-        self.health.is_unresponsive = True
+        health = self.health
+        # The end of an outage can deliver a late reply just before the home's `Goodbye`.
+        self.was_silent = health.is_unresponsive or health.last_sample_s > _PING_INTERVAL_S
+        self.is_open, health.is_unresponsive = False, True
         self._fleet.remove_node(self)
         receivers, self.receivers = self.receivers, {}
         for receiver in receivers.values():

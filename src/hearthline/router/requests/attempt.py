@@ -271,12 +271,15 @@ class Cancellation:
 
 
 async def wait_for_stop(
-    fleet: Fleet, node_id: str, request_id: str, attempt: int, revision: int
+    fleet: Fleet, node_id: str, request_id: str, attempt: int, revision: int, unclaimed_s: float
 ) -> AttemptStopped:
-    """Repeat the `Cancel` on each new link, until the node answers or has stopped by itself."""
+    """Repeat the `Cancel` on each new link, until the node answers or has stopped by itself.
+
+    `unclaimed_s` is for how long no router has held the attempt.
+    """
     replies = asyncio.Queue[AttemptStopped]()
     with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(_STOP_TIMEOUT_S):
+        async with asyncio.timeout(_STOP_TIMEOUT_S - unclaimed_s):
             while True:
                 await asyncio.sleep(_CANCEL_POLL_INTERVAL_S)
                 if node := fleet.nodes.get(node_id):

@@ -120,12 +120,15 @@ class AttemptEffects:
         self.dropped, self.current = attempt, None
 
     def stop_attempt(self, effect: events.StopAttempt, now: float) -> None:
-        context, self.dropped = self.context, None
+        context, dropped, self.dropped = self.context, self.dropped, None
+        losses = context.state.record.abandoned_attempts
+        is_unclaimed = losses and losses[-1].cause == LossCause.LINK_CLOSED
+        unclaimed_s = now - dropped.ended_at if dropped and is_unclaimed else 0.0
         fleet, runtime = context.dependencies.fleet, context.dependencies.runtime
         target = context.work.info.request_id, effect.attempt, context.state.revision
 
         async def repeat_cancel() -> None:
-            context.handle_event(await wait_for_stop(fleet, effect.node_id, *target))
+            context.handle_event(await wait_for_stop(fleet, effect.node_id, *target, unclaimed_s))
 
         def handle_stop(stop: events.AttemptStopped) -> None:
             if stop.is_link_lost:

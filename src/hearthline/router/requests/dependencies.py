@@ -33,5 +33,5 @@ class Dependencies:
     flush_schedule: FlushSchedule
     metrics: Metrics
     recounter: Recounter
-    transfer_request: Callable[[str, int], Awaitable[bool | None]]
-    """Offers a request ID and revision to other routers. True if one has taken it."""
+    transfer_request: Callable[[str, int, bool], Awaitable[bool]]
+    """`Transfers.transfer_request`."""

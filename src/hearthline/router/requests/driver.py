@@ -161,9 +161,10 @@ class OwnedRequest:
         self._dependencies.runtime.spawn_task(self._transfer_request())
 
     async def _transfer_request(self) -> None:
+        attempt = self._attempts.current
         try:
             is_taken = await self._dependencies.transfer_request(
-                self.info.request_id, self.state.revision
+                self.info.request_id, self.state.revision, bool(attempt and attempt.node.was_silent)
             )
         except Exception:
             self.context.handle_exception()

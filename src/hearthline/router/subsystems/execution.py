@@ -30,7 +30,7 @@ class Execution:
             FlushSchedule(storage.runtime.get_cpu_time),
             metrics,
             Recounter(capacity.catalogue, capacity.auditor.examiner.token_counter),
-            lambda request_id, revision: self.transfers.transfer_request(request_id, revision),
+            lambda *arguments: self.transfers.transfer_request(*arguments),
         )
         self.requests = RequestTable(storage.metro, dependencies)
         self.recovery = Recovery(storage.metro, dependencies, self.requests)
