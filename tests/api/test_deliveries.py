@@ -91,7 +91,7 @@ async def test_stream_that_its_client_closes_has_a_partial_receipt(http, service
 class CountingService(UnbilledService):
     """Relays each event as the node reports it, with `TOKENS_PER_EVENT` tokens."""
 
-    async def follow(self, tenant, request_id, cursor, sink):
+    async def follow(self, tenant, request_id, cursor, sink, key=None):
         for event_count in range(1, len(self.events)):
             cursor.token_count = TOKENS_PER_EVENT * event_count
             write_new_events(cursor, sink, self.attempt, self.events[:event_count])
@@ -99,7 +99,7 @@ class CountingService(UnbilledService):
 
 
 class FinishedService(UnbilledService):
-    async def follow(self, tenant, request_id, cursor, sink):
+    async def follow(self, tenant, request_id, cursor, sink, key=None):
         return await self.fetch(tenant, request_id)
 
 

@@ -184,7 +184,7 @@ async def test_requests_of_a_tenant_share_a_limit_on_concurrent_reads(
         responses.outcomes[each] = replace(responses.outcomes[each], events=events)
     running_count = max_running_count = 0
 
-    async def read_output(tenant, response_id, key_hash):
+    async def read_output(tenant, response_id, key):
         nonlocal running_count, max_running_count
         running_count += 1
         max_running_count = max(max_running_count, running_count)
@@ -218,7 +218,7 @@ async def test_burst_of_turns_is_read_in_order(http, service, monkeypatch, servi
     for _ in range(8):
         latest_id, *_ = await responses.add_turn(latest_id, [build_question("a")])
 
-    async def read_output(tenant, response_id, key_hash):
+    async def read_output(tenant, response_id, key):
         read_ids.append(response_id)
         await asyncio.sleep(0.5 if len(read_ids) <= MAX_CONCURRENT_READS else 0.01)
         return await responses.read_state(response_id)
@@ -238,7 +238,7 @@ async def test_request_is_refused_only_for_reads_of_other_requests(http, service
     responses, blocked_ids, is_released = Responses(), [], asyncio.Event()
     response_ids = [(await responses.add_turn(None, [build_question("a")]))[0] for _ in range(62)]
 
-    async def read_output(tenant, response_id, key_hash):
+    async def read_output(tenant, response_id, key):
         if response_id in response_ids[:60]:
             blocked_ids.append(response_id)
             await is_released.wait()

@@ -14,11 +14,11 @@ async def test_burst_of_interactive_turns_from_a_distant_metro_is_accepted(http,
     for _ in range(8):
         latest_id, *_ = await responses.add_turn(latest_id, [build_question("a")])
 
-    async def read_output(tenant, response_id, key_hash):
+    async def read_output(tenant, response_id, key):
         await asyncio.sleep(0.06)
         return await responses.read_state(response_id)
 
-    async def read_expired_copy(tenant, response_id, copy, key_hash):
+    async def read_expired_copy(tenant, response_id, copy, key):
         await asyncio.sleep(0.06)
         return b""
 

@@ -36,7 +36,7 @@ async def routers(tmp_path, monkeypatch):
     identity = Identity(Role.ROUTER, "router", "denver")
     Authority.create(tmp_path).issue_credentials(tmp_path / "router", identity)
     networks = [TlsNetwork(tmp_path / "router") for _ in range(2)]
-    caller, callee = (peers.Peers(network, Runtime()) for network in networks)
+    caller, callee = (peers.Peers("denver", network, Runtime()) for network in networks)
     with contextlib.closing(PortReservations()) as ports:
         address = f"{LOOPBACK_HOST}:{ports.reserve_free_port()}"
         listener = networks[1].listen(address, lambda link: callee.accept_link(link, print))

@@ -49,7 +49,9 @@ class Chat:
         async def write_copies(router):
             for response_id, content in conversation.encode_copies().items():
                 copy = ConversationCopy(conversation.root_id, content)
-                router.service.write_conversation("tenant", response_id, copy, "")
+                router.service.write_conversation(
+                    "tenant", response_id, copy, router.service.prove_key("tenant")
+                )
 
         await call_router(self.cluster, self.router_id, write_copies)
         record = await submit_request(self.cluster, self.router_id, output_tokens=4)

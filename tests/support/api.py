@@ -11,6 +11,7 @@ from hearthline.journal.conversations import ConversationCopy
 from hearthline.journal.records import Outcome, Receipt, RequestInfo
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.events import Chunk, Event
+from hearthline.registry.key_proofs import NO_KEY, KeyProof
 from hearthline.router import failures
 from hearthline.router.requests.interfaces import Cursor, Sink, Submission
 from hearthline.router.requests.readers import write_new_events
@@ -103,12 +104,12 @@ class ScriptedService:
         self.is_finished.set()
 
     async def read_conversation(
-        self, tenant: str, response_id: str, copy: ConversationCopy, key_hash: str
+        self, tenant: str, response_id: str, copy: ConversationCopy, key: KeyProof
     ) -> bytes:
         return self.copies.get(copy.root_id, b"")
 
     def write_conversation(
-        self, tenant: str, response_id: str, copy: ConversationCopy, key_hash: str
+        self, tenant: str, response_id: str, copy: ConversationCopy, key: KeyProof
     ) -> None:
         self.copies[copy.root_id] = copy.content
 
@@ -119,6 +120,9 @@ class ScriptedService:
         if api_key not in (API_KEY, OTHER_API_KEY):
             raise RequestError(failures.INVALID_API_KEY)
         return "tenant" if api_key == API_KEY else "other"
+
+    def prove_key(self, api_key: str) -> KeyProof:
+        return NO_KEY
 
     def check_headers(self, tenant: str, content_length: int, **flags: bool) -> Failure | None:
         return self.header_refusal
@@ -141,7 +145,7 @@ class ScriptedService:
             return None
         return ScriptedHandle(self, await self.describe(submission.tenant, REQUEST_ID))
 
-    def report_delivery(self, info: RequestInfo, receipt: Receipt) -> None:
+    def report_delivery(self, info: RequestInfo, receipt: Receipt, key: KeyProof) -> None:
         self.receipts.append(receipt)
 
     async def describe(
@@ -149,7 +153,7 @@ class ScriptedService:
         tenant: str,
         request_id: str,
         cursor: Cursor | None = None,
-        key_hash: str = "",
+        key: KeyProof = NO_KEY,
         *,
         is_poll: bool = False,
     ) -> RequestInfo:
@@ -166,13 +170,15 @@ class ScriptedService:
             (submission.idempotency_key or "").encode(),
         )
 
-    async def follow(self, tenant: str, request_id: str, cursor: Cursor, sink: Sink) -> Outcome:
+    async def follow(
+        self, tenant: str, request_id: str, cursor: Cursor, sink: Sink, key: KeyProof = NO_KEY
+    ) -> Outcome:
         self.sinks.append(sink)
         write_new_events(cursor, sink, self.attempt, self.events[:-1])
         return await self.fetch(tenant, request_id, None)
 
     async def fetch(
-        self, tenant: str, request_id: str, wait_s: float | None, key_hash: str = ""
+        self, tenant: str, request_id: str, wait_s: float | None, key: KeyProof = NO_KEY
     ) -> Outcome:
         if wait_s == 0 and not self.is_finished.is_set():
             raise RequestError(failures.PENDING)

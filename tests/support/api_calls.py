@@ -20,10 +20,10 @@ REQUEST = {"model": MODEL, "messages": MESSAGES}
 class UnbilledService(ScriptedService):
     """Its requests complete before a cancel."""
 
-    async def fetch(self, tenant, request_id, wait_s=None, key_hash=""):
+    async def fetch(self, tenant, request_id, wait_s=None, key=None):
         return await super().fetch(tenant, request_id, wait_s)
 
-    async def cancel(self, tenant, request_id, key_hash=""):
+    async def cancel(self, tenant, request_id, key=None):
         return await self.fetch(tenant, request_id)
 
 

@@ -10,10 +10,14 @@ from hearthline.cli._registry import FleetClient, apply_change
 from hearthline.config import load_config
 from hearthline.protocol.pki.credentials import generate_api_key, hash_secret
 from hearthline.registry.changes import AddKey, RevokeKey
+from hearthline.registry.key_proofs import derive_public_key
 from hearthline.registry.state import KEY_ID_LENGTH
 
 _key_hash_option = click.option(
     "--key-hash", help="Register the existing key with this SHA-256, instead of a new one."
+)
+_public_key_option = click.option(
+    "--public-key", default="", help="With --key-hash: the value that a failed command printed."
 )
 
 
@@ -25,15 +29,19 @@ def command() -> None:
 @command.command("create")
 @click.argument("tenant")
 @_key_hash_option
+@_public_key_option
 @_admin.metro_options
-def create_key(metros: list[MetroClient], tenant: str, key_hash: str | None) -> None:
+def create_key(
+    metros: list[MetroClient], tenant: str, key_hash: str | None, public_key: str
+) -> None:
     """Print a new key for TENANT. It cannot be shown again."""
-    _add_key(metros, tenant, key_hash, revokes_others=False)
+    _add_key(metros, tenant, key_hash, public_key, revokes_others=False)
 
 
 @command.command("rotate")
 @click.argument("tenant")
 @_key_hash_option
+@_public_key_option
 @click.option(
     "--issued-at",
     type=click.FloatRange(1, 1e10),
@@ -41,12 +49,16 @@ def create_key(metros: list[MetroClient], tenant: str, key_hash: str | None) -> 
 )
 @_admin.metro_options
 def rotate_key(
-    metros: list[MetroClient], tenant: str, key_hash: str | None, issued_at: float | None
+    metros: list[MetroClient],
+    tenant: str,
+    key_hash: str | None,
+    public_key: str,
+    issued_at: float | None,
 ) -> None:
     """Print a new key for TENANT, and revoke all its other keys in the same step."""
     if issued_at and key_hash is None:
         raise click.UsageError("--issued-at needs --key-hash")
-    _add_key(metros, tenant, key_hash, revokes_others=True, issued_at=issued_at)
+    _add_key(metros, tenant, key_hash, public_key, revokes_others=True, issued_at=issued_at)
 
 
 @command.command("revoke")
@@ -61,19 +73,27 @@ def _add_key(
     metros: list[MetroClient],
     tenant: str,
     key_hash: str | None,
+    public_key: str,
     *,
     revokes_others: bool,
     issued_at: float | None = None,
 ) -> None:
-    api_key = generate_api_key()
-    fields = {"tenant": tenant, "key_hash": hash_secret(api_key) if key_hash is None else key_hash}
+    api_key = ""
+    if key_hash is None:
+        if public_key:
+            raise click.UsageError("--public-key needs --key-hash")
+        api_key = generate_api_key()
+        key_hash, public_key = hash_secret(api_key), derive_public_key(api_key).hex()
+    fields = {"tenant": tenant, "key_hash": key_hash, "public_key": public_key}
     options = {"revokes_others": revokes_others, "issued_at": issued_at or time.time()}
     change = load_config(None, AddKey, fields | options)
-    if key_hash is None:
+    if api_key:
         # Printed first, because the key may be valid even if the command fails.
         click.echo(api_key)
     click.echo(f"Key ID: {change.key_hash[:KEY_ID_LENGTH]}", err=True)
     retry_hint = f"Repeat the command with --key-hash {change.key_hash}"
     if revokes_others:
         retry_hint += f" --issued-at {change.issued_at}"
+    if public_key:
+        retry_hint += f" --public-key {public_key}"
     FleetClient(metros).apply_change(change, retry_hint)

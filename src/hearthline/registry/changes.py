@@ -114,6 +114,8 @@ class AddKey(BaseChange, frozen=True):
     revokes_others: bool = False
     issued_at: Annotated[float, msgspec.Meta(gt=0, le=1e10)] | None = None
     """Identifies a rotation, whose repeat then revokes no later key."""
+    public_key: Annotated[str, msgspec.Meta(pattern=r"^([0-9a-f]{64})?\Z")] = ""
+    """In hexadecimal. Without it, a router must show the key itself to another metro."""
 
     def apply(self, registry: Registry, author: Author) -> None:
         registry.get_tenant(self.tenant)
@@ -121,7 +123,8 @@ class AddKey(BaseChange, frozen=True):
         if key.tenant != self.tenant or self.key_hash in registry.revoked_keys:
             key_id = self.key_hash[:KEY_ID_LENGTH]
             raise RegistryError(f"key {key_id} was revoked, or belongs to another tenant")
-        registry.add_key(self.key_hash, key)
+        public_key = key.public_key or bytes.fromhex(self.public_key)
+        registry.add_key(self.key_hash, replace(key, public_key=public_key))
         rotation = KeyRotation(self.key_hash, self.issued_at or 0.0)
         is_repeat = self.issued_at and registry.key_rotations.get(self.tenant) == rotation
         if self.revokes_others and not is_repeat:

@@ -85,9 +85,9 @@ _entry_decoder = msgspec.msgpack.Decoder(Entry)
 _changes_decoder = msgspec.msgpack.Decoder(list[Change])
 
 
-def derive_signing_key(admin_token: str) -> SigningKey:
-    """The token's SHA-256, which routers store, does not reveal this key."""
-    seed = hashlib.sha256(b"hearthline signing key\0" + admin_token.encode(errors="replace"))
+def derive_signing_key(secret: str) -> SigningKey:
+    """Return the key of an admin token or API key. The SHA-256 of `secret` does not reveal it."""
+    seed = hashlib.sha256(b"hearthline signing key\0" + secret.encode(errors="replace"))
     key = ed25519.Ed25519PrivateKey.from_private_bytes(seed.digest())
     return SigningKey(key.public_key().public_bytes_raw(), key.sign)
 

@@ -47,6 +47,8 @@ class ApiKey(Stored, frozen=True, gc=False):
     tenant: str
     created_at: float = 0.0
     """Wall time, or 0 if unknown."""
+    public_key: bytes = b""
+    """Verifies a `KeyProof`. Empty if only the key's hash was registered."""
 
 
 class KeyRotation(Stored, frozen=True, gc=False):
@@ -121,8 +123,8 @@ class Registry:
     """The valid keys, by hash."""
     tenant_keys: Table[bool]
     """An index of `api_keys`, by TENANT/KEY_ID."""
-    revoked_keys: Table[bool]
-    """By hash, so that no command or import adds one again."""
+    revoked_keys: Table[ApiKey]
+    """By hash, so that nothing adds one again, and the requests that it began can finish."""
     key_rotations: Table[KeyRotation]
     """By tenant: the latest."""
     imported_rotations: Table[KeyRotation]
@@ -202,8 +204,9 @@ class Registry:
         self.tenant_keys[f"{key.tenant}/{key_hash[:KEY_ID_LENGTH]}"] = True
 
     def revoke_key(self, key_hash: str) -> None:
-        self.revoked_keys[key_hash] = True
-        if key := self.api_keys.get(key_hash):
+        key = self.api_keys.get(key_hash)
+        self.revoked_keys.add_value(key_hash, key or ApiKey(""))
+        if key:
             self.api_keys[key_hash] = None
             if not self.list_indexed_hashes(name := f"{key.tenant}/{key_hash[:KEY_ID_LENGTH]}"):
                 self.tenant_keys[name] = None

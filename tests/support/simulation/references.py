@@ -21,11 +21,15 @@ class ServiceReader:
         return self._runtime.get_wall_time() + self.clock_skew_s
 
     async def read_state(self, response_id):
-        return await self._service.read_output("tenant", response_id)
+        return await self._service.read_output(
+            "tenant", response_id, self._service.prove_key("tenant")
+        )
 
     async def read_copy(self, response_id, root_id):
         copy = ConversationCopy(root_id)
-        return await self._service.read_conversation("tenant", response_id, copy, "")
+        return await self._service.read_conversation(
+            "tenant", response_id, copy, self._service.prove_key("tenant")
+        )
 
 
 async def resolve_conversation(cluster, router_id, parent_id, items):

@@ -77,10 +77,10 @@ class _FindRequest(msgspec.Struct):
 
 _Query = TypeVar("_Query", _GetRouter, _GetMetro, _FindHomes, _FindRequest)
 _GET_ROUTER = Method[_GetRouter, RouterReport]("get_router", _GetRouter, RouterReport)
-_GET_METRO = Method[_GetMetro, MetroView]("get_metro", _GetMetro, MetroView)
-_FIND_HOMES = Method[_FindHomes, HomePage]("find_homes", _FindHomes, HomePage)
+_GET_METRO = Method[_GetMetro, MetroView]("get_metro", _GetMetro, MetroView, is_fleet_wide=True)
+_FIND_HOMES = Method[_FindHomes, HomePage]("find_homes", _FindHomes, HomePage, is_fleet_wide=True)
 _FIND_REQUEST = Method[_FindRequest, list[RequestHistory]](
-    "find_request", _FindRequest, list[RequestHistory]
+    "find_request", _FindRequest, list[RequestHistory], is_fleet_wide=True
 )
 
 

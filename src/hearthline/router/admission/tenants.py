@@ -5,7 +5,8 @@ from typing import Protocol
 
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.pki.credentials import hash_secret
-from hearthline.registry.state import Registry
+from hearthline.registry.key_proofs import KeyProof, create_proof, verify_proof
+from hearthline.registry.state import ApiKey, Registry
 from hearthline.router import failures
 
 
@@ -23,7 +24,12 @@ class RegistryCopy(Protocol):
 
 
 class Tenants:
-    def __init__(self, registry: RegistryCopy, is_journal_available: Callable[[], bool]) -> None:
+    """Authenticates this router's clients, and those of other metros, from the registry."""
+
+    def __init__(
+        self, metro: str, registry: RegistryCopy, is_journal_available: Callable[[], bool]
+    ) -> None:
+        self._metro = metro
         self._registry = registry
         self._is_journal_available = is_journal_available
 
@@ -39,10 +45,30 @@ class Tenants:
         is_complete = self._registry.is_complete
         raise RequestError(failures.INVALID_API_KEY if is_complete else failures.REGISTRY_STALE)
 
-    def check_forwarded_key(self, key_hash: str, tenant: str) -> None:
-        """Another metro has accepted the key, so this one is behind if it does not know it."""
-        if (owner := self._find_tenant(key_hash)) != tenant:
-            raise RequestError(failures.INVALID_API_KEY if owner else failures.REGISTRY_STALE)
+    def prove_key(self, api_key: str) -> KeyProof:
+        """Return what another metro needs for a call of this client, also after a revocation."""
+        key = self._find_key(hash_secret(api_key))
+        return create_proof(api_key, key.public_key if key else b"", self._metro)
+
+    def check_key_proof(
+        self, proof: KeyProof, tenant: str, caller_metro: str, *, is_continuation: bool = False
+    ) -> None:
+        """Raise `RequestError` unless a client of `tenant` has sent its key to `caller_metro`.
+
+        That metro has accepted the key, so this one is behind if it does not know it.
+        A revoked key may continue a call that it began.
+        """
+        if not is_continuation:
+            self._find_tenant(proof.key_hash)
+        if not (key := self._find_key(proof.key_hash)):
+            raise RequestError(failures.REGISTRY_STALE)
+        if key.tenant != tenant or not verify_proof(proof, key, caller_metro):
+            raise RequestError(failures.INVALID_API_KEY)
+
+    def _find_key(self, key_hash: str) -> ApiKey | None:
+        """Return a valid or a revoked key."""
+        registry = self._registry.current
+        return registry.api_keys.get(key_hash) or registry.revoked_keys.get(key_hash)
 
     def _find_tenant(self, key_hash: str) -> str | None:
         """Return None for an unknown key. Raises `RequestError` for a revoked one."""

@@ -10,6 +10,7 @@ from hearthline.protocol.engine_request import MAX_MESSAGE_COUNT
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.events import Event
 from hearthline.protocol.validation import validate_fields
+from hearthline.registry.key_proofs import KeyProof
 from hearthline.router.api.completions import CompletionBuilder, encode_completion
 from hearthline.router.api.connection import Request
 from hearthline.router.api.endpoints import (
@@ -182,9 +183,9 @@ class ChatEndpoints(Endpoints):
         return _encode_json({"id": request_id, "object": "chat.completion.state", "status": status})
 
     async def _fetch_state(
-        self, tenant: str, request_id: str, wait_s: float, key_hash: str
+        self, tenant: str, request_id: str, wait_s: float, key: KeyProof
     ) -> Outcome:
-        return await self._service.fetch(tenant, request_id, wait_s, key_hash)
+        return await self._service.fetch(tenant, request_id, wait_s, key)
 
     async def _create_fetch_response(self, state: RequestInfo | Outcome) -> Response:
         assert isinstance(state, Outcome)

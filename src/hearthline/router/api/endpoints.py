@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from hearthline.journal.records import Mode, Outcome, Prompt, Receipt, RequestInfo
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.events import get_event_size
-from hearthline.protocol.pki.credentials import hash_secret
+from hearthline.registry.key_proofs import KeyProof
 from hearthline.registry.routing import Route, hash_conversation
 from hearthline.router import failures
 from hearthline.router.admission.control import check_context
@@ -96,6 +96,7 @@ class _StreamDelivery:
 
     service: RequestService
     info: RequestInfo
+    key: KeyProof
     head_offset: int
     is_broken: bool = False
     ending: tuple[int, Receipt | None] | None = None
@@ -108,7 +109,7 @@ class _StreamDelivery:
         elif not self.is_broken and acknowledged_bytes >= self.head_offset:
             receipt = Receipt(attempt, tokens.count_tokens(acknowledged_bytes))
         if receipt:
-            self.service.report_delivery(self.info, receipt)
+            self.service.report_delivery(self.info, receipt, self.key)
 
 
 class Endpoints(abc.ABC):
@@ -156,7 +157,7 @@ class Endpoints(abc.ABC):
 
     @abc.abstractmethod
     async def _fetch_state(
-        self, tenant: str, request_id: str, wait_s: float, key_hash: str
+        self, tenant: str, request_id: str, wait_s: float, key: KeyProof
     ) -> RequestInfo | Outcome:
         """Read for a retrieval that is not streamed."""
 
@@ -213,7 +214,7 @@ class Endpoints(abc.ABC):
                 idempotency_key=idempotency_key,
                 body_hash=refusal.hashes.literal,
                 canonical_hash=refusal.hashes.canonical,
-                key_hash=hash_api_key(request),
+                key=prove_key(self._service, request),
                 route=refusal.route,
             )
             if handle := await self._service.find_repeat(repeat):
@@ -231,7 +232,9 @@ class Endpoints(abc.ABC):
             return await self._create_fetch_response(state)
         _check_framing(request)
         cursor = self._create_cursor(query)
-        state = await self._service.describe(tenant, request_id, cursor, hash_api_key(request))
+        state = await self._service.describe(
+            tenant, request_id, cursor, prove_key(self._service, request)
+        )
         hold_state(request, state)
         await self._serve_stream(request, state, cursor, query.starting_after)
         return None
@@ -244,16 +247,22 @@ class Endpoints(abc.ABC):
         wait_s = self.default_wait_s if wait_s is None else wait_s
         if wait_s:
             try:
-                return await self._service.fetch(tenant, request_id, 0, hash_api_key(request))
+                return await self._service.fetch(
+                    tenant, request_id, 0, prove_key(self._service, request)
+                )
             except RequestError as error:
                 if error.failure.code != failures.PENDING.code:
                     raise
             request.call.release_query_slot()
-        return await self._fetch_state(tenant, request_id, wait_s, hash_api_key(request))
+        return await self._fetch_state(
+            tenant, request_id, wait_s, prove_key(self._service, request)
+        )
 
     async def _handle_cancel(self, request: Request) -> Response:
         tenant = authenticate(self._service, request)
-        outcome = await self._service.cancel(tenant, request.path_parameter, hash_api_key(request))
+        outcome = await self._service.cancel(
+            tenant, request.path_parameter, prove_key(self._service, request)
+        )
         hold_state(request, outcome)
         response = await self._create_state_response(outcome)
         if outcome.failure:
@@ -263,7 +272,7 @@ class Endpoints(abc.ABC):
     async def _handle_delete(self, request: Request) -> Response:
         tenant = authenticate(self._service, request)
         request_id = request.path_parameter
-        await self._service.delete(tenant, request_id, hash_api_key(request))
+        await self._service.delete(tenant, request_id, prove_key(self._service, request))
         fields = {"id": request_id, "object": self.deleted_object, "deleted": True}
         return Response(msgspec.json.encode(fields))
 
@@ -301,7 +310,7 @@ class Endpoints(abc.ABC):
             idempotency_key=headers.idempotency_key,
             body_hash=hashes.literal,
             canonical_hash=hashes.canonical,
-            key_hash=hash_api_key(request),
+            key=prove_key(self._service, request),
             route=_compute_route(tenant, parsed) if needs_digest else Route(metro=parsed.metro),
             history=parsed.history,
             is_drain_exempt=request.connection.is_reused,
@@ -358,15 +367,15 @@ class Endpoints(abc.ABC):
             raise
         if info.mode is Mode.BACKGROUND:
             request.writer.watch_delivery((info, Receipt()))
-        channel = request.connection
-        delivery = _StreamDelivery(self._service, info, channel.written_bytes)
+        channel, key = request.connection, prove_key(self._service, request)
+        delivery = _StreamDelivery(self._service, info, key, channel.written_bytes)
         try:
-            frames, ending = await self._relay_events(state, cursor, stream, renderer, handle)
+            frames, ending = await self._relay_events(state, cursor, stream, renderer, handle, key)
             while frames is None:
                 renderer = self._create_renderer(request, info, starting_after)
                 cursor = Cursor(is_fresh=True)
                 stream.replace_renderer(renderer, cursor)
-                frames, ending = await self._relay_events(info, cursor, stream, renderer, None)
+                frames, ending = await self._relay_events(info, cursor, stream, renderer, None, key)
             delivery.is_broken = is_stream_broken(ending)
             stream.finish(frames)
             cursor.token_count = stream.token_offsets.token_count
@@ -384,6 +393,7 @@ class Endpoints(abc.ABC):
         stream: EventStream,
         renderer: Renderer,
         handle: RequestHandle | None,
+        key: KeyProof,
     ) -> tuple[bytes | None, Outcome | Failure]:
         """Write the attempt's events to `stream`. Return the last frames, and what they report.
 
@@ -395,7 +405,9 @@ class Endpoints(abc.ABC):
             if handle:
                 outcome = await handle.stream_events(cursor, stream)
             elif isinstance(state, RequestInfo):
-                outcome = await self._service.follow(info.tenant, info.request_id, cursor, stream)
+                outcome = await self._service.follow(
+                    info.tenant, info.request_id, cursor, stream, key
+                )
             else:
                 outcome = state
             if outcome.failure is None:
@@ -429,17 +441,11 @@ class Endpoints(abc.ABC):
 
 
 def authenticate(service: RequestService, request: Request) -> str:
-    return service.authenticate(_get_api_key(request))
+    return service.authenticate(inputs.get_api_key(request.call.head.headers))
 
 
-def hash_api_key(request: Request) -> str:
-    return hash_secret(_get_api_key(request))
-
-
-def _get_api_key(request: Request) -> str:
-    return inputs.parse_api_key(
-        request.call.head.headers.get(b"authorization", b"").decode("latin-1")
-    )
+def prove_key(service: RequestService, request: Request) -> KeyProof:
+    return service.prove_key(inputs.get_api_key(request.call.head.headers))
 
 
 def _has_hashable_messages(parsed: ParsedRequest) -> bool:

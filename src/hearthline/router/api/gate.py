@@ -17,7 +17,7 @@ from hearthline.router.api.inputs import (
     BODY_TOO_LARGE,
     MAX_BODY_BYTES,
     decompress_body,
-    parse_api_key,
+    get_api_key,
 )
 from hearthline.router.api.messages import RequestHead, parse_target
 from hearthline.router.requests.interfaces import RequestService
@@ -63,8 +63,7 @@ class Gate:
             call.reply = "ok" if path == b"/healthz" else readiness
             return call
         try:
-            authorization = head.headers.get(b"authorization", b"").decode("latin-1")
-            tenant = self.service.authenticate(parse_api_key(authorization))
+            tenant = self.service.authenticate(get_api_key(head.headers))
         except RequestError as error:
             call = Call(head, ANONYMOUS, self.accounts)
             if head.body_bytes != 0 or (path.startswith(b"/v1/") and head.method != b"OPTIONS"):

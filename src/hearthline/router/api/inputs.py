@@ -49,8 +49,8 @@ class RetrieveQuery(msgspec.Struct):
     wait: Annotated[float, msgspec.Meta(ge=0, le=MAX_WAIT_S)] | None = None
 
 
-def parse_api_key(authorization: str) -> str:
-    scheme, _, api_key = authorization.partition(" ")
+def get_api_key(headers: Mapping[bytes, bytes]) -> str:
+    scheme, _, api_key = headers.get(b"authorization", b"").decode("latin-1").partition(" ")
     if scheme.lower() != "bearer" or not api_key or not api_key.isascii():
         raise RequestError(_MISSING_API_KEY)
     return api_key.strip()

@@ -13,6 +13,7 @@ from hearthline.router.api.calls import Call
 from hearthline.router.api.channel import Channel
 from hearthline.router.api.errors import build_error_headers, render_error
 from hearthline.router.api.gate import Gate
+from hearthline.router.api.inputs import get_api_key
 
 _format_date = functools.lru_cache(maxsize=1)(functools.partial(formatdate, usegmt=True))
 
@@ -61,10 +62,11 @@ class ResponseWriter:
     def watch_delivery(self, delivery: tuple[RequestInfo, Receipt] | None) -> None:
         """Report `delivery` if the client acknowledges everything that is written so far."""
         service, end_offset = self._gate.service, self.channel.written_bytes
+        headers = self._call.head.headers
 
         def report_delivery(acknowledged_bytes: int) -> None:
             if delivery and acknowledged_bytes >= end_offset:
-                service.report_delivery(*delivery)
+                service.report_delivery(*delivery, service.prove_key(get_api_key(headers)))
 
         self.channel.watch_acknowledgement(report_delivery)
 

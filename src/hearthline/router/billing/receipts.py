@@ -12,10 +12,11 @@ from hearthline.journal.outcomes import MAX_OPEN_BILL_S
 from hearthline.journal.records import Receipt, RequestInfo
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.request_ids import parse_metro
+from hearthline.registry.key_proofs import KeyProof
 from hearthline.router import failures
 from hearthline.router.billing.writer import MAX_PENDING_RECEIPTS, DeliveryWriter
 from hearthline.router.requests.dependencies import Dependencies
-from hearthline.router.rpc.queries import Operation, Query
+from hearthline.router.rpc.queries import Operation, Query, build_continuation
 
 _COMMIT_TIMEOUT_S = 1.5
 _MIN_RETRY_DELAY_S = 0.25
@@ -45,7 +46,7 @@ class ReceiptSender:
     def list_pending_ids(self) -> list[str]:
         return [*self._queries.values(), *self._writer.list_pending_ids()]
 
-    def send_receipt(self, info: RequestInfo, receipt: Receipt) -> None:
+    def send_receipt(self, info: RequestInfo, receipt: Receipt, key: KeyProof) -> None:
         if self._readiness.is_stopping and not receipt.is_complete:
             return  # The router itself may have closed the connection.
         request_id = info.request_id
@@ -54,7 +55,7 @@ class ReceiptSender:
         elif len(self._queries) >= MAX_PENDING_RECEIPTS:
             _logger.warning("a delivery is not billed", extra={"request_id": request_id})
         else:
-            query = Query(Operation.RECORD_RECEIPT, info.tenant, request_id, receipt=receipt)
+            query = build_continuation(Operation.RECORD_RECEIPT, info, key, receipt)
             self._queries[task := self._runtime.spawn_task(self._repeat_query(query))] = request_id
             task.add_done_callback(self._queries.pop)
 

@@ -45,7 +45,7 @@ class _Proposal(msgspec.Struct, frozen=True, array_like=True, gc=False):
     homes_version: int
 
 
-_VOTE = Method[_Proposal, Vote]("vote", _Proposal, Vote, is_urgent=True)
+_VOTE = Method[_Proposal, Vote]("vote", _Proposal, Vote, is_urgent=True, is_fleet_wide=True)
 
 
 class Voting:

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from hearthline.journal.records import Mode
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
+from hearthline.protocol.request_ids import parse_metro
 from hearthline.registry.routing import Routing
 from hearthline.router import failures
 from hearthline.router.admission.rate_limits import TenantPermit
@@ -17,7 +18,7 @@ from hearthline.router.lookup.reader import RequestReader
 from hearthline.router.metros.load import ForwardingThrottle
 from hearthline.router.metros.metros import RemoteMetros, RemoteRouter
 from hearthline.router.requests.dependencies import Dependencies
-from hearthline.router.requests.interfaces import RequestHandle, Submission
+from hearthline.router.requests.interfaces import RequestHandle, Submission, get_info
 from hearthline.router.rpc.methods import PeerReplyLostError, PeerUnavailableError
 from hearthline.router.submission.repeats import Repeats
 
@@ -156,9 +157,12 @@ class Forwarder:
                 router.is_ready = False
             raise RequestError(answer.failure)
         self._metrics.forwarded.labels(router.metro).inc()
-        handle = RemoteHandle(self._runtime, self._reader, call, answer.info, answer.is_repeat)
-        if answer.has_outcome and answer.info.mode is Mode.BACKGROUND:
-            handle.state = await self._reader.describe(submission.tenant, answer.info.request_id)
+        info, key = answer.info, submission.key
+        handle = RemoteHandle(self._runtime, self._reader, call, info, answer.is_repeat, key)
+        is_redacted = parse_metro(info.request_id) != router.metro
+        if is_redacted or (answer.has_outcome and info.mode is Mode.BACKGROUND):
+            handle.state = await self._reader.describe(info.tenant, info.request_id, key=key)
+            handle.info = get_info(handle.state)
         # A keyed request needs no confirmation, and a blocking call has no acknowledgement.
         if submission.idempotency_key is None and submission.mode is not Mode.BLOCKING:
             time_left_s = submission.received_at + _CONFIRMATION_TIMEOUT_S - get_time()

@@ -74,7 +74,7 @@ class Owner:
         self, forwarded: ForwardedSubmission, call: IncomingCall[SubmissionItem]
     ) -> SubmissionResponse:
         """A request without a key runs only once its forwarder has the answer, and so one ID."""
-        answer = await self._answer_submission(forwarded)
+        answer = await self._answer_submission(forwarded, call.caller_metro)
         if not (info := answer.info) or answer.is_repeat:
             return answer
         if info.idempotency_hash and info.mode is Mode.BACKGROUND:
@@ -84,7 +84,7 @@ class Owner:
             query = Query(operation, info.tenant, info.request_id, cursor, is_from_submitter=True)
             sink = RelaySink(call.send_item, cursor)
             try:
-                return (await self._reader.answer_peer(query, sink, call.caller_metro)).outcome
+                return (await self._reader.answer_submitter(query, sink, call.caller_metro)).outcome
             except OwnershipLostError:
                 raise PeerUnavailableError from None
 
@@ -100,11 +100,13 @@ class Owner:
         is_blocking = info.mode is Mode.BLOCKING
         return SubmissionEnd(await query_request(Operation.FETCH, None) if is_blocking else None)
 
-    async def _answer_submission(self, forwarded: ForwardedSubmission) -> SubmissionAnswer:
+    async def _answer_submission(
+        self, forwarded: ForwardedSubmission, caller_metro: str
+    ) -> SubmissionAnswer:
         """A forwarded submission is never forwarded again."""
-        submission = replace(forwarded.submission, needs_confirmation=True)
+        submission = replace(forwarded.submission, needs_confirmation=True, is_forwarded=True)
         try:
-            self._check_submission(submission, forwarded.clock_id)
+            self._check_submission(submission, forwarded.clock_id, caller_metro)
             handle = await self.submit_request(submission, UNLIMITED_PERMIT)
         except RequestError as error:
             return SubmissionAnswer(self._build_report(), error.failure)
@@ -113,10 +115,10 @@ class Owner:
             self._build_report(), None, handle.info, handle.is_repeat, has_outcome
         )
 
-    def _check_submission(self, submission: Submission, clock_id: int) -> None:
+    def _check_submission(self, submission: Submission, clock_id: int, caller_metro: str) -> None:
         if clock_id != self._clock_id:
             raise RequestError(failures.NOT_READY)
-        self._tenants.check_forwarded_key(submission.key_hash, submission.tenant)
+        self._tenants.check_key_proof(submission.key, submission.tenant, caller_metro)
         due_s = max(TARGET_FIRST_TOKEN_S, (submission.deadline_ms or 0) / 1000)
         is_late = self._dependencies.runtime.get_time() > submission.received_at + due_s
         if is_late and not submission.is_flex:

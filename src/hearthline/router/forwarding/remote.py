@@ -6,6 +6,7 @@ from typing import Any
 
 from hearthline.journal.records import Outcome, Receipt, RequestInfo
 from hearthline.protocol.errors import Failure, RequestError
+from hearthline.registry.key_proofs import KeyProof
 from hearthline.router import failures
 from hearthline.router.lookup.reader import RequestReader
 from hearthline.router.metros.calls import SubmissionAnswer, SubmissionItem
@@ -13,7 +14,7 @@ from hearthline.router.metros.metros import RemoteMetros, RemoteRouter
 from hearthline.router.requests.interfaces import Cursor, Sink, Submission
 from hearthline.router.requests.outcomes import was_refused
 from hearthline.router.rpc.methods import PeerReplyLostError, PeerUnavailableError
-from hearthline.router.rpc.queries import Answer, Operation, Query, RelayedEvents
+from hearthline.router.rpc.queries import Answer, Operation, RelayedEvents, build_continuation
 from hearthline.runtime import Runtime
 
 
@@ -97,7 +98,7 @@ class ForwardedCall:
 class RemoteHandle:
     """Reads from the call that submitted the request, and by ID if that has broken."""
 
-    __slots__ = ("_call", "_reader", "_runtime", "info", "is_repeat", "state")
+    __slots__ = ("_call", "_key", "_reader", "_runtime", "info", "is_repeat", "state")
 
     def __init__(
         self,
@@ -106,6 +107,7 @@ class RemoteHandle:
         call: ForwardedCall,
         info: RequestInfo,
         is_repeat: bool,
+        key: KeyProof,
     ) -> None:
         self.info = info
         self.state: RequestInfo | Outcome = info
@@ -113,6 +115,7 @@ class RemoteHandle:
         self._runtime = runtime
         self._reader = reader
         self._call = call
+        self._key = key
 
     async def confirm(self, timeout_s: float) -> bool:
         """Return whether an owner knows of the client, after which that may get its 200.
@@ -123,7 +126,7 @@ class RemoteHandle:
         try:
             async with asyncio.timeout(timeout_s):
                 if not await self._call.confirmation:
-                    self.state = await self._reader.describe(info.tenant, info.request_id)
+                    self.state = await self._reader.describe_accepted(info, self._key)
             is_confirmed = not (isinstance(self.state, Outcome) and was_refused(self.state))
         except (RequestError, TimeoutError):
             pass
@@ -139,20 +142,20 @@ class RemoteHandle:
     async def stream_events(self, cursor: Cursor, sink: Sink) -> Outcome:
         if outcome := await self._call.read_outcome((cursor, sink)):
             return outcome
-        return await self._reader.follow(self.info.tenant, self.info.request_id, cursor, sink)
+        return await self._reader.follow(
+            self.info.tenant, self.info.request_id, cursor, sink, self._key
+        )
 
     async def wait_for_outcome(self) -> Outcome:
         try:
             if outcome := await self._call.read_outcome(None):
                 return outcome
         except asyncio.CancelledError:
-            self._reader.report_delivery(self.info, Receipt())
+            self._reader.report_delivery(self.info, Receipt(), self._key)
             self.abandon()
             raise
-        if not self.info.idempotency_hash:
-            return await self._reader.fetch_for_submitter(self.info)
-        return await self._reader.fetch(self.info.tenant, self.info.request_id, None)
+        return await self._reader.fetch_for_submitter(self.info, self._key)
 
     def _query_owner(self, operation: Operation) -> Coroutine[Any, Any, Answer | None]:
-        query = Query(operation, self.info.tenant, self.info.request_id)
+        query = build_continuation(operation, self.info, self._key)
         return self._reader.query_accepting_router(self._call.address, query, None)

@@ -6,15 +6,27 @@ import contextlib
 from msgspec.structs import replace
 
 from hearthline.journal.conversations import ConversationCopy
+from hearthline.journal.outcomes import build_unknown_info
 from hearthline.journal.records import Outcome, Receipt, RequestInfo
 from hearthline.protocol.errors import RequestError
+from hearthline.protocol.request_ids import parse_metro
+from hearthline.registry.key_proofs import NO_KEY, KeyProof
 from hearthline.router import failures
 from hearthline.router.admission.tenants import Tenants
 from hearthline.router.lookup.resolver import Resolver
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.interfaces import Cursor, PartialOutput, Sink
+from hearthline.router.requests.outcomes import was_refused
 from hearthline.router.requests.readers import find_cursor_conflict
-from hearthline.router.rpc.queries import Answer, Operation, Query
+from hearthline.router.rpc.queries import Answer, Operation, Query, build_continuation
+
+_CONTINUATIONS = (
+    Operation.DESCRIBE,
+    Operation.FOLLOW,
+    Operation.FETCH,
+    Operation.RECORD_RECEIPT,
+    Operation.ABANDON,
+)
 
 
 class RequestReader:
@@ -24,6 +36,8 @@ class RequestReader:
         self, metro: str, dependencies: Dependencies, tenants: Tenants, resolver: Resolver
     ) -> None:
         self.query_accepting_router = resolver.query_accepting_router
+        self.answer_submitter = resolver.answer_peer
+        """As `answer_peer`, within a `SUBMIT` call whose key has been checked."""
         self._metro = metro
         self._runtime = dependencies.runtime
         self._membership = dependencies.membership
@@ -31,36 +45,45 @@ class RequestReader:
         self._resolver = resolver
 
     async def answer_peer(self, query: Query, sink: Sink, peer_metro: str) -> Answer:
-        """The registry of the caller's metro may lack a revocation."""
-        if query.key_hash and peer_metro != self._metro:
-            try:
-                self._tenants.check_forwarded_key(query.key_hash, query.tenant)
-                if not self._membership.is_registry_current:
-                    raise RequestError(failures.JOURNAL_UNAVAILABLE)
-            except RequestError as error:
-                raise failures.create_client_error(
-                    error.failure, self._runtime.add_jitter
-                ) from None
+        """A router of another metro may be stolen, or its registry may lack a revocation."""
+        if peer_metro == self._metro:
+            return await self._resolver.answer_peer(query, sink, peer_metro)
+        if parse_metro(query.request_id) != self._metro:
+            raise RequestError(failures.NOT_FOUND)
+        if query.operation is Operation.CHECK_CLAIM:
+            query = Query(Operation.DESCRIBE, query.tenant, query.request_id)
+            return _redact_answer(await self._resolver.answer_peer(query, sink, peer_metro))
+        is_continuation = (
+            query.is_continuation and query.operation in _CONTINUATIONS and not query.conversation
+        )
+        try:
+            self._tenants.check_key_proof(
+                query.key, query.tenant, peer_metro, is_continuation=is_continuation
+            )
+            if not (is_continuation or self._membership.is_registry_current):
+                raise RequestError(failures.JOURNAL_UNAVAILABLE)
+        except RequestError as error:
+            raise failures.create_client_error(error.failure, self._runtime.add_jitter) from None
         return await self._resolver.answer_peer(query, sink, peer_metro)
 
     def list_pending_receipts(self) -> list[str]:
         """Return the request IDs of the receipts that an exit of this process would lose."""
         return self._resolver.receipts.list_pending_ids()
 
-    def report_delivery(self, info: RequestInfo, receipt: Receipt) -> None:
-        self._resolver.receipts.send_receipt(info, receipt)
+    def report_delivery(self, info: RequestInfo, receipt: Receipt, key: KeyProof) -> None:
+        self._resolver.receipts.send_receipt(info, receipt, key)
 
     async def describe(
         self,
         tenant: str,
         request_id: str,
         cursor: Cursor | None = None,
-        key_hash: str = "",
+        key: KeyProof = NO_KEY,
         *,
         is_poll: bool = False,
     ) -> RequestInfo | Outcome:
         operation = Operation.POLL if is_poll else Operation.DESCRIBE
-        query = Query(operation, tenant, request_id, cursor, key_hash=key_hash)
+        query = Query(operation, tenant, request_id, cursor, key=key)
         answer = await self._resolver.resolve_query(query)
         if cursor and answer.outcome:
             if answer.outcome.failure:
@@ -68,33 +91,45 @@ class RequestReader:
             _check_cursor(cursor, answer.outcome)
         return answer.outcome or answer.info
 
+    async def describe_accepted(self, info: RequestInfo, key: KeyProof) -> RequestInfo | Outcome:
+        """As `describe`, for the call that has just submitted the request."""
+        query = build_continuation(Operation.DESCRIBE, info, key)
+        answer = await self._resolver.resolve_query(query)
+        return answer.outcome or answer.info
+
+    async def check_claim(self, tenant: str, request_id: str) -> RequestInfo | Outcome:
+        """As `describe`, for a router that only got a proof. See `Operation.CHECK_CLAIM`."""
+        query = Query(Operation.CHECK_CLAIM, tenant, request_id)
+        answer = await self._resolver.resolve_query(query)
+        return answer.outcome or answer.info
+
     async def read_output(
-        self, tenant: str, request_id: str, key_hash: str = ""
+        self, tenant: str, request_id: str, key: KeyProof = NO_KEY
     ) -> PartialOutput | Outcome:
-        query = Query(Operation.READ_OUTPUT, tenant, request_id, key_hash=key_hash)
+        query = Query(Operation.READ_OUTPUT, tenant, request_id, key=key)
         answer = await self._resolver.resolve_query(query)
         return answer.outcome or answer.output or PartialOutput(answer.info, 0, [])
 
     async def read_conversation(
-        self, tenant: str, response_id: str, copy: ConversationCopy, key_hash: str
+        self, tenant: str, response_id: str, copy: ConversationCopy, key: KeyProof
     ) -> bytes:
-        query = Query(
-            Operation.READ_CONVERSATION, tenant, response_id, key_hash=key_hash, conversation=copy
-        )
+        query = Query(Operation.READ_CONVERSATION, tenant, response_id, key=key, conversation=copy)
         return (await self._resolver.resolve_query(query)).conversation
 
     def write_conversation(
-        self, tenant: str, response_id: str, copy: ConversationCopy, key_hash: str
+        self, tenant: str, response_id: str, copy: ConversationCopy, key: KeyProof
     ) -> None:
-        query = Query(
-            Operation.WRITE_CONVERSATION, tenant, response_id, key_hash=key_hash, conversation=copy
-        )
+        query = Query(Operation.WRITE_CONVERSATION, tenant, response_id, key=key, conversation=copy)
         self._runtime.spawn_task(self._try_query(query))
 
-    async def follow(self, tenant: str, request_id: str, cursor: Cursor, sink: Sink) -> Outcome:
+    async def follow(
+        self, tenant: str, request_id: str, cursor: Cursor, sink: Sink, key: KeyProof
+    ) -> Outcome:
         try:
             outcome = await self._resolve_outcome(
-                Query(Operation.FOLLOW, tenant, request_id, cursor), sink, is_new_call=False
+                Query(Operation.FOLLOW, tenant, request_id, cursor, key=key, is_continuation=True),
+                sink,
+                is_new_call=False,
             )
             if not outcome.failure:
                 _check_cursor(cursor, outcome)
@@ -104,32 +139,28 @@ class RequestReader:
         return outcome
 
     async def fetch(
-        self, tenant: str, request_id: str, wait_s: float | None, key_hash: str = ""
+        self, tenant: str, request_id: str, wait_s: float | None, key: KeyProof = NO_KEY
     ) -> Outcome:
         return await self._resolve_outcome(
-            Query(Operation.FETCH, tenant, request_id, wait_s=wait_s, key_hash=key_hash)
+            Query(Operation.FETCH, tenant, request_id, wait_s=wait_s, key=key)
         )
 
-    async def cancel(self, tenant: str, request_id: str, key_hash: str = "") -> Outcome:
-        return await self._resolve_outcome(
-            Query(Operation.CANCEL, tenant, request_id, key_hash=key_hash)
-        )
+    async def cancel(self, tenant: str, request_id: str, key: KeyProof = NO_KEY) -> Outcome:
+        return await self._resolve_outcome(Query(Operation.CANCEL, tenant, request_id, key=key))
 
-    async def delete(self, tenant: str, request_id: str, key_hash: str = "") -> None:
-        await self._resolver.resolve_query(
-            Query(Operation.DELETE, tenant, request_id, key_hash=key_hash)
-        )
+    async def delete(self, tenant: str, request_id: str, key: KeyProof = NO_KEY) -> None:
+        await self._resolver.resolve_query(Query(Operation.DELETE, tenant, request_id, key=key))
 
-    async def fetch_for_submitter(self, info: RequestInfo) -> Outcome:
+    async def fetch_for_submitter(self, info: RequestInfo, key: KeyProof) -> Outcome:
         """Wait for the outcome. If this is cancelled, abandon a request that has no key."""
-        query = Query(Operation.FETCH, info.tenant, info.request_id)
+        query = build_continuation(Operation.FETCH, info, key)
         try:
             return await self._resolve_outcome(query, is_new_call=False)
         except asyncio.CancelledError:
             if not info.idempotency_hash:
-                self.report_delivery(info, Receipt())
+                self.report_delivery(info, Receipt(), key)
                 # If this fails, the owner cancels the request after `READER_TIMEOUT_S`.
-                abandon = Query(Operation.ABANDON, info.tenant, info.request_id)
+                abandon = build_continuation(Operation.ABANDON, info, key)
                 self._runtime.spawn_task(self._try_query(abandon))
             raise
 
@@ -143,6 +174,16 @@ class RequestReader:
         answer = await self._resolver.resolve_query(query, sink, is_new_call=is_new_call)
         assert answer.outcome, f"{query.operation.name} was answered without an outcome"
         return answer.outcome
+
+
+def _redact_answer(answer: Answer) -> Answer:
+    """Keep only what `Repeats.open_repeat` reads."""
+    info = build_unknown_info(answer.info.request_id, answer.info.tenant)
+    info = replace(info, idempotency_hash=answer.info.idempotency_hash)
+    if not answer.outcome:
+        return Answer(info, None)
+    failure = failures.NEVER_ACKNOWLEDGED if was_refused(answer.outcome) else None
+    return Answer(info, Outcome(info, 1, None, 0.0, failure=failure))
 
 
 def _check_cursor(cursor: Cursor, outcome: Outcome) -> None:

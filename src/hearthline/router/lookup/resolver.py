@@ -20,6 +20,7 @@ from hearthline.journal.sessions import SESSION_TIMEOUT_S
 from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.request_ids import parse_request_id
+from hearthline.registry.key_proofs import NO_KEY
 from hearthline.router import failures
 from hearthline.router.billing.receipts import ReceiptSender
 from hearthline.router.failover.recovery import Recovery
@@ -283,6 +284,7 @@ class Resolver:
         with contextlib.suppress(OwnershipLostError, PeerUnavailableError, TimeoutError):
             if owner_id != self._membership.session_id:
                 if owner := self._membership.members.get(owner_id):
+                    query = replace(query, key=NO_KEY)  # It may hold the API key itself.
                     try:
                         async with asyncio.timeout(timeout_s):
                             return await send_query(self._peers, owner.link_address, query, sink)
@@ -311,7 +313,7 @@ class Resolver:
             raise RequestError(failures.NOT_FOUND)
         self._metros.used_at = runtime.get_time()
         # A client's new call would wait in one of its tenant's few query slots.
-        if query.key_hash and all(map(peers.has_dial_timed_out, addresses)):
+        if not query.is_continuation and all(map(peers.has_dial_timed_out, addresses)):
             peers.start_dials(addresses)
             raise RequestError(failures.METRO_UNAVAILABLE)
         timeout_at, failure = self._get_timeout_at(query), failures.METRO_UNAVAILABLE
@@ -368,7 +370,7 @@ class Resolver:
             return Answer(request.info, None)
         if request.info.mode is Mode.BACKGROUND:
             # Only a client that has the ID makes such a call.
-            self.receipts.send_receipt(request.info, Receipt())
+            self.receipts.send_receipt(request.info, Receipt(), NO_KEY)
         if query.operation is Operation.CANCEL:
             await request.wait_for_replay()
         if query.operation in _CANCEL_OPERATIONS:

@@ -73,7 +73,14 @@ class SubmissionEnd(_Fields, frozen=True, tag=3):
 SubmissionItem: TypeAlias = SubmissionAnswer | Confirmation | RelayedEvents
 SubmissionResponse: TypeAlias = SubmissionAnswer | SubmissionEnd
 
-GET_STATUS = Method[None, RouterStatus]("get_status", None, RouterStatus, is_urgent=True)
+GET_STATUS = Method[None, RouterStatus](
+    "get_status", None, RouterStatus, is_urgent=True, is_fleet_wide=True
+)
 SUBMIT = StreamMethod[ForwardedSubmission, SubmissionItem, SubmissionResponse](
-    "submit", ForwardedSubmission, SubmissionItem, SubmissionResponse, is_urgent=True
+    "submit",
+    ForwardedSubmission,
+    SubmissionItem,
+    SubmissionResponse,
+    is_urgent=True,
+    is_fleet_wide=True,
 )

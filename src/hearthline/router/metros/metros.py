@@ -192,10 +192,7 @@ class RemoteMetros:
                 await self._update_status(router)
             received_at = submission.received_at + router.clock_offset_s
             submission = replace(
-                submission,
-                received_at=received_at,
-                is_forwarded=True,
-                reply_delay_s=router.reply_delay_s,
+                submission, received_at=received_at, reply_delay_s=router.reply_delay_s
             )
             forwarded = ForwardedSubmission(submission, router.clock_id or 0)
             response = await self._peers.call_stream(

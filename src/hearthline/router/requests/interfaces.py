@@ -13,6 +13,7 @@ from hearthline.journal.conversations import ConversationCopy
 from hearthline.journal.records import AttemptOutput, Mode, Outcome, Prompt, Receipt, RequestInfo
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.events import Event
+from hearthline.registry.key_proofs import NO_KEY, KeyProof
 from hearthline.registry.routing import Route
 from hearthline.router.policy import RequestPolicy, get_policy
 
@@ -34,8 +35,8 @@ class Submission(msgspec.Struct, frozen=True):
     """Identifies the client's request, if it has an `idempotency_key`."""
     waited_s: float = 0.0
     """How long its last byte had been in the socket at `received_at`, as far as is known."""
-    key_hash: str = ""
-    """Of the API key. A metro refuses a forwarded submission without it."""
+    key: KeyProof = NO_KEY
+    """Of the client's API key. A metro refuses a forwarded submission without it."""
     is_flex: bool = False
     is_stored: bool = True
     """False after an explicit `store: false`."""
@@ -141,6 +142,9 @@ class RequestService(Protocol):
     def authenticate(self, api_key: str) -> str:
         """Return the tenant of `api_key`."""
 
+    def prove_key(self, api_key: str) -> KeyProof:
+        """Return the `key` for the calls of the client that has sent `api_key`."""
+
     @property
     def is_draining(self) -> bool:
         """Whether clients should leave this router after their current calls."""
@@ -167,7 +171,7 @@ class RequestService(Protocol):
         It creates nothing, and reads neither `model`, `prompt` nor `mode`.
         """
 
-    def report_delivery(self, info: RequestInfo, receipt: Receipt) -> None:
+    def report_delivery(self, info: RequestInfo, receipt: Receipt, key: KeyProof) -> None:
         """Bill what has been written to a client. No other method counts as a delivery."""
 
     async def describe(
@@ -175,33 +179,35 @@ class RequestService(Protocol):
         tenant: str,
         request_id: str,
         cursor: Cursor | None = None,
-        key_hash: str = "",
+        key: KeyProof = NO_KEY,
         *,
         is_poll: bool = False,
     ) -> RequestInfo | Outcome:
         """Return at once the outcome if there is one, and check that `cursor` can be served.
 
         With a `cursor`, a failed request raises its stored failure. Here and below, another metro
-        that holds the request checks `key_hash`, that of the client's API key.
+        that holds the request checks `key`, the result of `prove_key`.
         With `is_poll`, the call does not wait for a silent owner.
         """
 
     async def read_output(
-        self, tenant: str, request_id: str, key_hash: str = ""
+        self, tenant: str, request_id: str, key: KeyProof = NO_KEY
     ) -> PartialOutput | Outcome:
         """Return at once what a later turn of the conversation can refer to."""
 
     async def read_conversation(
-        self, tenant: str, response_id: str, copy: ConversationCopy, key_hash: str
+        self, tenant: str, response_id: str, copy: ConversationCopy, key: KeyProof
     ) -> bytes:
         """Return the content of the copy in the metro of `response_id`, or nothing."""
 
     def write_conversation(
-        self, tenant: str, response_id: str, copy: ConversationCopy, key_hash: str
+        self, tenant: str, response_id: str, copy: ConversationCopy, key: KeyProof
     ) -> None:
         """Start to replace that copy. A failure only makes the next turn read more outcomes."""
 
-    async def follow(self, tenant: str, request_id: str, cursor: Cursor, sink: Sink) -> Outcome:
+    async def follow(
+        self, tenant: str, request_id: str, cursor: Cursor, sink: Sink, key: KeyProof
+    ) -> Outcome:
         """Write one attempt's events from `cursor` to `sink`, and return the committed outcome.
 
         The caller writes the outcome's events that follow the advanced `cursor`. They include the
@@ -210,12 +216,12 @@ class RequestService(Protocol):
         """
 
     async def fetch(
-        self, tenant: str, request_id: str, wait_s: float | None, key_hash: str = ""
+        self, tenant: str, request_id: str, wait_s: float | None, key: KeyProof = NO_KEY
     ) -> Outcome:
         """Return the outcome. Raises `request_pending` after `wait_s`, unless that is None."""
 
-    async def cancel(self, tenant: str, request_id: str, key_hash: str = "") -> Outcome:
+    async def cancel(self, tenant: str, request_id: str, key: KeyProof = NO_KEY) -> Outcome:
         """Make cancellation the outcome unless there is one, and return the outcome."""
 
-    async def delete(self, tenant: str, request_id: str, key_hash: str = "") -> None:
+    async def delete(self, tenant: str, request_id: str, key: KeyProof = NO_KEY) -> None:
         """Cancel the request if it is unfinished, and erase its text."""

@@ -92,7 +92,7 @@ class RequestTable:
             body_hash=creation.body_hash if creation else b"",
             key_retention_s=creation.retention_s if creation else 0.0,
             created_journal_s=self._dependencies.journal.state.time_s,
-            key_id=submission.key_hash[:KEY_ID_LENGTH],
+            key_id=submission.key.key_hash[:KEY_ID_LENGTH],
             is_flex=submission.is_flex,
             is_stored=submission.is_stored,
             is_streamed_background=submission.is_streamed_background,

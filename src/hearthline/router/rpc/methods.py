@@ -27,13 +27,21 @@ class Method(Generic[Request, Response]):
     """A call with one request and one response.
 
     A call that `is_urgent` fails as soon as the peer is silent, unless it has got an item.
+    Only routers of the callee's metro may call a method, unless it `is_fleet_wide`.
     """
 
     def __init__(
-        self, name: str, request_type: Any, response_type: Any, *, is_urgent: bool = False
+        self,
+        name: str,
+        request_type: Any,
+        response_type: Any,
+        *,
+        is_urgent: bool = False,
+        is_fleet_wide: bool = False,
     ) -> None:
         self.name = name
         self.is_urgent = is_urgent
+        self.is_fleet_wide = is_fleet_wide
         self.request_decoder: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(
             request_type
         )
@@ -53,8 +61,11 @@ class StreamMethod(Method[Request, Response], Generic[Request, Item, Response]):
         response_type: Any,
         *,
         is_urgent: bool = False,
+        is_fleet_wide: bool = False,
     ) -> None:
-        super().__init__(name, request_type, response_type, is_urgent=is_urgent)
+        super().__init__(
+            name, request_type, response_type, is_urgent=is_urgent, is_fleet_wide=is_fleet_wide
+        )
         self.item_decoder: msgspec.msgpack.Decoder[Item] = msgspec.msgpack.Decoder(item_type)
 
 

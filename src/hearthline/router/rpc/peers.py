@@ -165,7 +165,7 @@ class _CalleeLink:
         self,
         link: Link,
         runtime: Runtime,
-        record_counts: CountsHandler,
+        record_counts: CountsHandler | None,
         handlers: Mapping[str, _Handler],
     ) -> None:
         self.link = link
@@ -194,7 +194,7 @@ class _CalleeLink:
             if task := self._tasks.pop(message.handle, None):
                 task.cancel()
         elif isinstance(message, PeerPing):
-            if message.counters:
+            if message.counters and self._record_counts:
                 self._record_counts(self.link.peer.name, message.counters, self._runtime.get_time())
             self.link.send(PeerPong())
         else:
@@ -241,9 +241,11 @@ class _CalleeLink:
 class Peers:
     """Links to other routers, opened on demand and closed when idle."""
 
-    def __init__(self, network: Network, runtime: Runtime) -> None:
-        self.handlers: dict[str, _Handler] = {}
+    def __init__(self, metro: str, network: Network, runtime: Runtime) -> None:
+        self._handlers: dict[str, _Handler] = {}
         """By `Method.name`."""
+        self._fleet_wide_handlers: dict[str, _Handler] = {}
+        self._metro = metro
         self._network = network
         self._runtime = runtime
         self._callers: dict[str, _CallerLink] = {}
@@ -257,8 +259,8 @@ class Peers:
     def register_handler(
         self, method: Method[Request, Response], handler: Callable[[Request], Awaitable[Response]]
     ) -> None:
-        self.handlers[method.name] = lambda payload, _: handler(
-            _decode_payload(method.request_decoder, payload)
+        self._add_handler(
+            method, lambda payload, _: handler(_decode_payload(method.request_decoder, payload))
         )
 
     def register_stream_handler(
@@ -266,12 +268,16 @@ class Peers:
         method: StreamMethod[Request, Item, Response],
         handler: Callable[[Request, IncomingCall[Item]], Awaitable[Response]],
     ) -> None:
-        self.handlers[method.name] = lambda payload, call: handler(
-            _decode_payload(method.request_decoder, payload), call
+        self._add_handler(
+            method,
+            lambda payload, call: handler(_decode_payload(method.request_decoder, payload), call),
         )
 
     def accept_link(self, link: Link, record_counts: CountsHandler) -> _CalleeLink:
-        callee = _CalleeLink(link, self._runtime, record_counts, self.handlers)
+        if link.peer.metro == self._metro:
+            callee = _CalleeLink(link, self._runtime, record_counts, self._handlers)
+        else:
+            callee = _CalleeLink(link, self._runtime, None, self._fleet_wide_handlers)
         self._links.append(callee)
         return callee
 
@@ -340,6 +346,11 @@ class Peers:
     def close_links(self, reason: str) -> None:
         for peer in self._links:
             peer.link.close(reason)
+
+    def _add_handler(self, method: Method[Any, Any], handler: _Handler) -> None:
+        self._handlers[method.name] = handler
+        if method.is_fleet_wide:
+            self._fleet_wide_handlers[method.name] = handler
 
     async def _call_method(
         self,

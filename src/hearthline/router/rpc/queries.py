@@ -10,6 +10,7 @@ from hearthline.journal.conversations import ConversationCopy
 from hearthline.journal.records import Outcome, Receipt, RequestInfo
 from hearthline.journal.requests import OwnershipLostError
 from hearthline.protocol.events import Event
+from hearthline.registry.key_proofs import NO_KEY, KeyProof
 from hearthline.router.requests.interfaces import Cursor, PartialOutput, Sink
 from hearthline.router.rpc.methods import IncomingCall, PeerUnavailableError, StreamMethod
 from hearthline.router.rpc.peers import Peers
@@ -32,6 +33,8 @@ class Operation(enum.IntEnum):
     DELETE = enum.auto()
     ABANDON = enum.auto()
     """The client left without learning the ID."""
+    CHECK_CLAIM = enum.auto()
+    """As `DESCRIBE` without a `key`. Another metro learns only whether the request has ended."""
 
 
 class Query(msgspec.Struct):
@@ -45,8 +48,10 @@ class Query(msgspec.Struct):
     """From the router that forwarded the request. The callee answers from memory or not at all."""
     unreachable_addresses: tuple[str, ...] = ()
     """The routers of the callee's metro to which the caller has lost its links."""
-    key_hash: str = ""
-    """Of a client's new call. The metro that holds the request checks the API key again."""
+    key: KeyProof = NO_KEY
+    """Only between metros. The one that holds the request checks it."""
+    is_continuation: bool = False
+    """Part of a call that was accepted earlier, so `key` may have been revoked since."""
     receipt: Receipt | None = None
     """For `RECORD_RECEIPT`. The answer then has no outcome."""
     conversation: ConversationCopy | None = None
@@ -85,7 +90,17 @@ class RelaySink:
         self.send_item(RelayedEvents(attempt, sequence, list(events), token_count))
 
 
-QUERY = StreamMethod[Query, RelayedEvents, Answer]("query", Query, RelayedEvents, Answer)
+QUERY = StreamMethod[Query, RelayedEvents, Answer](
+    "query", Query, RelayedEvents, Answer, is_fleet_wide=True
+)
+
+
+def build_continuation(
+    operation: Operation, info: RequestInfo, key: KeyProof, receipt: Receipt | None = None
+) -> Query:
+    return Query(
+        operation, info.tenant, info.request_id, key=key, is_continuation=True, receipt=receipt
+    )
 
 
 def send_query(peers: Peers, address: str, query: Query, sink: Sink | None) -> Awaitable[Answer]:

@@ -4,6 +4,7 @@ import asyncio
 
 from hearthline.journal.records import Outcome, Receipt, RequestInfo
 from hearthline.journal.requests import OwnershipLostError
+from hearthline.registry.key_proofs import NO_KEY, KeyProof
 from hearthline.router.lookup.reader import RequestReader
 from hearthline.router.requests.driver import OwnedRequest
 from hearthline.router.requests.interfaces import Cursor, Sink
@@ -13,7 +14,7 @@ from hearthline.router.requests.readers import Stream
 class LocalHandle:
     """Reads from memory for as long as this router owns the request, and by ID afterwards."""
 
-    __slots__ = ("_reader", "_request", "info", "is_repeat", "state")
+    __slots__ = ("_key", "_reader", "_request", "info", "is_repeat", "state")
 
     def __init__(
         self,
@@ -21,12 +22,14 @@ class LocalHandle:
         info: RequestInfo,
         state: RequestInfo | Outcome,
         request: OwnedRequest | None,
+        key: KeyProof = NO_KEY,
     ) -> None:
-        """`request` is None for a repeat of an idempotency key."""
+        """`request` is None for a repeat, which needs `key` if another metro has the request."""
         self.info = info
         self.state = state
         self._reader = reader
         self._request = request
+        self._key = key
         self.is_repeat = request is None
 
     def abandon(self) -> None:
@@ -39,7 +42,9 @@ class LocalHandle:
                 return await self._request.wait_for_outcome(Stream(cursor, sink))
             except OwnershipLostError:
                 self._request = None
-        return await self._reader.follow(self.info.tenant, self.info.request_id, cursor, sink)
+        return await self._reader.follow(
+            self.info.tenant, self.info.request_id, cursor, sink, self._key
+        )
 
     async def wait_for_outcome(self) -> Outcome:
         if self._request:
@@ -48,7 +53,7 @@ class LocalHandle:
             except OwnershipLostError:
                 self._request = None
             except asyncio.CancelledError:
-                self._reader.report_delivery(self.info, Receipt())
+                self._reader.report_delivery(self.info, Receipt(), self._key)
                 self.abandon()
                 raise
-        return await self._reader.fetch_for_submitter(self.info)
+        return await self._reader.fetch_for_submitter(self.info, self._key)

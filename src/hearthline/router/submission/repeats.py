@@ -123,9 +123,10 @@ class Repeats:
                 parse_metro(claim.request_id) in routing.lost_metros
             ):
                 raise RequestError(failures.EXPIRED)
-            state = await self._reader.describe(
-                tenant, claim.request_id, key_hash=submission.key_hash
-            )
+            if submission.is_forwarded:  # Its proof is valid only from the metro that it entered.
+                state = await self._reader.check_claim(tenant, claim.request_id)
+            else:
+                state = await self._reader.describe(tenant, claim.request_id, key=submission.key)
         except RequestError as error:
             failure = error.failure
             if failure.status == HTTPStatus.NOT_FOUND:  # Its metro has left the fleet.
@@ -143,7 +144,7 @@ class Repeats:
         # The request's own metro has the last word, because another may have forged the claim.
         if not is_same_body or info.idempotency_hash not in (b"", _get_key(submission).key_hash):
             raise self.create_refusal(failures.KEY_REUSED, tenant)
-        return LocalHandle(self._reader, info, state, None)
+        return LocalHandle(self._reader, info, state, None, submission.key)
 
     def create_refusal(self, failure: Failure, tenant: str) -> RequestError:
         """Count `failure` in the metrics, and return it as the client's error."""

@@ -60,7 +60,7 @@ class Storage:
         )
         state = membership.journal_state
         state.metro, state.router_id = config.metro, config.router_id
-        self.peers = Peers(network, runtime)
+        self.peers = Peers(config.metro, network, runtime)
         self.registry = RegistryFollower(
             CheckedStore(self.store, state),
             self.objects,
@@ -69,7 +69,7 @@ class Storage:
             self.peers,
             runtime,
         )
-        self.tenants = Tenants(self.registry, lambda: membership.is_journal_available)
+        self.tenants = Tenants(config.metro, self.registry, lambda: membership.is_journal_available)
         self.journal = RequestJournal(
             self.store, self.objects, state, config.journal.retention, runtime.get_wall_time
         )

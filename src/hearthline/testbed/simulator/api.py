@@ -11,7 +11,6 @@ import msgspec
 from hearthline.journal.records import Mode, Outcome, Receipt, RequestInfo
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.events import Event
-from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.registry.routing import Route, hash_conversation
 from hearthline.router.api.errors import build_error_headers
 from hearthline.router.placement.prompts import build_prompt
@@ -50,6 +49,8 @@ class _Handler:
 
     def __init__(self, service: RequestService, runtime: Runtime, exchange: Exchange) -> None:
         self._service = service
+        self._prove_key = service.prove_key
+        """A simulated tenant's API key is its name."""
         self._runtime = runtime
         self._exchange = exchange
         self._cursor = Cursor()
@@ -79,7 +80,7 @@ class _Handler:
             deadline_ms=request.deadline_ms,
             idempotency_key=key,
             body_hash=hashlib.sha256(body).digest() if key else b"",
-            key_hash=hash_secret(tenant),
+            key=self._prove_key(tenant),
             is_flex=request.is_flex,
             is_retry=is_retry,
             route=Route(hash_conversation(tenant, MODEL, None, fields["messages"])),
@@ -91,31 +92,35 @@ class _Handler:
             await self._serve_stream(info, Cursor(is_fresh=True), handle)
         elif info.mode is Mode.BACKGROUND:
             self._write_acknowledgement(info)
-            self._service.report_delivery(info, Receipt())
+            self._report_delivery(info, Receipt())
         else:
             await self._wait_for_outcome(handle)
 
     async def resume(self, tenant: str, request_id: str, cursor: Cursor) -> None:
         try:
-            state = await self._service.describe(tenant, request_id, cursor)
+            state = await self._service.describe(
+                tenant, request_id, cursor, self._prove_key(tenant)
+            )
         except RequestError as error:
             self.write_error(error.failure, may_retry=error.failure.retry_after_ms is not None)
         else:
             await self._serve_stream(state, cursor)
 
     async def fetch(self, tenant: str, request_id: str, wait_s: float) -> None:
-        self._write_outcome(await self._service.fetch(tenant, request_id, wait_s))
+        self._write_outcome(
+            await self._service.fetch(tenant, request_id, wait_s, self._prove_key(tenant))
+        )
 
     async def cancel(self, tenant: str, request_id: str) -> None:
         """As in Responses, the reply has a completion's text."""
-        outcome = await self._service.cancel(tenant, request_id)
+        outcome = await self._service.cancel(tenant, request_id, self._prove_key(tenant))
         if outcome.failure:
             self.write_error(outcome.failure, may_retry=False)
         else:
             self._write_outcome(outcome)
 
     async def delete(self, tenant: str, request_id: str) -> None:
-        await self._service.delete(tenant, request_id)
+        await self._service.delete(tenant, request_id, self._prove_key(tenant))
         self._exchange.write(CallRecorder.record_headers, HTTPStatus.OK)
 
     def write_events(self, attempt: int, sequence: int, events: Sequence[Event]) -> None:
@@ -145,18 +150,19 @@ class _Handler:
         self._write_acknowledgement(info := get_info(state))
         self._cursor = cursor
         if info.mode is Mode.BACKGROUND:
-            self._service.report_delivery(info, Receipt())
+            self._report_delivery(info, Receipt())
         try:
             if handle:
                 state = await handle.stream_events(cursor, self)
             elif isinstance(state, RequestInfo):
-                state = await self._service.follow(state.tenant, state.request_id, cursor, self)
+                key = self._prove_key(info.tenant)
+                state = await self._service.follow(info.tenant, info.request_id, cursor, self, key)
         except RequestError as error:
             self._exchange.write(_record_failure, error.failure, False)
             self._report_stream_end(info, error.failure, cursor)
             return
         except asyncio.CancelledError:
-            self._service.report_delivery(info, Receipt(cursor.attempt, self._written_token_count))
+            self._report_delivery(info, Receipt(cursor.attempt, self._written_token_count))
             raise
         if state.failure:
             self._exchange.write(_record_failure, state.failure, False)
@@ -165,12 +171,15 @@ class _Handler:
             self._exchange.write(CallRecorder.record_completion)
         self._report_stream_end(info, state, cursor)
 
+    def _report_delivery(self, info: RequestInfo, receipt: Receipt) -> None:
+        self._service.report_delivery(info, receipt, self._prove_key(info.tenant))
+
     def _report_stream_end(
         self, info: RequestInfo, ending: Outcome | Failure, cursor: Cursor
     ) -> None:
         cursor.token_count = self._written_token_count
         if receipt := build_stream_receipt(ending, cursor):
-            self._service.report_delivery(info, receipt)
+            self._report_delivery(info, receipt)
 
     def _write_outcome(self, outcome: Outcome) -> None:
         if outcome.failure:
@@ -182,7 +191,7 @@ class _Handler:
                 self._exchange.write(CallRecorder.record_text, extract_text(events))
             self._exchange.write(CallRecorder.record_completion)
         if receipt := build_receipt(outcome):
-            self._service.report_delivery(outcome.info, receipt)
+            self._report_delivery(outcome.info, receipt)
 
     def _write_acknowledgement(self, info: RequestInfo) -> None:
         headers = HTTPStatus.OK.value, info.request_id, info.deadline_ms

@@ -11,6 +11,7 @@ import msgspec
 from hearthline.journal.conversations import MAX_COPY_AGE_S, ConversationCopy
 from hearthline.journal.records import Outcome, RequestInfo
 from hearthline.protocol.errors import Failure, RequestError
+from hearthline.registry.key_proofs import KeyProof
 from hearthline.registry.routing import Route
 from hearthline.router import failures
 from hearthline.router.api.accounts import MAX_CONCURRENT_READS
@@ -24,8 +25,8 @@ from hearthline.router.api.endpoints import (
     Refusal,
     Routes,
     authenticate,
-    hash_api_key,
     hold_state,
+    prove_key,
 )
 from hearthline.router.api.inputs import (
     RetrieveQuery,
@@ -76,22 +77,25 @@ class _TurnReader:
             yield
 
     async def read_state(self, response_id: str) -> PartialOutput | Outcome:
-        key_hash = hash_api_key(self._request)
-        state = await self._service.read_output(self._tenant, response_id, key_hash)
+        key = prove_key(self._service, self._request)
+        state = await self._service.read_output(self._tenant, response_id, key)
         hold_state(self._request, state)
         return state
 
     async def read_copy(self, response_id: str, root_id: str) -> bytes:
-        copy, key_hash = ConversationCopy(root_id), hash_api_key(self._request)
-        content = await self._service.read_conversation(self._tenant, response_id, copy, key_hash)
+        copy, key = ConversationCopy(root_id), prove_key(self._service, self._request)
+        content = await self._service.read_conversation(self._tenant, response_id, copy, key)
         self._request.call.hold_outcome(len(content))
         return content
 
     def write_copies(self, root_id: str, contents: dict[str, bytes]) -> None:
         if self._get_time() - self._started_at < MAX_COPY_AGE_S:
             for response_id, content in contents.items():
-                copy, key_hash = ConversationCopy(root_id, content), hash_api_key(self._request)
-                self._service.write_conversation(self._tenant, response_id, copy, key_hash)
+                copy, key = (
+                    ConversationCopy(root_id, content),
+                    prove_key(self._service, self._request),
+                )
+                self._service.write_conversation(self._tenant, response_id, copy, key)
 
 
 class ResponsesEndpoints(Endpoints):
@@ -105,7 +109,7 @@ class ResponsesEndpoints(Endpoints):
     async def _list_input_items(self, request: Request) -> Response:
         tenant, query = authenticate(self._service, request), parse_query(request.query, ListQuery)
         outcome = await self._service.fetch(
-            tenant, request.path_parameter, 0, hash_api_key(request)
+            tenant, request.path_parameter, 0, prove_key(self._service, request)
         )
         hold_state(request, outcome)
         if not outcome.history:
@@ -175,15 +179,15 @@ class ResponsesEndpoints(Endpoints):
         return msgspec.json.encode(render_response(state))
 
     async def _fetch_state(
-        self, tenant: str, request_id: str, wait_s: float, key_hash: str
+        self, tenant: str, request_id: str, wait_s: float, key: KeyProof
     ) -> RequestInfo | Outcome:
         """Clients poll this until `status` is final, so it answers 200 in every state."""
         try:
-            return await self._service.fetch(tenant, request_id, wait_s, key_hash)
+            return await self._service.fetch(tenant, request_id, wait_s, key)
         except RequestError as error:
             if error.failure.code != failures.PENDING.code:
                 raise
-        return await self._service.describe(tenant, request_id, key_hash=key_hash, is_poll=True)
+        return await self._service.describe(tenant, request_id, key=key, is_poll=True)
 
     async def _create_fetch_response(self, state: RequestInfo | Outcome) -> Response:
         return await self._create_state_response(state)
