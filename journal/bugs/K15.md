@@ -1,19 +1,23 @@
 # K15: A home can inflate its token counts
 
-**Severity:** security
+**Severity:** limit
 
-**Issue:** For a model without a `tokenizer_path`, a home can raise a bill to the router's estimate, which is 16% too high for English prose and up to 2.6 times for Russian
+**Issue:** For a model without a tokenizer, a home can raise a bill to the router's estimate, which is 16% too high for English prose and up to 2.6 times for Russian
 
 **Workaround:** Give each model a tokenizer
 
-**Status:** partly fixed. Without a tokenizer, the limit is only an estimate.
+**Status:** partly fixed. With a tokenizer it is fixed.
 
 **Found by:** the project's records
 
 **Symptom:** A count within the audit's tolerance, or of a request that was not sampled, was billed as the home claimed it.
 
-**Failed attempts:** See [recounts.md](../recounts.md).
-
 **Fix:** Each bill is at most the router's own count of the prompt and of the output's text, with a fixed allowance for the chat template.
+
+**Why it remains:** Take one text, and two tokenizers that split it into 100 and 120 tokens. A router that knows neither sees the same messages from an honest home with the second and from an inflating home with the first.
+Any rule bills both alike, so it either accepts the inflation or underbills the honest home. Only the tokenizer separates the cases, and a home's copy of it is no more trustworthy than its count.
+Refusing every model without a tokenizer would stop `hearthline up` and each existing catalogue, whose usage has no price yet. When models get prices, a price should require a tokenizer.
+
+**Failed attempts:** See [recounts.md](../recounts.md).
 
 **Test:** `tests/e2e/test_billing_rule.py::test_inflated_counts_are_billed_only_up_to_the_routers_own`, and `tests/router/test_recounts.py`
