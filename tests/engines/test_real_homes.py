@@ -5,6 +5,7 @@ import json
 import os
 import re
 import shlex
+import shutil
 import signal
 import time
 from datetime import datetime
@@ -27,6 +28,7 @@ from tests.support.exact_answers import (
     build_tool,
 )
 from tests.support.managed_home import ManagedHome
+from tests.support.operations import administer_cluster
 from tests.support.sdk import cancel_chat, fetch_text, join_text, read_until_error, resume_chat
 from tests.support.waiting import wait_until
 
@@ -396,3 +398,39 @@ def test_reclaim_stops_a_long_prefill(home):
     home.set_power(is_on=True)
     home.wait_until_available(real_engines.START_TIMEOUT_S)
     assert home.create_chat(QUESTION, max_tokens=1)
+
+
+def test_input_tokens_equal_the_engines_count(capable_home, tmp_path):
+    model, client = capable_home.config.engines[0].model, capable_home.client
+    for name in ("tokenizer.json", "tokenizer_config.json"):
+        shutil.copy(real_engines.get_model_path("vllm") / name, tmp_path)
+    shutil.copy(real_engines.TEMPLATE_PATH, tmp_path)
+    tokenizer_path = tmp_path / "tokenizer.json"
+    administer_cluster(capable_home.cluster, "model", "add", model, "--tokenizer", tokenizer_path)
+    question = {"role": "user", "content": "Wie spät ist es in 東京? <b>&</b>\r\n"}
+    tool = {"type": "function", "name": "get_time", "description": "Größe <1>", "strict": True}
+    tool["parameters"] = build_object(city=STRING)
+    call = {
+        "type": "function_call",
+        "call_id": "1",
+        "name": "get_time",
+        "arguments": '{"city":"é"}',
+    }
+    result = {"type": "function_call_output", "call_id": "1", "output": "12:00"}
+    answer = {"role": "assistant", "content": "It is"}
+    for fields in [
+        {"input": QUESTION},
+        {"input": [question, answer, question], "instructions": "Be brief."},
+        {"input": [question, answer]},
+        {"input": [question, answer], "extra_body": {"continue_final_message": True}},
+        {"input": [question], "tools": [tool]},
+        {"input": [question], "tools": [tool], "tool_choice": "none"},
+        {"input": [question, call, result], "tools": [tool]},
+    ]:
+        response = client.responses.create(model=model, max_output_tokens=1, **fields)
+        count = client.responses.input_tokens.count(model=model, **fields)
+        assert count.input_tokens == response.usage.input_tokens, fields
+    turns = [{"role": role, "content": COUNTING * 4} for role in ["user", "assistant"] * 20]
+    fields = {"input": [*turns, question], "truncation": "auto"}
+    response = client.responses.create(model=model, max_output_tokens=1, **fields)
+    assert 2048 < response.usage.input_tokens < 8192

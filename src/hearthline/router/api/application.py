@@ -15,6 +15,7 @@ from hearthline.router.api.gate import Gate
 from hearthline.router.api.messages import parse_target
 from hearthline.router.api.response import Response, create_error_response
 from hearthline.router.api.responses.endpoints import ResponsesEndpoints
+from hearthline.router.api.responses.prompt_sizes import PromptSizes
 from hearthline.router.catalogue import Catalogue
 from hearthline.runtime import Runtime
 
@@ -27,14 +28,18 @@ class Application:
         self._gate = gate
         self._catalogue = catalogue
         self._started_at = int(runtime.get_wall_time())
+        self._prompt_sizes = PromptSizes(catalogue)
         routes: Routes = {
             **ChatEndpoints(gate.service, catalogue, runtime).get_routes(),
-            **ResponsesEndpoints(gate.service, catalogue, runtime).get_routes(),
+            **ResponsesEndpoints(gate.service, catalogue, runtime, self._prompt_sizes).get_routes(),
             "/v1/models": {b"GET": self._list_models, b"HEAD": self._list_models},
             "/v1/models/(.+)": {b"GET": self._retrieve_model, b"HEAD": self._retrieve_model},
         }
         self._routes = [(re.compile(pattern), handlers) for pattern, handlers in routes.items()]
         self._literal_routes = {path.encode(): routes[path] for path in routes if "(" not in path}
+
+    def close(self) -> None:
+        self._prompt_sizes.close()
 
     async def serve_request(self, request: Request) -> None:
         """Write the whole response within a bounded time, and then free the call's resources."""

@@ -210,6 +210,10 @@ class Call:
             cost_s += time.thread_time() - started_cpu_s
             self.account.bodies.charge_time(max(0.0, cost_s - _FREE_BODY_COST_S), now)
 
+    def charge_body_time(self, cost_s: float) -> None:
+        """Charge what the body costs another process."""
+        self.account.bodies.charge_time(cost_s, self._accounts.get_time())
+
     def charge_status(self, status: int) -> None:
         """Charge a creation that its handler has refused, since admission has not counted it."""
         if not self.is_query and 400 <= status <= 429:

@@ -11,6 +11,9 @@ from hearthline.router import failures
 
 INTERNAL_ERROR = Failure(500, "internal_error", "The router failed to handle the request.")
 BODY_TIMED_OUT = Failure(408, "request_body_timeout", "The request body did not arrive in time.")
+TOKENIZER_UNAVAILABLE = Failure(
+    503, "tokenizer_unavailable", "The router's tokenizer is too busy or has failed."
+)
 
 # The status does not decide this: a stored outcome can be a 503, and never changes.
 _TRANSIENT_CODES = frozenset(
@@ -18,6 +21,7 @@ _TRANSIENT_CODES = frozenset(
     for failure in (
         BODY_TIMED_OUT,
         INTERNAL_ERROR,
+        TOKENIZER_UNAVAILABLE,
         failures.ARCHIVE_UNAVAILABLE,
         failures.CRASH_LIMIT_EXCEEDED,
         failures.DRAINING,

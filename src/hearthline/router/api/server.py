@@ -48,6 +48,7 @@ class ApiServer:
             await asyncio.wait(tasks, timeout=_SHUTDOWN_TIMEOUT_S)
         for connection in self.list_connections():
             connection.close()
+        self._application.close()
 
     def set_cors_origins(self, origins: Iterable[str]) -> None:
         self._gate.cors_origins = frozenset(origins)

@@ -55,14 +55,16 @@ class Recounter:
         ):
             return estimate_tokens(prompt, events)
         prompt_tokens = counts[0] + MEDIA_TOKENS * prompt.features.media_count
-        return TokenCounts(prompt_tokens + _count_markers(prompt), counts[1] + output.marker_tokens)
+        return TokenCounts(
+            prompt_tokens + count_marker_tokens(prompt), counts[1] + output.marker_tokens
+        )
 
 
 def estimate_tokens(prompt: Prompt, events: Sequence[Event]) -> TokenCounts:
     output = _extract_output(events)
     completion_tokens = estimate_text_tokens(output.text) + output.marker_tokens
     completion_tokens += _ESTIMATE_MARGIN_TOKENS
-    return TokenCounts(prompt.token_count + _count_markers(prompt), completion_tokens)
+    return TokenCounts(prompt.token_count + count_marker_tokens(prompt), completion_tokens)
 
 
 def limit_bill(summary: OutcomeSummary, limits: TokenCounts) -> OutcomeSummary:
@@ -85,7 +87,7 @@ def limit_bill(summary: OutcomeSummary, limits: TokenCounts) -> OutcomeSummary:
     )
 
 
-def _count_markers(prompt: Prompt) -> int:
+def count_marker_tokens(prompt: Prompt) -> int:
     features = prompt.features
     tools_tokens = _TOOLS_TOKENS if features.has_tools else 0
     return _PROMPT_TOKENS + _MESSAGE_TOKENS * features.message_count + tools_tokens

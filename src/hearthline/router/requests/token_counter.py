@@ -6,6 +6,7 @@ import contextlib
 import logging
 import sys
 from collections.abc import Sequence
+from typing import cast
 
 import msgspec
 
@@ -15,14 +16,14 @@ MAX_QUEUED_BYTES = 16 << 20
 _MAX_REPLY_BYTES = 1 << 20
 _WORKER_MODULE = "hearthline.router.requests.tokenizer_worker"
 
-_decode_reply = msgspec.json.Decoder(list[int] | str).decode
+_decode_reply = msgspec.json.Decoder(list[int | str] | str).decode
 _logger = logging.getLogger(__name__)
 
 
 class _Job(msgspec.Struct):
     tokenizer_path: str
     line: bytes
-    counts: asyncio.Future[list[int] | None]
+    counts: asyncio.Future[list[int | str] | None]
 
 
 class TokenCounter:
@@ -41,7 +42,27 @@ class TokenCounter:
         self, tokenizer_path: str, texts: Sequence[str], timeout_s: float
     ) -> list[int] | None:
         """Return the tokens of each text, or None if the tokenizer fails or is too busy."""
-        line = msgspec.json.encode((tokenizer_path, texts)) + b"\n"
+        return cast(list[int] | None, await self._run_job(tokenizer_path, texts, timeout_s))
+
+    async def count_prompt(
+        self, tokenizer_path: str, request: bytes, timeout_s: float
+    ) -> int | str | None:
+        """Return the tokens of a rendered chat request, or why its template cannot render it.
+
+        As for `count_texts` the result can be None, but a failed tokenizer is tried again.
+        """
+        self.failed_paths.discard(tokenizer_path)
+        counts = await self._run_job(tokenizer_path, [msgspec.Raw(request)], timeout_s)
+        return counts[0] if counts else None
+
+    def close(self) -> None:
+        if self._worker_task:
+            self._worker_task.cancel()
+
+    async def _run_job(
+        self, tokenizer_path: str, items: Sequence[str | msgspec.Raw], timeout_s: float
+    ) -> list[int | str] | None:
+        line = msgspec.json.encode((tokenizer_path, items)) + b"\n"
         if tokenizer_path in self.failed_paths or self._queued_bytes + len(line) > MAX_QUEUED_BYTES:
             return None
         loop = asyncio.get_running_loop()
@@ -52,10 +73,6 @@ class TokenCounter:
         self._worker_task = self._worker_task or loop.create_task(self._run_worker())
         await asyncio.wait([job.counts], timeout=timeout_s)
         return job.counts.result() if job.counts.done() else None
-
-    def close(self) -> None:
-        if self._worker_task:
-            self._worker_task.cancel()
 
     async def _run_worker(self) -> None:
         pipe, command = asyncio.subprocess.PIPE, (sys.executable, "-P", "-m", _WORKER_MODULE)
@@ -79,7 +96,7 @@ class TokenCounter:
         finally:
             self._worker_task = self._worker_input = None
 
-    def _finish_job(self, reply: list[int] | str) -> None:
+    def _finish_job(self, reply: list[int | str] | str) -> None:
         job = self._jobs.popleft()
         self._queued_bytes -= len(job.line)
         job.counts.set_result(reply if isinstance(reply, list) else None)

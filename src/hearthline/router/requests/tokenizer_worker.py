@@ -1,15 +1,20 @@
 """A child of the router that counts tokens. Loading a tokenizer would block the router's loop.
 
-Each line of standard input is a JSON array of a tokenizer's path and a list of texts. Each line of
-standard output is the list of their token counts, or an error message. It exits with its input.
+Each line of standard input is a JSON array of a tokenizer's path and a list of texts or requests.
+Each line of standard output is the list of their token counts, or an error message. A request that
+the chat template cannot render has a message instead of its count. It exits with its input.
 """
 
 import functools
 import os
 import sys
+from pathlib import Path
+from typing import Any
 
 import msgspec
 from tokenizers import CompiledTokenizer, Tokenizer
+
+from hearthline.router.requests.chat_template import ChatTemplate, ChatTemplateError
 
 
 @functools.lru_cache(maxsize=8)
@@ -19,14 +24,26 @@ def _load_tokenizer(path: str) -> CompiledTokenizer:
     return tokenizer.compile()
 
 
+@functools.lru_cache(maxsize=8)
+def _load_template(tokenizer_path: str) -> ChatTemplate:
+    return ChatTemplate(Path(tokenizer_path).parent)
+
+
+def _count_tokens(path: str, item: str | dict[str, Any]) -> int | str:
+    try:
+        text = item if isinstance(item, str) else _load_template(path).render_prompt(item)
+    except ChatTemplateError as error:
+        return str(error)
+    return len(_load_tokenizer(path).encode(text, add_special_tokens=False))
+
+
 def _serve_requests() -> None:
     os.nice(10)
     for line in sys.stdin.buffer:
-        path, texts = msgspec.json.decode(line, type=tuple[str, list[str]])
-        reply: list[int] | str
+        path, items = msgspec.json.decode(line, type=tuple[str, list[str | dict[str, Any]]])
+        reply: list[int | str] | str
         try:
-            tokenizer = _load_tokenizer(path)
-            reply = [len(tokenizer.encode(text, add_special_tokens=False)) for text in texts]
+            reply = [_count_tokens(path, item) for item in items]
         except (OSError, ValueError) as error:
             reply = f"{path}: {error}"
         sys.stdout.buffer.write(msgspec.json.encode(reply) + b"\n")

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import functools
 from collections.abc import AsyncIterator
-from typing import Any
 
 import msgspec
 
@@ -16,6 +15,7 @@ from hearthline.registry.routing import Route
 from hearthline.router import failures
 from hearthline.router.api.accounts import MAX_CONCURRENT_READS
 from hearthline.router.api.body_hashes import hash_body
+from hearthline.router.api.calls import Call
 from hearthline.router.api.connection import Request
 from hearthline.router.api.endpoints import (
     REQUEST_ID_PATTERN,
@@ -33,9 +33,11 @@ from hearthline.router.api.inputs import (
     decode_body,
     parse_query,
 )
+from hearthline.router.api.parsing import ParsedRequest
 from hearthline.router.api.response import Response
 from hearthline.router.api.responses.conversations import Conversation
 from hearthline.router.api.responses.input_list import ListQuery, render_input_page
+from hearthline.router.api.responses.prompt_sizes import PromptSizes
 from hearthline.router.api.responses.rendering import (
     ResponsesRenderer,
     render_outcome,
@@ -46,6 +48,7 @@ from hearthline.router.api.responses.translation import (
     parse_options,
     translate_request,
 )
+from hearthline.router.catalogue import Catalogue
 from hearthline.router.requests.interfaces import Cursor, PartialOutput, RequestService
 from hearthline.runtime import Runtime
 
@@ -98,13 +101,45 @@ class _TurnReader:
                 self._service.write_conversation(self._tenant, response_id, copy, key)
 
 
+class _Input:
+    """A request's body. It stays encoded while the request waits, as `Conversation` explains."""
+
+    def __init__(self, call: Call, reader: _TurnReader) -> None:
+        call.parse_body(functools.partial(self._parse_body, reader))
+
+    def decode_fields(self) -> JsonObject:
+        return decode_body(self._body) if isinstance(self._body, bytes) else self._body
+
+    def _parse_body(self, reader: _TurnReader, body: bytes) -> None:
+        options = parse_options(fields := decode_body(body))
+        reader.is_flex = options.service_tier == "flex"
+        self.is_streaming = bool(options.stream)
+        self.is_truncated = options.truncation == "auto"
+        self.conversation = Conversation(options.previous_response_id, options.list_items(), reader)
+        self._body = body if self.conversation.has_references or self.is_truncated else fields
+
+
 class ResponsesEndpoints(Endpoints):
     path = "/v1/responses"
     deleted_object = "response.deleted"
 
+    def __init__(
+        self,
+        service: RequestService,
+        catalogue: Catalogue,
+        runtime: Runtime,
+        prompt_sizes: PromptSizes,
+    ) -> None:
+        super().__init__(service, catalogue, runtime)
+        self._prompt_sizes = prompt_sizes
+
     def get_routes(self) -> Routes:
         input_path = f"{self.path}/{REQUEST_ID_PATTERN}/input_items"
-        return super().get_routes() | {input_path: {b"GET": self._list_input_items}}
+        return {
+            f"{self.path}/input_tokens": {b"POST": self._count_input_tokens},
+            **super().get_routes(),
+            input_path: {b"GET": self._list_input_items},
+        }
 
     async def _list_input_items(self, request: Request) -> Response:
         tenant, query = authenticate(self._service, request), parse_query(request.query, ListQuery)
@@ -116,39 +151,41 @@ class ResponsesEndpoints(Endpoints):
             raise RequestError(_INPUT_NOT_STORED)
         return Response(msgspec.json.encode(render_input_page(outcome, query)))
 
+    async def _count_input_tokens(self, request: Request) -> Response:
+        call, tenant = request.call, authenticate(self._service, request)
+        own_input = _Input(call, _TurnReader(self._service, request, tenant, self._runtime))
+        items = await own_input.conversation.resolve_items()
+        parsed = call.run_parser(lambda: self._translate_input(own_input.decode_fields(), items))
+        if own_input.is_truncated:
+            await self._prompt_sizes.truncate_messages(call, parsed)
+        count = await self._prompt_sizes.count_input_tokens(call, parsed)
+        fields = {"object": "response.input_tokens", "input_tokens": count}
+        return Response(msgspec.json.encode(fields))
+
     async def _parse_request(
         self, request: Request, tenant: str, build: BuildSubmission
     ) -> ParseResult:
         call, reader = request.call, _TurnReader(self._service, request, tenant, self._runtime)
-
-        def parse_body(body: bytes) -> tuple[Conversation, bytes | dict[str, Any]]:
-            """The body stays encoded while other responses are read, as `Conversation` explains."""
-            options = parse_options(fields := decode_body(body))
-            reader.is_flex = options.service_tier == "flex"
-            parent_id, items = options.previous_response_id, options.list_items()
-            conversation = Conversation(parent_id, items, reader)
-            return conversation, body if conversation.has_references else fields
-
-        conversation, body = call.parse_body(parse_body)
-        items: list[JsonObject] | Failure
+        own_input = _Input(call, reader)
+        conversation = own_input.conversation
         try:
             items = await conversation.resolve_items()
+            kept_messages = await self._truncate_input(call, reader, own_input, items)
         except RequestError as error:
-            items = failures.create_client_error(error.failure, self._runtime.add_jitter).failure
+            failure = failures.create_client_error(error.failure, self._runtime.add_jitter).failure
+            hashes = call.run_parser(lambda: hash_body(self.path, own_input.decode_fields()))
+            route = Route(metro=conversation.metro)
+            return Refusal(failure, hashes, route, own_input.is_streaming)
 
         def build_submission() -> ParseResult:
-            fields = decode_body(body) if isinstance(body, bytes) else body
-            options = parse_options(fields)
-            if isinstance(items, Failure):
-                route = Route(metro=conversation.metro)
-                return Refusal(items, hash_body(self.path, fields), route, bool(options.stream))
-            sampling = self._catalogue.get_sampling(options.model)
-            parsed = translate_request(fields, options, items, sampling)
-            metro = None
-            if conversation.metro:
-                metro = self._service.select_turn_metro(tenant, options.model, conversation.metro)
-            parsed.metro = conversation.metro if metro else None
-            if options.store is not False:
+            parsed = self._translate_input(fields := own_input.decode_fields(), items)
+            if kept_messages:
+                parsed.chat_fields["messages"] = kept_messages
+            if conversation.metro and self._service.select_turn_metro(
+                tenant, parsed.options.model, conversation.metro
+            ):
+                parsed.metro = conversation.metro
+            if parsed.options.store is not False:
                 parsed.history = conversation.encode_turn()
             return build(fields, parsed)
 
@@ -161,6 +198,25 @@ class ResponsesEndpoints(Endpoints):
                 reader.write_copies, conversation.root_id, copies
             )
         return result
+
+    async def _truncate_input(
+        self, call: Call, reader: _TurnReader, own_input: _Input, items: list[JsonObject]
+    ) -> list[JsonObject] | None:
+        """Return the messages that fit. A read slot bounds the decoded bodies that wait."""
+        if not own_input.is_truncated:
+            return None
+        async with reader.hold_read_slot():
+            parsed = call.run_parser(
+                lambda: self._translate_input(own_input.decode_fields(), items)
+            )
+            await self._prompt_sizes.truncate_messages(call, parsed)
+        messages: list[JsonObject] = parsed.chat_fields["messages"]
+        return messages
+
+    def _translate_input(self, fields: JsonObject, items: list[JsonObject]) -> ParsedRequest:
+        options = parse_options(fields)
+        sampling = self._catalogue.get_sampling(options.model)
+        return translate_request(fields, options, items, sampling)
 
     def _create_cursor(self, query: RetrieveQuery) -> Cursor:
         return Cursor(query.attempt)

@@ -121,7 +121,7 @@ def render_response(info: RequestInfo, status: str = "in_progress") -> dict[str,
         "tools": list(map(_render_tool, settings.tools or ())),
         "store": settings.store is not False,
         "service_tier": "flex" if settings.service_tier == "flex" else "default",
-        "truncation": "disabled",
+        "truncation": settings.truncation or "disabled",
     }
 
 

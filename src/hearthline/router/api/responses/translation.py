@@ -67,6 +67,7 @@ class Settings(msgspec.Struct, kw_only=True, omit_defaults=True):
     prompt_cache_key: Label | None = None
     service_tier: str | None = None
     store: bool | None = None
+    truncation: str | None = None
     previous_response_id: Label | None = None
 
 
@@ -138,8 +139,6 @@ def parse_options(fields: JsonObject) -> ResponsesOptions:
     options = validate_fields(fields, ResponsesOptions)
     if not (options.list_items() or options.previous_response_id):
         raise create_invalid_request_error("`input` is missing or empty.", "input")
-    if options.truncation == "auto":
-        raise create_unsupported_error("truncation", "Only `disabled` is available.")
     if _LOGPROBS_INCLUDE in (options.include or ()):
         raise create_unsupported_error("include", _UNSUPPORTED_FIELDS["top_logprobs"])
     return options

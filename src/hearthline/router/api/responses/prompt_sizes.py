@@ -1,0 +1,131 @@
+"""`POST /v1/responses/input_tokens` and `truncation: "auto"`. See journal/prompt-sizes.md."""
+
+import itertools
+import math
+from collections.abc import Iterator
+
+import msgspec
+
+from hearthline.protocol.capabilities import extract_features
+from hearthline.protocol.errors import RequestError
+from hearthline.protocol.validation import create_unsupported_error
+from hearthline.registry.models import Model
+from hearthline.router.api.calls import Call
+from hearthline.router.api.errors import TOKENIZER_UNAVAILABLE
+from hearthline.router.api.parsing import ParsedRequest, build_engine_request
+from hearthline.router.api.responses.tools import JsonObject
+from hearthline.router.catalogue import Catalogue
+from hearthline.router.placement.prompts import build_prompt, estimate_text_tokens
+from hearthline.router.requests.recount import count_marker_tokens
+from hearthline.router.requests.token_counter import TokenCounter
+
+COUNT_TIMEOUT_S = 5.0
+"""It includes the start of the counter's process, and the loading of a tokenizer."""
+
+_TOKENIZER_BYTE_COST_S = 100e-9
+_STEP_COUNT = 4
+"""A truncation removes multiples of this fraction of the prompt's limit."""
+_ANSWER_SHARE = 1 / 8
+"""Of the context, left for the answer to a request without `max_output_tokens`."""
+_MAX_ANSWER_SHARE = 1 / 2
+_MIN_ESTIMATE_RATIO, _MAX_ESTIMATE_RATIO = 0.7, 3.0
+"""Of the estimate to the true count, for most text. See journal/prompt-estimates.md."""
+
+
+class PromptSizes:
+    """Each feature has its own process, so that a large count delays no stream and no bill."""
+
+    def __init__(self, catalogue: Catalogue) -> None:
+        self._catalogue = catalogue
+        self._query_counter = TokenCounter()
+        self._truncation_counter = TokenCounter()
+
+    def close(self) -> None:
+        self._query_counter.close()
+        self._truncation_counter.close()
+
+    async def count_input_tokens(self, call: Call, parsed: ParsedRequest) -> int:
+        model = self._catalogue.get_model(parsed.options.model)
+        request = call.run_parser(lambda: build_engine_request(parsed.chat_fields, model))
+        count = await _count_prompt(self._query_counter, call, model, request)
+        if isinstance(count, str):
+            advice = f"Its tokens cannot be counted, because {count}."
+            raise create_unsupported_error("input", advice)
+        return count
+
+    async def truncate_messages(self, call: Call, parsed: ParsedRequest) -> None:
+        """Remove the oldest messages of `parsed`, until its prompt and its answer fit."""
+        model, fields = self._catalogue.get_model(parsed.options.model), parsed.chat_fields
+        if not (context_tokens := self._catalogue.get_context_tokens(parsed.options.model)):
+            return
+        answer_tokens = fields.get("max_tokens") or _ANSWER_SHARE * context_tokens
+        limit = context_tokens - int(min(answer_tokens, _MAX_ANSWER_SHARE * context_tokens))
+        if await self._check_fit(call, model, fields, limit):
+            return
+        messages = fields["messages"]
+        starts = call.run_parser(lambda: list(list_start_indexes(messages, limit / _STEP_COUNT)))
+        low, high = 0, len(starts) - 1
+        while low < high:
+            middle = (low + high) // 2
+            candidate = fields | {"messages": select_messages(messages, starts[middle])}
+            if await self._check_fit(call, model, candidate, limit):
+                high = middle
+            else:
+                low = middle + 1
+        fields["messages"] = select_messages(messages, starts[low])
+
+    async def _check_fit(self, call: Call, model: Model, fields: JsonObject, limit: int) -> bool:
+        """Without an exact count, assume the highest that the estimate allows."""
+        request = call.run_parser(lambda: build_engine_request(fields, model))
+        prompt = call.run_parser(lambda: build_prompt("", request, msgspec.json.encode(request)))
+        marker_tokens = count_marker_tokens(prompt)
+        if prompt.token_count > _MAX_ESTIMATE_RATIO * limit:
+            return False
+        if not prompt.features.media_count and len(prompt.body) + marker_tokens <= limit:
+            return True  # A token has at least one byte.
+        count = await _count_prompt(self._truncation_counter, call, model, request)
+        if isinstance(count, str):
+            count = math.ceil(prompt.token_count / _MIN_ESTIMATE_RATIO) + marker_tokens
+        return count <= limit
+
+
+def list_start_indexes(messages: list[JsonObject], step_tokens: float) -> Iterator[int]:
+    """Yield the indexes at which a truncated conversation may start, `step_tokens` apart.
+
+    All but the last stay the same as the conversation grows, so its prefix stays cached.
+    A tool's result is never separated from its call.
+    """
+    sizes = (estimate_text_tokens(msgspec.json.encode(each).decode()) for each in messages)
+    next_offset, last_index = step_tokens, 0
+    for index, offset in enumerate(itertools.accumulate(sizes, initial=0)):
+        if index < len(messages) and messages[index]["role"] != "tool":
+            last_index = index
+            if offset >= next_offset:
+                next_offset = offset + step_tokens
+                yield index
+    yield last_index
+
+
+def select_messages(messages: list[JsonObject], start: int) -> list[JsonObject]:
+    """Return `messages[start:]`, after the system message and the question that they answer."""
+    earlier = messages[:start]
+    instructions = [each for each in earlier if each["role"] == "system"]
+    is_question = messages[start]["role"] == "user"
+    questions = [] if is_question else [each for each in earlier if each["role"] == "user"]
+    return [*instructions, *questions[-1:], *messages[start:]]
+
+
+async def _count_prompt(
+    counter: TokenCounter, call: Call, model: Model, request: JsonObject
+) -> int | str:
+    """Return the tokens of `request`, or the reason why they cannot be counted."""
+    if not model.tokenizer_path:
+        return "the catalogue has no tokenizer for the model"
+    if extract_features(request).media_count:
+        return "the size of an image depends on the engine"
+    encoded = msgspec.json.encode(request)
+    call.charge_body_time(len(encoded) * _TOKENIZER_BYTE_COST_S)
+    count = await counter.count_prompt(model.tokenizer_path, encoded, COUNT_TIMEOUT_S)
+    if count is None:
+        raise RequestError(TOKENIZER_UNAVAILABLE)
+    return count

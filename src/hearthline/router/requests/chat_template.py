@@ -1,0 +1,93 @@
+"""A model's chat template, as Hugging Face stores it beside `tokenizer.json`."""
+
+import json
+from datetime import datetime
+from pathlib import Path
+from typing import Any, NoReturn
+
+import jinja2
+import jinja2.ext
+import jinja2.sandbox
+
+_JsonObject = dict[str, Any]
+_PREFILL_END = "\ue000end of prefill\ue000"
+_FUNCTION_DEFAULTS: _JsonObject = {"name": "", "description": "", "parameters": {}}
+
+
+class ChatTemplateError(Exception):
+    """The template is missing or invalid, or it refuses the request."""
+
+
+class ChatTemplate:
+    def __init__(self, directory: Path) -> None:
+        environment = jinja2.sandbox.ImmutableSandboxedEnvironment(
+            trim_blocks=True, lstrip_blocks=True, extensions=[jinja2.ext.loopcontrols]
+        )
+        environment.filters["tojson"] = _encode_json
+        environment.globals |= {"raise_exception": _raise_error, "strftime_now": _format_time}
+        try:
+            config = json.loads((directory / "tokenizer_config.json").read_bytes())
+            sources = _read_sources(directory, config)
+            self._templates = {name: environment.from_string(s) for name, s in sources.items()}
+        except (OSError, ValueError, jinja2.TemplateError) as error:
+            cause = f"the model's chat template cannot be loaded ({type(error).__name__})"
+            raise ChatTemplateError(cause) from error
+        if "default" not in self._templates:
+            raise ChatTemplateError("the model's tokenizer has no chat template")
+        self._special_tokens = {
+            name: value["content"] if isinstance(value, dict) else value
+            for name, value in config.items()
+            if name.endswith("_token") and isinstance(value, str | dict)
+        }
+
+    def render_prompt(self, request: _JsonObject) -> str:
+        """Return the prompt of a normalized request without media. It changes `request`."""
+        messages, is_prefill = request["messages"], request.get("continue_final_message", False)
+        for message in messages:
+            message["content"] = message["content"] or ""
+            for call in message.get("tool_calls", ()):
+                call["function"]["arguments"] = json.loads(call["function"]["arguments"])
+        if is_prefill:
+            messages[-1]["content"] += _PREFILL_END
+        variables = self._special_tokens | request.get("chat_template_kwargs", {})
+        variables |= {name: request[name] for name in ["reasoning_effort"] if name in request}
+        tools = [_complete_tool(each["function"]) for each in request.get("tools", ())]
+        template = self._templates.get("tool_use" if tools else "", self._templates["default"])
+        try:
+            text = template.render(
+                variables,
+                messages=messages,
+                tools=tools or None,
+                add_generation_prompt=not is_prefill,
+            )
+        except Exception as error:  # A template's expressions can raise any error.
+            raise ChatTemplateError(f"the chat template refuses it: {error!s:.200}") from error
+        return text.rpartition(_PREFILL_END)[0] if is_prefill else text
+
+
+def _read_sources(directory: Path, config: _JsonObject) -> dict[str, str]:
+    """Return the templates by name. A file of its own takes precedence, as in the engines."""
+    if (path := directory / "chat_template.jinja").exists():
+        return {"default": path.read_text(encoding="utf-8-sig")}
+    source = config.get("chat_template") or []
+    if isinstance(source, str):
+        return {"default": source}
+    return {each["name"]: each["template"] for each in source}
+
+
+def _complete_tool(function: _JsonObject) -> _JsonObject:
+    fields = {name: function.get(name, default) for name, default in _FUNCTION_DEFAULTS.items()}
+    return {"type": "function", "function": fields}
+
+
+def _encode_json(value: object, ensure_ascii: bool = False, **options: Any) -> str:
+    """Jinja's own filter escapes HTML and sorts keys."""
+    return json.dumps(value, ensure_ascii=ensure_ascii, **options)
+
+
+def _raise_error(message: str) -> NoReturn:
+    raise jinja2.TemplateError(message)
+
+
+def _format_time(pattern: str) -> str:
+    return datetime.now().strftime(pattern)

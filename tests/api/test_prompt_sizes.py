@@ -1,0 +1,145 @@
+"""Token counts and truncation, with a tokenizer that has one token for each word."""
+
+import json
+import random
+
+import pytest
+from tokenizers import Tokenizer, models, pre_tokenizers
+
+from hearthline.registry.models import Model
+from hearthline.router.api.responses.prompt_sizes import list_start_indexes, select_messages
+from tests.support.api import MODEL
+from tests.support.sdk import expect_error
+
+CONTEXT_TOKENS = 1600
+PROMPT_LIMIT = 1400
+TEMPLATE = """{{ bos_token }} {% for tool in tools or [] %}{{ tool.function | tojson }} {% endfor %}
+{% for message in messages %}{{ message.role }} {{ message.content }} end {% endfor %}
+{% if messages[-1].content == "bad" %}{{ raise_exception("no bad words") }}{% endif %}
+{% if add_generation_prompt %}assistant{% endif %}"""
+TOOL = {"type": "function", "name": "get_time"}
+IMAGE = {"type": "input_image", "image_url": "data:image/png;base64,iVBORw0KGgo="}
+
+
+@pytest.fixture
+def model_directory(tmp_path, catalogue):
+    tokenizer = Tokenizer(models.WordLevel({"word": 0}, unk_token="word"))
+    tokenizer.pre_tokenizer = pre_tokenizers.WhitespaceSplit()
+    tokenizer.save(path := str(tmp_path / "tokenizer.json"))
+    config = {"chat_template": TEMPLATE, "bos_token": {"content": "start"}}
+    (tmp_path / "tokenizer_config.json").write_text(json.dumps(config))
+    catalogue.set_entries({MODEL: Model(context_tokens=CONTEXT_TOKENS, tokenizer_path=path)})
+    return tmp_path
+
+
+async def count_tokens(sdk, items="one two", **fields):
+    return (await sdk.responses.input_tokens.count(model=MODEL, input=items, **fields)).input_tokens
+
+
+def build_chat(turn_count):
+    roles = ["user", "assistant"] * turn_count
+    return [{"role": role, "content": f"{i} " + "word " * 97} for i, role in enumerate(roles[:-1])]
+
+
+async def send_truncated(sdk, service, items, **fields):
+    """Return the messages of the engine's request."""
+    response = await sdk.responses.create(model=MODEL, input=items, truncation="auto", **fields)
+    assert response.truncation == "auto"
+    return json.loads(service.submissions[-1].prompt.body)["messages"]
+
+
+async def test_count_includes_the_template_and_submits_nothing(sdk, service, model_directory):
+    assert await count_tokens(sdk) == 6
+    assert await count_tokens(sdk, instructions="Be brief") == 10
+    assert await count_tokens(sdk, tools=[TOOL]) == 12
+    prefill = [{"role": "user", "content": "one two"}, {"role": "assistant", "content": "three"}]
+    assert await count_tokens(sdk, prefill, extra_body={"continue_final_message": True}) == 7
+    assert not service.submissions
+
+
+async def test_template_file_takes_precedence(sdk, model_directory):
+    (model_directory / "chat_template.jinja").write_text("\ufeff {{ messages[0].content }}\r\n")
+    assert await count_tokens(sdk) == 2
+
+
+@pytest.mark.parametrize(
+    ("items", "cause"),
+    [("bad", "no bad words"), ([{"role": "user", "content": [IMAGE]}], "image")],
+)
+async def test_input_without_an_exact_count_is_refused(sdk, model_directory, items, cause):
+    with expect_error(400, "unsupported_parameter") as error:
+        await count_tokens(sdk, items)
+    assert cause in error.value.message
+    assert await count_tokens(sdk) == 6
+
+
+async def test_count_names_what_the_catalogue_lacks(sdk, catalogue, model_directory):
+    (model_directory / "tokenizer_config.json").write_text("{}")
+    with expect_error(400, "unsupported_parameter") as error:
+        await count_tokens(sdk)
+    assert "no chat template" in error.value.message
+    catalogue.set_entries({MODEL: Model()})
+    with expect_error(400, "unsupported_parameter") as error:
+        await count_tokens(sdk)
+    assert "no tokenizer" in error.value.message
+
+
+async def test_count_recovers_with_its_tokenizer_file(sdk, model_directory):
+    moved = (model_directory / "tokenizer.json").rename(model_directory / "moved")
+    with expect_error(503, "tokenizer_unavailable"):
+        await count_tokens(sdk)
+    moved.rename(model_directory / "tokenizer.json")
+    assert await count_tokens(sdk) == 6
+
+
+@pytest.mark.parametrize(("word_count", "message_count"), [(1196, 3), (1197, 1)])
+async def test_only_a_prompt_above_the_limit_is_truncated(
+    sdk, service, model_directory, word_count, message_count
+):
+    items = [*build_chat(2)[:2], {"role": "user", "content": "word " * word_count}]
+    assert await count_tokens(sdk, items) == PROMPT_LIMIT + word_count - 1196
+    assert len(await send_truncated(sdk, service, items)) == message_count
+
+
+async def test_growing_chat_fits_and_rarely_changes_its_prefix(sdk, service, model_directory):
+    first_messages = set()
+    for turn_count in range(8, 32):
+        items = build_chat(turn_count)
+        system, *messages = await send_truncated(sdk, service, items, instructions="Be brief")
+        assert system == {"role": "system", "content": "Be brief"}
+        assert messages == items[-len(messages) :]
+        assert messages[0]["role"] == "user"
+        assert PROMPT_LIMIT / 2 < await count_tokens(sdk, [system, *messages]) <= PROMPT_LIMIT
+        first_messages.add(messages[0]["content"])
+    assert len(first_messages) <= 17
+
+
+async def test_truncation_leaves_space_for_the_answer(sdk, service, model_directory):
+    messages = await send_truncated(sdk, service, build_chat(20), max_output_tokens=700)
+    assert await count_tokens(sdk, messages) <= CONTEXT_TOKENS - 700
+
+
+async def test_truncation_without_a_tokenizer_leaves_a_margin(sdk, service, catalogue):
+    catalogue.set_entries({MODEL: Model(context_tokens=CONTEXT_TOKENS)})
+    assert 3 <= len(await send_truncated(sdk, service, build_chat(20))) <= 7
+
+
+@pytest.mark.parametrize("seed", range(50))
+def test_truncated_messages_keep_the_question_and_each_results_call(seed):
+    generator = random.Random(seed)
+    roles = ["system"]
+    for _ in range(generator.randint(1, 5)):
+        roles.append("user")
+        for _ in range(generator.randint(0, 6)):
+            roles += ["assistant", *["tool"] * generator.randint(1, 3)]
+    messages = [{"role": role, "content": "a" * generator.randint(1, 400)} for role in roles]
+    starts = list(list_start_indexes(messages, 200))
+    earlier_starts = list(list_start_indexes(messages[:-1], 200))[:-1]
+    assert starts[: len(earlier_starts)] == earlier_starts
+    last_question = [each for each in messages if each["role"] == "user"][-1]
+    for start in starts:
+        selected = select_messages(messages, start)
+        assert [each["role"] for each in selected[:2]] == ["system", "user"]
+        assert all(each["role"] != "tool" for each in selected[:3])
+        assert last_question in selected
+        assert selected[-1] is messages[-1]
