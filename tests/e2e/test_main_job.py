@@ -32,6 +32,12 @@ def create_key_header():
     return {"Idempotency-Key": uuid.uuid4().hex}
 
 
+def test_fake_engine_accepts_tools_with_a_response_format(client):
+    tools = [{"type": "function", "function": {"name": "f"}}]
+    request = build_chat_request(3, tools=tools, response_format={"type": "json_object"})
+    assert_single_run(client.chat.completions.create(**request).choices[0].message.content, 3)
+
+
 def test_streamed_text_is_fetched_by_id_through_another_router(client, other_client):
     request = build_chat_request(20, stream=True, stream_options={"include_usage": True})
     stream = client.chat.completions.create(**request)

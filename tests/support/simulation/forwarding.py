@@ -77,9 +77,9 @@ async def set_weights(cluster, **weights):
     await set_routing(cluster, Routing(1, entry_weights | weights))
 
 
-def submit_to_busy_metros(rtt_ms, request_count=1):
+def submit_to_busy_metros(rtt_ms, request_count=1, seed=1):
     """Return the client's calls, and how many submissions the metros refused."""
-    cluster, submissions = create_fleet(), []
+    cluster, submissions = create_fleet(seed=seed), []
 
     async def refuse(submission, *arguments, **options):
         submissions.append(submission)

@@ -3,6 +3,7 @@
 import contextlib
 
 from hearthline.node.config import EngineConfig, EngineKind
+from hearthline.node.engines.fake import FakeEngineAdapter
 from hearthline.node.engines.generic import EngineAdapter
 from hearthline.node.engines.llama.server import LlamaServerAdapter
 from hearthline.node.engines.ollama.adapter import OllamaAdapter
@@ -14,6 +15,7 @@ _ADAPTER_TYPES: dict[EngineKind, type[EngineAdapter]] = {
     "vllm": VllmAdapter,
     "ollama": OllamaAdapter,
 }
+_DETECTED_TYPES = (*_ADAPTER_TYPES.values(), SglangAdapter, FakeEngineAdapter)
 
 
 def create_adapter(config: EngineConfig) -> EngineAdapter:
@@ -22,7 +24,7 @@ def create_adapter(config: EngineConfig) -> EngineAdapter:
 
 async def detect_adapter(config: EngineConfig) -> EngineAdapter:
     """Like `create_adapter`, but ask the server if `config` has no `kind`. May raise `OSError`."""
-    for adapter_type in () if config.kind else (*_ADAPTER_TYPES.values(), SglangAdapter):
+    for adapter_type in () if config.kind else _DETECTED_TYPES:
         adapter: EngineAdapter = adapter_type(config)
         with contextlib.suppress(ValueError, ConnectionResetError):
             if await adapter.recognize_server():
