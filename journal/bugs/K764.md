@@ -2,7 +2,7 @@
 
 **Severity:** minor
 
-**Issue:** Two final messages of the assistant in a chat get 400 on llama-server. A listed `item_reference` gets 404 when it is sent back as input. After an upgrade, `input_items` of some older turns includes the earlier turns. `forwarding show` lists a deleted tenant as fixed. The fake engine refuses `tools` with a `response_format`
+**Issue:** Two final messages of the assistant in a chat get 400 on llama-server. A listed `item_reference` gets 404 when it is sent back as input. After an upgrade, `input_items` of some older turns includes the earlier turns. `forwarding show` lists a deleted tenant as fixed
 
 **Status:** open
 
