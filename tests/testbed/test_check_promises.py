@@ -103,6 +103,11 @@ def generate_after_a_restore(run):
     append_copy(run.engine, run="y", time_s=16)
 
 
+def keep_deleted_text(run):
+    run.fetch.update(operation="delete", outcome="", text="")
+    run.record["stored_runs"] = ["x"]
+
+
 VIOLATIONS = {
     "P1 one outcome": lambda run: run.fetch.update(outcome="request_cancelled"),
     "P1 not lost": lambda run: run.fetch.update(status=404, outcome=""),
@@ -126,6 +131,8 @@ VIOLATIONS = {
     "refusal is not billed": lambda run: append_copy(run.usage, request_id="req_2"),
     "bill within output": overbill_cancel_on_an_old_home,
     "P5 no starvation": refuse_call_beside_a_flood,
+    "P2 store has the text": lambda run: run.record.update(stored_runs=[]),
+    "P2 store has no erased text": keep_deleted_text,
 }
 VIOLATIONS_DURING_FAULTS = {
     "503 has a cause": refuse_call_beside_a_flood,

@@ -110,15 +110,22 @@ def check_deadline(verdicts, evidence, request):
         )
 
 
+def find_recovery_start(evidence, data_loss):
+    """Return when both the recovered journal and the object store were up."""
+    outages = evidence.list_faults("object-store", data_loss.start, data_loss.end + RECOVERY_S)
+    return max(each.end for each in (data_loss, *outages))
+
+
 def may_lack_archive(evidence, request, call):
     """No first submission needs the object store. A recovered journal first reads its log."""
     if call is request.calls[0]:
         return False
+    recoveries = evidence.list_faults("", 0, call.end, ["data_loss"])
     return (
         any(call.start <= each <= call.end for each in evidence.record.store_failure_times)
         or evidence.list_faults("object-store", call.start, call.end)
         or evidence.list_faults(call.router, call.start - RECOVERY_S, call.end)
-        or evidence.list_faults("", call.start - RECOVERY_S, call.end, ["data_loss"])
+        or any(call.start < find_recovery_start(evidence, each) + RECOVERY_S for each in recoveries)
     )
 
 

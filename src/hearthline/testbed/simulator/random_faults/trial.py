@@ -22,6 +22,7 @@ from hearthline.testbed.simulator.audit import RECEIPT_DELAY_S, Audit
 from hearthline.testbed.simulator.cluster import SimulatedCluster
 from hearthline.testbed.simulator.leaks import wait_until_idle
 from hearthline.testbed.simulator.random_faults.clients import RequestActivity, run_random_clients
+from hearthline.testbed.simulator.random_faults.disk_loss import check_archive_after_disk_loss
 from hearthline.testbed.simulator.random_faults.generator import (
     TENANT_NAMES,
     generate_requests,
@@ -38,6 +39,8 @@ _RECOVERY_S = 15.0
 _IDLE_TIMEOUT_S = RETENTION_S + 30
 """A node keeps a finished attempt for `RETENTION_S` if its confirmation was lost."""
 _EPOCH = WALL_TIME_OFFSET_S + START_TIME_S
+_DISK_LOSS_PERIOD = 3
+"""Every third seed ends with the loss of every disk."""
 _PROBE_COUNT = 6
 _PROBE_INTERVAL_MS = 300
 
@@ -61,10 +64,10 @@ def run_trial(
     prepare_cluster(cluster)
     trial = _Trial(cluster)
     try:
-        history = cluster.scheduler.run(trial.run_phases())
+        history, violations = cluster.scheduler.run(trial.run_and_check())
     except Exception:
         return TrialResult(seed, [traceback.format_exc()])
-    violations = sorted(trial.find_violations(history), key=lambda each: each.observed_at)
+    violations.sort(key=lambda each: each.observed_at)
     failures = [
         f"{each.promise} {each.kind} at {each.observed_at - _EPOCH:.3f} s: {each.evidence}"
         for each in violations
@@ -80,6 +83,14 @@ class _Trial:
         self._cluster = cluster
         self._audit = Audit(cluster)
         self._internal_faults = InternalFaults(cluster)
+
+    async def run_and_check(self) -> tuple[History, list[Violation]]:
+        history = await self.run_phases()
+        violations = list(self._find_violations(history))
+        if self._cluster.plan.scenario.seed % _DISK_LOSS_PERIOD == 0:
+            self._internal_faults.counts["lose_every_disk"] += 1
+            await check_archive_after_disk_loss(self._cluster, self._audit, self.activities)
+        return history, self._audit.violations + violations
 
     async def run_phases(self) -> History:
         cluster, client = self._cluster, self._cluster.create_client()
@@ -112,8 +123,7 @@ class _Trial:
         fault_records = faults.records + self._internal_faults.records
         return cluster.collect_history(started_at, records, fault_records)
 
-    def find_violations(self, history: History) -> Iterator[Violation]:
-        yield from self._audit.violations
+    def _find_violations(self, history: History) -> Iterator[Violation]:
         yield from check_history(self._cluster.plan, history)
         for record in history.requests:
             yield from self._audit.check_calls(record, may_be_deleted=False)
