@@ -69,7 +69,7 @@ class S3Store:
     async def record_content(self, record):
         """Search every object for a generation's first token, also inside zstd frames."""
         client, record.stored_runs = S3ObjectStore(self._config), set()
-        for directory in ("outcomes", "log", "index", "erased", "erasing", "claims", "totals"):
+        for directory in ("outcomes", "log", "index", "erased", "erasing", "claims"):
             after = ""
             while infos := await client.list_objects(directory, after):
                 for info in infos:

@@ -92,6 +92,7 @@ async def read_totals(archive, hours, between_pages=lambda: asyncio.sleep(0)):
 async def test_each_record_counts_once_with_failures_and_two_writers(seed, monkeypatch):
     monkeypatch.setattr(totals_module, "MAX_FILE_RECORDS", 10)
     monkeypatch.setattr(totals_module, "MAX_RANGE_ENTRIES", 20)
+    monkeypatch.setattr(totals_module, "MERGED_RANGE_COUNT", 3)
     rng = random.Random(seed)
     log = UsageLog(rng, first_number=rng.choice([0, 77]))
     faulty_store = FaultyObjectStore(log.archive.objects.database, rng)
@@ -106,7 +107,8 @@ async def test_each_record_counts_once_with_failures_and_two_writers(seed, monke
 
     for _ in range(8):
         await asyncio.gather(log.append_entries(rng.randrange(40)), run_writers())
-        hours = range(start := FIRST_HOUR + rng.randrange(-20, 20), start + rng.randrange(30))
+        bounds = (FIRST_HOUR + rng.randrange(-30, 60) for _ in range(2))
+        hours = range(*sorted(each - each % rng.choice([1, 24]) for each in bounds))
         await log.append_entries(rng.randrange(40))
         assert await read_totals(log.archive, hours, run_writers) == (log.sum_records(hours), 0)
 
@@ -136,3 +138,16 @@ async def test_missing_usage_is_reported(damaged_directory):
         await log.archive.objects.delete_object(sorted(p for p in log.objects if "totals/" in p)[1])
     _, damaged_count = await read_totals(log.archive, range(10**7))
     assert damaged_count == (1 if damaged_directory == "log" else 5)
+
+
+async def test_month_is_read_from_few_objects():
+    log, read_paths = UsageLog(random.Random(0)), []
+    while log.now < (FIRST_HOUR + 32 * 24) * HOUR_S:
+        await log.append_entries(8)
+        await Totals(log.archive).total_finished_hours(0, log.now + HOUR_S)
+    get_object = log.archive.objects.get_object
+    log.archive.objects.get_object = lambda path: read_paths.append(path) or get_object(path)
+    month = range(start := FIRST_HOUR - FIRST_HOUR % 24 + 24, start + 30 * 24)
+
+    assert await read_totals(log.archive, month) == (log.sum_records(month), 0)
+    assert len(read_paths) < 32 + totals_module.MERGED_RANGE_COUNT

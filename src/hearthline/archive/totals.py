@@ -2,12 +2,16 @@
 
 About once an hour, the log's new entries become one range. Its totals and files are pure functions
 of those entries, so any router may repeat the work. A late record falls into a later range.
+Each `MERGED_RANGE_COUNT` ranges are also summed by day, so that an invoice reads few objects.
 """
 
 import asyncio
+import bisect
 import collections
+import contextlib
+import itertools
 import math
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Mapping
 from typing import NamedTuple
 
 import msgspec
@@ -22,16 +26,22 @@ from hearthline.billing.usage import UsageRecord
 from hearthline.objects.interface import MAX_LIST_COUNT
 
 MAX_RANGE_ENTRIES = 4000
+MERGED_RANGE_COUNT = 24
 MAX_FILE_RECORDS = 250_000
 """A Parquet file ends with the log entry that reaches this count, at about 9 MB."""
 
+_HOURLY, _DAILY = "totals", "daily-totals"
+_DAY_HOURS = 24
 _PAUSE_PER_RECORD_S = 1e-4
 """A record takes a tenth of this in CPU time, so a busy router keeps the rest for its streams."""
 
 
 class RangeTotals(msgspec.Struct, frozen=True):
     rows_by_hour: dict[int, list[TotalsRow]]
-    """By `finished_at`, in whole hours since the epoch."""
+    """By `finished_at`, in whole hours since the epoch.
+
+    Daily totals have each day's rows under its first hour, but none before the range's first.
+    """
     damaged_entry_count: int
 
 
@@ -42,6 +52,12 @@ class LogRange(NamedTuple):
     end_number: int
     start_hour: int
     end_hour: int
+    directory: str = _HOURLY
+
+    def can_select(self, hours: range) -> bool:
+        """Return whether the rows of `hours` are separate from the others."""
+        inner_bounds = (h for h in (hours.start, hours.stop) if self.start_hour < h < self.end_hour)
+        return self.directory == _HOURLY or not any(each % _DAY_HOURS for each in inner_bounds)
 
 
 class Totals:
@@ -66,6 +82,8 @@ class Totals:
                 break
             number = await self._choose_end_number(start_number)
             await self._total_range(start_number, number)
+        if number != known_number:
+            await self._merge_ranges()
         return number
 
     async def read_page(
@@ -78,11 +96,13 @@ class Totals:
         totals, damaged_count = UsageTotals(), 0
         ranges = await self._list_ranges(cursor or 0)
         has_more_ranges = len(ranges) == MAX_LIST_COUNT
+        daily_ranges = await self._list_ranges(cursor or 0, _DAILY)
+        merged = {each.start_number: each for each in daily_ranges if each.can_select(hours)}
         if cursor is None:
             numbers = [each.start_number for each in ranges] or await self._log.list_numbers(0, 1)
             cursor = numbers[0] if numbers else None
         while cursor is not None:
-            if group := _take_consecutive_ranges(ranges, cursor):
+            if group := _take_consecutive_ranges(ranges, merged, cursor):
                 damaged_count += await self._add_ranges(totals, group, hours)
                 cursor = group[-1].end_number
             else:
@@ -110,8 +130,7 @@ class Totals:
         """Return the number of damaged entries."""
 
         async def add_range(log_range: LogRange) -> int:
-            stored = await self._objects.get_object(path := self._get_totals_path(log_range))
-            range_totals = decode_object(path, stored.data if stored else None, RangeTotals)
+            range_totals = await self._read_totals(log_range)
             for hour, rows in range_totals.rows_by_hour.items():
                 if hour in hours:
                     totals.add_rows(rows)
@@ -164,6 +183,37 @@ class Totals:
         rows_by_hour = {hour: each.list_rows() for hour, each in totals_by_hour.items()}
         await self.create_totals(log_range, RangeTotals(rows_by_hour, damaged_count))
 
+    async def _merge_ranges(self) -> None:
+        """Each merged range starts at the end of the previous one, so every router agrees."""
+        number = 0
+        while daily_ranges := await self._list_ranges(number, _DAILY):
+            number = daily_ranges[-1].end_number
+        while len(ranges := await self._list_ranges(number, limit=MERGED_RANGE_COUNT)) == (
+            MERGED_RANGE_COUNT
+        ):
+            number = ranges[-1].end_number
+            # A reader reports the missing or damaged range when it reads the hourly totals.
+            if all(a.end_number == b.start_number for a, b in itertools.pairwise(ranges)):
+                with contextlib.suppress(DamagedObjectError):
+                    await self._create_daily_totals(ranges)
+
+    async def _create_daily_totals(self, ranges: list[LogRange]) -> None:
+        totals_by_hour, damaged_count = collections.defaultdict[int, UsageTotals](UsageTotals), 0
+        start_hour = min(each.start_hour for each in ranges)
+        for log_range in ranges:
+            range_totals = await self._read_totals(log_range)
+            damaged_count += range_totals.damaged_entry_count
+            for hour, rows in range_totals.rows_by_hour.items():
+                totals_by_hour[max(start_hour, hour - hour % _DAY_HOURS)].add_rows(rows)
+        numbers = ranges[0].start_number, ranges[-1].end_number
+        merged = LogRange(*numbers, start_hour, max(each.end_hour for each in ranges), _DAILY)
+        rows_by_hour = {hour: each.list_rows() for hour, each in totals_by_hour.items()}
+        await self.create_totals(merged, RangeTotals(rows_by_hour, damaged_count))
+
+    async def _read_totals(self, log_range: LogRange) -> RangeTotals:
+        stored = await self._objects.get_object(path := self._get_totals_path(log_range))
+        return decode_object(path, stored.data if stored else None, RangeTotals)
+
     async def _create_file(self, writer: ParquetWriter, end_number: int) -> None:
         path = f"parquet/{self._name}/{writer.format_last_date()}/{end_number:016}.parquet"
         await self._objects.create_object(path, await writer.encode_file())
@@ -184,23 +234,34 @@ class Totals:
         except DamagedObjectError:
             return None
 
-    async def _list_ranges(self, start_number: int) -> list[LogRange]:
-        directory = f"totals/{self._name}"
-        infos = await self._objects.list_objects(directory, f"{directory}/{start_number:016}")
-        return [LogRange(*map(int, each.path.rpartition("/")[2].split("-"))) for each in infos]
+    async def _list_ranges(
+        self, start_number: int, kind: str = _HOURLY, limit: int = MAX_LIST_COUNT
+    ) -> list[LogRange]:
+        directory = f"{kind}/{self._name}"
+        infos = await self._objects.list_objects(
+            directory, f"{directory}/{start_number:016}", limit
+        )
+        names = (map(int, each.path.rpartition("/")[2].split("-")) for each in infos)
+        return [LogRange(start, end, first, last, kind) for start, end, first, last in names]
 
     def _get_totals_path(self, log_range: LogRange) -> str:
-        return "totals/{}/{:016}-{}-{}-{}".format(self._name, *log_range)
+        return "{5}/{0}/{1:016}-{2}-{3}-{4}".format(self._name, *log_range)
 
 
 def _get_hour(record: UsageRecord) -> int:
     return max(0, int(record.finished_at // HOUR_S))
 
 
-def _take_consecutive_ranges(ranges: list[LogRange], start_number: int) -> list[LogRange]:
-    """Remove and return up to one round of calls' leading `ranges`, if they start at the number."""
+def _take_consecutive_ranges(
+    ranges: list[LogRange], merged: Mapping[int, LogRange], start_number: int
+) -> list[LogRange]:
+    """Remove and return up to one round of calls' leading `ranges`, if they start at the number.
+
+    One of `merged`, which is by its first number, replaces the ranges that it includes.
+    """
     group: list[LogRange] = []
     while ranges and len(group) < MAX_CONCURRENT_CALLS and ranges[0].start_number == start_number:
-        group.append(ranges.pop(0))
+        group.append(merged.get(start_number, ranges[0]))
         start_number = group[-1].end_number
+        del ranges[: bisect.bisect_left(ranges, (start_number,))]
     return group

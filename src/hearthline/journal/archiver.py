@@ -16,7 +16,7 @@ from collections.abc import Mapping, Sequence
 from msgspec.structs import replace
 
 from hearthline.archive.archive import INDEX_MARGIN_S, Archive
-from hearthline.archive.concurrency import map_concurrently
+from hearthline.archive.concurrency import MAX_CONCURRENT_CALLS, map_concurrently
 from hearthline.archive.encoding import DamagedObjectError, decode_object, encode_object
 from hearthline.archive.log import LogEntry
 from hearthline.archive.markers import repeat_erasure
@@ -30,10 +30,9 @@ from hearthline.journal.queue import (
     Put,
     QueuedRequest,
     QueuePage,
-    find_queue_start,
     list_update_writes,
     plan_bill_update,
-    read_queue_page,
+    read_queue_pages,
     read_queued_requests,
 )
 from hearthline.objects.interface import ObjectStore
@@ -128,24 +127,25 @@ class _Pass:
 
     async def archive_queue(self) -> None:
         log, time_s = self._archive.log, self._view.time_s
-        start_s = await find_queue_start(self, time_s)
-        while start_s is not None:
-            page = await read_queue_page(self, start_s, time_s, MAX_ENTRY_REQUESTS)
-            if page.keys:
-                entry = await self._plan_entry(page)
-                await self._apply_entry(stored := await log.create_entry(self._number, entry))
-                if stored is not entry:
-                    return
-                await self._index_due_entries()
-            start_s = page.next_start_s
+        position_s = self._position.archived_journal_s
+        async for page in read_queue_pages(self, position_s, time_s, MAX_ENTRY_REQUESTS):
+            entry = await self._plan_entry(page)
+            await self._apply_entry(stored := await log.create_entry(self._number, entry))
+            if stored is not entry:
+                return
+            await self._index_due_entries()
         await self._index_due_entries()
         if time_s >= self._position.archived_journal_s + _IDLE_INTERVAL_S:
             await self._save_position(archived_journal_s=time_s)
 
     async def replay_entries(self, uploaded_number: int = 0) -> None:
         """Apply the entries that the journal lacks. Those below `uploaded_number` are complete."""
-        while entry := await self._archive.log.find_entry(self._number):
-            await self._apply_entry(entry, should_upload=self._number >= uploaded_number)
+        log = self._archive.log
+        while numbers := range(self._number, uploaded_number)[:MAX_CONCURRENT_CALLS]:
+            for complete_entry in await map_concurrently(log.read_entry, numbers):
+                await self._apply_entry(complete_entry, should_upload=False)
+        while entry := await log.find_entry(self._number):
+            await self._apply_entry(entry)
 
     async def recover_journal(self) -> None:
         """Bring a new or restored journal to the log's end, and fence every earlier one."""

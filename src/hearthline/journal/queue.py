@@ -5,7 +5,7 @@ deliveries, and a timer of open bills. Reading an entry twice changes no bill.
 """
 
 import math
-from collections.abc import Awaitable, Iterable, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Iterable, Mapping, Sequence
 from typing import NamedTuple, Protocol, TypeAlias
 
 from hearthline.archive.log import KeyEvidence
@@ -14,7 +14,7 @@ from hearthline.billing.usage import Delivery, OutcomeSummary, UsageRecord
 from hearthline.store import keys
 from hearthline.store.corruption import decode_entry
 from hearthline.store.interface import ABSENT, Entry, KeyRange, Result, Transaction
-from hearthline.store.scans import PAGE_SIZE, SLICE_DURATION_S
+from hearthline.store.scans import PAGE_SIZE
 from hearthline.store.values import Stored, encode_value
 
 Put: TypeAlias = tuple[bytes, bytes]
@@ -23,6 +23,8 @@ TEXT_RETENTION_S = 60.0
 """From the delivery of a `store: false` outcome."""
 
 _NO_DELIVERY = Delivery()
+_FIRST_READ_S = 8
+"""Of journal time. It exceeds the interval at which an idle archiver advances its position."""
 
 
 class Transactor(Protocol):
@@ -53,8 +55,6 @@ class QueuePage(NamedTuple):
     """By request ID. It is empty for a request that only an outcome's entry or a timer names."""
     time_s: int
     """Of the last entry. Every earlier delivery has been read, so timers are judged by this."""
-    next_start_s: int | None
-    """Where the due entries continue."""
 
 
 class BillUpdate(Stored, frozen=True):
@@ -105,61 +105,48 @@ def encode_deliveries(deliveries: Mapping[str, Delivery], time_s: float, name: s
     return format_time_key(keys.QUEUE, time_s, name), encode_value(deliveries)
 
 
-async def find_queue_start(store: Transactor, time_s: float, start_s: int = 0) -> int | None:
-    """Return the time of the oldest entry from `start_s` that is due at `time_s`.
+async def read_queue_pages(
+    store: Transactor, position_s: float, time_s: float, max_count: int
+) -> AsyncIterator[QueuePage]:
+    """Yield the entries that are due at `time_s`. The caller deletes each page's before the next.
 
-    etcd visits every key of the range, so a backlog is read with `read_queue_page` instead.
+    etcd visits every key of a range whatever the limit, and commits nothing meanwhile. So each read
+    spans only the time that about fills a page. Few entries precede `position_s`: the late ones.
     """
-    if start_s > time_s:
-        return None
-    entries = await _read_entries(store, start_s, math.floor(time_s) + 1, limit=1)
-    return parse_time_s(entries[0]) if entries else None
-
-
-async def read_queue_page(
-    store: Transactor, start_s: int, time_s: float, max_count: int
-) -> QueuePage:
-    """Read due entries from `start_s`, with up to `max_count` requests, but at least one entry."""
-    end_s = math.floor(min(start_s + SLICE_DURATION_S, time_s + 1))
-    entries = await _read_entries(store, start_s, end_s, max_count)
-    queue_keys: list[bytes] = []
-    deliveries: dict[str, Delivery] = {}
-    for entry in entries:
-        batch = decode_entry(entry, dict[str, Delivery])
-        batch = batch or {entry.key.split(b"/", 2)[2].decode(errors="replace"): _NO_DELIVERY}
-        if queue_keys and len(deliveries) + len(batch) > max_count:
-            break
-        queue_keys.append(entry.key)
-        for request_id, delivery in batch.items():
-            deliveries[request_id] = deliveries.get(request_id, _NO_DELIVERY).merge(delivery)
-    last_s = parse_time_s(entries[len(queue_keys) - 1]) if entries else start_s
-    if len(queue_keys) < len(entries) or len(entries) == max_count:
-        return QueuePage(queue_keys, deliveries, last_s, last_s)
-    if entries and end_s <= time_s:
-        return QueuePage(queue_keys, deliveries, last_s, end_s)
-    return QueuePage(queue_keys, deliveries, last_s, await find_queue_start(store, time_s, end_s))
+    start_s, duration_s, due_end_s = 0, _FIRST_READ_S, math.floor(time_s) + 1
+    end_s = math.floor(position_s) + duration_s
+    while start_s < due_end_s:
+        entries = await _read_entries(store, start_s, min(end_s, due_end_s), max_count)
+        if entries:
+            yield (page := _build_page(entries, max_count))
+        if entries and (len(entries) == max_count or len(page.keys) < len(entries)):
+            start_s, duration_s = page.time_s, page.time_s - parse_time_s(entries[0]) + 2
+            duration_s = min(duration_s, _FIRST_READ_S)
+        else:
+            start_s, duration_s = end_s, 2 * duration_s
+        end_s = start_s + duration_s
 
 
 async def read_queued_requests(
     store: Transactor, page: QueuePage, default_retention_s: float
 ) -> dict[str, QueuedRequest]:
     """`default_retention_s` is for an outcome whose bill is corrupt."""
-    requests, request_ids = {}, list(page.deliveries)
-    for index in range(0, len(request_ids), PAGE_SIZE):
-        chunk = request_ids[index : index + PAGE_SIZE]
-        # One transaction, so that a request is seen either as unfinished or with its bill.
-        prefixes = keys.BILL, keys.EARLY_DELIVERY, keys.RECORD
-        reads = [prefix + request_id.encode() for request_id in chunk for prefix in prefixes]
-        result = await store.transact(Transaction(reads=reads, is_bulk=True))
-        entries = {entry.key: entry for entry in result.entries}
-        for request_id in chunk:
-            bill, early, record = (entries.get(each + request_id.encode()) for each in prefixes)
-            stored = decode_entry(bill, StoredBill) if bill else None
-            if bill and not stored:
-                stored = await _replace_corrupt_bill(store, bill, page, default_retention_s)
-            delivery = (decode_entry(early, Delivery) or _NO_DELIVERY) if early else None
-            revision = bill.revision if bill else ABSENT
-            requests[request_id] = QueuedRequest(stored, revision, delivery, bool(record))
+    request_ids, requests = list(page.deliveries), {}
+    found = await _read_request_keys(store, request_ids, (keys.BILL, keys.EARLY_DELIVERY))
+    # One transaction, so that a request is seen either as unfinished or with its bill.
+    unbilled_ids = [each for each in request_ids if keys.BILL + each.encode() not in found]
+    found |= await _read_request_keys(store, unbilled_ids, (keys.BILL, keys.RECORD))
+    for request_id in request_ids:
+        name = request_id.encode()
+        bill, early = found.get(keys.BILL + name), found.get(keys.EARLY_DELIVERY + name)
+        stored = decode_entry(bill, StoredBill) if bill else None
+        if bill and not stored:
+            stored = await _replace_corrupt_bill(store, bill, page, default_retention_s)
+        delivery = (decode_entry(early, Delivery) or _NO_DELIVERY) if early else None
+        revision = bill.revision if bill else ABSENT
+        requests[request_id] = QueuedRequest(
+            stored, revision, delivery, keys.RECORD + name in found
+        )
     return requests
 
 
@@ -232,6 +219,32 @@ async def _replace_corrupt_bill(
     if not outcomes:
         return StoredBill(bill)
     return StoredBill(bill, NewOutcome(len(outcomes[0].value), retention_s, has_text_key=True))
+
+
+def _build_page(entries: Sequence[Entry], max_count: int) -> QueuePage:
+    """Take the first `entries`, with up to `max_count` requests, but at least one entry."""
+    queue_keys: list[bytes] = []
+    deliveries: dict[str, Delivery] = {}
+    for entry in entries:
+        batch = decode_entry(entry, dict[str, Delivery])
+        batch = batch or {entry.key.split(b"/", 2)[2].decode(errors="replace"): _NO_DELIVERY}
+        if queue_keys and len(deliveries) + len(batch) > max_count:
+            break
+        queue_keys.append(entry.key)
+        for request_id, delivery in batch.items():
+            deliveries[request_id] = deliveries.get(request_id, _NO_DELIVERY).merge(delivery)
+    return QueuePage(queue_keys, deliveries, parse_time_s(entries[len(queue_keys) - 1]))
+
+
+async def _read_request_keys(
+    store: Transactor, request_ids: Sequence[str], prefixes: Sequence[bytes]
+) -> dict[bytes, Entry]:
+    found: dict[bytes, Entry] = {}
+    for index in range(0, len(request_ids), PAGE_SIZE):
+        names = [each.encode() for each in request_ids[index : index + PAGE_SIZE]]
+        read = Transaction(reads=[each + name for name in names for each in prefixes], is_bulk=True)
+        found.update((entry.key, entry) for entry in (await store.transact(read)).entries)
+    return found
 
 
 async def _read_entries(store: Transactor, start_s: int, end_s: int, limit: int) -> Sequence[Entry]:
