@@ -26,7 +26,7 @@ from hearthline.journal.state import JournalState
 from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.runtime import Runtime
 from hearthline.store import keys
-from hearthline.store.interface import StoreUnavailableError, Transaction
+from hearthline.store.interface import KeyRange, StoreUnavailableError, Transaction
 from hearthline.store.values import encode_value
 from hearthline.testbed.simulator.database import MemoryDatabase
 from hearthline.testbed.simulator.objects import MemoryObjectStore, ObjectDatabase
@@ -462,3 +462,47 @@ async def test_outcome_with_a_corrupt_bill_is_archived():
     assert await metro.read_result(request_id) == "completed"
     assert not metro.list_request_keys() and not await metro.read_usage()
     assert metro.database.entries[keys.CORRUPT + key].value == b"corrupt"
+
+
+@pytest.mark.parametrize("write_index", range(1, 4))
+async def test_restore_between_two_writes_of_one_entry_bills_nothing_twice(write_index):
+    """The archiver's later writes reach a journal that lacks its earlier ones."""
+    metro, write_counter = Metro(), itertools.count()
+    await metro.run_maintenance(0)
+    request_ids = [await metro.add_outcome() for _ in range(6)]
+    await metro.run_maintenance(0)
+    for request_id in request_ids:
+        await metro.deliver_tokens(request_id, TOKEN_COUNT)
+    backup, client = metro.back_up_journal(), Client(metro)
+
+    async def transact(transaction):
+        if transaction.deletes and next(write_counter) == write_index - 1:
+            result = metro.database.apply_transaction(transaction)
+            metro.recover_journal(backup)
+            return result
+        return await Client.transact(client, transaction)
+
+    client.transact = transact
+    with contextlib.suppress(StoreUnavailableError):
+        await Archiver("denver", metro.runtime, client, client, RETENTION).archive_outcomes()
+    await metro.run_maintenance(0, 2 * RETENTION.outcome_s)
+    assert sorted(each.request_id for each in await metro.read_usage()) == request_ids
+
+
+async def test_backlog_is_read_in_short_ranges():
+    """etcd visits every key of a range, and one read of a whole backlog would time out."""
+    metro, key_counts = Metro(), []
+    await metro.run_maintenance(0, 1000)
+    for _ in range(300):
+        await metro.deliver_tokens(await metro.add_outcome(), TOKEN_COUNT)
+        metro.advance_time(1)
+    read_entries = metro.database.read_entries
+
+    def count_visited_keys(reads):
+        for each in (read for read in reads if isinstance(read, KeyRange)):
+            key_counts.append(sum(each.start <= key < each.end for key in metro.database.entries))
+        return read_entries(reads)
+
+    metro.database.read_entries = count_visited_keys
+    await metro.create_archiver().archive_outcomes()
+    assert len(await metro.read_usage()) == 300 and max(key_counts) <= 20

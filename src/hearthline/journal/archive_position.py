@@ -50,6 +50,7 @@ class JournalView(NamedTuple):
     position: ArchivePosition | None
     """None in a new journal, or if the value is corrupt."""
     position_revision: int
+    generation_revision: int
 
     @property
     def is_current(self) -> bool:
@@ -91,6 +92,7 @@ async def read_journal_view(store: Transactor) -> JournalView:
         clock.time_s,
         decode_entry(entry, ArchivePosition) if entry else None,
         result.get_revision(keys.ARCHIVE_POSITION),
+        result.get_revision(keys.GENERATION),
     )
 
 

@@ -284,7 +284,7 @@ class _Pass:
         while len(puts) + len(deletes) > PAGE_SIZE:
             # The queue's entries are deleted last, so that they lead a later pass to this entry.
             put_count = min(len(puts), PAGE_SIZE)
-            await self._write(puts[:put_count], deletes[: PAGE_SIZE - put_count])
+            await self._save_position(puts[:put_count], deletes[: PAGE_SIZE - put_count])
             puts, deletes = puts[put_count:], deletes[PAGE_SIZE - put_count :]
         index_due_s = self._position.index_due_s
         if self._position.indexed_number == number:
@@ -342,18 +342,22 @@ class _Pass:
     async def _save_position(
         self, puts: Sequence[Put] = (), deletes: Sequence[bytes] = (), **changes: object
     ) -> None:
-        position = replace(self._position, **changes)
-        put = keys.ARCHIVE_POSITION, encode_value(position)
-        self._revision, self._position = await self._write([*puts, put], deletes), position
+        """Every write replaces the position, so that none applies to a backup that lacks the last.
 
-    async def _write(self, puts: Sequence[Put], deletes: Sequence[bytes]) -> int:
-        conditions = [(keys.ARCHIVE_POSITION, self._revision)]
+        A restored journal reuses revisions, but only after its generation has changed.
+        """
+        position = replace(self._position, **changes)
+        conditions = [
+            (keys.ARCHIVE_POSITION, self._revision),
+            (keys.GENERATION, self._view.generation_revision),
+        ]
+        puts = [*puts, (keys.ARCHIVE_POSITION, encode_value(position))]
         result = await self.transact(
             Transaction(conditions, puts, deletes, is_quota_exempt=True, is_bulk=True)
         )
         if not result.is_applied:
             raise StoreUnavailableError("another archiver has changed the position")
-        return result.revision
+        self._revision, self._position = result.revision, position
 
 
 def _list_writes(
