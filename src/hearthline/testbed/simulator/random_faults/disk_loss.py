@@ -1,4 +1,4 @@
-"""The last phase of some seeds: every journal loses all disks, and the archive alone must answer."""
+"""The last phase of some seeds: every journal loses its disks, and only the archive answers."""
 
 import asyncio
 import itertools
