@@ -98,6 +98,14 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Over 1% of the requests in {{ $labels.metro }} get a busy reply or a 503"}
 
+      - alert: KeysUndecided
+        expr: >
+          sum by (metro) (rate(hearthline_key_elections_total{result="undecided"}[5m]))
+          > 0.01 * sum by (metro) (rate(hearthline_key_elections_total[5m]))
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Over 1% of the idempotency keys in {{ $labels.metro }} get too few votes, and so a 503"}
+
       - alert: AcceptedRequestsFail
         expr: >
           sum by (metro) (increase(hearthline_outcomes_total{status=~"no_capacity|attempts_exhausted"}[10m])) > 0

@@ -63,15 +63,33 @@ One object with compare-and-swap has both, so no operator has to end a change or
 | A split gave the new request's votes to the older one at once | By reasoning: a repeat could win for the new request meanwhile | Votes move only after the refusal's commit |
 | A recovered journal settled as soon as it had no claim | A later restore returned claims that nobody asked for ([K419](bugs/K419.md)) | It waits 26 hours |
 
+## Split votes
+
+At first only a loser's own router freed its votes. If it died, or an adopter ran the loser to its end, the key could get 503 for a day ([K766](bugs/K766.md)).
+
+| Option | Result |
+|---|---|
+| Rounds, as in Fast Paxos | Rejected on paper. Votes expire and are lost one at a time, so a round's number can go back, and a stale higher round then overwrites a winner |
+| An adopter repeats the election | Rejected on paper. It cannot refuse a request that may be acknowledged, nor wait for voters without weakening P1 |
+| The outcome records the result, and any caller repairs | Chosen. It needs no further write |
+
+An outcome says that its request won, was refused, or was adopted and never followed. A caller without a decision asks each claim's metro, and then:
+
+1. Replaces the votes of refused and expired requests.
+2. Attaches to a request that has won, even if the votes no longer show that.
+3. With three reliable votes for three ended requests, gives the oldest's vote to the newest. None has won, and none can be refused any more.
+4. Otherwise gives the free votes to the oldest request.
+
+`tests/models/test_vote_claims_model.py` runs the production rules with stale replies, late proposals, up to three recoveries and an expiry: 19,000 states.
+Omitting any of six rules gives two winners. [K830](bugs/K830.md) is the one state that stays undecided.
+
 ## A day of claims
 
-At 150 keyed requests/s, a metro stores up to 600 claims/s, or 56 million. As journal keys they would take several gigabytes. Each claim moves to the object store within 10 minutes,
-and leaves three bytes of its hash and one that names its object. By calculation, that is 225 MB with votes in a large fleet, and 56 MB for one metro alone. No run has filled the filter.
+A metro can store 56 million claims: 150 keyed requests/s, each in four journals. As journal keys they would take several gigabytes. Each claim moves to the object store within 10 minutes.
 
-A filter in the object store would make a restarted router depend on it. One filter for each period would need a read of each.
+At first the journal kept three bytes of its hash and one that named its object, and only the journal had that index. A recovered journal had to read a day of the archive's log, or 230,000 objects.
+Now each of 1,024 slices has a manifest in the object store, and the journal has a copy of its fingerprints, at two bytes each. A recovery reads the manifests, and the log since the sweep's checkpoint.
 
-## Open
+The price is a second read for a probable repeat, and more of them: 0.08% of new keys at 56 million claims, instead of 0.005%. Every claim is now archived, however few there are, because that bounds the log that a recovery reads.
 
-- A router that dies between a refusal and the withdrawal of its votes can leave a key split, with 503, until it expires. So can an adopted request that never had its election, during a change of voters or after a restore.
-- The rebuild reads every log entry since the backup, and writes each claim alone. On an empty journal after a day at the peak, keyed requests could wait for it for an hour.
-- Asking the third voter only after a failure would save a third of the cost.
+A filter in the object store alone would make a restarted router depend on it. One filter for each period would need a read of each.

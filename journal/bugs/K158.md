@@ -8,9 +8,9 @@
 
 **Cause:** The limit counted the sources that are read ahead, and the limit on messages counted the system message.
 
-**Fix:** It counts only the responses that a request needs, and is documented. An engine's request may have one more message than a client's.
+**Fix:** The limit is on the bytes that a request needs, not on the number of responses. An engine's request may have one more message than a client's.
 
-**Test:** `tests/api/test_responses.py::test_instructions_do_not_count_towards_the_limit_on_items`. The test of the limit on references was deleted when conversations were redesigned.
+**Test:** `tests/api/test_many_references.py` and `tests/api/test_responses.py::test_instructions_do_not_count_towards_the_limit_on_items`
 
 **Cost:** A home of 0.7.0 still refuses the 4,097th message.
 

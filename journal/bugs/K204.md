@@ -8,9 +8,9 @@
 
 **Cause:** Only routers that had a table, and traffic, exchanged tables.
 
-**Fix:** The registry's periodic pull also carries the table and the settled IDs.
+**Fix:** The table is an entry of the registry log, which every router follows.
 
-**Test:** None. Its test was deleted when idempotency keys and the forwarding table were redesigned.
+**Test:** `tests/simulator/test_metro_changes.py::test_table_reaches_a_metro_that_forwards_nothing`
 
 **Cost:** None measured.
 

@@ -8,9 +8,9 @@
 
 **Cause:** A routing's ID began with its version.
 
-**Fix:** A seed's ID begins with 0. Its stored version stays 1, so routers of 0.7.0 decode it.
+**Fix:** The weights of a configuration file are imported only while the registry has no table.
 
-**Test:** None. Its test was deleted when idempotency keys and the forwarding table were redesigned.
+**Test:** `tests/claims/test_election.py::test_weights_of_a_new_metros_file_never_replace_an_operators_table`
 
 **Cost:** None measured.
 

@@ -8,10 +8,9 @@
 
 **Cause:** Each routing inherited all metros, and pruning waited for all of them.
 
-**Fix:** `forwarding set` drops a metro that the admin file no longer has, if it had settled without a weight or a fixed tenant. Settlements reach the
-other metros with the registry ([K204](K204.md)). The refusal now names `--lost`.
+**Fix:** The registry keeps only the latest table, so there is no limit on changes. An earlier set of voters waits only for the metros that are still listed.
 
-**Test:** None. Its test was deleted when idempotency keys and the forwarding table were redesigned.
+**Test:** `tests/claims/test_election.py::test_removed_metro_does_not_keep_earlier_sets_through_many_changes`
 
 **Cost:** None measured.
 

@@ -1,6 +1,6 @@
 # K265: A metro of release 0.7.0 was shown as settled although it stored responses
 
-**Status:** fixed
+**Status:** removed
 
 **Found by:** an independent model-run test
 
@@ -8,9 +8,9 @@
 
 **Cause:** A missing field was read as "no requests".
 
-**Fix:** Such a metro is shown as `needs an upgrade`.
+**Fix:** Routers of 0.7.0 are no longer supported beside later ones.
 
-**Test:** None. Its test was deleted when support for routers of 0.7.0 ended.
+**Test:** None. The bug needed such a router.
 
 **Cost:** None measured.
 

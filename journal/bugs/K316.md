@@ -8,10 +8,10 @@
 
 **Cause:** `TableReplica._settle_routing` never calls `has_claims` again once `routing_times` is stored.
 
-**Fix:** It looks again every 10 s of journal time. Buckets needed no change: each is deleted with the last batch that wrote it.
+**Fix:** The bug returned with votes: a claim outlasts its retention by two hours, for a request that is still running. Once its journal has had no unfinished request, a metro now settles when the retention ends.
 
-**Test:** None. Its test was deleted when idempotency keys and the forwarding table were redesigned.
+**Test:** `tests/simulator/test_keys.py::test_metro_of_weight_0_settles_soon_after_its_last_key_has_expired`
 
-**Cost:** One read for each router every 10 s while its metro is not settled.
+**Cost:** One scan of the records every 2 s, for at most two hours after a change of the voters.
 
 **Failed attempts:** None.

@@ -8,10 +8,10 @@
 
 **Cause:** Unrelated responses were read one after another, and those round trips used up the second within which the owner must answer.
 
-**Fix:** After two unrelated responses, the rest are read together, and then their sources, 64 at a time. The first two are still read alone, because a chat's latest response holds or names all its other items. A failed read counts only if its response is needed.
+**Fix:** The latest response is read first, then its conversation's copy, and then all others together.
 
-**Test:** None. Its test was deleted when conversations were redesigned.
+**Test:** `tests/api/test_many_references.py`
 
-**Cost:** A request with three or more unrelated responses may read some that it does not need.
+**Cost:** None.
 
 **Failed attempts:** None. Starting the deadline after the reads was rejected, because it would weaken P4. The reads still count: 64 unrelated conversations of nine turns need 13 round trips.

@@ -8,7 +8,9 @@ import pytest
 
 from hearthline.claims.homes import HomeSet, KeyHomes
 from hearthline.claims.records import Claim, Vote, hash_idempotency_key
+from hearthline.registry.imports import ImportEntries, build_routings
 from hearthline.registry.routing import Route, Routing
+from hearthline.registry.state import CURRENT, Registry
 
 FIRST, SECOND, THIRD = (Claim(name, b"", 60.0) for name in ("first", "second", "third"))
 KEY_HASHES = [hash_idempotency_key("acme", str(index)) for index in range(300)]
@@ -97,6 +99,24 @@ def test_earlier_set_lasts_until_every_metro_has_settled():
     homes = homes.apply_routing(Routing(2, dict.fromkeys("abcd", 1.0)), ())
     assert list(settle_metros(homes, "c").sets) == [1, 2]
     assert list(settle_metros(homes).sets) == [2]
+
+
+def test_removed_metro_does_not_keep_earlier_sets_through_many_changes():
+    homes = create_homes(*"abc", removed=0.0)
+    for version in range(2, 40):
+        routing = Routing(version, dict.fromkeys("abc", float(version)))
+        homes = settle_metros(homes.apply_routing(routing, ()), "removed")
+        assert homes.list_unsettled_metros(routing) == []
+        assert "removed" not in plan_election(homes).all_metros
+    assert list(homes.sets.values()) == [HomeSet((*"abc",))]
+
+
+@pytest.mark.parametrize("weight", range(1, 9))
+def test_weights_of_a_new_metros_file_never_replace_an_operators_table(weight):
+    registry, routing = Registry(), Routing(1, {"a": 1.0}, {"acme": "a"})
+    registry.routings[CURRENT] = routing
+    ImportEntries(routings=build_routings({"a": float(weight), "b": 1.0})).merge_entries(registry)
+    assert registry.routing == routing
 
 
 def test_migrated_routing_decides_until_the_last_metro_has_a_journal():

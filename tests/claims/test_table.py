@@ -7,27 +7,29 @@ import pytest
 
 from hearthline.claims import archive, sweep
 from hearthline.claims.homes import HomeSet, KeyHomes
-from hearthline.claims.records import MAX_LIFETIME_S, Claim, hash_idempotency_key
-from hearthline.claims.sweep import MIN_ARCHIVED_AGE_S, MIN_ARCHIVED_COUNT, ClaimSweeper
+from hearthline.claims.records import MAX_LIFETIME_S, Claim, StoredClaim, hash_idempotency_key
+from hearthline.claims.sweep import MIN_ARCHIVED_AGE_S, ClaimSweeper
 from hearthline.claims.table import ClaimTable, TableState, get_claim_key
+from hearthline.journal.archive_position import ArchivePosition
 from hearthline.journal.clock import ClockReading
 from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.runtime import Runtime
 from hearthline.store import keys
-from hearthline.store.interface import StoreUnavailableError, Transaction
-from hearthline.store.values import encode_value
+from hearthline.store.interface import Entry, StoreUnavailableError, Transaction
+from hearthline.store.values import decode_value, encode_value
 from hearthline.testbed.simulator.database import MemoryDatabase
 from hearthline.testbed.simulator.objects import MemoryObjectStore
 
 HOMES = KeyHomes(b"salt")
 SLICE_NUMBER = archive.SLICE_COUNT - 1
+MANIFEST_PATH = f"claims/archive/denver/manifests/{SLICE_NUMBER}"
 HASHES = [
     each
     for each in (hash_idempotency_key("acme", str(index)) for index in range(120_000))
     if archive.get_slice_number(HOMES.compute_digest(each)) == SLICE_NUMBER
 ]
 """About 120 keys of one slice."""
-OLD_HASHES, NEW_HASHES = HASHES[:MIN_ARCHIVED_COUNT], HASHES[MIN_ARCHIVED_COUNT:]
+OLD_HASHES, NEW_HASHES = HASHES[:32], HASHES[32:]
 
 
 class Metro:
@@ -38,8 +40,10 @@ class Metro:
         self.rng, self.fault_probability, self.is_object_store_down = random.Random(seed), 0, False
         self.objects._run_call = self._call_object_store
         self.table = ClaimTable(self, self.objects)
-        self.sweeper = ClaimSweeper("denver", self, self.objects, Runtime())
+        self.sweeper = ClaimSweeper(self, self.objects, Runtime())
         self.put(keys.CLAIM_STATE, encode_value(TableState(HOMES, self.database.cluster_id)))
+        position = ArchivePosition("denver", self.database.cluster_id)
+        self.put(keys.ARCHIVE_POSITION, encode_value(position))
 
     async def transact(self, transaction):
         return await self._run_call(
@@ -58,7 +62,7 @@ class Metro:
     async def vote(self, key_hash, request_id, replaced_id="", retention_s=60.0):
         """Return the ID of the request that the table then names."""
         claim = Claim(request_id, b"", retention_s)
-        return (await self.table.cast_vote(key_hash, claim, replaced_id, 0)).claim.request_id
+        return (await self.table.cast_vote(key_hash, claim, [replaced_id], 0)).claim.request_id
 
     async def vote_all(self, hashes, request_id, **options):
         return {await self.vote(each, request_id, **options) for each in hashes}
@@ -91,10 +95,11 @@ async def metro():
     return metro
 
 
-async def test_archived_claim_holds_and_costs_the_journal_four_bytes(metro):
+async def test_archived_claim_holds_and_costs_the_journal_two_bytes(metro):
     assert await metro.vote_all(OLD_HASHES, "new") == {"old"}
     entries = map(metro.database.entries.get, metro.list_keys(keys.CLAIM_FILTER))
-    assert sum(len(archive.decode_bucket(each)) for each in entries) == 4 * len(OLD_HASHES)
+    cells = (cell for each in entries for cell in decode_value(each.value, list[bytes]))
+    assert sum(map(len, cells)) == 2 * len(OLD_HASHES)
 
 
 async def test_only_a_repeat_of_an_archived_key_needs_the_object_store(metro):
@@ -105,37 +110,44 @@ async def test_only_a_repeat_of_an_archived_key_needs_the_object_store(metro):
         await metro.vote(OLD_HASHES[0], "second")
 
 
-async def test_missing_object_refuses_its_keys(metro):
-    (path,) = metro.objects.database.objects
-    await metro.objects.delete_object(path)
+@pytest.mark.parametrize("index", range(2))
+async def test_missing_object_or_manifest_refuses_its_keys(metro, index):
+    await metro.objects.delete_object(sorted(metro.objects.database.objects)[index])
     with pytest.raises(StoreUnavailableError):
         await metro.vote(OLD_HASHES[0], "new")
 
 
-async def test_recent_or_few_claims_stay_in_the_journal():
+async def test_sweep_rebuilds_a_missing_manifest(metro):
+    await metro.objects.delete_object(MANIFEST_PATH)
+    await metro.vote(NEW_HASHES[0], "old")
+    await metro.sweep_at(2 * MIN_ARCHIVED_AGE_S)
+    assert await metro.vote_all([*OLD_HASHES, NEW_HASHES[0]], "new") == {"old"}
+
+
+async def test_recent_claims_stay_in_the_journal():
     metro = Metro()
-    await metro.vote_all(OLD_HASHES[1:], "old")
+    await metro.vote_all(OLD_HASHES, "old")
     metro.set_time(1)
     await metro.vote_all(NEW_HASHES, "new")
     await metro.sweep_at(MIN_ARCHIVED_AGE_S)
-    assert len(metro.list_keys(keys.CLAIM)) == len(HASHES) - 1
+    assert len(metro.list_keys(keys.CLAIM)) == len(NEW_HASHES)
 
 
-async def test_expiry_frees_the_keys_and_leaves_nothing(metro):
+async def test_expiry_frees_the_keys_and_leaves_only_an_empty_manifest(metro):
     await metro.vote(NEW_HASHES[0], "old")
     expiry_s = Claim("old", b"", 60.0).lifetime_s
     await metro.sweep_at(expiry_s - 1)
     assert await metro.vote_all([*OLD_HASHES, NEW_HASHES[0]], "new") == {"old"}
     await metro.sweep_at(expiry_s + MIN_ARCHIVED_AGE_S)
-    assert metro.database.entries.keys() == {keys.CLAIM_STATE, keys.CLOCK}
-    assert not metro.objects.database.objects
+    assert metro.database.entries.keys() == {keys.CLAIM_STATE, keys.CLOCK, keys.ARCHIVE_POSITION}
+    assert list(metro.objects.database.objects) == [MANIFEST_PATH]
     assert await metro.vote_all(HASHES, "new") == {"new"}
 
 
 async def test_withdrawal_frees_only_the_claim_that_it_names(metro):
     await metro.vote(NEW_HASHES[0], "first")
     for withdrawn_id, expected_id in (("", "first"), ("other", "first"), ("first", "second")):
-        await metro.table.cast_vote(NEW_HASHES[0], None, withdrawn_id, 0)
+        await metro.table.cast_vote(NEW_HASHES[0], None, [withdrawn_id], 0)
         assert await metro.vote(NEW_HASHES[0], "second") == expected_id
 
 
@@ -147,15 +159,41 @@ async def test_replacement_hides_the_archived_claim_also_once_it_is_archived(met
     assert await metro.vote_all(OLD_HASHES, "newest", replaced_id="old") == {"new"}
 
 
+async def test_withdrawal_of_an_archived_claim_frees_its_key(metro):
+    await metro.table.cast_vote(OLD_HASHES[0], None, ["old"], 0)
+    await metro.sweep_at(2 * MIN_ARCHIVED_AGE_S)
+    assert await metro.vote(OLD_HASHES[0], "new") == "new"
+    assert await metro.vote(OLD_HASHES[0], "newest") == "new"
+
+
 @pytest.mark.parametrize("prefix", [keys.CLAIM_FILTER, keys.CLAIM_INDEX])
-async def test_corrupt_filter_refuses_its_keys_until_the_sweep_has_repaired_it(metro, prefix):
-    for key in metro.list_keys(prefix):
+async def test_corrupt_filter_changes_no_vote_and_is_repaired(metro, prefix):
+    values = {key: metro.database.entries[key].value for key in metro.list_keys(prefix)}
+    for key in values:
         metro.put(key, b"\xff")
-    with pytest.raises(StoreUnavailableError):
-        await metro.vote(OLD_HASHES[0], "new")
-    await metro.sweep_at(MIN_ARCHIVED_AGE_S)
     assert await metro.vote_all(OLD_HASHES, "new") == {"old"}
     assert await metro.vote_all(NEW_HASHES, "new") == {"new"}
+    await metro.sweep_at(2 * MIN_ARCHIVED_AGE_S)
+    assert all(metro.database.entries[key].value != b"\xff" for key in values)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_manifest_finds_each_claim_as_objects_come_and_go(seed):
+    rng, manifest, contents = random.Random(seed), archive.Manifest(), {}
+    for index in range(30):
+        digests = [b"\0\0" + rng.randbytes(14) for _ in range(rng.randint(1, 100))]
+        manifest.add_object(path := str(index), dict.fromkeys(digests, StoredClaim(None, 1.0)))
+        contents[path] = digests
+        if rng.random() < 0.4:
+            del contents[manifest.objects[tag := rng.choice(list(manifest.objects))].path]
+            manifest.remove_objects([tag])
+    key = archive.get_bucket_key(b"\0\0")
+    bucket = Entry(key, manifest.encode_filter(0)[key], 1)
+    assert sum(map(len, manifest.tags)) == sum(map(len, contents.values()))
+    for path, digests in contents.items():
+        for digest in digests:
+            assert archive.may_be_archived(bucket, digest)
+            assert path in [each.path for each in manifest.find_objects(digest)]
 
 
 async def test_corrupt_claim_refuses_its_key_for_the_longest_lifetime():
@@ -180,10 +218,10 @@ async def test_caller_with_outdated_homes_gets_no_vote(metro, reliable_s, min_ve
     homes = KeyHomes(b"salt", sets=dict.fromkeys((2, 3), HomeSet(("denver",))))
     state = TableState(homes, metro.database.cluster_id, reliable_s)
     metro.put(keys.CLAIM_STATE, encode_value(state))
-    vote = await metro.table.cast_vote(NEW_HASHES[0], None, "", min_version)
+    vote = await metro.table.cast_vote(NEW_HASHES[0], None, (), min_version)
     assert vote.is_reliable == (not reliable_s)
     with pytest.raises(StoreUnavailableError):
-        await metro.table.cast_vote(NEW_HASHES[0], None, "", min_version - 1)
+        await metro.table.cast_vote(NEW_HASHES[0], None, (), min_version - 1)
 
 
 async def test_latest_expiry_covers_the_journal_and_the_archive(metro):
@@ -202,7 +240,7 @@ def test_tags_outlast_the_longest_claim():
 @pytest.mark.parametrize("seed", range(10))
 async def test_key_has_one_claim_beside_two_sweepers_and_lost_replies(seed):
     metro, request_ids = Metro(seed), {}
-    metro.sweeper = ClaimSweeper("denver", metro, metro.objects, Runtime(), 0, 1)
+    metro.sweeper = ClaimSweeper(metro, metro.objects, Runtime(), 0)
     metro.fault_probability = 0.1
 
     async def vote_at_random(caller):

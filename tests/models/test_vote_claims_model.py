@@ -1,16 +1,20 @@
-"""Three write-once voters, two calls with one idempotency key, and the votes of an earlier call.
+"""Three metros that each vote on one key and run one request for it, with the production rules.
 
-The earlier call's lifetime ends during the run, and its votes then expire one at a time. One voter
-can lose its journal. Each call has committed its record, and proposes only its own request.
+A caller may act on any replies that were ever given, and any proposal may arrive at any later time.
+A router may die before its request's election ends, a metro may lose the votes that it stored for
+other metros' requests, and the oldest request may expire.
 """
 
 import enum
 import itertools
-from functools import partial
+from functools import cache, partial
 from typing import NamedTuple
 
 import pytest
 
+from hearthline.claims.election import Ballot, Election
+from hearthline.claims.records import Claim, Vote
+from hearthline.journal.records import KeyStatus
 from tests.support.explorer import (
     Transitions,
     ViolationError,
@@ -19,97 +23,163 @@ from tests.support.explorer import (
     replace_item,
 )
 
+METROS = ("0", "1", "2")
+CLAIMS = tuple(Claim(metro, b"", 60.0) for metro in METROS)
+"""Each metro's own, oldest first."""
+ELECTION = Election([Ballot(METROS, 2)], METROS, METROS)
+
 
 class Rule(enum.Enum):
     REQUIRE_TWO_EQUAL_VOTES = enum.auto()
-    ABSTAIN_AFTER_RECOVERY = enum.auto()
-    REFUSE_SPLIT_VOTES = enum.auto()
-    KEEP_VOTES_FOR_LIFETIME = enum.auto()
-    CANCEL_ONLY_FOR_UNEXPIRED_WINNER = enum.auto()
+    DISTRUST_RECOVERED_VOTERS = enum.auto()
+    REBUILD_OWN_CLAIM = enum.auto()
+    WITHDRAW_ONLY_AFTER_REFUSAL = enum.auto()
+    BREAK_TIES_ONLY_BETWEEN_ENDED_REQUESTS = enum.auto()
+    RECORD_UNKNOWN_RESULT = enum.auto()
 
 
-EARLIER_REQUEST = 2
-NO_VOTES = (None, None, None)
+class Status(enum.IntEnum):
+    ABSENT = enum.auto()
+    UNFINISHED = enum.auto()
+    WON = enum.auto()
+    REFUSED = enum.auto()
+    UNKNOWN = enum.auto()
+
+
+class Faults(NamedTuple):
+    recovery_count: int
+    has_expiry: bool
 
 
 class State(NamedTuple):
-    votes: tuple = NO_VOTES
-    replies: tuple = (NO_VOTES, NO_VOTES)
-    """By call and voter. A call that has answered has None instead."""
-    is_recovered: bool = False
-    """Whether voter 1 has lost its journal."""
-    is_earlier_expired: bool = False
-    acknowledged: frozenset = frozenset()
-    cancelled: frozenset = frozenset()
+    votes: tuple = (None, None, None)
+    statuses: tuple = (Status.ABSENT,) * 3
+    replies: tuple = (frozenset(),) * 3
+    """By metro: each request that it has ever stored, and whether it was reliable then."""
+    recovered: frozenset = frozenset()
+    is_oldest_expired: bool = False
+
+    @property
+    def void_requests(self):
+        refused = {index for index, each in enumerate(self.statuses) if each is Status.REFUSED}
+        return refused | {0} if self.is_oldest_expired else refused
 
 
-def find_winner(replies: tuple, omitted_rule: Rule | None) -> int | None:
+def build_votes(replies):
+    """`replies` has a request and its reliability, or None, for each metro."""
+    return {
+        metro: Vote(None if reply[0] is None else CLAIMS[reply[0]], reply[1])
+        for metro, reply in zip(METROS, replies, strict=True)
+        if reply
+    }
+
+
+def build_statuses(statuses, omitted_rule=None):
+    names = {status.name: status for status in KeyStatus}
+    if omitted_rule is Rule.RECORD_UNKNOWN_RESULT:
+        names["UNKNOWN"] = KeyStatus.WON
+    if omitted_rule is Rule.BREAK_TIES_ONLY_BETWEEN_ENDED_REQUESTS:
+        names["UNFINISHED"] = KeyStatus.UNKNOWN
+    return {c: names[s.name] for c, s in zip(CLAIMS, statuses, strict=True) if s.name in names}
+
+
+@cache
+def find_winners(replies, omitted_rule):
     quorum = 1 if omitted_rule is Rule.REQUIRE_TWO_EQUAL_VOTES else 2
-    for request in replies:
-        if request is not None and replies.count(request) >= quorum:
-            return request
-    return replies[0] if omitted_rule is Rule.REFUSE_SPLIT_VOTES and None not in replies else None
+    election = ELECTION._replace(ballots=[Ballot(METROS, quorum)])
+    selections = itertools.product(*((None, *each) for each in replies))
+    results = map(election.find_result, map(build_votes, selections))
+    return frozenset(CLAIMS.index(each.claim) for each in results if each)
 
 
-def step_call(state: State, call: int, omitted_rule: Rule | None) -> Transitions:
-    replies = state.replies[call]
-    for voter, vote in enumerate(state.votes):
-        is_abstaining = voter == 1 and state.is_recovered
-        if vote is None and is_abstaining and omitted_rule is not Rule.ABSTAIN_AFTER_RECOVERY:
-            continue
-        vote = call if vote is None else vote
-        voted = state._replace(votes=replace_item(state.votes, voter, vote))
-        yield f"call {call} asks voter {voter}, reply lost", voted
-        if replies:
-            all_replies = replace_item(state.replies, call, replace_item(replies, voter, vote))
-            yield f"call {call} asks voter {voter}", voted._replace(replies=all_replies)
-    if not replies or (winner := find_winner(replies, omitted_rule)) is None:
-        return
-    answered = state._replace(replies=replace_item(state.replies, call, None))
-    is_expired = winner == EARLIER_REQUEST and state.is_earlier_expired
-    if is_expired and omitted_rule is not Rule.CANCEL_ONLY_FOR_UNEXPIRED_WINNER:
-        return
-    if not is_expired and winner not in state.cancelled:
-        answered = answered._replace(acknowledged=state.acknowledged | {winner})
-    if winner != call:
-        answered = answered._replace(cancelled=state.cancelled | {call})
-    yield f"call {call} answers with request {winner}", answered
+@cache
+def list_repairs(replies, statuses, omitted_rule):
+    repairs = set()
+    for votes in map(build_votes, itertools.product(*((None, *each) for each in replies))):
+        if not ELECTION.find_result(votes):
+            claims = {vote.claim for vote in votes.values()}
+            known = {c: s for c, s in build_statuses(statuses, omitted_rule).items() if c in claims}
+            repairs.add(ELECTION.plan_repair(votes, known))
+    return [each for each in repairs if each.claim]
 
 
-def step_votes(state: State, omitted_rule: Rule | None = None) -> Transitions:
-    check_invariant(len(state.acknowledged) <= 1, "one key has two acknowledged requests")
-    check_invariant(
-        not state.acknowledged & state.cancelled, "an acknowledged request was cancelled"
-    )
-    for call in (0, 1):
-        yield from step_call(state, call, omitted_rule)
-    if not state.is_recovered:
-        votes = replace_item(state.votes, 1, None)
-        yield "voter 1 loses its journal", state._replace(votes=votes, is_recovered=True)
-    expired = state._replace(acknowledged=state.acknowledged - {EARLIER_REQUEST})
-    yield "the earlier call's lifetime ends", expired._replace(is_earlier_expired=True)
-    if state.is_earlier_expired or omitted_rule is Rule.KEEP_VOTES_FOR_LIFETIME:
-        for voter, vote in enumerate(state.votes):
-            if vote == EARLIER_REQUEST:
-                votes = replace_item(state.votes, voter, None)
-                yield f"the vote of voter {voter} expires", state._replace(votes=votes)
+def store_vote(state, metro, request, omitted_rule):
+    state = state._replace(votes=replace_item(state.votes, metro, request))
+    if request is None or request in state.void_requests:
+        return state
+    is_reliable = metro not in state.recovered or omitted_rule is Rule.DISTRUST_RECOVERED_VOTERS
+    replies = state.replies[metro] | {(request, is_reliable)}
+    return state._replace(replies=replace_item(state.replies, metro, replies))
 
 
-def step_from_start(state: State | None, omitted_rule: Rule | None = None) -> Transitions:
-    if state:
-        yield from step_votes(state, omitted_rule)
-        return
-    for votes in itertools.product((None, EARLIER_REQUEST), repeat=3):
-        acknowledged = frozenset({EARLIER_REQUEST} if votes.count(EARLIER_REQUEST) >= 2 else ())
-        yield f"start with votes {votes}", State(votes, acknowledged=acknowledged)
+def step_votes(state: State, faults: Faults, omitted_rule: Rule | None = None) -> Transitions:
+    store = partial(store_vote, omitted_rule=omitted_rule)
+    void = state.void_requests
+    repairs = list_repairs(state.replies, state.statuses, omitted_rule)
+    winners = find_winners(state.replies, omitted_rule)
+    attached = winners | {CLAIMS.index(each.claim) for each in repairs if each.has_won}
+    check_invariant(len(attached - void) <= 1, "one key has two acknowledged requests")
+    existing = [r for r, status in enumerate(state.statuses) if status is not Status.ABSENT]
+    for metro, (vote, status) in enumerate(zip(state.votes, state.statuses, strict=True)):
+
+        def set_status(status, metro=metro):
+            return state._replace(statuses=replace_item(state.statuses, metro, status))
+
+        if status is Status.ABSENT and (vote is None or vote in void):
+            yield f"{metro} commits its request", store(set_status(Status.UNFINISHED), metro, metro)
+        if status is Status.UNFINISHED:
+            # A reply for a refused request can acknowledge nothing, so the state omits it.
+            replies = (frozenset(r for r in each if r[0] != metro) for each in state.replies)
+            refused = set_status(Status.REFUSED)._replace(replies=tuple(replies))
+            yield f"request {metro} is refused", refused
+            yield f"request {metro} ends after an adoption", set_status(Status.UNKNOWN)
+            if metro in winners:
+                yield f"request {metro} ends as the winner", set_status(Status.WON)
+        is_early = omitted_rule is Rule.WITHDRAW_ONLY_AFTER_REFUSAL
+        if vote is None or vote in void or is_early:
+            for request in (None, *existing):
+                yield f"{metro} stores {request}", store(state, metro, request)
+        for repair in repairs:
+            if str(vote) in repair.replaced_ids:
+                request = CLAIMS.index(repair.claim)
+                yield f"a repair gives {metro} to {request}", store(state, metro, request)
+        if metro not in state.recovered and len(state.recovered) < faults.recovery_count:
+            is_kept = metro in existing and status is not Status.REFUSED
+            is_kept = is_kept and omitted_rule is not Rule.REBUILD_OWN_CLAIM
+            recovered = state._replace(recovered=state.recovered | {metro})
+            yield f"{metro} is recovered", store(recovered, metro, metro if is_kept else None)
+    if faults.has_expiry and state.statuses[0] in (Status.WON, Status.UNKNOWN):
+        yield "request 0 expires", state._replace(is_oldest_expired=True)
 
 
-def test_votes_are_safe() -> None:
-    states = explore_states(None, step_from_start) - {None}
-    assert any(state.is_recovered and state.acknowledged == {0} for state in states)
+def is_resolved_by_a_repeat(state):
+    """Follow `Voting.resolve_key` with every metro up."""
+
+    def get_votes(requests):
+        return build_votes([(r, m not in state.recovered) for m, r in enumerate(requests)])
+
+    if ELECTION.find_result(votes := get_votes(state.votes)):
+        return True
+    claims = {vote.claim for vote in votes.values()}
+    statuses = {c: s for c, s in build_statuses(state.statuses).items() if c in claims}
+    repair = ELECTION.plan_repair(votes, statuses)
+    request = CLAIMS.index(repair.claim) if repair.claim else None
+    requests = [request if r is None or str(r) in repair.replaced_ids else r for r in state.votes]
+    return repair.has_won or ELECTION.find_result(get_votes(requests))
+
+
+@pytest.mark.parametrize("faults", [Faults(0, True), Faults(3, False)])
+def test_key_has_one_winner_and_is_resolved_once_its_requests_have_ended(faults):
+    states = explore_states(State(), partial(step_votes, faults=faults))
+    assert any(state.statuses == (Status.UNKNOWN,) * 3 for state in states)
+    for state in {each._replace(replies=()) for each in states}:
+        # Nothing shows which of two adopted requests a lost vote had elected.
+        is_ambiguous = state.recovered and state.statuses.count(Status.UNKNOWN) > 1
+        if not (Status.UNFINISHED in state.statuses or is_ambiguous or state.is_oldest_expired):
+            assert is_resolved_by_a_repeat(state), state
 
 
 @pytest.mark.parametrize("rule", Rule)
-def test_omitted_rule_causes_violation(rule: Rule) -> None:
-    with pytest.raises(ViolationError, match="acknowledged request"):
-        explore_states(None, partial(step_from_start, omitted_rule=rule))
+def test_omitted_rule_causes_violation(rule):
+    with pytest.raises(ViolationError, match="acknowledged requests"):
+        explore_states(State(), partial(step_votes, faults=Faults(3, False), omitted_rule=rule))

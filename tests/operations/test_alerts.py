@@ -44,6 +44,10 @@ CASES = {
         "capacity_refusals_total": ("0+20", "0+5"),
         'refusals_total{code="invalid_api_key"}': ("0+1000", "0+1000"),
     },
+    "KeysUndecided": {
+        'key_elections_total{result="won"}': ("0+1000", "0+1000"),
+        'key_elections_total{result="undecided"}': ("0+20", "0+5"),
+    },
     "AcceptedRequestsFail": {'outcomes_total{status="no_capacity"}': ("0+1", 5)},
     "HomesUnreachable": {
         'homes{state="gone"}': (20, 10),

@@ -5,80 +5,15 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from hearthline.claims import records
 from hearthline.claims.election import Election
-from hearthline.protocol.request_ids import parse_metro
-from hearthline.registry.routing import Routing
 from hearthline.router.claims import maintenance
 from hearthline.router.failures import FLEET_BUSY
-from hearthline.testbed.scenario import Journal, Links, Metro
-from hearthline.testbed.simulator.audit import Audit
+from hearthline.testbed.scenario import Journal
 from hearthline.testbed.simulator.network import cut_routes
 from hearthline.testbed.simulator.scheduler import ProcessState
-from tests.support.journal_simulation import restore_database
-from tests.support.simulation.forwarding import create_requests, set_routing, submit_keyed
-from tests.support.simulator import create_cluster, make_call
-
-NAMES = ("east", "north", "west", "south", "inland")
-REQUESTS = create_requests(12, output_tokens=2)
-NEW_REQUESTS = create_requests(24, output_tokens=2)[12:]
-
-
-class Fleet:
-    """Metros of one router each. The table gives each of the first `listed_count` a weight."""
-
-    def __init__(self, metro_count, listed_count=None, **fields):
-        self.names = NAMES[:metro_count]
-        self.cluster = create_cluster(
-            metros=tuple(Metro(name, nodes=4, routers=1) for name in self.names),
-            links=Links(rtt_ms=(10, 30), inter_metro_rtt_ms=60),
-            **fields,
-        )
-        self.audit, self._listed_names = Audit(self.cluster), self.names[:listed_count]
-
-    def run(self, script):
-        async def run_script():
-            await self.cluster.wait_until_ready()
-            if self._listed_names:
-                await self.set_weights(**dict.fromkeys(self._listed_names, 1.0))
-            await script()
-
-        self.cluster.scheduler.run(run_script())
-        assert self.audit.violations == []
-
-    async def set_weights(self, lost_metros=(), **weights):
-        await set_routing(self.cluster, Routing(1, weights, lost_metros=lost_metros))
-        await asyncio.sleep(8)
-
-    async def send_all_to(self, metro):
-        await self.set_weights(**dict.fromkeys(self.names, 0.0) | {metro: 1.0})
-
-    async def submit(self, requests=REQUESTS, metro="east"):
-        """Return each request's ID, or else its error code."""
-        records = await submit_keyed(self.cluster, requests, f"{metro}-router-0")
-        return [each.request_id or each.calls[0].error_code for each in records]
-
-    async def submit_new(self, requests=REQUESTS, metro="east"):
-        results = await self.submit(requests, metro)
-        assert all(map(parse_metro, results)), results
-        return results
-
-    async def kill(self, metro):
-        await self.cluster.kill("router", f"{metro}-router-0")
-        await asyncio.sleep(3)
-
-    async def restore(self, metro, backup):
-        restore_database(self.cluster.journals[metro].database, backup)
-        await asyncio.sleep(20)
-
-    def take_backup(self, metro):
-        return dict(self.cluster.journals[metro].database.entries)
-
-    def get_homes(self, metro="east"):
-        return self.cluster.routers[f"{metro}-router-0"].router.claims.state.homes
-
-    def count_completions(self):
-        return sum(not each.outcome.failure for each in self.audit.traces.values())
+from tests.support.simulation.forwarding import create_requests, submit_keyed
+from tests.support.simulation.keys import NAMES, NEW_REQUESTS, REQUESTS, Fleet, keep_requests_in
+from tests.support.simulator import make_call
 
 
 @pytest.mark.parametrize("metro_count", [2, 3, 5])
@@ -107,13 +42,6 @@ def test_key_runs_once_through_changes_of_weights(metro_count):
 
     fleet.run(repeat_requests)
     assert fleet.count_completions() == len(REQUESTS)
-
-
-def keep_requests_in(fleet, metro):
-    """Make `metro` run what enters there, as it does while the others are busy."""
-    weights = dict.fromkeys(fleet.names, 0.0) | {metro: 1.0}
-    forwarder = fleet.cluster.routers[f"{metro}-router-0"].router.service._forwarder
-    forwarder._get_routing = lambda: Routing(1, weights)
 
 
 def submit_in_two_metros(fleet, delay_s):
@@ -288,8 +216,7 @@ def test_votes_that_three_metros_split_are_freed_for_the_retry():
     fleet.run(submit_everywhere)
 
 
-def test_earlier_homes_are_dropped_once_their_claims_have_expired(monkeypatch):
-    monkeypatch.setattr(records, "RUN_MARGIN_S", 10)
+def test_earlier_homes_are_dropped_soon_after_their_last_key_has_expired():
     fleet = Fleet(3, 1, journal=Journal(retention_s=20))
 
     async def add_metros():
@@ -300,6 +227,41 @@ def test_earlier_homes_are_dropped_once_their_claims_have_expired(monkeypatch):
         assert len(fleet.get_homes().sets) == 1
         await fleet.kill("east")
         await fleet.submit_new(NEW_REQUESTS, "west")
+
+    fleet.run(add_metros)
+
+
+def test_metro_of_weight_0_settles_soon_after_its_last_key_has_expired():
+    fleet = Fleet(2, journal=Journal(retention_s=60))
+
+    def list_unsettled_metros():
+        routing = fleet.cluster.routers["east-router-0"].router.get_routing()
+        return fleet.get_homes().list_unsettled_metros(routing)
+
+    async def drain_metro():
+        await fleet.submit_new()
+        await fleet.send_all_to("east")
+        await asyncio.sleep(42)
+        assert "north" in list_unsettled_metros()
+        await asyncio.sleep(80)
+        assert list_unsettled_metros() == []
+        await fleet.kill("north")
+        await fleet.submit_new(NEW_REQUESTS)
+
+    fleet.run(drain_metro)
+
+
+def test_earlier_homes_outlast_the_retention_while_a_request_runs():
+    fleet = Fleet(3, 1, journal=Journal(retention_s=5))
+    requests = create_requests(1, output_tokens=4000)
+
+    async def add_metros():
+        first_call = asyncio.create_task(fleet.submit_new(requests))
+        await fleet.send_all_to("west")
+        await asyncio.sleep(15)
+        assert not first_call.done()
+        assert len(fleet.get_homes().sets) == 2
+        assert await fleet.submit(requests) == await first_call
 
     fleet.run(add_metros)
 

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from hearthline.registry.changes import SetRouting
 from hearthline.registry.routing import Routing
 from hearthline.testbed.scenario import Metro
 from tests.support.simulation.forwarding import (
@@ -12,7 +13,21 @@ from tests.support.simulation.forwarding import (
     set_routing,
     set_weights,
 )
+from tests.support.simulation.restores import commit_change
 from tests.support.simulator import create_cluster
+
+
+def test_table_reaches_a_metro_that_forwards_nothing():
+    metros = (Metro("east", nodes=1, routers=1), Metro("west", nodes=1, routers=2))
+    cluster, routing = create_cluster(metros=metros), Routing(1, {"east": 1.0}, {"acme": "east"})
+
+    async def set_table():
+        await cluster.wait_until_ready()
+        await commit_change(cluster, "east-router-0", SetRouting(routing))
+        await asyncio.sleep(10)
+
+    cluster.scheduler.run(set_table())
+    assert [each.router.get_routing() for each in cluster.routers.values()] == [routing] * 3
 
 
 def test_routers_of_a_metro_of_weight_0_are_learned():

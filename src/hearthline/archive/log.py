@@ -18,6 +18,8 @@ class KeyEvidence(msgspec.Struct, frozen=True, array_like=True, gc=False):
     key_hash: bytes
     body_hash: bytes
     retention_s: float
+    has_won: bool = True
+    """False if the request's last owner did not know that."""
 
 
 class LogEntry(msgspec.Struct, frozen=True, omit_defaults=True):

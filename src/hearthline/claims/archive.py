@@ -1,43 +1,106 @@
 """Claims in the object store, and the filter in the journal that tells which keys they may have.
 
-A claim's digest selects one of 1,024 slices, and one of the slice's 64 buckets. A slice has an
-index of up to 256 objects, each under a one-byte tag. A bucket has four bytes for each archived
-claim: three of its digest, and the tag of its object. So only a probable repeat reads the store.
+A claim's digest selects one of 1,024 slices, one of the slice's 1,024 cells, and a fingerprint of
+two bytes. The slice's manifest, in the object store, has each cell's fingerprints and the object of
+each. The journal has a copy of the fingerprints alone, with 16 cells in each bucket. So only a
+probable repeat reads the object store, and a recovered journal gets its filter from the manifests.
 """
 
-from collections.abc import Collection, Iterable, Mapping
-from typing import TypeAlias
+import contextlib
+import itertools
+from collections.abc import Collection, Iterable
+from typing import TypeAlias, TypeVar
 
 import msgspec
 
-from hearthline.archive.encoding import decode_object, encode_object
+from hearthline.archive.encoding import DamagedObjectError, decode_object, encode_object
 from hearthline.claims.records import StoredClaim
+from hearthline.journal.archive_position import ArchivePosition
 from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableError
 from hearthline.store import keys
-from hearthline.store.interface import Entry, StoreUnavailableError
-from hearthline.store.values import decode_value
+from hearthline.store.corruption import decode_entry
+from hearthline.store.interface import Entry, Result
+from hearthline.store.values import encode_value
 
 SLICE_COUNT = 1024
 BUCKETS_PER_SLICE = 64
 TAG_COUNT = 256
-_FINGERPRINT = slice(2, 5)
-_ITEM_BYTES = 4
+_CELLS_PER_BUCKET = 16
+_CELLS_PER_SLICE = BUCKETS_PER_SLICE * _CELLS_PER_BUCKET
+_FINGERPRINT_BYTES = 2
+_FINGERPRINT = slice(3, 3 + _FINGERPRINT_BYTES)
+
+_T = TypeVar("_T")
+ArchivedClaims: TypeAlias = dict[bytes, StoredClaim]
+"""By digest. In an object, the expiries are in archive time, which continues across recoveries."""
 
 
 class ArchivedObject(msgspec.Struct, frozen=True, array_like=True, gc=False):
     path: str
-    expires_journal_s: float
+    expires_archive_s: float
     """Of its last claim."""
 
 
-SliceIndex: TypeAlias = dict[int, ArchivedObject]
-"""By tag, oldest first."""
-ArchivedClaims: TypeAlias = dict[bytes, StoredClaim]
-"""The content of an object, by digest."""
+class SliceSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The range of the expiries of a slice's objects. The journal has it with the buckets."""
+
+    first_archive_s: float
+    last_archive_s: float
 
 
-class ArchiveUnavailableError(StoreUnavailableError):
-    """An object that may have the claim cannot be read."""
+def _create_cells() -> list[bytes]:
+    return [b""] * _CELLS_PER_SLICE
+
+
+class Manifest(msgspec.Struct):
+    """A slice's objects. It is replaced by compare-and-swap, and loses only expired objects."""
+
+    objects: dict[int, ArchivedObject] = {}
+    """By a tag of one byte, oldest first."""
+    fingerprints: list[bytes] = msgspec.field(default_factory=_create_cells)
+    """By cell. Those of one object are adjacent."""
+    tags: list[bytes] = msgspec.field(default_factory=_create_cells)
+    """By cell: one for each fingerprint."""
+
+    def find_objects(self, digest: bytes) -> list[ArchivedObject]:
+        """Return those that may have `digest`, oldest first."""
+        cell = _get_cell_index(digest)
+        indexes = _find_fingerprint(self.fingerprints[cell], digest)
+        return [self.objects[tag] for tag in dict.fromkeys(self.tags[cell][i] for i in indexes)]
+
+    def add_object(self, path: str, claims: ArchivedClaims) -> None:
+        if (tag := next((i for i in range(TAG_COUNT) if i not in self.objects), None)) is None:
+            raise ObjectStoreUnavailableError(f"no tag is free for the object {path}")
+        self.objects[tag] = ArchivedObject(path, max(each.expires_s for each in claims.values()))
+        for digest in claims:
+            cell = _get_cell_index(digest)
+            self.fingerprints[cell] += digest[_FINGERPRINT]
+            self.tags[cell] += bytes([tag])
+
+    def remove_objects(self, removed_tags: Collection[int]) -> None:
+        for tag in removed_tags:
+            del self.objects[tag]
+            for cell, tags in enumerate(self.tags):
+                if (start := tags.find(tag)) >= 0:
+                    end, fingerprints = tags.rindex(tag) + 1, self.fingerprints[cell]
+                    self.tags[cell] = tags[:start] + tags[end:]
+                    self.fingerprints[cell] = (
+                        fingerprints[: start * _FINGERPRINT_BYTES]
+                        + fingerprints[end * _FINGERPRINT_BYTES :]
+                    )
+
+    def encode_filter(self, slice_number: int) -> dict[bytes, bytes]:
+        """Return the journal's values for this slice, by key: the summary and the buckets."""
+        if not (expiries := [each.expires_archive_s for each in self.objects.values()]):
+            return {}
+        summary = SliceSummary(min(expiries), max(expiries))
+        values = {get_summary_key(slice_number): encode_value(summary)}
+        for index in range(BUCKETS_PER_SLICE):
+            cells = self.fingerprints[index * _CELLS_PER_BUCKET : (index + 1) * _CELLS_PER_BUCKET]
+            if any(cells):
+                key = b"%b%04x" % (keys.CLAIM_FILTER, slice_number * BUCKETS_PER_SLICE + index)
+                values[key] = encode_value(cells)
+        return values
 
 
 def get_slice_number(digest: bytes) -> int:
@@ -51,7 +114,7 @@ def get_slice_start(prefix: bytes, slice_number: int) -> bytes:
     return b"%b%04x" % (prefix, slice_number * BUCKETS_PER_SLICE)
 
 
-def get_index_key(slice_number: int) -> bytes:
+def get_summary_key(slice_number: int) -> bytes:
     return get_slice_start(keys.CLAIM_INDEX, slice_number)
 
 
@@ -59,52 +122,126 @@ def get_bucket_key(digest: bytes) -> bytes:
     return keys.CLAIM_FILTER + digest[:2].hex().encode()
 
 
-def get_slice_directory(metro: str, slice_number: int) -> str:
-    return f"claims/archive/{metro}/{slice_number}"
+def may_be_archived(bucket: Entry | None, digest: bytes) -> bool:
+    """A corrupt bucket leaves the answer to the manifest."""
+    if not bucket:
+        return False
+    if not (cells := decode_entry(bucket, list[bytes])):
+        return True
+    return bool(_find_fingerprint(cells[_get_cell_index(digest) % _CELLS_PER_BUCKET], digest))
 
 
-def decode_bucket(entry: Entry | None) -> bytes:
-    return decode_value(entry.value, bytes) if entry else b""
+class ClaimArchive:
+    """One metro's objects. Each method may raise `ObjectStoreUnavailableError`."""
+
+    def __init__(self, objects: ObjectStore, position: ArchivePosition) -> None:
+        self.time_offset_s = position.time_offset_s
+        """Archive time less journal time."""
+        self._objects = objects
+        self._directory = f"claims/archive/{position.archive_name}"
+
+    @classmethod
+    def open(cls, objects: ObjectStore, result: Result) -> "ClaimArchive":
+        """`result` has read `keys.ARCHIVE_POSITION`."""
+        entry = result.find_entry(keys.ARCHIVE_POSITION)
+        position = decode_entry(entry, ArchivePosition) if entry else None
+        if not position or position.cluster_id != result.cluster_id:
+            raise ObjectStoreUnavailableError("the journal has not caught up with its archive")
+        return cls(objects, position)
+
+    async def find_claims(self, digest: bytes, time_s: float) -> list[StoredClaim]:
+        """Return the versions of a key's claim, oldest first. All times are journal times."""
+        path = self._get_manifest_path(get_slice_number(digest))
+        found = []
+        for each in (await self._read_object(path, Manifest)).find_objects(digest):
+            if time_s + self.time_offset_s < each.expires_archive_s:
+                claims = await self._read_object(each.path, ArchivedClaims)
+                if digest in claims:
+                    found.append(claims[digest].shift_expiry(-self.time_offset_s))
+        return found
+
+    async def update_slice(
+        self, slice_number: int, time_s: float, added_claims: ArchivedClaims, name: str
+    ) -> Manifest:
+        """Add an object of the unique `name`, drop the expired ones, and return the manifest."""
+        manifest_path, now_s = self._get_manifest_path(slice_number), time_s + self.time_offset_s
+        directory = f"{self._directory}/{slice_number}"
+        stored = await self._objects.get_object(manifest_path)
+        # An object that is listed before this write, and that the manifest lacks, is never used.
+        paths = [each.path for each in await self._objects.list_objects(directory)]
+        manifest = None
+        with contextlib.suppress(DamagedObjectError):
+            manifest = decode_object(manifest_path, stored.data, Manifest) if stored else None
+        is_changed = not manifest
+        manifest = manifest or await self._build_manifest(paths, now_s)
+        expired_tags = [
+            t for t, each in manifest.objects.items() if each.expires_archive_s <= now_s
+        ]
+        if not (is_changed or expired_tags or added_claims):
+            return manifest
+        manifest.remove_objects(expired_tags)
+        if added_claims:
+            claims = {key: e.shift_expiry(self.time_offset_s) for key, e in added_claims.items()}
+            manifest.add_object(path := f"{directory}/{int(now_s):012d}-{name}", claims)
+            await self._write_object(path, claims, None)
+        await self._write_object(manifest_path, manifest, stored.version if stored else None)
+        kept_paths = {each.path for each in manifest.objects.values()}
+        for path in itertools.filterfalse(kept_paths.__contains__, paths):
+            await self._objects.delete_object(path)
+        return manifest
+
+    async def list_slice_numbers(self) -> list[int]:
+        """Return those that have a manifest."""
+        numbers, after = [], ""
+        while infos := await self._objects.list_objects(f"{self._directory}/manifests", after):
+            numbers += [int(each.path.rpartition("/")[2]) for each in infos]
+            after = infos[-1].path
+        return numbers
+
+    async def read_checkpoint(self) -> float:
+        """Return an archive time such that the manifests have every earlier claim."""
+        stored = await self._objects.get_object(path := f"{self._directory}/checkpoint")
+        try:
+            return decode_object(path, stored.data, float) if stored else 0.0
+        except DamagedObjectError:
+            return 0.0
+
+    async def write_checkpoint(self, archive_time_s: float) -> None:
+        stored = await self._objects.get_object(path := f"{self._directory}/checkpoint")
+        await self._write_object(path, archive_time_s, stored.version if stored else None)
+
+    def _get_manifest_path(self, slice_number: int) -> str:
+        return f"{self._directory}/manifests/{slice_number}"
+
+    async def _build_manifest(self, paths: Iterable[str], now_s: float) -> Manifest:
+        manifest = Manifest()
+        for path in paths:
+            claims = await self._read_object(path, ArchivedClaims)
+            if any(each.expires_s > now_s for each in claims.values()):
+                manifest.add_object(path, claims)
+        return manifest
+
+    async def _read_object(self, path: str, value_type: type[_T]) -> _T:
+        stored = await self._objects.get_object(path)
+        return decode_object(path, stored.data if stored else None, value_type)
+
+    async def _write_object(self, path: str, value: object, version: str | None) -> None:
+        objects, data = self._objects, encode_object(value)
+        if version is None:
+            is_written = await objects.create_object(path, data)
+        else:
+            is_written = await objects.replace_object(path, data, version)
+        if not is_written:
+            raise ObjectStoreUnavailableError(f"another router has written {path}")
 
 
-def decode_index(entry: Entry | None) -> SliceIndex:
-    return decode_value(entry.value, SliceIndex) if entry else {}
+def _get_cell_index(digest: bytes) -> int:
+    return (int.from_bytes(digest[:3]) >> 4) % _CELLS_PER_SLICE
 
 
-def find_tags(bucket: bytes, digest: bytes) -> list[int]:
-    """Return the tags of the objects that may have `digest`, newest first."""
-    fingerprint, tags, offset = digest[_FINGERPRINT], [], -1
-    while (offset := bucket.find(fingerprint, offset + 1)) >= 0:
-        if not offset % _ITEM_BYTES:
-            tags.append(bucket[offset + _ITEM_BYTES - 1])
-    return tags[::-1]
-
-
-def update_buckets(
-    buckets: Mapping[bytes, bytes],
-    removed_tags: Collection[int],
-    added_digests: Mapping[int, Iterable[bytes]],
-) -> dict[bytes, bytes]:
-    """Return `buckets`, by key, without `removed_tags` and with the digests of each added tag."""
-    updated = dict(buckets)
-    for key, bucket in buckets.items() if removed_tags else ():
-        items = (bucket[i : i + _ITEM_BYTES] for i in range(0, len(bucket), _ITEM_BYTES))
-        updated[key] = b"".join(item for item in items if item[-1] not in removed_tags)
-    for tag, digests in added_digests.items():
-        for digest in digests:
-            key = get_bucket_key(digest)
-            updated[key] = updated.get(key, b"") + digest[_FINGERPRINT] + bytes([tag])
-    return updated
-
-
-async def read_archived_claims(objects: ObjectStore, path: str) -> ArchivedClaims:
-    try:
-        stored = await objects.get_object(path)
-        return decode_object(path, stored.data if stored else None, ArchivedClaims)
-    except ObjectStoreUnavailableError as error:
-        raise ArchiveUnavailableError(str(error)) from error
-
-
-async def write_archived_claims(objects: ObjectStore, path: str, claims: ArchivedClaims) -> None:
-    if not await objects.create_object(path, encode_object(claims)):
-        raise ArchiveUnavailableError(f"the object {path} already exists")
+def _find_fingerprint(fingerprints: bytes, digest: bytes) -> list[int]:
+    fingerprint, indexes, offset = digest[_FINGERPRINT], [], -1
+    while (offset := fingerprints.find(fingerprint, offset + 1)) >= 0:
+        if not offset % _FINGERPRINT_BYTES:
+            indexes.append(offset // _FINGERPRINT_BYTES)
+    return indexes

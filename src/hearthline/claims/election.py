@@ -7,6 +7,9 @@ record. A claim has won if either condition holds:
 - In every ballot, a quorum of reliable voters stores it.
 - Every metro stores it. That excludes any other request whose metro has its record, so it holds
   even if voters have lost their journals.
+
+If the votes decide nothing, `plan_repair` finds the next proposal from the requests' outcomes.
+tests/models/test_vote_claims_model.py checks both rules.
 """
 
 from collections.abc import Collection, Mapping, Sequence
@@ -14,11 +17,21 @@ from operator import attrgetter
 from typing import NamedTuple
 
 from hearthline.claims.records import Claim, Vote
+from hearthline.journal.records import KeyStatus
 
 
 class Ballot(NamedTuple):
     voters: Sequence[str]
     quorum: int
+
+
+class Repair(NamedTuple):
+    """A proposal that follows votes which have decided nothing."""
+
+    claim: Claim | None
+    replaced_ids: tuple[str, ...]
+    has_won: bool = False
+    """Whether `claim` is known to have won earlier, whatever the result of the proposal."""
 
 
 class Election(NamedTuple):
@@ -40,10 +53,34 @@ class Election(NamedTuple):
     def can_decide(self, available_metros: Collection[str]) -> bool:
         return self._has_quorums(available_metros) or self._has_all_metros(available_metros)
 
-    def find_only_rival(self, votes: Mapping[str, Vote], claim: Claim | None) -> Claim | None:
-        """Return the one claim other than `claim` that any metro stores, if all have answered."""
-        rivals = {vote.claim for vote in votes.values()} - {claim, None}
-        return rivals.pop() if len(rivals) == 1 and self._has_all_metros(votes) else None
+    def plan_repair(
+        self, votes: Mapping[str, Vote], statuses: Mapping[Claim, KeyStatus | None]
+    ) -> Repair:
+        """`statuses` has the claims of `votes` whose requests have ended, with None if gone."""
+        old_claims = {vote.claim for vote in votes.values() if vote.is_past_retention}
+        claims = {vote.claim for vote in votes.values() if vote.claim}
+        void_claims = {
+            claim
+            for claim, status in statuses.items()
+            if status is KeyStatus.REFUSED or (status is None and claim in old_claims)
+        }
+        replaced_ids = tuple(sorted(each.request_id for each in void_claims))
+        candidates = sorted(claims - void_claims, key=attrgetter("creation_order"))
+        if winners := [each for each in candidates if statuses.get(each) is KeyStatus.WON]:
+            # Fewer votes may miss a request that has taken the key after this one's expiry.
+            return Repair(winners[-1], replaced_ids, has_won=self._has_quorums(votes))
+        is_final = all(each in statuses and each not in old_claims for each in candidates)
+        if is_final and (tied := self._list_tied_claims(votes, candidates)):
+            # None has won, and no vote can move otherwise before the oldest request expires.
+            return Repair(tied[-1], (*replaced_ids, tied[0].request_id))
+        return Repair(candidates[0] if candidates else None, replaced_ids)
+
+    def _list_tied_claims(self, votes: Mapping[str, Vote], claims: Sequence[Claim]) -> list[Claim]:
+        """Return three of `claims`, if each has one of the key's three reliable votes."""
+        (voters, quorum), *other_ballots = self.ballots
+        stored = {votes[m].claim for m in voters if m in votes and votes[m].is_reliable}
+        tied = [each for each in claims if each in stored]
+        return tied if len(tied) > quorum and not other_ballots else []
 
     def _has_quorums(self, metros: Collection[str]) -> bool:
         return all(sum(v in metros for v in each.voters) >= each.quorum for each in self.ballots)

@@ -33,7 +33,15 @@ class Claim(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class StoredClaim(msgspec.Struct, frozen=True, array_like=True, gc=False):
     claim: Claim | None
     """None replaces a corrupt value: the key is refused until the expiry."""
-    expires_journal_s: float
+    expires_s: float
+    """Journal time, or archive time in an object."""
+    generation: int = 0
+    """A key's version of the highest generation holds, and of equal ones the earliest written."""
+    is_withdrawn: bool = False
+    """The key is free. This version only hides the earlier ones."""
+
+    def shift_expiry(self, offset_s: float) -> "StoredClaim":
+        return msgspec.structs.replace(self, expires_s=self.expires_s + offset_s)
 
 
 class Vote(msgspec.Struct, frozen=True, array_like=True, gc=False):

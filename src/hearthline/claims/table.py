@@ -1,17 +1,23 @@
 """One metro's claims: at most one for each key, in its journal or behind the journal's filter."""
 
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
+from operator import attrgetter
+
+from msgspec.structs import replace
 
 from hearthline.claims import archive
 from hearthline.claims.homes import KeyHomes
 from hearthline.claims.records import RUN_MARGIN_S, Claim, StoredClaim, Vote
 from hearthline.journal.clock import decode_reading
 from hearthline.journal.requests import ClaimWrite
-from hearthline.objects.interface import ObjectStore
+from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableError
 from hearthline.store import keys
 from hearthline.store.corruption import decode_entry
 from hearthline.store.interface import Entry, Result, Store, StoreUnavailableError, Transaction
 from hearthline.store.values import CorruptValueError, Stored, encode_value
+
+_MAX_CACHED_LOOKUPS = 256
 
 
 class TableState(Stored, frozen=True):
@@ -24,16 +30,16 @@ class TableState(Stored, frozen=True):
     """When each vote that an earlier journal may have lost has expired."""
     settled_journal_s: float | None = None
     """When each claim from before `homes.version` has expired, or None until that is computed."""
-    log_number: int = 0
-    """The table has the claims of the archive's log below this number, so a rebuild ends there."""
+    has_run_margin: bool = True
+    """Whether `settled_journal_s` allows for requests that are still running."""
 
 
 @dataclass(frozen=True, slots=True)
 class ClaimSlot:
     """A key's entry in the table, as one read saw it."""
 
-    claim: Claim | None
-    is_past_retention: bool
+    stored: StoredClaim | None
+    """The version that holds, unless it has expired."""
     state: TableState
     time_s: float
     """Journal time."""
@@ -42,17 +48,29 @@ class ClaimSlot:
     """They hold while the entry and `state` are unchanged."""
 
     @property
+    def claim(self) -> Claim | None:
+        return self.stored.claim if self.stored and not self.stored.is_withdrawn else None
+
+    @property
     def is_reliable(self) -> bool:
         return self.time_s >= self.state.reliable_journal_s
 
-    def accepts_claim(self, replaced_id: str) -> bool:
-        return not self.claim or self.claim.request_id == replaced_id
+    def accepts_claim(self, replaced_ids: Collection[str]) -> bool:
+        return not self.claim or self.claim.request_id in replaced_ids
 
-    def build_put(self, claim: Claim, age_s: float = 0.0) -> tuple[bytes, bytes]:
-        return self.key, encode_value(StoredClaim(claim, self.time_s + claim.lifetime_s - age_s))
+    def build_put(self, claim: Claim | None, age_s: float = 0.0) -> tuple[bytes, bytes]:
+        """Without `claim`, withdraw the slot's."""
+        generation = self.stored.generation + 1 if self.stored else 0
+        if claim:
+            stored = StoredClaim(claim, self.time_s + claim.lifetime_s - age_s, generation)
+        else:
+            assert self.stored, "withdrawal from an empty slot"
+            stored = replace(self.stored, generation=generation, is_withdrawn=True)
+        return self.key, encode_value(stored)
 
     def build_vote(self, claim: Claim | None) -> Vote:
-        is_past_retention = self.is_past_retention and claim == self.claim
+        stored = self.stored if claim and claim == self.claim else None
+        is_past_retention = stored is not None and self.time_s >= stored.expires_s - RUN_MARGIN_S
         return Vote(claim, self.is_reliable, is_past_retention)
 
     def build_write(self, claim: Claim) -> ClaimWrite:
@@ -79,6 +97,8 @@ class ClaimTable:
         self._store = store
         self._objects = objects
         self._state_entry: Entry | None = None
+        self._archived_claims: dict[tuple[bytes, tuple[int, int]], list[StoredClaim]] = {}
+        """The latest lookups, because one repeat reads its key several times."""
 
     async def read_state(self) -> Result:
         """Update `state`, which is None if it is absent or corrupt. Also read the clock."""
@@ -86,7 +106,14 @@ class ClaimTable:
         self._apply_state(result)
         return result
 
-    async def read_slot(self, key_hash: bytes, *, is_rebuilding: bool = False) -> ClaimSlot:
+    async def read_slot(
+        self,
+        key_hash: bytes,
+        *,
+        is_rebuilding: bool = False,
+        handle_filter_match: Callable[[], None] = lambda: None,
+    ) -> ClaimSlot:
+        """`handle_filter_match` is called before a read of the object store."""
         if not self.state:
             await self.read_state()
         if not (earlier_state := self.state):
@@ -100,26 +127,30 @@ class ClaimTable:
             raise StoreUnavailableError("the journal's table of claims was replaced")
         if state.cluster_id != result.cluster_id and not is_rebuilding:
             raise StoreUnavailableError("the journal's table of claims has not been rebuilt yet")
-        time_s = decode_journal_time(result)
+        time_s, versions = decode_journal_time(result), list[StoredClaim]()
+        if archive.may_be_archived(result.find_entry(bucket_key), digest):
+            handle_filter_match()
+            version = result.cluster_id, result.get_revision(bucket_key)
+            versions += await self._find_archived_claims(digest, version, time_s)
         if entry := result.find_entry(key):
-            stored = decode_entry(entry, StoredClaim) or StoredClaim(None, float("inf"))
-        else:
-            bucket = archive.decode_bucket(result.find_entry(bucket_key))
-            stored = await self._find_archived_claim(digest, bucket, time_s)
-        is_live = time_s < stored.expires_journal_s
-        if is_live and not stored.claim:
+            versions.append(decode_entry(entry, StoredClaim) or StoredClaim(None, float("inf")))
+        versions = [each for each in versions if time_s < each.expires_s]
+        if not all(each.claim for each in versions):
             raise CorruptValueError("the claim of the idempotency key is corrupt")
+        stored = max(versions, key=attrgetter("generation"), default=None)
         conditions = [(each, result.get_revision(each)) for each in checked_keys]
-        is_past_retention = time_s >= stored.expires_journal_s - RUN_MARGIN_S
-        claim = stored.claim if is_live else None
-        return ClaimSlot(claim, is_past_retention, state, time_s, key, conditions)
+        return ClaimSlot(stored, state, time_s, key, conditions)
 
     async def cast_vote(
-        self, key_hash: bytes, claim: Claim | None, replaced_id: str, homes_version: int
+        self,
+        key_hash: bytes,
+        claim: Claim | None,
+        replaced_ids: Collection[str],
+        homes_version: int,
     ) -> Vote:
-        """Store `claim`, unless the key has one whose request is not `replaced_id`.
+        """Store `claim`, unless the key has one whose request is not among `replaced_ids`.
 
-        `homes_version` is the caller's. Without `claim`, this only deletes that of `replaced_id`.
+        `homes_version` is the caller's. Without `claim`, this only withdraws such a claim.
         """
         while True:
             slot = await self.read_slot(key_hash)
@@ -127,10 +158,9 @@ class ClaimTable:
             # An older version may lack the metro whose request has won with a lost vote.
             if homes_version < (homes.oldest_version if slot.is_reliable else homes.version):
                 raise StoreUnavailableError(f"version {homes_version} of the key homes is too old")
-            if slot.claim == claim or not slot.accepts_claim(replaced_id):
+            if slot.claim == claim or not slot.accepts_claim(replaced_ids):
                 return slot.build_vote(slot.claim)
-            puts, deletes = ([slot.build_put(claim)], []) if claim else ([], [slot.key])
-            write = Transaction(slot.conditions, puts, deletes)
+            write = Transaction(slot.conditions, [slot.build_put(claim)], is_quota_exempt=not claim)
             result = await self._store.transact(write)
             if result.cluster_id != slot.state.cluster_id:
                 raise StoreUnavailableError("the journal was replaced during a vote")
@@ -143,17 +173,18 @@ class ClaimTable:
             self.state = decode_entry(entry, TableState) if entry else None
         return self.state
 
-    async def _find_archived_claim(
-        self, digest: bytes, bucket: bytes, time_s: float
-    ) -> StoredClaim:
-        """Return an expired value if there is none. A tag that is reused meanwhile had expired."""
-        if tags := archive.find_tags(bucket, digest):
-            index_key = archive.get_index_key(archive.get_slice_number(digest))
-            result = await self._store.transact(Transaction(reads=[index_key]))
-            index = archive.decode_index(result.find_entry(index_key))
-            for archived in filter(None, map(index.get, tags)):
-                if time_s < archived.expires_journal_s:
-                    claims = await archive.read_archived_claims(self._objects, archived.path)
-                    if digest in claims:
-                        return claims[digest]
-        return StoredClaim(None, 0.0)
+    async def _find_archived_claims(
+        self, digest: bytes, bucket_version: tuple[int, int], time_s: float
+    ) -> list[StoredClaim]:
+        cache = self._archived_claims
+        if (claims := cache.get((digest, bucket_version))) is None:
+            result = await self._store.transact(Transaction(reads=[keys.ARCHIVE_POSITION]))
+            try:
+                claim_archive = archive.ClaimArchive.open(self._objects, result)
+                claims = await claim_archive.find_claims(digest, time_s)
+            except ObjectStoreUnavailableError as error:
+                raise StoreUnavailableError(str(error)) from error
+            if len(cache) >= _MAX_CACHED_LOOKUPS:
+                del cache[next(iter(cache))]
+            cache[digest, bucket_version] = claims
+        return claims

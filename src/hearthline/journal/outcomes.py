@@ -25,7 +25,7 @@ from hearthline.journal.queue import (
     encode_deliveries,
     encode_outcome_entry,
 )
-from hearthline.journal.records import Mode, Outcome, RequestInfo
+from hearthline.journal.records import KeyStatus, Mode, Outcome, RequestInfo
 from hearthline.journal.sessions import SESSION_TIMEOUT_S
 from hearthline.journal.space import JournalSpace
 from hearthline.journal.state import JournalState
@@ -68,13 +68,14 @@ def build_unknown_info(request_id: str, tenant: str) -> RequestInfo:
 def build_corrupt_outcome(info: RequestInfo, finished_at: float = 0.0) -> Outcome:
     message = "The journal's data for this request is corrupt. Send the request again."
     failure = Failure(500, "internal_error", message, request_id=info.request_id)
-    return Outcome(info, 1, None, finished_at, failure=failure)
+    return Outcome(info, 1, None, finished_at, failure=failure, key_status=KeyStatus.UNKNOWN)
 
 
 def build_lost_outcome(info: RequestInfo, finished_at: float) -> Outcome:
     """It has no text, because the lost commits may have included a delete."""
     failure = replace(LOST, request_id=info.request_id)
-    return Outcome(replace(info, api_context=b""), 1, None, finished_at, failure=failure)
+    info = replace(info, api_context=b"")
+    return Outcome(info, 1, None, finished_at, failure=failure, key_status=KeyStatus.UNKNOWN)
 
 
 def build_tombstone(outcome: Outcome) -> Outcome:
@@ -85,6 +86,7 @@ def build_tombstone(outcome: Outcome) -> Outcome:
         outcome.finished_at,
         is_deleted=True,
         abandoned_attempts=outcome.abandoned_attempts,
+        key_status=outcome.key_status,
     )
 
 
@@ -95,8 +97,9 @@ def encode_outcome(outcome: Outcome, bill: Bill, retention_s: float, time_s: flo
     if not (outcome.info.is_stored or outcome.is_deleted):
         text_puts, value = [(keys.TEXT + name, value)], encode_value(build_tombstone(outcome))
     info, key = outcome.info, None
-    if info.body_hash:
-        key = KeyEvidence(info.idempotency_hash, info.body_hash, info.key_retention_s)
+    if info.body_hash and outcome.key_status is not KeyStatus.REFUSED:
+        has_won = outcome.key_status is KeyStatus.WON
+        key = KeyEvidence(info.idempotency_hash, info.body_hash, info.key_retention_s, has_won)
     stored_bill = StoredBill(bill, NewOutcome(len(value), retention_s, bool(text_puts), key))
     return [
         (keys.OUTCOME + name, value),

@@ -126,6 +126,17 @@ class AttemptOutput(Stored, frozen=True):
     events: list[Event]
 
 
+class KeyStatus(enum.IntEnum):
+    """What the owner of a finished request knew about the election of its idempotency key."""
+
+    WON = 0
+    """Also for a request without a key."""
+    REFUSED = 1
+    """No client can have seen the request."""
+    UNKNOWN = 2
+    """An earlier owner may have acknowledged it."""
+
+
 class Outcome(Stored, frozen=True):
     """The final state of a request: a completion, or a failure if `failure` is set."""
 
@@ -152,6 +163,7 @@ class Outcome(Stored, frozen=True):
     """Only with `history`: what was streamed before a move, for references to its items."""
     retention_s: int = 0
     """Only with `history`: how long it is kept at least. Its commit sets this."""
+    key_status: KeyStatus = KeyStatus.WON
 
 
 class Receipt(Stored, frozen=True):

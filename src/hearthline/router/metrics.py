@@ -80,6 +80,18 @@ class Metrics:
             ["metro"],
             registry=registry,
         )
+        self.key_elections = PlainCounter(
+            "hearthline_key_elections",
+            "Elections of idempotency keys: won, lost to another request, or undecided (503).",
+            "result",
+            registry=registry,
+        )
+        self.missing_votes = PlainCounter(
+            "hearthline_missing_votes",
+            "Proposals for an idempotency key that a metro did not answer.",
+            "voter",
+            registry=registry,
+        )
         self.refusals = PlainCounter(
             "hearthline_refusals", "Requests refused, by error code.", "code", registry=registry
         )
@@ -120,6 +132,7 @@ class Metrics:
         registry.register(self.tenants)
         # Prometheus sees no increase in a series that first appears with the value 1.
         self.outcomes.counts.update(completed=0, no_capacity=0, attempts_exhausted=0)
+        self.key_elections.counts.update(won=0, lost=0, undecided=0)
         self.unauthorized.counts.update(api=0, admin=0)
 
     def record_refusal(self, failure: Failure, tenant: str = "") -> None:

@@ -12,7 +12,6 @@ from hearthline.journal.requests import (
     DuplicateKeyError,
     VersionedRecord,
 )
-from hearthline.protocol.errors import RequestError
 from hearthline.router.claims.voting import KeyAddress, Voting
 from hearthline.router.requests import events
 from hearthline.runtime import Runtime
@@ -36,20 +35,23 @@ class NewClaim:
         key: KeyAddress,
         body_hash: bytes,
         retention_s: float,
-        replaced_id: str,
+        replaced_ids: tuple[str, ...],
     ) -> None:
         self.key_hash = key.key_hash
         self.body_hash = body_hash
         self.retention_s = retention_s
         self.result: asyncio.Future[Vote | None] = asyncio.get_running_loop().create_future()
-        """The decisive vote, or None. It is set only if the record commits."""
+        """The decisive vote, if any. It has no claim if the key is free again.
+
+        It is set only if the record commits.
+        """
         self._runtime = runtime
         self._table = table
         self._voting = voting
         self._key = key
-        self._replaced_id = replaced_id
+        self._replaced_ids = replaced_ids
         self._first_read: asyncio.Task[ClaimSlot | None] | None = None
-        self._successor: Claim | None = None
+        self._winner: Claim | None = None
         self._written: tuple[Claim, ClaimSlot] | None = None
 
     def start_read(self) -> None:
@@ -65,7 +67,7 @@ class NewClaim:
         claim = Claim(request_id, self.body_hash, self.retention_s)
         if not (slot := await (self._first_read or self._read_slot())):
             raise QueueTimeoutError("the request was not sent, because its key cannot be read")
-        while slot.accepts_claim(self._replaced_id) or slot.claim == claim:
+        while slot.accepts_claim(self._replaced_ids) or slot.claim == claim:
             with contextlib.suppress(ClaimChangedError):
                 current = await create(slot.build_write(claim))
                 self._written = claim, slot
@@ -77,30 +79,28 @@ class NewClaim:
         assert self._written, "start_election before commit_record"
         claim, slot = self._written
 
-        def report_result(vote: Vote | None) -> None:
-            handle_event(events.KeyDecided(has_won=vote is not None and vote.claim == claim))
-            if vote or not self._successor:
+        def report_result(vote: Vote | None, has_rival: bool) -> None:
+            self._winner = vote.claim if vote else None
+            handle_event(events.KeyDecided(has_won=self._winner == claim))
+            if vote or not has_rival:
                 self._set_result(vote)
             else:  # The withdrawal may decide.
                 asyncio.get_running_loop().call_later(_WITHDRAWAL_TIMEOUT_S, self._set_result, None)
 
         async def run_election() -> None:
-            vote, self._successor = await self._voting.elect_new_claim(
-                self._key, claim, slot, self._replaced_id
-            )
-            report_result(vote)
+            voting = self._voting
+            report_result(*await voting.elect_new_claim(self._key, claim, slot, self._replaced_ids))
 
         if vote := self._voting.decide_locally(self._key, claim, slot):
-            report_result(vote)
+            report_result(vote, has_rival=False)
         else:
             self._runtime.spawn_task(run_election())
 
     def withdraw(self) -> None:
         async def withdraw_claim(claim: Claim) -> None:
-            successor = None if self._successor == claim else self._successor
-            with contextlib.suppress(RequestError):
-                vote = await self._voting.withdraw_claim(self._key, claim, successor)
-                self._set_result(vote if vote and vote.claim else None)
+            successor = None if self._winner == claim else self._winner
+            request_ids = (claim.request_id,)
+            self._set_result(await self._voting.withdraw_claims(self._key, successor, request_ids))
 
         if self._written:
             self._runtime.spawn_task(withdraw_claim(self._written[0]))

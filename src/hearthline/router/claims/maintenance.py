@@ -8,14 +8,14 @@ from collections.abc import Awaitable, Callable, Collection
 
 from msgspec.structs import replace
 
-from hearthline.archive.log import Log
 from hearthline.claims.archive import SLICE_COUNT
 from hearthline.claims.homes import KeyHomes, read_homes, write_homes
 from hearthline.claims.rebuild import ClaimRebuild
-from hearthline.claims.records import MAX_LIFETIME_S
+from hearthline.claims.records import MAX_LIFETIME_S, RUN_MARGIN_S
 from hearthline.claims.sweep import SWEEP_DURATION_S, ClaimSweeper
 from hearthline.claims.table import ClaimTable, TableState, decode_journal_time
 from hearthline.journal.archive_position import JournalView, read_journal_view
+from hearthline.journal.requests import RequestJournal
 from hearthline.journal.sessions import Membership
 from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableError
 from hearthline.registry.routing import Routing
@@ -29,9 +29,6 @@ _SYNC_INTERVAL_S = 2.0
 _CHANGE_DURATION_S = 5.0
 """For this long after a change of the table or the homes, a metro syncs at each check."""
 
-_LOG_NUMBER_STEP = 30
-"""Each write of the state makes the claims that are in progress read again."""
-
 _logger = logging.getLogger(__name__)
 
 
@@ -43,6 +40,7 @@ class ClaimMaintenance:
         metro: str,
         runtime: Runtime,
         membership: Membership,
+        journal: RequestJournal,
         store: Store,
         objects: ObjectStore,
         table: ClaimTable,
@@ -52,22 +50,21 @@ class ClaimMaintenance:
         self._metro = metro
         self._runtime = runtime
         self._membership = membership
+        self._journal = journal
         self._store = store
         self._objects = objects
         self._table = table
         self._get_routing = get_routing
         self._list_known_metros = list_known_metros
         self._rebuild: ClaimRebuild | None = None
-        self._rebuilt_cluster_id = 0
-        self._sweeper = ClaimSweeper(metro, store, objects, runtime)
+        self._sweeper = ClaimSweeper(store, objects, runtime)
 
     async def follow_homes(self) -> None:
         get_time, synced_at, changed_at = self._runtime.get_time, -math.inf, -math.inf
         seen: object = None
         while True:
             cluster_id = self._membership.journal_state.cluster_id
-            state = self._table.state and replace(self._table.state, log_number=0)
-            if (current := (state, self._get_routing(), cluster_id)) != seen:
+            if (current := (self._table.state, self._get_routing(), cluster_id)) != seen:
                 seen, changed_at = current, get_time()
             is_changing = get_time() < changed_at + _CHANGE_DURATION_S
             if self._membership.session_id and (
@@ -115,21 +112,34 @@ class ClaimMaintenance:
             cluster_id = result.cluster_id if is_first_journal and not is_corrupt else 0
             updated = TableState(homes, cluster_id)
         elif state.cluster_id != result.cluster_id:
-            await self._rebuild_claims(state, view)
+            await self._rebuild_claims(result, view)
             time_s = decode_journal_time(await self._table.read_state())
             updated = TableState(homes, result.cluster_id, time_s + MAX_LIFETIME_S)
         elif state.homes.version != homes.version:
-            updated = replace(state, homes=homes, settled_journal_s=None)
+            updated = replace(state, homes=homes, settled_journal_s=None, has_run_margin=True)
         elif state.settled_journal_s is None:
             # A later restore may return claims that a recovered journal lacks.
             expiry_s = max(await self._sweeper.find_latest_expiry(), state.reliable_journal_s)
             updated = replace(state, homes=homes, settled_journal_s=expiry_s)
         else:
-            number = view.position.next_number if view.position and view.is_current else 0
-            is_due = number >= state.log_number + _LOG_NUMBER_STEP
-            updated = replace(state, homes=homes, log_number=number if is_due else state.log_number)
+            updated = replace(await self._remove_run_margin(state, time_s), homes=homes)
         if updated != state:
             await self._write_state(updated, result)
+
+    async def _remove_run_margin(self, state: TableState, time_s: float) -> TableState:
+        """Once the journal has no unfinished request, the earlier ones end with their retention."""
+        expiry_s = state.settled_journal_s or 0.0
+        settled_s = max(
+            expiry_s - RUN_MARGIN_S,
+            time_s + self._journal.retention.outcome_s,
+            state.reliable_journal_s,
+        )
+        if not state.has_run_margin or settled_s >= expiry_s:
+            return state
+        async for records in self._journal.scan_records(self._metro, self._runtime.get_wall_time()):
+            if records:
+                return state
+        return replace(state, settled_journal_s=settled_s, has_run_margin=False)
 
     async def _publish_homes(
         self, state: TableState | None, cluster_id: int, time_s: float
@@ -151,17 +161,15 @@ class ClaimMaintenance:
         await self._store.transact(Transaction([condition], puts, is_quota_exempt=True))
         await self._table.read_state()
 
-    async def _rebuild_claims(self, state: TableState, view: JournalView) -> None:
+    async def _rebuild_claims(self, read: Result, view: JournalView) -> None:
         """The archiver's fence must exist, so that the log has all that earlier journals wrote."""
-        if not (view.position and view.is_current):
-            raise StoreUnavailableError("the recovered journal has not taken over its archive yet")
-        if not self._rebuild or self._rebuilt_cluster_id != view.cluster_id:
+        position = view.require_position()
+        if not self._rebuild or self._rebuild.cluster_id != view.cluster_id:
             _logger.warning("rebuilding the idempotency claims of a recovered journal")
-            log = Log(self._objects, view.position.archive_name)
-            numbers = state.log_number, view.position.next_number
-            self._rebuild = ClaimRebuild(self._store, self._table, log, *numbers)
-            self._rebuilt_cluster_id = view.cluster_id
-        await self._rebuild.run()
+            self._rebuild = ClaimRebuild(
+                self._store, self._objects, self._journal, self._table, self._sweeper, position
+            )
+        await self._rebuild.run(read.get_revision(keys.CLAIM_STATE))
         self._rebuild = None
 
 

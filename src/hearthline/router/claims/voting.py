@@ -3,14 +3,19 @@
 import asyncio
 import contextlib
 import math
+from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass
+from typing import TypeVar
 
 import msgspec
 
 from hearthline.claims.election import Election
 from hearthline.claims.records import Claim, Vote
 from hearthline.claims.table import ClaimSlot, ClaimTable
+from hearthline.journal.records import KeyStatus, Outcome
+from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.protocol.errors import RequestError
+from hearthline.protocol.request_ids import parse_metro
 from hearthline.registry.routing import Route
 from hearthline.router import failures
 from hearthline.router.metros.metros import RemoteMetros
@@ -41,11 +46,22 @@ class _Proposal(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     key_hash: bytes
     claim: Claim | None
-    replaced_id: str
+    replaced_ids: tuple[str, ...]
     homes_version: int
 
 
+class _RequestStatus(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    has_ended: bool
+    key_status: KeyStatus | None = None
+    """None if the request is unfinished or gone."""
+
+
 _VOTE = Method[_Proposal, Vote]("vote", _Proposal, Vote, is_urgent=True, is_fleet_wide=True)
+_GET_KEY_STATUS = Method[str, _RequestStatus](
+    "get_key_status", str, _RequestStatus, is_urgent=True, is_fleet_wide=True
+)
+_T = TypeVar("_T")
+_R = TypeVar("_R")
 
 
 class Voting:
@@ -63,6 +79,8 @@ class Voting:
         self._runtime = dependencies.runtime
         self._membership = dependencies.membership
         self._readiness = dependencies.readiness
+        self._journal = dependencies.journal
+        self._metrics = dependencies.metrics
         self._table = table
         self._peers = peers
         self._metros = metros
@@ -70,6 +88,7 @@ class Voting:
         """By metro: the router that is asked first, and to which a link is kept open."""
         self._failed_at: dict[str, float] = {}
         peers.register_handler(_VOTE, self._cast_vote)
+        peers.register_handler(_GET_KEY_STATUS, self._read_status)
 
     def can_decide(self, key: KeyAddress) -> bool:
         """Return False if a voter that the key needs has just failed."""
@@ -80,53 +99,77 @@ class Voting:
         metros = (
             m for m in election.all_metros if self._failed_at.get(m, -math.inf) < failed_after
         )
-        return election.can_decide(list(metros))
+        if not (can_decide := election.can_decide(list(metros))):
+            self._metrics.key_elections.counts["undecided"] += 1
+        return can_decide
 
     def decide_locally(self, key: KeyAddress, claim: Claim, slot: ClaimSlot) -> Vote | None:
         """Return the vote for `claim`, if this metro is the only one that has to store it."""
         election, _ = self._plan_election(key, slot)
         votes = {self._metro: slot.build_vote(claim)}
-        return election.find_result(votes) if len(election.first_metros) == 1 else None
+        if len(election.first_metros) == 1 and (result := election.find_result(votes)):
+            self._metrics.key_elections.counts["won"] += 1
+            return result
+        return None
 
     async def elect_new_claim(
-        self, key: KeyAddress, claim: Claim, slot: ClaimSlot, replaced_id: str
-    ) -> tuple[Vote | None, Claim | None]:
+        self, key: KeyAddress, claim: Claim, slot: ClaimSlot, replaced_ids: tuple[str, ...]
+    ) -> tuple[Vote | None, bool]:
         """Propose `claim`, which this metro has written to `slot`.
 
-        Return the decisive vote, if any, and the claim that should get its votes if it has not won.
-        That may also be the only other, older claim, which may have won with votes that were lost.
+        Return the decisive vote, if any, and whether a metro stores another claim.
         """
         election, version = self._plan_election(key, slot)
         votes = {self._metro: slot.build_vote(claim)}
-        proposal = _Proposal(key.key_hash, claim, replaced_id, version)
-        if result := await self._collect_votes(election, proposal, votes):
-            return result, result.claim
-        rival = election.find_only_rival(votes, claim)
-        return None, rival if rival and rival.creation_order < claim.creation_order else None
+        proposal = _Proposal(key.key_hash, claim, replaced_ids, version)
+        result = await self._collect_votes(election, proposal, votes)
+        has_rival = any(vote.claim != claim for vote in votes.values())
+        label = "lost" if has_rival else "undecided"
+        self._metrics.key_elections.counts[
+            "won" if result and result.claim == claim else label
+        ] += 1
+        return result, has_rival
 
-    async def withdraw_claim(
-        self, key: KeyAddress, claim: Claim, successor: Claim | None
-    ) -> Vote | None:
-        """Give a refused request's votes to `successor`, or free them. Return any decisive vote."""
-        election, version = self._plan_election(key, None)
-        proposal = _Proposal(key.key_hash, successor, claim.request_id, version)
-        first_metros = list(dict.fromkeys((self._metro, *election.first_metros)))
-        return await self._collect_votes(election._replace(first_metros=first_metros), proposal, {})
+    async def resolve_key(
+        self,
+        key: KeyAddress,
+        claim: Claim | None,
+        replaced_ids: tuple[str, ...],
+        *,
+        is_withdrawal: bool = False,
+    ) -> Vote:
+        """Give the free votes and those of `replaced_ids` to `claim`, and return the decisive one.
 
-    async def elect_claim(self, key: KeyAddress, claim: Claim | None, replaced_id: str) -> Vote:
-        """Return the decisive vote. `claim` is the one that this metro stores, if it is known."""
+        It has no claim if the key is free. A withdrawal also goes to this metro if it is no voter.
+        """
         election, version = self._plan_election(key, None)
-        votes: dict[str, Vote] = {}
-        proposal = _Proposal(key.key_hash, claim, replaced_id if claim else "", version)
+        is_voter, votes = self._metro in election.first_metros, dict[str, Vote]()
+        if is_withdrawal and not is_voter:
+            election = election._replace(first_metros=[*election.first_metros, self._metro])
+        proposal = _Proposal(key.key_hash, claim, replaced_ids, version)
         if result := await self._collect_votes(election, proposal, votes):
             return result
-        claims = {vote.claim for vote in votes.values()} - {None}
-        if not claim and len(claims) == 1:  # It may have won with a voter that is now down.
-            return await self.elect_claim(key, claims.pop(), replaced_id)
-        is_own_failure = self._metro in election.first_metros and self._metro not in votes
+        if claims := {vote.claim: None for vote in votes.values() if vote.claim}:
+            if result := await self._repair_votes(election, proposal, votes, claims):
+                return result
+            if not is_withdrawal or len(claims) > 1:
+                self._metrics.key_elections.counts["undecided"] += 1
+        is_own_failure = is_voter and self._metro not in votes
         raise RequestError(
             failures.JOURNAL_UNAVAILABLE if is_own_failure else failures.KEY_UNAVAILABLE
         )
+
+    async def withdraw_claims(
+        self, key: KeyAddress, successor: Claim | None, replaced_ids: tuple[str, ...]
+    ) -> Vote | None:
+        """Give the votes of refused or expired requests to `successor`, or free them."""
+        with contextlib.suppress(RequestError):
+            return await self.resolve_key(key, successor, replaced_ids, is_withdrawal=True)
+        return None
+
+    async def was_refused(self, claim: Claim) -> bool:
+        """A call by ID cannot tell that once the outcome of a `store: false` request is erased."""
+        return (await self._fetch_status(claim)).key_status is KeyStatus.REFUSED
 
     async def keep_links_open(self) -> None:
         """Spare a claim the handshake with a voter, and notice when a router is back."""
@@ -144,6 +187,44 @@ class Voting:
             raise RequestError(failures.JOURNAL_UNAVAILABLE)
         election = state.homes.plan_election(self._metro, key.key_hash, key.tenant, key.route)
         return election, state.homes.version
+
+    async def _repair_votes(
+        self,
+        election: Election,
+        proposal: _Proposal,
+        votes: dict[str, Vote],
+        claims: Collection[Claim],
+    ) -> Vote | None:
+        """A router that died between a request's commit and its withdrawal can leave any votes."""
+        found = zip(claims, await asyncio.gather(*map(self._fetch_status, claims)), strict=True)
+        statuses = {claim: status.key_status for claim, status in found if status.has_ended}
+        repair = election.plan_repair(votes, statuses)
+        replaced_ids = tuple(dict.fromkeys((*proposal.replaced_ids, *repair.replaced_ids)))
+        successor = _Proposal(proposal.key_hash, repair.claim, replaced_ids, proposal.homes_version)
+        if successor != proposal and (result := await self._collect_votes(election, successor, {})):
+            return result
+        return Vote(repair.claim, is_reliable=True) if repair.has_won else None
+
+    async def _fetch_status(self, claim: Claim) -> _RequestStatus:
+        """A request counts as unfinished while its metro does not answer."""
+        metro, state = parse_metro(claim.request_id), self._table.state
+        if state and state.homes.sets and metro not in (self._metro, *state.homes.metros):
+            return _RequestStatus(has_ended=True)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_ELECTION_TIMEOUT_S):
+                call = _GET_KEY_STATUS, self._read_status, claim.request_id
+                if metro and (status := await self._call_metro(metro, *call)):
+                    return status
+        return _RequestStatus(has_ended=False)
+
+    async def _read_status(self, request_id: str) -> _RequestStatus:
+        try:
+            found = await self._journal.read_request(request_id, "")
+        except (StoreUnavailableError, ObjectStoreUnavailableError):
+            raise RequestError(failures.JOURNAL_UNAVAILABLE) from None
+        if isinstance(found, Outcome):
+            return _RequestStatus(has_ended=True, key_status=found.key_status)
+        return _RequestStatus(has_ended=found is None)
 
     async def _collect_votes(
         self, election: Election, proposal: _Proposal, votes: dict[str, Vote]
@@ -173,20 +254,34 @@ class Voting:
         return None
 
     async def _ask_metro(self, metro: str, proposal: _Proposal) -> Vote | None:
+        if vote := await self._call_metro(metro, _VOTE, self._cast_vote, proposal):
+            self._failed_at.pop(metro, None)
+        else:
+            self._metrics.missing_votes.counts[metro] += 1
+            if metro != self._metro:
+                self._failed_at[metro] = self._runtime.get_time()
+        return vote
+
+    async def _call_metro(
+        self,
+        metro: str,
+        method: Method[_T, _R],
+        handler: Callable[[_T], Awaitable[_R]],
+        request: _T,
+    ) -> _R | None:
+        """`handler` answers for this metro."""
         if metro == self._metro:
             with contextlib.suppress(RequestError):
-                return await self._cast_vote(proposal)
+                return await handler(request)
             return None
         for address in self._rank_addresses(metro)[:_MAX_ROUTER_COUNT]:
             try:
                 if not (self._peers.is_silent(address) or self._peers.has_dial_timed_out(address)):
-                    vote = await self._peers.call(address, _VOTE, proposal)
+                    response = await self._peers.call(address, method, request)
                     self._addresses[metro] = address
-                    self._failed_at.pop(metro, None)
-                    return vote
+                    return response
             except (PeerUnavailableError, RequestError):
                 self._addresses.pop(metro, None)
-        self._failed_at[metro] = self._runtime.get_time()
         return None
 
     def _rank_addresses(self, metro: str) -> list[str]:

@@ -9,7 +9,7 @@ from typing import Any, Protocol, TypeVar
 from msgspec.structs import replace
 
 from hearthline.billing.usage import OutcomeSummary, UsageRecord
-from hearthline.journal.records import Outcome
+from hearthline.journal.records import KeyStatus, Outcome
 from hearthline.journal.requests import ClaimWrite, VersionedRecord
 from hearthline.protocol.events import TokenCounts
 from hearthline.router import failures
@@ -160,6 +160,10 @@ class JournalEffects:
         if attempts.abandoned_outputs:
             outputs = select_abandoned_outputs(attempts.abandoned_outputs, outcome.events)
             outcome = replace(outcome, abandoned_outputs=outputs)
+        if state.policy.is_keyed and was_refused(outcome):
+            outcome = replace(outcome, key_status=KeyStatus.REFUSED)
+        elif state.policy.is_keyed and state.needs_confirmation:
+            outcome = replace(outcome, key_status=KeyStatus.UNKNOWN)
         summary, attempt, prompt = settlement.summary, attempts.current, context.work.prompt
         if not (attempt and summary.total.has_counts) or attempt.may_have_been_streamed:
             self._write_outcome(outcome, summary)  # The router lacks the text that was streamed.

@@ -188,6 +188,7 @@ def _check_commit_turn(state: RequestState, tick: events.Tick, now: float) -> Ef
 
 def _resume_request(state: RequestState, event: events.Adopted, now: float) -> Effects:
     state.reader_seen_at, state.retries = now, RetryHistory(state.record)
+    state.needs_confirmation = state.policy.is_keyed  # A client that has its ID shows that it won.
     if state.record.node_id is None:
         if state.policy.is_flex:  # No node tells a previous owner, where its client may still wait.
             state.needs_reader = False
@@ -483,7 +484,7 @@ def _handle_departure(state: RequestState, event: events.ClientLeft, now: float)
 
 
 def _record_client(state: RequestState, event: events.ClientSeen, now: float) -> Effects:
-    state.reader_seen_at = now
+    state.reader_seen_at, state.needs_confirmation = now, False
     return ()
 
 

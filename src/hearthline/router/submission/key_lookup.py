@@ -75,6 +75,7 @@ class KeyLookup:
         self._refuse_at = received_at + MAX_SEARCH_S
         self._received_at = received_at
         self._started_at = math.inf
+        self._is_probable_repeat = False
         self._task: asyncio.Task[Claim | Failure | None] | None = None
         delay_s = self._refuse_at - _LEAD_S - runtime.get_time()
         self._timer = asyncio.get_running_loop().call_later(delay_s, self._start_read)
@@ -116,6 +117,8 @@ class KeyLookup:
         if timeout_s <= 0:
             return failure
         await asyncio.wait([task := self._start_read()], timeout=timeout_s)
+        if self._is_probable_repeat:
+            return await self.resolve_refusal(failure, None)
         found = task.result() if task.done() else None
         return found if isinstance(found, Claim) else failure
 
@@ -125,7 +128,11 @@ class KeyLookup:
         return self._task
 
     async def _read_claim(self) -> Claim | Failure | None:
+        def record_match() -> None:
+            self._is_probable_repeat = True
+
         try:
-            return (await self._table.read_slot(self._key_hash)).claim
+            slot = await self._table.read_slot(self._key_hash, handle_filter_match=record_match)
         except StoreUnavailableError:
             return failures.JOURNAL_UNAVAILABLE
+        return slot.claim

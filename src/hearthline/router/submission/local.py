@@ -63,23 +63,26 @@ class LocalSubmitter:
         return [name for name in names if name in catalogue.entries or not catalogue.has_entries]
 
     async def _submit_keyed(self, submission: Submission, permit: TenantPermit) -> LocalHandle:
-        submission, replaced_id = replace(submission, needs_confirmation=True), ""
+        submission, replaced_ids = replace(submission, needs_confirmation=True), tuple[str, ...]()
         for _ in range(_MAX_CLAIM_COUNT):
-            result = await self._claim_key(submission, permit, replaced_id)
+            result = await self._claim_key(submission, permit, replaced_ids)
             if isinstance(result, LocalHandle):
                 return result
             if isinstance(result, Failure):
+                if replaced_ids:  # Otherwise each retry would spend its deadline in the same way.
+                    self.repeats.start_withdrawal(submission, replaced_ids)
                 raise self.repeats.create_refusal(self._delay_retry(result), submission.tenant)
-            if repeat := await self.repeats.open_repeat(submission, result):
-                return repeat
-            replaced_id = result.claim.request_id if result.claim else ""
+            if result.claim:
+                if repeat := await self.repeats.open_repeat(submission, result):
+                    return repeat
+                replaced_ids += (result.claim.request_id,)
         raise self.repeats.create_refusal(failures.KEY_UNAVAILABLE, submission.tenant)
 
     async def _claim_key(
-        self, submission: Submission, permit: TenantPermit, replaced_id: str
+        self, submission: Submission, permit: TenantPermit, replaced_ids: tuple[str, ...]
     ) -> LocalHandle | Vote | Failure:
         """Return a new request that has won the key, the vote for another one, or a refusal."""
-        claim = self.repeats.create_claim(submission, replaced_id)
+        claim = self.repeats.create_claim(submission, replaced_ids)
         request = self._admit_request(submission, permit, claim)
         refusal = request if isinstance(request, Failure) else None
         lookup = self.repeats.start_lookup(submission, claim.key_hash, refusal)
@@ -88,7 +91,7 @@ class LocalSubmitter:
             if isinstance(handle, Failure) and lookup:
                 refused_id = None if isinstance(request, Failure) else request.info.request_id
                 return await self.repeats.resolve_refusal(
-                    lookup, submission, handle, refused_id, replaced_id
+                    lookup, submission, handle, refused_id, replaced_ids
                 )
         finally:
             if lookup:

@@ -30,7 +30,7 @@ _FINAL_STATUSES = (HTTPStatus.BAD_REQUEST, HTTPStatus.NOT_FOUND)
 class Repeats:
     """Creates the claims of keyed submissions, and finds and opens the requests that they repeat.
 
-    `replaced_id` names a request whose claim the submission may replace, as `open_repeat` found.
+    `replaced_ids` names requests whose claims the submission may replace, as `open_repeat` found.
     """
 
     def __init__(
@@ -51,7 +51,7 @@ class Repeats:
         self._get_routing = get_routing
         self._journal = dependencies.journal
 
-    def create_claim(self, submission: Submission, replaced_id: str) -> NewClaim:
+    def create_claim(self, submission: Submission, replaced_ids: tuple[str, ...]) -> NewClaim:
         """Raises a refusal if the key's voters are known to be down, so that no GPU is used."""
         if not self._voting.can_decide(key := _get_key(submission)):
             raise self.create_refusal(failures.KEY_UNAVAILABLE, submission.tenant)
@@ -59,8 +59,12 @@ class Repeats:
         tenant_retention_s = self._journal.get_tenant_retention_s(submission.tenant)
         retention_s = min(self._journal.retention.outcome_s, tenant_retention_s or math.inf)
         return NewClaim(
-            self._runtime, self._table, self._voting, key, body_hash, retention_s, replaced_id
+            self._runtime, self._table, self._voting, key, body_hash, retention_s, replaced_ids
         )
+
+    def start_withdrawal(self, submission: Submission, replaced_ids: tuple[str, ...]) -> None:
+        key = _get_key(submission)
+        self._runtime.spawn_task(self._voting.withdraw_claims(key, None, replaced_ids))
 
     def start_lookup(
         self, submission: Submission, key_hash: bytes, refusal: Failure | None
@@ -80,7 +84,7 @@ class Repeats:
         submission: Submission,
         failure: Failure,
         refused_id: str | None,
-        replaced_id: str,
+        replaced_ids: tuple[str, ...],
     ) -> Vote | Failure:
         """Return the vote for the request that `submission` repeats, or the failure to report."""
         is_shed = failure.code == failures.FLEET_BUSY.code and not refused_id
@@ -91,12 +95,12 @@ class Repeats:
         own_claim = found if isinstance(found, Claim) else None
         if isinstance(found, Failure) and found.status not in _FINAL_STATUSES:
             return found
-        vote = await self._elect_claim(submission, own_claim, replaced_id)
-        return vote if vote.claim and vote.claim.request_id != replaced_id else failure
+        vote = await self._resolve_key(submission, own_claim, replaced_ids)
+        return vote if vote.claim and vote.claim.request_id not in replaced_ids else failure
 
     async def find_repeat(self, submission: Submission) -> LocalHandle | None:
         """Return a handle of the request with this idempotency key and body hash, or None."""
-        vote = await self._elect_claim(submission, None, "")
+        vote = await self._resolve_key(submission, None, ())
         is_repeat = vote.claim and _is_same_body(vote.claim, submission)
         return await self.open_repeat(submission, vote) if is_repeat else None
 
@@ -106,7 +110,7 @@ class Repeats:
         if timeout_s > 0 and self.lookup_budget.take_budget():
             with contextlib.suppress(RequestError, TimeoutError):
                 async with asyncio.timeout(timeout_s):
-                    vote = await self._voting.elect_claim(_get_key(submission), None, "")
+                    vote = await self._voting.resolve_key(_get_key(submission), None, ())
         return await self.open_repeat(submission, vote) if vote and vote.claim else None
 
     async def open_repeat(self, submission: Submission, vote: Vote) -> LocalHandle | None:
@@ -131,7 +135,9 @@ class Repeats:
             failure = error.failure
             if failure.status == HTTPStatus.NOT_FOUND:  # Its metro has left the fleet.
                 failure = failures.EXPIRED
-            if failure.status == HTTPStatus.GONE and vote.is_past_retention:
+            if failure.status == HTTPStatus.GONE and (
+                vote.is_past_retention or await self._voting.was_refused(claim)
+            ):
                 return None
             if failure.code == failures.METRO_UNAVAILABLE.code:
                 failure = failures.KEY_UNAVAILABLE
@@ -151,11 +157,11 @@ class Repeats:
         self._metrics.record_refusal(failure, tenant)
         return failures.create_client_error(failure, self._runtime.add_jitter)
 
-    async def _elect_claim(
-        self, submission: Submission, claim: Claim | None, replaced_id: str
+    async def _resolve_key(
+        self, submission: Submission, claim: Claim | None, replaced_ids: tuple[str, ...]
     ) -> Vote:
         try:
-            return await self._voting.elect_claim(_get_key(submission), claim, replaced_id)
+            return await self._voting.resolve_key(_get_key(submission), claim, replaced_ids)
         except RequestError as error:
             raise self.create_refusal(error.failure, submission.tenant) from None
 

@@ -56,6 +56,7 @@ class Intake:
             metro,
             runtime,
             storage.membership,
+            dependencies.journal,
             storage.store,
             storage.objects,
             self.claims,

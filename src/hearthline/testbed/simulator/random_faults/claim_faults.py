@@ -40,12 +40,12 @@ def forget_votes(cluster: SimulatedCluster, rng: random.Random) -> None:
 
 
 async def archive_claims(cluster: SimulatedCluster, rng: random.Random) -> None:
-    """Let a router move its metro's claims to the object store, however few and recent they are."""
+    """Let a router move its metro's claims to the object store, however recent they are."""
     simulated = rng.choice(list(cluster.routers.values()))
     router, metro = simulated.router, simulated.host.metro
     if simulated.process.state is not ProcessState.RUNNING:
         return
-    sweeper = ClaimSweeper(metro, router.store, router.objects, router.runtime, 0.0, 1)
+    sweeper = ClaimSweeper(router.store, router.objects, router.runtime, 0.0)
 
     async def sweep_slice(entry: Entry) -> None:
         await asyncio.sleep(rng.random())
