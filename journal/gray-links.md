@@ -30,6 +30,25 @@ Gray verdicts alone rose by 29 and 39% on three seeds, because an unresponsive l
 The first figures came from a temporary log line. Routers now log each verdict, and the report times those lines. It takes the
 last verdict of a fault, so that one which was withdrawn does not count.
 
+## Refusals when every link turns gray
+
+A trace of each refused search showed three causes. The figures are means of eight simulated seeds with 200 requests, a third of them before the fault.
+
+| Change, each added to the ones above | Refused | Within 800 ms |
+|---|---|---|
+| None | 50 | 103 |
+| A search whose first reply is slow extends its default deadline, which was set before the median link showed the change | 19.5 | 108 |
+| The first round ends in time for a second, which had missed the 750 ms by 10 ms | 17.8 | 90 |
+| **Nodes are not asked to wait for the target.** They queued behind holds that outlast the search | **2.6** | 96 |
+| The last change without the second round | 13.3 | 104 |
+| The last change only in the second round | 11.5 | 86 |
+| All, with at most 3 reservations in a round; without queueing for a slot | 3.4; 3.0 | 97; 96 |
+
+Accepted requests delay each other, so fewer refusals cost some first tokens within 800 ms. On `peak/gray-links.toml` at an eighth of its size, two seeds had
+36 and 25 refusals before, and 0 and 1 after. They lost 5.9 and 5.5 s of traffic before, and 5.9 and 5.7 s after.
+
+Load must not extend a deadline. So a slow reply counts only if the search had also asked a link that it believed to be fast, or if the median agrees.
+
 ## Work within 30 s of healing
 
 At 1x, the report said that some healed homes got no work for over 30 s. The guess was leftover state: a round trip, a penalty or

@@ -1,25 +1,17 @@
-# K63: Requests are refused beside free slots when every link turns gray
+# K63: Requests were refused beside free slots when every link turned gray
 
-**Severity:** availability
-
-**Issue:** When every home's link turns slow at once, some requests get 429 although slots are free
-
-**Workaround:** Retry
-
-**Status:** open
+**Status:** fixed
 
 **Found by:** the project's records
 
-**Symptom:** An idle fleet answers 429.
+**Symptom:** An idle fleet answered 429.
 
-**Cause:** A refusal is due after 800 ms, and a lost segment can delay every pull of a search beyond that. In the test, 8 of the 9 refusals come in the 1.5 s before the routers have measured the links and stretched the default deadline. Accepting those requests would start them late ([K58](K58.md)).
+**Cause:** A default deadline was fixed at the request's arrival, before the median link showed the change. Later searches had time for only one round, in which nodes waited for other holds to end.
 
-**Test:** `tests/known_issues/test_time_limits.py::test_idle_fleet_refuses_nothing_when_every_link_turns_gray`
+**Fix:** A search whose first reply is slow extends a default deadline itself. On gray links it leaves time for a second round, and nodes do not wait for the 800 ms target. See [gray-links.md](../gray-links.md#refusals-when-every-link-turns-gray). [K86](K86.md) has what remains under load.
 
-**Failed attempts:** Two prototypes ran on the test's scenario with three seeds, 90 requests in all. Both trade refusals for late starts, so neither was kept.
+**Test:** `tests/simulator/test_gray_links.py::test_idle_fleet_refuses_nothing_when_every_link_turns_gray`
 
-| Version | 429 | 503 | Slowest refusal | Accepted, without a first token in 800 ms |
-|---|---|---|---|---|
-| Unchanged | 18 | 0 | 0.75 s | 28 |
-| Search and grant may take 1 s longer | 9 | 5 | 1.26 s | 36 |
-| Search may take 1 s longer, and every default deadline is 0.8 s later | 0 | 0 | | 53 |
+**Cost:** The requests that were refused now start after 800 ms, within the deadline that their response states.
+
+**Failed attempts:** Two prototypes let a search take 1 s longer. One delayed refusals to 1.26 s, and the other made every default deadline 0.8 s later.

@@ -9,7 +9,7 @@ from hearthline.router.placement.prompts import build_prompt
 from hearthline.router.policy import build_policy
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.outcomes import get_ttft_ms
-from hearthline.testbed.scenario import Event, Links, Metro, Tenant
+from hearthline.testbed.scenario import Event, Links, Tenant
 from tests.support.simulation.bills import ENTRY_ROUTER, create_fleet, submit
 from tests.support.simulation.limits import LIGHT, is_refused_or_on_time, simulate_tenants
 from tests.support.simulation.requests import expect_failure
@@ -41,14 +41,6 @@ def test_accepted_requests_start_in_time_on_lossy_links():
     cluster = create_cluster(links=Links(rtt_ms=30), events=(event,))
     run = run_requests(cluster, [create_request(i, 200 * i, 2) for i in range(40)])
     assert list_late_starts_ms(run.history.requests) == []
-
-
-@expect_failure("K63: a search ends before the pulls of gray links arrive")
-def test_idle_fleet_refuses_nothing_when_every_link_turns_gray():
-    event = Event(1, "degrade_link", share=1, for_s=5)
-    cluster = create_cluster(metros=(Metro(METRO, nodes=20, routers=2),), events=(event,))
-    run = run_requests(cluster, [create_request(i, 1000 + 100 * i, 2, 1500) for i in range(30)])
-    assert 429 not in {each.calls[0].http_status for each in run.history.requests}
 
 
 @expect_failure("K49: a refusal waits for the timeout of the record's commit")

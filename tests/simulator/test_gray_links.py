@@ -3,6 +3,7 @@
 import statistics
 
 import pytest
+from msgspec.structs import replace
 
 from hearthline.protocol.messages import Reserve
 from hearthline.testbed.outcomes import get_status, get_ttft_ms
@@ -33,32 +34,33 @@ def run_with_lossy_links(seed):
     return run_requests(cluster, requests)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K63, K86: 23% are refused")
-@pytest.mark.parametrize("seed", [1, 2])
-def test_99_percent_are_accepted_while_every_link_turns_gray(seed):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K86: 1.3% are refused on average")
+def test_99_percent_are_accepted_while_every_link_turns_gray():
     """A lost segment can delay a pull beyond the 800 ms that a refusal may take."""
-    statuses = [get_status(record) for record in run_with_lossy_links(seed).history.requests]
-    assert statuses.count("busy") <= 0.01 * len(statuses)
+    for run in map(run_with_lossy_links, range(1, 9)):
+        statuses = [get_status(record) for record in run.history.requests]
+        assert statuses.count("busy") <= 0.01 * len(statuses)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K63, K86: some are refused")
 @pytest.mark.parametrize("seed", [1, 2])
 def test_long_prompts_are_accepted_while_links_turn_gray(seed):
     run = run_requests(create_lossless_cluster(seed), create_onset_requests(prompt_tokens=2000))
     assert {get_status(record) for record in run.history.requests} == {"completed"}
+    assert all(get_ttft_ms(each) <= each.deadline_ms for each in run.history.requests)
 
 
 def test_no_request_fails_or_runs_twice_while_every_link_turns_gray():
-    """The completions among the last 60 vary by about 3.5 between seeds, so their mean counts."""
-    completed_counts = []
+    completed_counts, busy_counts = [], []
     for run in map(run_with_lossy_links, range(1, 9)):
         assert (run.violations, run.leaks) == ([], {})
         statuses = [get_status(record) for record in run.history.requests]
         assert "failed" not in statuses
         assert len(run.history.engine_runs) <= 1.02 * statuses.count("completed")
         completed_counts.append(statuses[-60:].count("completed"))
+        busy_counts.append(statuses.count("busy"))
+    assert statistics.mean(busy_counts) <= 0.025 * len(statuses)
     assert min(completed_counts[:2]) > 45
-    assert statistics.mean(completed_counts) > 46
+    assert statistics.mean(completed_counts) > 55
 
 
 @pytest.mark.parametrize("seed", [1, 2])
@@ -87,3 +89,17 @@ def test_refusal_does_not_wait_for_links_that_are_slower_than_800_ms():
     calls = [record.calls[0] for record in run.history.requests]
     assert {call.http_status for call in calls} == {429}
     assert max(call.ended_at - call.started_at for call in calls) < 0.81
+
+
+def test_idle_fleet_refuses_nothing_when_every_link_turns_gray():
+    event = Event(1, "degrade_link", share=1, for_s=5)
+    cluster = create_cluster(metros=(Metro(METRO, nodes=20, routers=2),), events=(event,))
+    run = run_requests(cluster, [create_request(i, 1000 + 100 * i, 2, 1500) for i in range(30)])
+    assert 429 not in {each.calls[0].http_status for each in run.history.requests}
+
+
+def test_deadline_that_the_client_has_set_is_not_extended():
+    cluster = create_lossless_cluster(1)
+    requests = [replace(each, deadline_ms=800) for each in create_onset_requests(200)]
+    records = run_requests(cluster, requests).history.requests
+    assert {record.deadline_ms for record in records if record.request_id} == {800}

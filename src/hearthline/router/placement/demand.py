@@ -2,6 +2,7 @@
 
 import functools
 import hashlib
+import math
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -21,11 +22,12 @@ MAX_SEARCH_S = TARGET_FIRST_TOKEN_S - 0.05
 _DEADLINE_OVERHEAD_S = 0.2
 _DEADLINE_TOKENS_PER_S = 3500
 _MIN_DEADLINE_PREFILL_RATIO = 1.5
+_DEADLINE_RTT_COUNT = 3
 
 
 @dataclass(slots=True)
 class Demand:
-    """No search changes it. `started_at` and `deadline_at` are from `Runtime.get_time`."""
+    """A search changes it only with `extend_deadline`. Its times are from `Runtime.get_time`."""
 
     tenant: str
     model: str
@@ -61,6 +63,14 @@ class Demand:
     crashes: CrashHistory | None = None
     required_gpu: Gpu | None = None
     """The only GPU to ask, even if its home is withheld."""
+    deadline_rtt_s: float = math.inf
+    """The round trip that a default deadline allows for. Infinite for any other deadline."""
+
+    def extend_deadline(self, rtt_s: float) -> None:
+        """Follow links that have become slower since the request's arrival."""
+        if rtt_s > self.deadline_rtt_s:
+            self.deadline_at += _DEADLINE_RTT_COUNT * (rtt_s - self.deadline_rtt_s)
+            self.deadline_rtt_s = rtt_s
 
     def get_context_tokens(self, pool: Pool) -> int:
         """Return the least context to try. The estimate may be too high, so the largest will do."""
@@ -99,6 +109,10 @@ def compute_tenant_key(tenant: str) -> int:
     return int.from_bytes(hashlib.sha256(tenant.encode()).digest()[:4]) or 1
 
 
+def get_deadline_rtt_s(pool: Pool) -> float:
+    return max(pool.reference.typical_rtt_s, parameters.HEALTHY_RTT_S)
+
+
 def compute_deadline_s(pool: Pool | None, prompt_tokens: int, policy: RequestPolicy) -> float:
     """Return the default first-token deadline. It follows hardware and links, never load."""
     if policy.is_flex:
@@ -106,7 +120,7 @@ def compute_deadline_s(pool: Pool | None, prompt_tokens: int, policy: RequestPol
     fastest_s = link_delay_s = 0.0
     if pool and (fastest_state := pool.reference.fastest_state):
         fastest_s = predict_prefill_s(fastest_state, prompt_tokens)
-        link_delay_s = 3 * max(0.0, pool.reference.typical_rtt_s - parameters.HEALTHY_RTT_S)
+        link_delay_s = _DEADLINE_RTT_COUNT * (get_deadline_rtt_s(pool) - parameters.HEALTHY_RTT_S)
     prefill_s = max(prompt_tokens / _DEADLINE_TOKENS_PER_S, _MIN_DEADLINE_PREFILL_RATIO * fastest_s)
     # A prompt that misses the target anyway may use slower GPUs, and so their caches.
     is_long = _DEADLINE_OVERHEAD_S / 2 + fastest_s > TARGET_FIRST_TOKEN_S

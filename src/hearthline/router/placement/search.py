@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from hearthline.protocol import parameters
 from hearthline.protocol.messages import MAX_COUNT, Pull, Reserve
 from hearthline.protocol.parameters import TARGET_BUSY_REPLY_S
+from hearthline.router.fleet.link_health import GRAY_RTT_S
 from hearthline.router.fleet.node_link import Gpu
 from hearthline.router.placement.cost import CostModel
 from hearthline.router.placement.demand import MAX_SEARCH_S, compute_tenant_key
@@ -23,6 +24,7 @@ from hearthline.router.placement.reservations import HOLD_S, Reservation
 
 _SCHEDULING_DELAY_S = 0.01
 """A few time slices of the operating system, for which any reply may wait."""
+_GRAY_JITTER_S = 0.04
 
 ResultHandler: TypeAlias = Callable[[Reservation | None], None]
 """Gets an offer that it must grant or release, or None if no GPU meets the deadline."""
@@ -61,13 +63,14 @@ class Search:
         self._handle_result: ResultHandler | None = handle_result
         self._queue_s = queue_s
         self._started_at = environment.get_time()
-        response_s = costs.pool.reference.typical_rtt_s + costs.lag_s
-        self._round_s = _compute_round_s(response_s)
+        self._rtt_s = costs.pool.reference.typical_rtt_s
+        self._round_s = _compute_round_s(self._rtt_s + costs.lag_s)
         self._busy_at = self._demand.started_at + TARGET_BUSY_REPLY_S - _SCHEDULING_DELAY_S
         """When a refusal is due if an overload is already known."""
         self._refuse_at = self._compute_refusal_time() + queue_s
         self._round_count = self._round_size = 0
         self._is_advance_scheduled = self._has_waited_for_queued = self._is_round_extended = False
+        self._has_reply = self._has_asked_fast_link = False
         self._lowest_cost = math.inf
         self._contention = 0
         """This round's declines that are due to holds, which soon end, minus its other declines."""
@@ -140,6 +143,9 @@ class Search:
     def _record_answer(self, reservation: Reservation, *, is_pending: bool) -> bool:
         """Return whether the search is still running."""
         reservation.is_answered = True
+        if not self._has_reply and reservation.gpu.node.is_open:
+            self._has_reply = True
+            self._follow_slow_links(reservation)
         if not is_pending:
             self._pending.pop(reservation.gpu, None)
         if not self._is_advance_scheduled:
@@ -147,6 +153,20 @@ class Search:
             self._is_advance_scheduled = True
             self._environment.call_soon(self.advance)
         return self._handle_result is not None
+
+    def _follow_slow_links(self, first: Reservation) -> None:
+        """If even the first reply is slow, the links have turned gray before their median shows it.
+
+        A search of links that were all known to be gray shows only that the others are busy.
+        """
+        costs, waited_s = self._costs, self._environment.get_time() - first.sent_at
+        rtt_s = min(first.gpu.node.health.last_sample_s, waited_s)
+        if not self._has_asked_fast_link:
+            rtt_s = min(rtt_s, costs.pool.reference.typical_rtt_s)
+        if self._rtt_s <= GRAY_RTT_S < rtt_s:
+            self._rtt_s, self._round_s = rtt_s, _compute_round_s(rtt_s + costs.lag_s)
+            self._demand.extend_deadline(rtt_s)
+            costs.target_at += 2 * (rtt_s - GRAY_RTT_S)
 
     def _wait_for_cheaper_offer(self, offer: Reservation, now: float) -> bool:
         """Return whether a reply that can still arrive is worth delaying the grant of `offer`."""
@@ -219,7 +239,7 @@ class Search:
 
     def _start_round(self, max_cost: float, now: float) -> bool:
         """Reserve on GPUs that may cost less than `max_cost`, and return whether there are any."""
-        has_time = now + self._costs.pool.reference.typical_rtt_s < self._refuse_at
+        has_time = now + self._rtt_s < self._refuse_at
         has_round = self._round_count < parameters.ROUND_COUNT or self._contention > 0
         if not has_round or max_cost <= 0 or not has_time:
             return False
@@ -234,17 +254,27 @@ class Search:
         if len(self._pending) == pending_count:
             return not self._offer and self._start_round(max_cost, now)
         self._round_size, self._is_round_extended = len(self._pending) - pending_count, False
-        self._start_timer(min(now + self._round_s, self._refuse_at), now)
+        timeout_at = min(now + self._round_s, self._refuse_at)
+        # On gray links, a round of the usual length would leave no time for a second one.
+        last_round_at = self._refuse_at - self._rtt_s - _GRAY_JITTER_S
+        if self._rtt_s > GRAY_RTT_S and last_round_at > now + self._rtt_s:
+            timeout_at = min(timeout_at, last_round_at)
+        self._start_timer(timeout_at, now)
         return True
 
     def _reserve_gpu(self, gpu: Gpu, cost: float, now: float) -> None:
         demand, costs = self._demand, self._costs
         reservation = self._pending[gpu] = Reservation(self, gpu, demand.deadline_at, now)
         reservation.cost, self._lowest_cost = cost, min(cost, self._lowest_cost)
+        self._has_asked_fast_link |= not gpu.node.health.is_gray
         link_delay_s = 2 * gpu.node.health.rtt_s
         time_left_s = demand.deadline_at - now - link_delay_s - parameters.DELIVERY_MARGIN_S
         # After a failed round, or for a cached prefix, the end of a stream is worth a wait.
         should_queue = self._round_count > 1 or gpu in costs.cached_tokens
+        # A node waits for other holds to end if it then meets the target. On gray links they last
+        # longer than this search.
+        is_gray = self._rtt_s > GRAY_RTT_S
+        target_s = time_left_s if is_gray else costs.target_at - now - link_delay_s
         kept_slots, is_reserved = costs.compute_reserve(gpu)
         gpu.node.link.send(
             Reserve(
@@ -257,7 +287,7 @@ class Search:
                 int(1000 * (self._queue_s + should_queue * self._round_s)),
                 demand.priority,
                 demand.is_suspect,
-                int(1000 * (costs.target_at - now - link_delay_s)),
+                min(int(1000 * target_s), MAX_COUNT),
                 kept_slots,
                 int(1000 * parameters.RESERVED_BACKLOG_S) if is_reserved else None,
                 demand.crashes,

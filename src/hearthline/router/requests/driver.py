@@ -9,7 +9,7 @@ from collections.abc import Callable
 from operator import attrgetter
 from typing import Any
 
-from hearthline.journal.records import Outcome, Work
+from hearthline.journal.records import Outcome, RequestInfo, Work
 from hearthline.journal.requests import OwnershipLostError, VersionedRecord
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.messages import Confirm
@@ -53,7 +53,6 @@ class OwnedRequest:
         permit: AdmissionPermit,
         creation: KeyedCreation | None = None,
     ) -> None:
-        self.info = work.info
         self.state = state
         self.readers = readers = Readers()
         self.answer: asyncio.Future[Failure | None] = asyncio.get_running_loop().create_future()
@@ -70,6 +69,10 @@ class OwnedRequest:
         self._attempts = AttemptEffects(context, self._searches, readers)
         self._journal = JournalEffects(context, self._attempts, readers, creation)
         table[work.info.request_id] = self
+
+    @property
+    def info(self) -> RequestInfo:
+        return self.context.work.info
 
     def start(self) -> None:
         """Start a new request."""

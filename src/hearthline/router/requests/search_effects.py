@@ -3,6 +3,8 @@
 import dataclasses
 import math
 
+from msgspec.structs import replace
+
 from hearthline.protocol.messages import Priority
 from hearthline.router import failures
 from hearthline.router.placement.demand import Demand
@@ -97,6 +99,15 @@ class SearchEffects:
             crashes=retries.get_crash_history(),
         )
 
+    def _record_deadline(self, demand: Demand) -> None:
+        """The search may have extended it, and nothing has been stored or acknowledged yet."""
+        work, deadline_ms = (
+            self.context.work,
+            round(1000 * (demand.deadline_at - demand.started_at)),
+        )
+        if deadline_ms != work.info.deadline_ms:
+            self.context.work = replace(work, info=replace(work.info, deadline_ms=deadline_ms))
+
     @contain_errors
     def _handle_offer(self, offer: Reservation | None) -> None:
         context = self.context
@@ -117,6 +128,8 @@ class SearchEffects:
             context.handle_event(events.Failed(refusal))
         else:
             send_by, offer.offered_at = math.inf, now
+            if is_first:
+                self._record_deadline(demand)
             if is_first and dependencies.placer.sheds_load:
                 send_by, self.max_overrun_ms = plan_first_grant(offer, demand, now)
             node_id, journal_time_s = offer.gpu.node.node_id, dependencies.journal.state.time_s

@@ -9,6 +9,7 @@ from hearthline.protocol.request_ids import SECRET_BYTES, format_request_id
 from hearthline.registry.state import KEY_ID_LENGTH
 from hearthline.router import failures
 from hearthline.router.admission.rate_limits import TenantPermit
+from hearthline.router.placement.demand import get_deadline_rtt_s
 from hearthline.router.policy import CommitOrder, RequestPolicy, get_policy
 from hearthline.router.requests import events
 from hearthline.router.requests.dependencies import Dependencies
@@ -113,6 +114,8 @@ class RequestTable:
             needs_confirmation=submission.needs_confirmation,
         )
         pool = dependencies.fleet.get_pool(submission.model)
+        if pool and not (submission.deadline_ms or policy.is_flex):
+            permit.demand.deadline_rtt_s = get_deadline_rtt_s(pool)
         required, may_spill = submission.prompt.features.capabilities, permit.demand.may_spill
         context_tokens = pool.get_max_context_tokens(required, may_spill) if pool else 0
         work = Work(info, submission.prompt, submission.history, context_tokens)
