@@ -45,7 +45,7 @@ The price is that `multipleOf`, and a length beside a `pattern`, are only valida
 |---|---|
 | vLLM's chat endpoint with `tool_choice: none` | By its source, parsers such as `qwen3_coder` still remove the calls, and send nothing for them |
 | Rendering templates in the agent | It needs each model's template and tokenizer, and gains nothing |
-| **Render on the engine, then its completions endpoint** | Chosen. No parser of the engine runs. vLLM takes no media there, so those requests keep its chat endpoint. With a projector, llama-server's `/v1/completions` refuses media too, but its `/completion` does not |
+| **Render on the engine, then its completions endpoint** | Chosen. No parser of the engine runs. vLLM takes no media there ([see below](#no-parser-of-an-engine)). With a projector, llama-server's `/v1/completions` refuses media too, but its `/completion` does not |
 
 With `--reasoning-parser`, vLLM starts a grammar only after `</think>`. A grammar that expects that tag, because the prompt has opened the reasoning, would then never end. So the agent removes the opening tag from such a prompt, and the model writes it.
 We first passed llguidance's JSON form of a grammar, to keep vLLM from choosing xgrammar. vLLM took it for GBNF. A first line `%llguidance {}` works.
@@ -53,7 +53,7 @@ We first passed llguidance's JSON form of a grammar, to keep vLLM from choosing 
 ## Finding the syntax
 
 A catalogue field would be one more thing to set, and homes could serve one model with different templates. So the agent renders a call, and takes the syntax whose whole start matches. Of 30 templates in vLLM's source, that found Hermes, Qwen3, Qwen3.5, Qwen3-Coder, three of Llama and three of Mistral, and no wrong one.
-Other syntaxes keep the engine's parser ([K720](bugs/K720.md)). No Qwen, Llama or Mistral model was available, so the tests give SmolLM2 a template for each syntax, and special tokens that borrow trained embeddings.
+No Qwen, Llama or Mistral model was available, so the tests give SmolLM2 a template for each syntax, and special tokens that borrow trained embeddings.
 
 With Mistral's own tokenizer, vLLM finds no special token in a text. The first draft therefore left `[TOOL_CALLS]` out of the grammar, which would have blocked every call. A run with that tokenizer and random weights showed it.
 
@@ -71,6 +71,29 @@ GLM's calls share the code of Qwen's XML, with four differences:
 No GLM weights or tokenizer were available. The tests use SmolLM2, with the argument tags as special tokens and `<|observation|>` as a second end token.
 Of 95 chat templates in TRL 1.21.1, the 10 of GLM are detected, and the calls that they render pass the grammar and the parser unchanged. The other 85 keep their result.
 
+## No parser of an engine
+
+At first, a model with an unlisted syntax kept the engine's parser, which changed answers silently ([K720](bugs/K720.md)).
+
+| Option | Verdict |
+|---|---|
+| Check the engine's result against the raw tokens | llama-server's chat endpoint sends no token whose text its parser withholds. And to see a changed argument, the check would have to know the syntax anyway |
+| List every syntax | vLLM has about 50 parsers, and each new model would be refused until a release |
+| **Derive the syntax from the template, and refuse what it does not show** | Chosen |
+
+The agent renders one call, two calls, and a call with reasoning, and takes the text around the probe's values. Arguments come in three families: JSON, Python literals and tagged values.
+A template can hide an escape, so a further call with quotes, `<`, `&`, a line break and nested values must be read back unchanged. That check found MiniCPM's CDATA sections and its Python lists.
+It cannot apply to Python literals: three of vLLM's templates write them without quotes or commas, unlike their models.
+
+Of the templates in TRL 1.21.1 and vLLM 0.33 that render tools, each gets a syntax. Two of LFM2 render no call, and get theirs from a token of the tokenizer. vLLM's template of Phi-4-mini asks for another syntax than it renders, so it is listed.
+gpt-oss is listed because its template writes only one of the headers that the model uses. Gemma 4 is listed because its values have their own notation, with sorted names.
+For gpt-oss, vLLM's `/tokenize` ignores `reasoning_effort`, so the agent replaces those tokens of the prompt. That follows vLLM's source, and was not run.
+
+For media, vLLM's chat endpoint runs with `tool_choice: none`, and the agent takes the text from the log probabilities, which no parser changes. At the end it compares that text with `/detokenize`.
+Buffering the token IDs until the end would be simpler, but would end streaming.
+
+No weights of these models were available. The tests give SmolLM2 their markers, as text and as special tokens. It takes no media on vLLM, so the tests force that path for text.
+
 ## Many tools
 
 With one lazy lexeme for each tool, 128 strict tools in Llama's syntax exceeded llguidance's limit for a lexer, at which vLLM's source ends the answer as if the model had. So free text has one lazy lexeme, for the stem of all calls.
@@ -86,7 +109,7 @@ It has no interface for raw text under a grammar, and its repairs took 800 lines
 
 ## Cost
 
-The adapters have 3,843 lines instead of 4,827. The goal of 3,000 was missed: the compiler has 1,200, and the path for unknown syntaxes stays.
+The adapters have 3,843 lines instead of 4,827.
 
 Plain chat does not reach the new code, except for a reasoning model on vLLM, whose text the agent now parses. The agent's CPU time for a request with 200 tokens from a scripted engine, as the best of 150 batches, in three alternating runs:
 

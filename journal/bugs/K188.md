@@ -8,11 +8,10 @@
 
 **Cause:** Ollama cannot cancel a prefill, so the agent waited for the first output. Ollama buffers a tool call, which therefore has none.
 
-**Fix:** With tools, the agent asks for logprobs, which Ollama sends while it buffers, and discards them. The first one shows that the prefill is over. If none
-comes, the cancel is sent once the prefill must be over at the configured rate, counting a token for each byte.
+**Fix:** Ollama gets no `tools`, so it buffers nothing. A request that may call one goes to another engine, or gets 400.
 
-**Test:** None. Its test was deleted when the agent began to parse calls and reasoning itself.
+**Test:** `test_cancel_stops_a_request_with_tools_on_ollama` in `tests/node/test_engine_errors.py`
 
-**Cost:** Ollama computes a log probability for each token of a request with tools.
+**Cost:** Ollama serves no tool calls.
 
 **Failed attempts:** None.

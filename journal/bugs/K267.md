@@ -2,7 +2,7 @@
 
 **Severity:** minor
 
-**Issue:** A streamed answer that fails its validation is not billed. That needs an engine that ignores the grammar, a vLLM with `--reasoning-parser` whose model skips its reasoning, or a long number in the calls of [K720](../../journal/bugs/K720.md)
+**Issue:** A streamed answer that fails its validation is not billed. That needs an engine that ignores the grammar, or a vLLM with `--reasoning-parser` whose model skips its reasoning
 
 **Workaround:** Watch for `invalid_output` in the usage. Run vLLM without `--reasoning-parser`
 

@@ -8,12 +8,10 @@
 
 **Cause:** The fix of [K144](K144.md) took the text `<think>` anywhere in a template without a switch for a model that always reasons.
 
-**Fix:** For such a template, the agent has llama-server render a first turn (`/apply-template`). The model always reasons if that prompt has `<think>` and does
-not end with `</think>`.
+**Fix:** The model always reasons only if its rendered prompt ends with the opening tag. Otherwise its first output decides.
 
-**Test:** None. Its test was deleted when the agent began to parse calls and reasoning itself.
+**Test:** `test_reasoning_effort_that_the_template_cannot_apply_is_refused` in `tests/engines/test_templates.py`, and `test_model_that_only_knows_reasoning_tags_serves_the_effort_none` on the real engines
 
-**Cost:** One more query when the agent reads such an engine's limits. A model that reasons although its prompt has no `<think>` counts as one that never
-does, because its template looks the same: an effort gets 400, and `none` has no effect. No such model was run.
+**Cost:** A refused request has run its prefill.
 
 **Failed attempts:** None.

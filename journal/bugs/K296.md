@@ -8,9 +8,9 @@
 
 **Cause:** llama-server keeps the slot's cache for a prompt of 0 tokens, but `_Decoder` gave the slot to the tenant at any chunk with `choices`.
 
-**Fix:** A slot changes its tenant only at a progress chunk that counts a processed prompt token. The request that showed the bug is refused ([K297](K297.md)).
+**Fix:** A slot changes its tenant only at a progress chunk that counts a processed prompt token. The request that showed the bug has a prompt now ([K297](K297.md)).
 
-**Test:** `tests/node/test_empty_prompts.py`. No test checks this on the real llama-server any more.
+**Test:** `tests/node/test_empty_prompts.py`. On the real engines, `test_empty_prefill_changes_no_answer_and_no_usage` and `test_empty_prompt_shows_neither_the_cache_nor_the_usage_of_another_tenant`
 
 **Cost:** A llama-server that ignores `return_progress` never reuses its cache.
 

@@ -8,10 +8,10 @@
 
 **Cause:** llama-server returns a stale counter for a prompt of 0 tokens, and the agent accepted it.
 
-**Fix:** The agent refuses a request whose only message is an empty one of the assistant. If a template renders any other request as no token, the usage shows it, and that is a refusal too.
+**Fix:** An empty message of the user replaces an only message that is an empty one of the assistant. If a template renders a request as no token, the usage shows it, and the request is refused.
 
-**Test:** `tests/node/test_empty_prompts.py`. No test checks this on the real llama-server any more.
+**Test:** `tests/node/test_empty_prompts.py`. On the real engines, `test_empty_prefill_changes_no_answer_and_no_usage` and `test_empty_prompt_shows_neither_the_cache_nor_the_usage_of_another_tenant`
 
-**Cost:** Such a request gets 400 instead of an empty answer.
+**Cost:** A prompt of no token gets 400 instead of an empty answer.
 
 **Failed attempts:** None.

@@ -8,9 +8,9 @@
 
 **Cause:** For an empty last message of the assistant, llama-server omits the generation prompt, as `/apply-template` shows.
 
-**Fix:** The agent omits that message. After another message of the assistant it stays, and llama-server refuses the request as before.
+**Fix:** The request's normalization omits that message. After another message of the assistant, an empty one of the user replaces it.
 
-**Test:** `tests/node/test_empty_prompts.py`. No test checks this on the real llama-server any more.
+**Test:** `tests/node/test_empty_prompts.py`. On the real engines, `test_empty_prefill_changes_no_answer_and_no_usage`
 
 **Cost:** None.
 

@@ -8,7 +8,7 @@
 
 **Cause:** The grammar allows any text before the call, and no end token.
 
-**Fix:** The agent's grammar starts with the call. For a model whose syntax the agent lacks, see [K720](K720.md).
+**Fix:** The agent's grammar starts with the call.
 
 **Test:** `test_each_syntax_has_chosen_and_forced_calls` in `tests/engines/test_adapters.py`
 

@@ -8,7 +8,7 @@
 
 **Cause:** llama.cpp's rule for a number without bounds allows 16 digits.
 
-**Fix:** The agent writes the grammar itself ([the design](../structured-output.md)), and Ollama serves no schemas. It allows any number of digits. For a model whose syntax the agent lacks, see [K720](K720.md).
+**Fix:** The agent writes the grammar itself ([the design](../structured-output.md)), and Ollama serves no schemas. It allows any number of digits.
 
 **Test:** The case "24 digits" of `tests/support/exact_answers.py`, on real engines and on their recordings; `tests/engines/test_grammar.py`
 

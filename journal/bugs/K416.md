@@ -8,7 +8,7 @@
 
 **Cause:** The engine's parser takes each argument that may be a string for one, and drops a space at its start.
 
-**Fix:** The agent parses the raw text itself ([the design](../structured-output.md)). It removes only the line break on each side of a raw value. For a model whose syntax the agent lacks, see [K720](K720.md).
+**Fix:** The agent parses the raw text itself ([the design](../structured-output.md)). It removes only the line break on each side of a raw value.
 
 **Test:** `test_raw_arguments_keep_their_whitespace_and_type` in `tests/engines/test_adapters.py`; `tests/engines/test_parser.py`
 

@@ -8,7 +8,7 @@
 
 **Cause:** The engine attaches a token's entry to that token's delta, and sends nothing while its parser withholds text.
 
-**Fix:** The agent parses the raw text itself ([the design](../structured-output.md)). The engine then reports every token. For a model whose syntax the agent lacks, see [K720](K720.md).
+**Fix:** The agent parses the raw text itself ([the design](../structured-output.md)). The engine then reports every token.
 
 **Test:** `test_logprobs_have_the_tokens_of_a_call` in `tests/engines/test_adapters.py`
 

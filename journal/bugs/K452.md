@@ -8,7 +8,7 @@
 
 **Cause:** The engine's parser withholds text that begins the marker of a call, and does not release it at the end.
 
-**Fix:** The agent parses the raw text itself ([the design](../structured-output.md)). At the end, it delivers any text that it has withheld. For a model whose syntax the agent lacks, see [K720](K720.md).
+**Fix:** The agent parses the raw text itself ([the design](../structured-output.md)). At the end, it delivers any text that it has withheld.
 
 **Test:** The cases "last <" and "last <tool" of `tests/support/exact_answers.py`; `tests/engines/test_parser.py`
 

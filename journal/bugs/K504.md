@@ -8,9 +8,9 @@
 
 **Cause:** That fix took 30 s without a byte for a hang, but Ollama sends nothing during a prefill.
 
-**Fix:** That limit starts with the response's headers.
+**Fix:** A request with `tools` may be silent on Ollama for 300 s.
 
-**Test:** None. Its test was deleted when the agent began to parse calls and reasoning itself.
+**Test:** `test_ollamas_slow_prefill_is_no_hang` in `tests/node/test_silent_calls.py`
 
 **Cost:** A request with tools on an Ollama that hangs before its first token is again silent for 300 s ([K30](K30.md)).
 

@@ -8,7 +8,7 @@
 
 **Cause:** llama.cpp's rule for a number allows no digit after an exponent's leading zero, and 16 digits of a fraction. No keyword of a schema changes that.
 
-**Fix:** The agent writes the grammar itself ([the design](../structured-output.md)), and Ollama serves no schemas. It has JSON's own rule for numbers. For a model whose syntax the agent lacks, see [K720](K720.md).
+**Fix:** The agent writes the grammar itself ([the design](../structured-output.md)), and Ollama serves no schemas. It has JSON's own rule for numbers.
 
 **Test:** The case "exponent with a zero" of `tests/support/exact_answers.py`, on real engines and on their recordings; `tests/engines/test_grammar.py`
 

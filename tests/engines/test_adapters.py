@@ -5,12 +5,14 @@ They replay recordings. scripts/test-engines runs them on the engines, and recor
 
 import base64
 import contextlib
+import dataclasses
 import io
 import json
 
 import pytest
 from PIL import Image
 
+from hearthline.node.engines import vllm
 from hearthline.protocol.capabilities import Capability
 from hearthline.protocol.messages import StopReason
 from tests.support import real_engines
@@ -28,6 +30,7 @@ from tests.support.exact_answers import (
     build_object,
     build_repetition,
     build_tool,
+    build_tool_case,
 )
 
 pytestmark = pytest.mark.timeout(600)
@@ -39,7 +42,21 @@ CITY_TOOL = build_tool("set_city", CITY_PARAMETERS, strict=True)
 CITY_FORMAT = build_format(build_object(city=STRING))
 THINK_TOKEN_ID = "5"
 GLM_SYNTAXES = ("glm", "glm_compact")
+MODELS_AND_SYNTAXES = [
+    (model, syntax)
+    for syntax in CALL_TEXTS
+    for model in ("smollm", "channels" if syntax in ("gemma", "harmony") else "markers")
+    if model == "smollm" or not syntax.startswith("derived")
+]
 NAMED_CHOICE = {"type": "function", "function": {"name": "set_city"}}
+TOOL_FIELDS = {"tools": [WEATHER_TOOL]}
+FINAL = "<|channel|>final<|message|>"
+NUMBER_TEXT = '{"v": 123456789012345678901234}'
+NUMBER_FORMAT = build_format(build_object(v={"type": "integer"}))
+MEDIA_CASES = {
+    name: CASES[name]
+    for name in ("call", "last <", "text after a call", "arguments before name", "accented letter")
+} | {"emoji": build_tool_case("I like it 🙂 <", "I like it 🙂 <", [])}
 
 on_each_engine = pytest.mark.parametrize("kind", KINDS)
 with_each_model = pytest.mark.parametrize("model", ["smollm", "markers"])
@@ -49,7 +66,8 @@ with_each_model = pytest.mark.parametrize("model", ["smollm", "markers"])
 def model():
     """In `markers`, the markers of calls and reasoning are special tokens.
 
-    `reasoner` is that model on a vLLM that has a reasoning parser.
+    In `channels`, those of Gemma 4 and gpt-oss are. `reasoner` is `markers` on a vLLM that has
+    a reasoning parser.
     """
     return "smollm"
 
@@ -120,8 +138,9 @@ async def test_known_answer_is_exact(open_engine, name):
 
 
 @on_each_engine
-@with_each_model
-@pytest.mark.parametrize("syntax", [name for name in CALL_TEXTS if name not in GLM_SYNTAXES])
+@pytest.mark.parametrize(
+    ("model", "syntax"), [pair for pair in MODELS_AND_SYNTAXES if pair[1] not in GLM_SYNTAXES]
+)
 async def test_each_syntax_has_chosen_and_forced_calls(open_engine, syntax):
     repetition = build_repetition(CALL_TEXTS[syntax], tools=[WEATHER_TOOL])
     forced = {"messages": QUESTION, "tools": [WEATHER_TOOL, CITY_TOOL], "tool_choice": NAMED_CHOICE}
@@ -134,8 +153,7 @@ async def test_each_syntax_has_chosen_and_forced_calls(open_engine, syntax):
 
 
 @on_each_engine
-@with_each_model
-@pytest.mark.parametrize("syntax", CALL_TEXTS)
+@pytest.mark.parametrize(("model", "syntax"), MODELS_AND_SYNTAXES)
 async def test_strict_tool_is_enforced_once_the_model_chooses_it(open_engine, syntax):
     text = CALL_TEXTS[syntax].replace("get_weather", "set_city").replace("Oslo", "Rome")
     async with open_engine(syntax=syntax) as engine:
@@ -188,8 +206,9 @@ async def test_forced_glm_call_is_enforced(open_engine):
 
 @on_each_engine
 @pytest.mark.parametrize("name", ["last <", "last <tool", "marker in text"])
-async def test_text_that_resembles_a_glm_call_is_unchanged(open_engine, name):
-    async with open_engine(syntax="glm") as engine:
+@pytest.mark.parametrize("syntax", ["glm", "gemma", "harmony", "derived_json"])
+async def test_text_that_resembles_a_call_is_unchanged(open_engine, syntax, name):
+    async with open_engine(syntax=syntax) as engine:
         CASES[name].check_answer(await fetch_answer(engine, CASES[name].request))
 
 
@@ -267,25 +286,87 @@ async def test_grammar_applies_at_once_if_reasoning_is_off(open_engine):
 
 
 @on_each_engine
-async def test_engine_parses_a_syntax_that_the_agent_lacks(open_engine):
-    """Both engines have a parser for Hermes's calls, but the template shows the agent another."""
-    request = build_repetition(CALL_TEXTS["hermes"], tools=[WEATHER_TOOL])
-    invalid_tool = build_tool("get_weather", build_object(city={"pattern": "^R"}), strict=True)
-    forced = {"messages": QUESTION, "tools": [CITY_TOOL], "tool_choice": NAMED_CHOICE}
+async def test_only_a_forced_call_is_served_if_the_template_shows_no_syntax(open_engine):
+    request = {"messages": QUESTION, "tools": [CITY_TOOL]}
     async with open_engine(syntax="unknown") as engine:
         assert Capability.TOOLS_WITH_FORMAT not in engine.health.adapter.capabilities
-        assert await fetch_answer(engine, request) == Answer(calls=WEATHER_CALLS)
-        recorder = await run_call(engine, request | {"tools": [invalid_tool]})
-        assert (recorder.failure[0], recorder.is_provisional) == (StopReason.INVALID_OUTPUT, True)
-        assert [name for name, _ in (await fetch_answer(engine, forced)).calls] == ["set_city"]
+        reason, message = (await run_call(engine, request)).failure
+        assert reason is StopReason.INVALID_REQUEST and "no syntax of calls" in message
+        answer = await fetch_answer(engine, request | {"tool_choice": NAMED_CHOICE})
+    assert [name for name, _ in answer.calls] == ["set_city"]
 
 
-@pytest.mark.parametrize("kind", ["llama-server"])
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K720: its parser drops the text")
-async def test_last_character_survives_the_engines_own_parser(open_engine):
-    case = CASES["last <"]
-    async with open_engine(syntax="unknown") as engine:
-        case.check_answer(await fetch_answer(engine, case.request))
+@on_each_engine
+@pytest.mark.parametrize("model", ["channels"])
+@pytest.mark.parametrize(
+    ("syntax", "text", "fields", "expected"),
+    [
+        ("harmony", CALL_TEXTS["harmony"] + "<|call|>Hi", TOOL_FIELDS, Answer(calls=WEATHER_CALLS)),
+        ("harmony", f"{FINAL}The sign is <<|return|>Hi", TOOL_FIELDS, Answer("The sign is <")),
+        ("harmony", FINAL + NUMBER_TEXT, {"response_format": NUMBER_FORMAT}, Answer(NUMBER_TEXT)),
+        (
+            "gemma",
+            CALL_TEXTS["gemma"] + "<|tool_response>Hi",
+            TOOL_FIELDS,
+            Answer(calls=WEATHER_CALLS),
+        ),
+        ("gemma", NUMBER_TEXT, {"response_format": NUMBER_FORMAT}, Answer(NUMBER_TEXT)),
+    ],
+    ids=["harmony call", "harmony text", "harmony format", "gemma call", "gemma format"],
+)
+async def test_channel_of_reasoning_precedes_the_answer(
+    open_engine, syntax, text, fields, expected
+):
+    reasoning = {
+        "harmony": "<|channel|>analysis<|message|>It is cold.<|end|><|start|>assistant",
+        "gemma": "<|channel>thought\nIt is cold.\n<channel|>",
+    }
+    async with open_engine(syntax=syntax) as engine:
+        answer = await fetch_answer(engine, build_repetition(reasoning[syntax] + text, **fields))
+    assert answer == dataclasses.replace(expected, reasoning="It is cold.")
+
+
+@on_each_engine
+@pytest.mark.parametrize(
+    ("model", "syntax", "text"),
+    [
+        ("channels", "gemma", '<|tool_call>call:edit{code:<|"|>  "a"<|"|>,line:%d}<tool_call|>'),
+        ("smollm", "derived_python", """[edit(code='  "a"', line=%d)]"""),
+    ],
+    ids=["gemma", "python"],
+)
+async def test_literal_arguments_keep_their_whitespace_and_digits(open_engine, syntax, text):
+    values = {"code": '  "a"', "line": 123456789012345678901234}
+    tool = build_tool("edit", build_object(line={"type": "integer"}, code=STRING))
+    async with open_engine(syntax=syntax) as engine:
+        answer = await fetch_answer(engine, build_repetition(text % values["line"], tools=[tool]))
+    assert answer == Answer(calls=[("edit", values)])
+
+
+@pytest.fixture
+def sends_media(monkeypatch):
+    """The model takes no media on vLLM, so the adapter treats each request as if it had some."""
+    monkeypatch.setattr(vllm, "list_media_parts", lambda request: ["image"])
+
+
+@pytest.mark.parametrize(("kind", "model"), [("vllm", "smollm"), ("vllm", "markers")])
+@pytest.mark.parametrize("name", MEDIA_CASES)
+async def test_parser_of_vllm_changes_no_answer_to_media(open_engine, sends_media, name):
+    async with open_engine() as engine:
+        recorder = await run_call(engine, MEDIA_CASES[name].request)
+    assert (recorder.failure, recorder.entries) == (None, [])
+    MEDIA_CASES[name].check_answer(recorder.answer)
+
+
+@pytest.mark.parametrize(("kind", "model"), [("vllm", "markers"), ("vllm", "reasoner")])
+@pytest.mark.parametrize("choice", ["auto", "required"])
+async def test_answer_to_media_may_start_in_its_reasoning(open_engine, sends_media, model, choice):
+    text = f"<think>\nOslo is a cold city.\n</think>\n\n{CALL_TEXTS['hermes']}"
+    request = build_repetition(text, tools=[WEATHER_TOOL], tool_choice=choice)
+    async with open_engine(thinking_mode="opened") as engine:
+        answer = await fetch_answer(engine, request | {"reasoning_effort": "high"})
+    has_reasoning = choice == "auto" or model == "reasoner"
+    assert answer == Answer("", WEATHER_CALLS, "Oslo is a cold city." * has_reasoning)
 
 
 @on_each_engine
@@ -295,13 +376,44 @@ async def test_format_applies_if_an_answer_has_an_unknown_header(open_engine):
         case.check_answer(await fetch_answer(engine, case.request))
 
 
-@pytest.mark.parametrize("kind", ["llama-server"])
+@on_each_engine
 @pytest.mark.parametrize("name", ["24 digits", "exponent with a zero", "17 decimals"])
-async def test_number_that_the_engines_own_grammar_truncates_is_an_error(open_engine, name):
-    async with open_engine(header=" ") as engine:
-        engine.health.adapter._can_send_raw_prompt = lambda _: False
-        recorder = await run_call(engine, CASES[name].request)
-    assert (recorder.failure[0], recorder.is_provisional) == (StopReason.INVALID_OUTPUT, True)
+async def test_number_is_exact_if_an_answer_has_an_unknown_header(open_engine, name):
+    async with open_engine(header="Final: ") as engine:
+        CASES[name].check_answer(await fetch_answer(engine, CASES[name].request))
+
+
+@on_each_engine
+@pytest.mark.parametrize("model", ["markers"])
+async def test_model_that_only_knows_reasoning_tags_serves_the_effort_none(open_engine):
+    request = {"messages": QUESTION, "max_tokens": 8}
+    async with open_engine() as engine:
+        recorder = await run_call(engine, request | {"reasoning_effort": "none"})
+        assert "Paris" in recorder.answer.content
+        recorder = await run_call(engine, request | {"reasoning_effort": "high"})
+    assert (recorder.failure[0], recorder.output) == (StopReason.INVALID_REQUEST, [])
+
+
+@on_each_engine
+async def test_empty_prefill_changes_no_answer_and_no_usage(open_engine):
+    prefill = {"role": "assistant", "content": ""}
+    async with open_engine() as engine:
+        expected, recorder = [
+            await run_call(engine, {"messages": messages, "max_tokens": 8})
+            for messages in (QUESTION, [*QUESTION, prefill])
+        ]
+        alone = await run_call(engine, {"messages": [prefill], "max_tokens": 1, "cache_salt": "b"})
+    assert recorder.answer == expected.answer and recorder.answer.content.startswith("The capital")
+    assert alone.usage["prompt_tokens"] > 0 and alone.usage["completion_tokens"] == 1
+
+
+@on_each_engine
+async def test_prefill_may_follow_an_answer(open_engine):
+    texts = ("Let me see.", "The capital of France is")
+    messages = [*QUESTION, *({"role": "assistant", "content": text} for text in texts)]
+    async with open_engine() as engine:
+        recorder = await run_call(engine, {"messages": messages, "max_tokens": 2})
+    assert recorder.answer.content.startswith(" Paris")
 
 
 @on_each_engine

@@ -8,7 +8,6 @@ import re
 import jsonschema_rs
 import pytest
 
-from hearthline.node.engines.structured.compiler import build_outlines
 from hearthline.node.engines.structured.notation import SchemaError
 from hearthline.node.engines.structured.patterns import build_integer_pattern
 from hearthline.node.engines.structured.schemas import find_violation
@@ -226,12 +225,3 @@ def test_schema_without_a_value_is_refused():
 def test_validator_takes_each_text_of_the_grammar(text):
     schema = {"anyOf": [{"type": "number", "multipleOf": 0.1}, {"type": "array"}]}
     assert find_violation(schema, text) is None
-
-
-def test_outline_has_only_keywords_that_llama_server_compiles_safely():
-    member = {"pattern": "^*$", "maxLength": 5000}
-    schema = build_object(a=member, b={"enum": [1]}, c={"items": {"$ref": "#"}}, d={})
-    (outline,) = build_outlines([schema])
-    assert not re.search(r"pattern|maxLength|\$ref", json.dumps(outline))
-    assert outline["required"] == ["a", "b", "c", "d"]
-    assert [outline["properties"][name] for name in "abd"] == [STRING, {"enum": [1]}, {}]

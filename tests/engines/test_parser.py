@@ -29,6 +29,8 @@ SYNTAXES = {
     "mistral_list": syntaxes.MISTRAL_LIST,
     "mistral": syntaxes.MISTRAL,
     "bare_json": syntaxes.BARE_JSON,
+    "gemma": syntaxes.GEMMA,
+    "python": syntaxes.LFM,
 }
 PARAMETERS = build_object(
     text=STRING, count={"type": ["integer", "null"]}, tags={"type": "array", "items": STRING}
@@ -83,6 +85,17 @@ def generate_call(generator):
     }
 
 
+def render_gemma(value):
+    match value:
+        case str():
+            return f'<|"|>{value}<|"|>'
+        case list():
+            return f"[{','.join(map(render_gemma, value))}]"
+        case dict():
+            return "{" + ",".join(f"{k}:{render_gemma(value[k])}" for k in sorted(value)) + "}"
+    return json.dumps(value)
+
+
 def render_calls(syntax_name, calls):
     """Write `calls` as the chat templates of these models do."""
     objects = [
@@ -97,6 +110,11 @@ def render_calls(syntax_name, calls):
             return "".join(f"[TOOL_CALLS]{name}[ARGS]{json.dumps(value)}" for name, value in calls)
         case "bare_json":
             return "; ".join(one.replace('"arguments"', '"parameters"', 1) for one in objects)
+        case "gemma":
+            return "".join(f"<|tool_call>call:{n}{render_gemma(v)}<tool_call|>" for n, v in calls)
+        case "python":
+            texts = (f"{n}({', '.join(f'{k}={v[k]!r}' for k in v)})" for n, v in calls)
+            return f"<|tool_call_start|>[{', '.join(texts)}]<|tool_call_end|>"
     texts = []
     for name, arguments in calls:
         values = {k: json.dumps(v) if isinstance(v, list) else v for k, v in arguments.items()}
@@ -210,6 +228,9 @@ def test_truncated_call_never_counts_as_complete_with_other_arguments(name):
         ({"type": "integer"}, "1" * 30, int("1" * 30)),
         ({}, "1.5", 1.5),
         ({}, "01234", "01234"),
+        ({"type": ["string", "array"]}, "[1, None, {'a': 'b'}]", [1, None, {"a": "b"}]),
+        ({"type": ["string", "array"]}, "[1]) [2]", "[1]) [2]"),
+        ({"type": ["string", "array"]}, "[see above]", "[see above]"),
     ],
 )
 @pytest.mark.parametrize("name", ["qwen_xml", "glm", "glm_compact"])
@@ -243,6 +264,85 @@ def test_glm_may_end_with_its_own_end_tokens(choice, allows_parallel_calls):
     matcher = Matcher(plan, has_special_tokens=True)
     assert matcher.allows_text(render_calls("glm", [("get_all", {})]) + "<|observation|>")
     assert matcher.allows_text("Hello.<|user|>") == (choice == "auto")
+
+
+def generate_value(generator, depth=0):
+    match generator.randrange(4 if depth < 3 else 2):
+        case 0:
+            return generator.choice([None, True, False, -1, 10**30, 2.5e-7])
+        case 1:
+            return generate_text(generator) + generator.choice(
+                ["", "'", "\t\x01", "a: b=c", "\u2028"]
+            )
+        case 2:
+            return [generate_value(generator, depth + 1) for _ in range(generator.randrange(3))]
+    keys = generator.sample(["a", "True", "b_c", "größe"], generator.randrange(3))
+    return {key: generate_value(generator, depth + 1) for key in keys}
+
+
+@pytest.mark.parametrize(
+    ("name", "has_special_tokens"), [("gemma", False), ("gemma", True), ("python", False)]
+)
+def test_nested_literals_are_parsed_unchanged(name, has_special_tokens):
+    generator, plan = random.Random(name), build_plan(SYNTAXES[name], tools=[build_tool("f", {})])
+    matcher = Matcher(plan, has_special_tokens)
+    for _ in range(100):
+        calls = [("f", {key: generate_value(generator) for key in ("x", "None")})]
+        text = render_calls(name, calls)
+        assert matcher.allows_text(text), text
+        assert parse_each_split(plan, matcher, text) == (Answer(calls=calls), True)
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ('"""a "b"\n"""', 'a "b"\n'),
+        (r'"\ud83d\ude42 \U0001f642 \xe9 \d \/"', r"🙂 🙂 é \d /"),
+        ("''", ""),
+        ("{\"a\": true, 'b': None}", {"a": True, "b": None}),
+    ],
+)
+def test_python_literal_has_its_value(text, expected):
+    plan = build_plan(syntaxes.LFM, tools=[build_tool("f", {})])
+    matcher, text = Matcher(plan), f"<|tool_call_start|>[f(a={text})]<|tool_call_end|>"
+    assert matcher.allows_text(text)
+    assert parse_each_split(plan, matcher, text) == (Answer(calls=[("f", {"a": expected})]), True)
+
+
+@with_each_tokenizer
+@pytest.mark.parametrize(
+    "head",
+    [
+        "<|channel|>commentary to=functions.get <|constrain|>json<|message|>",
+        "<|channel|>analysis to=functions.get<|message|>",
+        " to=functions.get<|channel|>commentary json<|message|>",
+    ],
+)
+def test_messages_of_gpt_oss_are_parsed_unchanged(has_special_tokens, head):
+    generator, separator = random.Random(head), syntaxes.HARMONY_FRAMING.separator
+    plan = build_plan(syntaxes.HARMONY, syntaxes.HARMONY_TAGS, tools=TOOLS)
+    matcher, arguments = Matcher(plan, has_special_tokens), {"text": "a", "count": 1, "tags": []}
+    for _ in range(30):
+        reasoning, content = (f"{generate_text(generator)}." * generator.randrange(2) for _ in "ab")
+        reasoning, calls = (
+            reasoning and f"r{reasoning}",
+            [("get", arguments)] * generator.randrange(2),
+        )
+        messages = [f"<|channel|>analysis<|message|>{reasoning}"] * bool(reasoning)
+        channel = "commentary" if calls else "final"
+        messages += [f"<|channel|>{channel}<|message|>{content}"] * bool(content or not calls)
+        messages += [f"{head}{json.dumps(arguments)}" for _ in calls]
+        text = separator.join(messages) + "<|call|>" * (has_special_tokens and bool(calls))
+        assert matcher.allows_text(text), text
+        assert not (calls and matcher.allows_text(text.replace('"count": 1', '"count": 0.5')))
+        assert parse_each_split(plan, matcher, text) == (Answer(content, calls, reasoning), True)
+
+
+def test_end_marker_within_a_message_is_content():
+    plan = build_plan(syntaxes.HARMONY, response_format={"type": "json_object"})
+    content = '{"a": "<|call|> <|channel|>final<|message|>"}'
+    text = f"<|channel|>final <|constrain|>json<|message|>{content}<|return|>"
+    assert parse_each_split(plan, Matcher(plan), text) == (Answer(content), True)
 
 
 @pytest.mark.parametrize("starts_in_reasoning", [False, True])

@@ -166,6 +166,20 @@ def test_timing_does_not_show_another_tenants_prompt(home):
     assert durations_s[1] > durations_s[0] / 3
 
 
+def test_empty_prompt_shows_neither_the_cache_nor_the_usage_of_another_tenant(home):
+    document, client = build_document("Private", 1000), home.create_client(tenant_index=1)
+    started_at = time.monotonic()
+    home.create_chat(document, max_tokens=5)
+    first_duration_s = time.monotonic() - started_at
+    for _ in range(4):
+        messages = [{"role": "assistant", "content": ""}]
+        usage = home.create_chat("", client, messages=messages, max_tokens=1).usage
+        assert usage.prompt_tokens > 0 and usage.completion_tokens == 1
+    started_at = time.monotonic()
+    home.create_chat(document, client, max_tokens=5)
+    assert time.monotonic() - started_at > first_duration_s / 3
+
+
 def test_follow_up_reuses_the_engines_cache(home):
     messages = [{"role": "user", "content": build_document("Conversation", 1000)}]
     started_at = time.monotonic()

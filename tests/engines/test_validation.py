@@ -12,11 +12,11 @@ from hearthline.node.engines.structured import adapter, filters
 from hearthline.node.engines.structured.jobs import JobLimitError, run_job
 from hearthline.node.engines.structured.plan import Document, ValidationJob
 from hearthline.protocol.messages import StopReason
-from tests.support.api import build_chunk_fields
 from tests.support.engine_calls import (
     TOOLS,
     build_request,
     create_engine_of_kind,
+    encode_response,
     encode_stream,
     run_request,
     serve_script,
@@ -36,14 +36,20 @@ def build_exponential_schema(keyword, depth=60):
 
 
 def answer_with(text, reason="stop"):
-    return lambda _: encode_stream(
-        build_chunk_fields({"content": text}), build_chunk_fields({}, reason)
-    )
+    def build_response(request):
+        if "messages" in request:
+            return encode_response(200, b'{"tokens": [1]}')
+        choices = ({"text": text}, {"text": "", "finish_reason": reason})
+        return encode_stream(*({"choices": [choice]} for choice in choices))
+
+    return build_response
 
 
 async def test_slow_schema_is_refused_while_other_calls_go_on():
     slow_format = build_format(build_exponential_schema("anyOf"))
-    slow_call = asyncio.create_task(run_request("vllm", pytest.fail, response_format=slow_format))
+    slow_call = asyncio.create_task(
+        run_request("vllm", answer_with(""), response_format=slow_format)
+    )
     started_at = time.process_time()
     assert (await run_request("vllm", answer_with("1"), response_format=BOUNDED_FORMAT)).finish
     assert not slow_call.done()
@@ -114,7 +120,7 @@ async def test_cancel_closes_the_call_without_waiting_for_the_worker(
         await asyncio.Event().wait()
 
     async def respond(body, writer):
-        writer.write(answer_with("1")(body))
+        writer.write(answer_with("1")(json.loads(body)))
 
     monkeypatch.setattr(module, "run_job", run_endless_job)
     async with serve_script(respond) as url:

@@ -1,5 +1,8 @@
 """An engine's error gets its true cause, whatever the request says."""
 
+import asyncio
+import json
+
 import pytest
 
 from hearthline.node.engines.adapters import create_adapter
@@ -7,12 +10,16 @@ from hearthline.protocol.messages import StopReason
 from tests.support.api import build_chunk_fields
 from tests.support.engine_calls import (
     STREAM_HEAD,
+    TOOLS,
+    build_request,
+    create_engine_of_kind,
     encode_chunked_response,
     encode_response,
     encode_stream,
     read_recording,
     run_request,
     serve_script,
+    start_call,
 )
 from tests.support.node import build_engine_config
 
@@ -134,3 +141,34 @@ async def test_ollama_without_a_chat_template_is_withheld():
         await fetch_limits(description)
     assert await fetch_limits(description.replace(b"\\nTEMPLATE", b"\\nRENDERER a\\nTEMPLATE"))
     assert await fetch_limits(read_recording("ollama_show_known_template.json"))
+
+
+@pytest.mark.parametrize("choice", ["auto", "required", "none"])
+async def test_cancel_stops_a_request_with_tools_on_ollama(choice):
+    """With `tools`, Ollama would buffer a call, and no output would show the prefill's end."""
+    has_started, requests = asyncio.Event(), []
+
+    async def handle_connection(reader, writer):
+        requests.append(request := await reader.readuntil(b'"shift"'))
+        if b'"raw":true' in request:
+            writer.write(encode_response(200, b'{"done": true, "done_reason": "stop"}\n'))
+        else:
+            has_started.set()
+            if b'"tools"' not in request:
+                await asyncio.sleep(0.05)
+                writer.write(STREAM_HEAD + b'{"message": {"content": "a"}}\n')
+            await reader.read()
+        writer.close()
+
+    async with await asyncio.start_server(handle_connection, "127.0.0.1", 0) as server:
+        url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+        body = json.dumps(build_request(tools=TOOLS, tool_choice=choice)).encode()
+        recorder = start_call(create_engine_of_kind("ollama", url), body)
+        if choice == "none":
+            await has_started.wait()
+            recorder.call.cancel()
+        await asyncio.wait_for(recorder.closed.wait(), 20)
+    if choice == "none":
+        assert (recorder.output, recorder.failure) == ([], None)
+    else:
+        assert (recorder.failure[0], requests) == (StopReason.INVALID_REQUEST, [])

@@ -9,9 +9,7 @@ from hypothesis import strategies as st
 from tests.support.api import build_chunk_fields
 from tests.support.engine_calls import (
     STREAM_HEAD,
-    TOOLS,
     adapt_request,
-    encode_response,
     encode_stream,
     read_recording,
     run_request,
@@ -70,17 +68,6 @@ def test_stop_sequences_match_however_the_text_is_split(tokens, sequences, has_s
     reasons = [chunk["choices"][0]["finish_reason"] for chunk in decoded]
     assert (join_content(decoded), end) == (expected_text, None)
     assert reasons == [None] * (len(decoded) - 1) + [expected_reason]
-
-
-async def test_llama_server_streams_logprobs_with_tools():
-    def build_response(request):
-        if request.get("logprobs") or request["n_probs"] != 1:
-            return encode_response(400, b"logprobs is not supported with tools + stream")
-        return STREAM_HEAD + read_recording("llama_tools_logprobs.sse")
-
-    recorder = await run_request("llama-server", build_response, tools=TOOLS, logprobs=True)
-    entries = [chunk["choices"][0]["logprobs"]["content"][0] for chunk in recorder.output]
-    assert [entry["top_logprobs"] for entry in entries] == [[], []]
 
 
 @pytest.mark.parametrize(

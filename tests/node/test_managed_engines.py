@@ -92,10 +92,6 @@ def test_cached_tokens_count_only_what_the_same_tenant_has_sent(homes):
     assert [usage.prompt_tokens_details.cached_tokens for usage in usages] == [0, 0, 384]
 
 
-def test_silence_while_a_tool_call_is_buffered_is_no_stall(homes):
-    assert homes["llama-server"].create_chat("buffer", tools=TOOLS).hearthline["attempt"] == 1
-
-
 def test_lease_holds_for_hidden_prefills_and_while_our_processes_are_paused(homes):
     llama = homes["llama-server"]
     paused_ids = (llama.node.pid, llama.node.watchdog_pid, llama.record.timer_process_id)

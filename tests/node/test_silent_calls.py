@@ -15,13 +15,8 @@ from tests.support.engine_calls import TOOLS, build_request, encode_stream
 from tests.support.node import build_engine_config, with_home
 
 PREFILL = {"choices": [], "prompt_progress": {"total": 31, "processed": 31}}
+UNUSED_TOOLS = {"tools": TOOLS, "tool_choice": "none"}
 TEXT = {"choices": [{"delta": {"content": "Hi"}}]}
-
-
-@pytest.fixture(autouse=True)
-def skip_preparation(monkeypatch):
-    """The engine parses the calls. The schema worker's thread cannot follow a simulated clock."""
-    monkeypatch.setattr(TemplateAdapter, "needs_preparation", Mock(return_value=False))
 
 
 async def start_silent_call(home, monkeypatch, chunks, get_step_count, **fields):
@@ -42,22 +37,13 @@ async def start_silent_call(home, monkeypatch, chunks, get_step_count, **fields)
     return listener
 
 
-@pytest.mark.parametrize(
-    ("fields", "router_timeout_s"),
-    [
-        ({}, STALL_TIMEOUT_S),
-        ({"stop": "@"}, STALL_TIMEOUT_S),
-        ({"tools": TOOLS}, TOOL_STALL_TIMEOUT_S),
-    ],
-)
+@pytest.mark.parametrize("fields", [{}, {"stop": "@"}, UNUSED_TOOLS])
 @with_home()
-async def test_silent_generation_is_no_stall_and_ends_with_usage(
-    home, monkeypatch, fields, router_timeout_s
-):
+async def test_silent_generation_is_no_stall_and_ends_with_usage(home, monkeypatch, fields):
     get_time = home.runtime.get_time
     listener = await start_silent_call(home, monkeypatch, [PREFILL, TEXT], get_time, **fields)
-    for index in range(int(router_timeout_s) // 5 - 1):
-        assert not listener.handle_finish.called or 5 * index > 0.75 * router_timeout_s
+    for index in range(int(STALL_TIMEOUT_S) // 5 - 1):
+        assert not listener.handle_finish.called or 5 * index > 0.75 * STALL_TIMEOUT_S
         listener.handle_progress.reset_mock()
         await sleep(5)
         assert listener.handle_progress.called or listener.handle_finish.called
@@ -69,51 +55,43 @@ async def test_silent_generation_is_no_stall_and_ends_with_usage(
 
 
 @pytest.mark.parametrize("is_own_call_stuck", [False, True])
-@pytest.mark.parametrize(("fields", "timeout_s"), [({}, 0), ({"tools": TOOLS}, 40)])
+@pytest.mark.parametrize("fields", [{}, UNUSED_TOOLS])
 @with_home()
-async def test_hung_call_reports_no_progress(
-    home, monkeypatch, fields, timeout_s, is_own_call_stuck
-):
+async def test_hung_call_reports_no_progress(home, monkeypatch, fields, is_own_call_stuck):
     """Steps explain only the silence of a call whose prefill has ended."""
     chunks = [] if is_own_call_stuck else [PREFILL, TEXT]
     get_step_count = home.runtime.get_time if is_own_call_stuck else lambda: 7
     listener = await start_silent_call(home, monkeypatch, chunks, get_step_count, **fields)
-    await sleep(timeout_s)
     listener.reset_mock()
     await sleep(400)
     assert not listener.method_calls
 
 
-async def start_tool_call(home, monkeypatch, kind, fetch_body):
-    """Return the call and its listener, after an inspection that `fetch_body` answers."""
-    for module in ("gauge", "health", "generic"):
-        monkeypatch.setattr(f"hearthline.node.engines.{module}.fetch_body", fetch_body)
-    monkeypatch.setattr(EngineConnection, "send_request", AsyncMock())
-    config = build_engine_config(kind=kind, model="m")
-    engine, listener = HttpEngine(config, EngineRecord(), home.runtime), Mock()
-    monkeypatch.setattr(TemplateAdapter, "_inspect_template", AsyncMock(return_value=frozenset()))
-    await engine.health._inspect_engine()
-    return engine.start_call(json.dumps(build_request(tools=TOOLS)).encode(), listener), listener
-
-
-async def has_progress(listener):
-    listener.reset_mock()
-    await sleep(5)
-    return listener.handle_progress.called
-
-
-@pytest.mark.parametrize("generation_s", [0, 100, 1000])
+@pytest.mark.parametrize(("kind", "timeout_s"), [(None, 295), ("vllm", 0)])
 @with_home()
-async def test_vllms_counter_separates_a_buffered_call_from_a_hang(home, monkeypatch, generation_s):
-    hangs_at = home.runtime.get_time() + generation_s
+async def test_only_an_engine_that_parses_calls_may_buffer_one(home, monkeypatch, kind, timeout_s):
+    monkeypatch.setattr(EngineConnection, "send_request", AsyncMock())
+    monkeypatch.setattr(TemplateAdapter, "needs_preparation", Mock(return_value=False))
+    engine = HttpEngine(build_engine_config(kind=kind), EngineRecord(), home.runtime)
+    listener = Mock()
+    engine.start_call(json.dumps(build_request(tools=TOOLS)).encode(), listener)
+    for elapsed_s in range(0, int(TOOL_STALL_TIMEOUT_S), 5):
+        listener.reset_mock()
+        await sleep(5)
+        if not timeout_s <= elapsed_s < timeout_s + 5 or not timeout_s:
+            assert listener.handle_progress.called == (elapsed_s < timeout_s)
+        assert not listener.handle_failure.called
 
-    async def fetch_body(url, *_):
-        token_count = min(home.runtime.get_time(), hangs_at)
-        metrics = f'vllm:generation_tokens_total{{engine="0"}} {token_count}\n'.encode()
-        return metrics if url.endswith("/metrics") else b'{"data": [{"id": "m"}]}'
 
-    _, listener = await start_tool_call(home, monkeypatch, "vllm", fetch_body)
-    for _ in range(min(generation_s, 295) // 5):
-        assert await has_progress(listener)
-    await sleep(31)
-    assert not await has_progress(listener)
+@with_home()
+async def test_ollamas_slow_prefill_is_no_hang(home, monkeypatch):
+    """It takes `tools` only with the `tool_choice` none."""
+    monkeypatch.setattr(EngineConnection, "send_request", AsyncMock())
+    engine = HttpEngine(build_engine_config(kind="ollama"), EngineRecord(), home.runtime)
+    listener = Mock()
+    engine.start_call(json.dumps(build_request(**UNUSED_TOOLS)).encode(), listener)
+    for delay_s, expected in ((200, True), (100, False)):
+        await sleep(delay_s)
+        listener.reset_mock()
+        await sleep(5)
+        assert listener.handle_progress.called == expected

@@ -114,7 +114,7 @@ async def run_request(kind, build_response, **fields):
     async def respond(body, writer):
         if not body:
             writer.write(encode_response(200, b'{"models": [{"name": "test-model"}]}'))
-        elif (request := json.loads(body)).get("messages") in (None, probe_messages):
+        elif (request := json.loads(body)).get("raw") or request.get("messages") == probe_messages:
             writer.write(encode_response(200, ollama_end) if kind == "ollama" else probe_response)
         else:
             writer.write(build_response(request))

@@ -45,6 +45,12 @@ CALL_TEXTS = {
     "mistral_list": '[TOOL_CALLS][{"name": "get_weather", "arguments": {"city": "Oslo"}}]',
     "mistral": '[TOOL_CALLS]get_weather[ARGS]{"city": "Oslo"}',
     "bare_json": '{"name": "get_weather", "parameters": {"city": "Oslo"}}',
+    "derived_json": '<invoke>get_weather<input>{"city": "Oslo"}</invoke>',
+    "derived_tags": '<invoke name="get_weather"><input name="city">Oslo</input></invoke>',
+    "derived_python": '[get_weather(city="Oslo")]',
+    "gemma": '<|tool_call>call:get_weather{city:<|"|>Oslo<|"|>}<tool_call|>',
+    "harmony": "<|channel|>commentary to=functions.get_weather <|constrain|>json<|message|>"
+    '{"city": "Oslo"}',
 }
 """By the `syntax` of tests/engines/chat_template.jinja."""
 

@@ -7,6 +7,7 @@ import llguidance
 
 from hearthline.node.engines.structured.compiler import AnswerCompiler
 from hearthline.node.engines.structured.plan import CompileJob, create_plan
+from hearthline.node.engines.structured.syntaxes import HARMONY, HARMONY_FRAMING
 from hearthline.protocol.engine_request import rebuild_request
 from tests.support.engine_calls import build_request
 from tests.support.exact_answers import build_format
@@ -14,7 +15,10 @@ from tests.support.exact_answers import build_format
 MARKERS = (
     *("<tool_call>", "</tool_call>", "<think>", "</think>", "[TOOL_CALLS]", "[ARGS]"),
     *("<arg_key>", "</arg_key>", "<arg_value>", "</arg_value>", "<|observation|>", "<|user|>"),
+    *("<|tool_call>", "<tool_call|>", '<|"|>', "<|tool_response>", "<|tool_call_start|>"),
+    *("<|channel|>", "<|message|>", "<|end|>", "<|start|>", "<|constrain|>", "<|call|>"),
 )
+_END_MARKERS = ("<|observation|>", "<|user|>", "<|tool_response>", "<|call|>")
 MARKER_IDS = {marker: 257 + index for index, marker in enumerate(MARKERS)}
 END_TOKEN_ID = 256
 _MARKER_PATTERN = re.compile(f"({'|'.join(map(re.escape, MARKERS))})")
@@ -38,6 +42,8 @@ def build_plan(syntax=None, reasoning_tags=None, starts_in_reasoning=False, **fi
     plan = create_plan(rebuild_request(build_request(**fields), ()))
     plan.call_syntax, plan.reasoning_tags = syntax, reasoning_tags
     plan.starts_in_reasoning = starts_in_reasoning
+    if syntax is HARMONY:
+        plan.framing = HARMONY_FRAMING
     return plan
 
 
@@ -73,7 +79,7 @@ class Matcher:
             if token_id == END_TOKEN_ID:
                 return text.decode()
             matcher.consume_token(token_id)
-            if token_id in (MARKER_IDS["<|observation|>"], MARKER_IDS["<|user|>"]):
+            if token_id in map(MARKER_IDS.get, _END_MARKERS):
                 return text.decode() if matcher.is_stopped() else None
             text += _Vocabulary.tokens[token_id]
         return None

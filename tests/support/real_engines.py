@@ -35,6 +35,7 @@ _ARGUMENTS = {
 _VLLM_PARSERS = {
     "smollm": ("--tool-call-parser", "hermes"),
     "markers": ("--tool-call-parser", "qwen3_coder"),
+    "channels": (),
     "reasoner": ("--tool-call-parser", "hermes", "--reasoning-parser", "qwen3"),
 }
 """An owner may have chosen any parser, and none may change an answer."""

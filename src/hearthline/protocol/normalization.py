@@ -157,7 +157,8 @@ def _normalize_last_message(request: _JsonObject) -> None:
     """Make the last message the assistant's if and only if the answer continues it.
 
     After such a message, some engines start a new answer and others continue it. An empty message
-    of the user makes all of them start a new one.
+    of the user makes all of them start a new one. It also separates a prefill from an answer
+    before it, which llama-server would refuse.
     """
     messages = request["messages"]
     can_continue = messages[-1]["role"] == "assistant" and "tool_calls" not in messages[-1]
@@ -176,6 +177,8 @@ def _normalize_last_message(request: _JsonObject) -> None:
         messages.pop()
         is_prefill = False
     if is_prefill:
+        if len(messages) > 1 and messages[-2]["role"] == "assistant":
+            messages.insert(-1, {"role": "user", "content": ""})
         request.update(continue_final_message=True, add_generation_prompt=False)
     elif not messages or messages[-1]["role"] == "assistant":
         messages.append({"role": "user", "content": ""})

@@ -27,10 +27,8 @@ from hearthline.runtime import Runtime
 _SILENCE_CHECK_INTERVAL_S = 1.0
 _STEP_QUERY_TIMEOUT_S = 30.0
 """llama-server answers between two batches."""
-_UNCONFIRMED_TOOL_SILENCE_S = 30.0
-"""Replaces `MAX_TOOL_SILENCE_S` for an engine whose steps show that it generates."""
 _MAX_HIDDEN_OUTPUT_S = 100.0
-"""Without tools. It is below a router's `STALL_TIMEOUT_S`."""
+"""It is below a router's `STALL_TIMEOUT_S`."""
 _REFUSAL_REASONS = (StopReason.CONTEXT_OVERFLOW, StopReason.INVALID_REQUEST)
 _PROBE_FIELDS = {"messages": [{"role": "user", "content": "Hi"}]}
 _PROMPT_KEYS = (
@@ -135,14 +133,10 @@ class _Call:
     def handle_hidden_step(self) -> None:
         """The engine has run a step during the silence, as it does for invalid UTF-8."""
         if not (prompt_tokens := self.connection.get_prompt_tokens()):
-            # Such an engine reports no end of a prefill, so the step may be this call's.
-            if self._engine.health.adapter.hides_prefills and self.may_buffer_call():
-                self.handle_progress()
             return
         now = self._runtime.get_time()
         self._hidden_output_since = min(self._hidden_output_since, now)
-        timeout_s = MAX_TOOL_SILENCE_S if self.has_tools else _MAX_HIDDEN_OUTPUT_S
-        if now - self._hidden_output_since < timeout_s:
+        if now - self._hidden_output_since < _MAX_HIDDEN_OUTPUT_S:
             self.handle_progress()
         else:
             self.connection.cancel()
@@ -327,7 +321,7 @@ class HttpEngine:
         except RecursionError as error:
             self._refuse_call(call, str(error))
         else:
-            call.has_tools = "tools" in request
+            call.has_tools = "tools" in request and self.health.adapter.buffers_calls
             # vLLM refuses the router's default limit if the context ends the answer earlier.
             default_limit = compute_logprob_token_limit(request.get("top_logprobs", 0))
             if request.get("logprobs") and request.get("max_tokens") == default_limit:
@@ -379,7 +373,6 @@ class HttpEngine:
         except OSError as error:
             self.health.report_error(error)
             raise EngineError(f"the engine did not render the prompt: {error!r}") from error
-        call.has_tools &= not prepared.streams_calls
         call.is_provisional, call.validate_answer = (
             prepared.is_provisional,
             prepared.validate_answer,
@@ -451,9 +444,7 @@ class HttpEngine:
         has_step_counter = self.health.has_step_counter
         for call in list(self._calls):
             call.silent_check_count += 1
-            check_count = call.silent_check_count if has_step_counter else 0
-            is_within_limit = check_count * _SILENCE_CHECK_INTERVAL_S < _UNCONFIRMED_TOOL_SILENCE_S
-            if call.may_buffer_call() and is_within_limit and not self._record.unhealthy_since:
+            if call.may_buffer_call() and not self._record.unhealthy_since:
                 call.handle_progress()
             is_watched = self._step_task and not self._step_task.done()
             if has_step_counter and call.is_silent() and not is_watched:

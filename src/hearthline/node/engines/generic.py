@@ -103,8 +103,6 @@ class PreparedCall(NamedTuple):
     """Raises `EngineError` if the answer that `decoder` has read must not be delivered."""
     is_provisional: bool = False
     """Whether `validate_answer` can fail although the engine works correctly."""
-    streams_calls: bool = False
-    """Whether `decoder` reports each token of a tool call, so that silence is a stall."""
 
 
 class EngineAdapter:
@@ -117,6 +115,8 @@ class EngineAdapter:
     """It rises with each step, which generates a token for every call after its prefill."""
     hides_prefills: ClassVar[bool] = False
     """Whether a prefill may be running although the gauge does not count it."""
+    buffers_calls: ClassVar[bool] = True
+    """Whether a request with `tools` may be silent for long, as if the engine buffered a call."""
     defers_cancel: ClassVar[bool] = False
     """Whether the engine finishes a cancelled prefill, so that only its output shows the end."""
 

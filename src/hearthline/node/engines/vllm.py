@@ -7,7 +7,9 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
+from hearthline.node.engines.chunks import EngineError
 from hearthline.node.engines.gauge import fetch_samples
 from hearthline.node.engines.generic import (
     QUERY_TIMEOUT_S,
@@ -15,6 +17,7 @@ from hearthline.node.engines.generic import (
     EngineAdapter,
     EngineCommand,
     EngineLimits,
+    PreparedCall,
     StreamDecoder,
 )
 from hearthline.node.engines.structured.adapter import (
@@ -23,12 +26,11 @@ from hearthline.node.engines.structured.adapter import (
     RenderedPrompt,
     TemplateAdapter,
     Tokens,
-    get_prefill,
     list_media_parts,
 )
-from hearthline.node.engines.structured.filters import ParsingFilter
-from hearthline.node.engines.structured.plan import AnswerPlan, CompiledPlan
-from hearthline.node.engines.structured.syntaxes import BARE_JSON, MARKERS
+from hearthline.node.engines.structured.filters import create_violation
+from hearthline.node.engines.structured.plan import AnswerPlan
+from hearthline.node.engines.structured.syntaxes import HARMONY, list_markers
 from hearthline.node.interfaces import JsonObject
 from hearthline.protocol.capabilities import Capability
 
@@ -73,6 +75,35 @@ class _CompletionFilter(ChunkFilter):
         return entry | {"top_logprobs": others}
 
 
+class _TokenTextFilter(ChunkFilter):
+    """Replaces the parsed deltas of a chat by the text of their tokens, from their logprobs."""
+
+    def __init__(self, decoder: StreamDecoder, keeps_logprobs: bool, reasoning_end: str) -> None:
+        """`reasoning_end` starts the text if the engine has no reasoning parser."""
+        super().__init__(decoder)
+        self.token_ids: list[int] = []
+        self.texts: list[str] = []
+        self._keeps_logprobs = keeps_logprobs
+        self._reasoning_end = reasoning_end
+
+    def filter_chunk(self, chunk: JsonObject | None) -> Iterator[JsonObject | None]:
+        match chunk:
+            case {"choices": [dict(choice)]} if chunk:
+                logprobs = (
+                    choice.get("logprobs") if self._keeps_logprobs else choice.pop("logprobs", None)
+                )
+                texts = [entry["token"] for entry in (logprobs or {}).get("content") or ()]
+                self.token_ids += (choice.pop("token_ids", None) or [])[: len(texts)]
+                self.texts += texts
+                has_parser = (chunk.get("usage") or {}).get("completion_tokens_details")
+                start, self._reasoning_end = "" if has_parser else self._reasoning_end, ""
+                choice["delta"] = {"content": start + "".join(texts)}
+                if choice.get("finish_reason") == "tool_calls":
+                    choice["finish_reason"] = "stop"
+                chunk.pop("prompt_token_ids", None)
+        yield chunk
+
+
 class _EndTokenFilter(ChunkFilter):
     """Removes the log probability of the end token, which is no part of the text."""
 
@@ -90,7 +121,6 @@ class _EndTokenFilter(ChunkFilter):
 class VllmAdapter(TemplateAdapter):
     default_capabilities = frozenset(Capability) - {Capability.TYPICAL_P}
     default_metric = "vllm:num_requests_running"
-    step_metric = "vllm:generation_tokens_total"
     hides_prefills = True  # It updates the gauge only after a step.
     notation = "lark"
     text_field = "prompt"
@@ -136,11 +166,9 @@ class VllmAdapter(TemplateAdapter):
 
     def needs_preparation(self, request: JsonObject) -> bool:
         """vLLM separates reasoning only if its owner has chosen a parser."""
-        has_reasoning = self._profile.reasoning_tags and self._can_send_raw_prompt(request)
+        framing = self._profile.framing
+        has_reasoning = self._profile.reasoning_tags and framing and not framing.text_headers
         return bool(has_reasoning) or super().needs_preparation(request)
-
-    def _can_send_raw_prompt(self, request: JsonObject) -> bool:
-        return super()._can_send_raw_prompt(request) and not list_media_parts(request)
 
     def _take_stop_sequences(self, request: JsonObject) -> list[str]:
         """vLLM would match them in the reasoning, and send their log probabilities."""
@@ -153,14 +181,14 @@ class VllmAdapter(TemplateAdapter):
             await self._fetch_json("/detokenize", RenderedPrompt, {"tokens": tokens.tokens})
         ).prompt
 
-    async def _fetch_marker_ids(self) -> dict[str, int]:
+    async def _fetch_marker_ids(self, markers: list[str]) -> dict[str, int]:
         """Mistral's own tokenizer finds no special token in a text, but has them all first."""
-        marker_ids = await super()._fetch_marker_ids()
+        marker_ids = await super()._fetch_marker_ids(markers)
         with contextlib.suppress(ValueError):
             body = {"tokens": list(range(_FIRST_TOKEN_COUNT))}
             text = (await self._fetch_json("/detokenize", RenderedPrompt, body)).prompt
             if len(names := _SPECIAL_TOKEN.findall(text)) == _FIRST_TOKEN_COUNT:
-                marker_ids |= {name: names.index(name) for name in MARKERS if name in names}
+                marker_ids |= {name: names.index(name) for name in markers if name in names}
         return marker_ids
 
     def _build_template_body(self, request: JsonObject) -> JsonObject:
@@ -171,18 +199,41 @@ class VllmAdapter(TemplateAdapter):
     async def _fetch_prompt(self, request: JsonObject, *, has_grammar: bool) -> RawPrompt:
         body, profile = self._build_template_body(request), self._profile
         tokens = (await self._query_engine("/tokenize", Tokens, body)).tokens
+        effort = request.get("reasoning_effort")
+        if profile.call_syntax is HARMONY and effort:
+            await self._set_harmony_effort(tokens, effort)
+        value = None if list_media_parts(request) else tokens
         if not (tags := profile.reasoning_tags):
-            return RawPrompt(tokens, "")
+            return RawPrompt(value, "")
         last_tokens = tokens[-_ENDING_TOKEN_COUNT:]
-        text = (
-            await self._query_engine("/detokenize", RenderedPrompt, {"tokens": last_tokens})
-        ).prompt
-        start_id = profile.marker_ids.get(tags.start)
-        if has_grammar and text.rstrip().endswith(tags.start) and start_id in last_tokens:
+        text = await self._fetch_text(last_tokens)
+        start_id = profile.marker_ids.get(list_markers(tags.start)[0])
+        if value and has_grammar and text.rstrip().endswith(tags.start) and start_id in last_tokens:
             # With a reasoning parser, vLLM starts the grammar only after the reasoning. So that
             # must be optional in the grammar, and the model must write the tag itself.
             return RawPrompt(tokens[: -1 - last_tokens[::-1].index(start_id)], "")
-        return RawPrompt(tokens, text)
+        return RawPrompt(value, text)
+
+    async def _fetch_text(self, tokens: list[int]) -> str:
+        return (await self._query_engine("/detokenize", RenderedPrompt, {"tokens": tokens})).prompt
+
+    async def _set_harmony_effort(self, tokens: list[int], effort: str) -> None:
+        """For gpt-oss, `/tokenize` ignores the effort, and writes the default in its preamble."""
+        bodies = (
+            {"prompt": f"Reasoning: {one}", "add_special_tokens": False}
+            for one in ("medium", effort)
+        )
+        old, new = [(await self._query_engine("/tokenize", Tokens, one)).tokens for one in bodies]
+        for index in range(_FIRST_TOKEN_COUNT):
+            if tokens[index : index + len(old)] == old:
+                tokens[index : index + len(old)] = new
+                return
+
+    def _adapt_plan(self, plan: AnswerPlan, prompt: RawPrompt) -> AnswerPlan:
+        """A chat's prompt keeps its opening tag, so a grammar cannot have optional reasoning."""
+        if prompt.value is None and plan.starts_in_reasoning:
+            return replace(plan, reasoning_tags=None, starts_in_reasoning=False)
+        return plan
 
     def _build_chat_call(
         self, request: JsonObject, needs_usage: bool
@@ -193,47 +244,54 @@ class VllmAdapter(TemplateAdapter):
         body, decoder = self._build_call(request, needs_usage)
         return body, _EndTokenFilter(decoder) if body.get("logprobs") else decoder
 
+    def _build_media_call(self, request: JsonObject, plan: AnswerPlan) -> PreparedCall:
+        """Only the chat endpoint takes media. Its parsers run, but the agent reads the tokens."""
+        keeps_logprobs, tags = bool(request.get("logprobs")), plan.reasoning_tags
+        request.pop("response_format", None)
+        request |= {"tool_choice": "none"} if "tools" in request else {}
+        request |= {"logprobs": True, "return_token_ids": True}
+        body, decoder = self._build_chat_call(request, needs_usage=True)
+        skips_reasoning = plan.starts_in_reasoning and not plan.allows_text()
+        token_filter = _TokenTextFilter(
+            decoder, keeps_logprobs, tags.end if tags and skips_reasoning else ""
+        )
+
+        async def validate_text() -> None:
+            """The text of a single token may differ from its text in a sequence."""
+            try:
+                text = await self._fetch_text(token_filter.token_ids)
+            except OSError as error:
+                raise EngineError(f"the engine did not decode the answer: {error!r}") from error
+            if text.lstrip(" ") != "".join(token_filter.texts).lstrip(" "):
+                raise create_violation("the engine's tokens differ from the text of the answer")
+
+        return PreparedCall(body, token_filter, validate_text)
+
     def _build_raw_call(
-        self, request: JsonObject, prompt: RawPrompt, needs_usage: bool
-    ) -> tuple[JsonObject, StreamDecoder]:
-        assert isinstance(prompt.value, list)
+        self, request: JsonObject, prompt: RawPrompt, plan: AnswerPlan, needs_usage: bool
+    ) -> PreparedCall:
+        if not isinstance(prompt.value, list):
+            return self._build_media_call(request, plan)
         body, decoder = self._build_call(request, needs_usage)
         body = {name: value for name, value in body.items() if name not in PROMPT_FIELDS}
         context_tokens = min(self._engine_context_tokens, self.configured_limits.context_tokens)
         max_tokens = min(body.get("max_tokens", math.inf), context_tokens - len(prompt.value))
-        syntax, tags = self._profile.call_syntax, self._profile.reasoning_tags
+        markers = list_markers((plan.call_syntax, self._profile.reasoning_tags))
         body |= {
             "prompt": prompt.value,
             "max_tokens": max(1, max_tokens),  # The default is 16.
-            "skip_special_tokens": not (tags or (syntax and syntax.markers)),
+            "skip_special_tokens": not markers,
             "spaces_between_special_tokens": False,
         }
         top_count = body.pop("top_logprobs", 0)
         if body.pop("logprobs", False):
             body["logprobs"] = top_count
-        return body, _EndTokenFilter(_CompletionFilter(decoder, top_count))
+        return PreparedCall(body, _EndTokenFilter(_CompletionFilter(decoder, top_count)))
 
     def _add_grammar(self, body: JsonObject, grammar: str, prefill: str) -> bool:
         if not prefill:
             body["structured_outputs"] = {"grammar": grammar}
         return not prefill
-
-    async def _prepare_chat_call(
-        self, request: JsonObject, plan: AnswerPlan, needs_usage: bool
-    ) -> tuple[JsonObject, StreamDecoder, CompiledPlan]:
-        """vLLM's own grammar for a forced call needs another backend, so the agent writes one."""
-        if plan.allows_text():
-            compiled = await self._compile_plan(plan)
-            compiled.is_exact = False
-            return *self._build_chat_call(request, needs_usage), compiled
-        plan.call_syntax = BARE_JSON
-        compiled = await self._compile_plan(plan)
-        request.pop("response_format", None)
-        request |= {"tool_choice": "none"} if "tools" in request else {}
-        prefill = get_prefill(request) if plan.format else ""
-        compiled.is_exact &= self._add_grammar(request, compiled.grammar, prefill)
-        body, decoder = self._build_chat_call(request, needs_usage)
-        return body, ParsingFilter(decoder, plan, {}, self.reasoning_key), compiled
 
     def _build_call(
         self, request: JsonObject, needs_usage: bool

@@ -1,6 +1,5 @@
 """llama.cpp's `llama-server`."""
 
-import re
 from collections.abc import Iterator
 from typing import Annotated
 
@@ -26,10 +25,8 @@ from hearthline.node.engines.structured.adapter import (
     TemplateAdapter,
     list_media_parts,
 )
-from hearthline.node.engines.structured.filters import AnswerRecorder, create_violation
-from hearthline.node.engines.structured.jobs import run_job
-from hearthline.node.engines.structured.plan import AnswerPlan, CompiledPlan, OutlineJob
-from hearthline.node.engines.structured.syntaxes import SILENT_MARKERS
+from hearthline.node.engines.structured.plan import AnswerPlan
+from hearthline.node.engines.structured.syntaxes import BARE_JSON, SILENT_MARKERS
 from hearthline.node.interfaces import JsonObject
 from hearthline.protocol.capabilities import Capability
 from hearthline.protocol.messages import MAX_COUNT
@@ -38,8 +35,6 @@ _SAMPLERS = ("penalties", "dry", "temperature", "min_p", "top_k", "typ_p", "top_
 """In vLLM's order. By default, llama-server applies the temperature last."""
 _MODALITIES = {"vision": Capability.IMAGE, "audio": Capability.AUDIO, "video": Capability.VIDEO}
 _LAST_CHUNK_FIELDS = ("content", "stop", "stop_type", "timings")
-_STRING_OR_NUMBER = re.compile(r'"(?:[^"\\]++|\\.)*+"|([\d.]++(?:[eE][+-]?\d++)?)')
-_NUMBER_AT_LIMIT = re.compile(r"\d{16}|9\d{17}|\d{19}|\d+\.\d{16}|.*[eE][+-]?0")
 
 
 class _SlotSettings(msgspec.Struct):
@@ -139,27 +134,12 @@ class LlamaServerAdapter(TemplateAdapter):
             min(context_tokens, config.context_tokens or context_tokens),
         )
 
-    async def prepare_call(self, request: JsonObject) -> PreparedCall:
-        """The engine's own grammar, which only a chat uses, ends a long number silently."""
-        prepared = await super().prepare_call(request)
-        recorder = prepared.decoder
-        if "messages" not in prepared.body or not isinstance(recorder, AnswerRecorder):
-            return prepared
-
-        async def validate_answer() -> None:
-            _check_numbers(recorder.list_json_texts(), request)
-            await recorder.validate_answer()
-
-        return prepared._replace(validate_answer=validate_answer)
-
     async def _render_probe(self, fields: JsonObject) -> str:
         body = self._build_template_body(fields)
         return (await self._fetch_json("/apply-template", RenderedPrompt, body)).prompt
 
-    def _build_template_body(
-        self, request: JsonObject, outlines: dict[str, JsonObject] | None = None
-    ) -> JsonObject:
-        """Only the template gets the tools' schemas. The engine compiles their `outlines`."""
+    def _build_template_body(self, request: JsonObject) -> JsonObject:
+        """Only the template gets the tools' schemas, which could crash the engine's compiler."""
         body = request | self._config.extra_request_fields
         for name in ("response_format", "continue_final_message", "add_generation_prompt"):
             body.pop(name, None)  # It continues any last message of the assistant.
@@ -170,8 +150,7 @@ class LlamaServerAdapter(TemplateAdapter):
             body["chat_template_kwargs"] = body.get("chat_template_kwargs", {}) | {
                 "tools": variable
             }
-            schemas = outlines or {each["name"]: {} for each in functions}
-            body["tools"] = [_build_tool({"name": n, "parameters": schemas[n]}) for n in schemas]
+            body["tools"] = [_build_tool({"name": f["name"], "parameters": {}}) for f in functions]
             body["tool_choice"] = "none"
         return body
 
@@ -188,40 +167,24 @@ class LlamaServerAdapter(TemplateAdapter):
         return self._build_call(request, self._build_template_body(request), needs_usage)
 
     def _build_raw_call(
-        self, request: JsonObject, prompt: RawPrompt, needs_usage: bool
-    ) -> tuple[JsonObject, StreamDecoder]:
+        self, request: JsonObject, prompt: RawPrompt, plan: AnswerPlan, needs_usage: bool
+    ) -> PreparedCall:
         fields = request | self._config.extra_request_fields
         body = {name: value for name, value in fields.items() if name not in PROMPT_FIELDS}
-        syntax = self._profile.call_syntax
-        silent_markers = SILENT_MARKERS + (syntax.end_markers if syntax else ())
+        silent_markers = SILENT_MARKERS + (plan.call_syntax or BARE_JSON).end_markers
+        silent_markers += () if plan.framing.text_headers else plan.framing.end_markers
         markers = [marker for marker in self._profile.marker_ids if marker not in silent_markers]
         body |= {"prompt": prompt.value, "preserved_tokens": markers}
         body["response_fields"] = (
             _LAST_CHUNK_FIELDS  # The others repeat the prompt and the grammar.
         )
-        return self._build_call(request, body, needs_usage)
+        return PreparedCall(*self._build_call(request, body, needs_usage))
 
     def _add_grammar(self, body: JsonObject, grammar: str, prefill: str) -> bool:
         body["grammar"] = grammar
         if prefill:  # It feeds the prefill only to a grammar of this type.
             body |= {"grammar_type": "tool_calls", "generation_prompt": prefill}
         return True
-
-    async def _prepare_chat_call(
-        self, request: JsonObject, plan: AnswerPlan, needs_usage: bool
-    ) -> tuple[JsonObject, StreamDecoder, CompiledPlan]:
-        compiled = await self._compile_plan(plan)
-        compiled.is_exact = False
-        schemas = [plan.format] if plan.format else plan.tools.values()
-        outlines = await run_job(OutlineJob([schema.value for schema in schemas]), list[JsonObject])
-        body = self._build_template_body(request, dict(zip(plan.tools, outlines, strict=False)))
-        if plan.format:
-            settings = {"schema": outlines[0] or {"type": "object"}}
-            body["response_format"] = {"type": "json_schema", "json_schema": settings}
-        else:
-            body["tool_choice"] = "required" if plan.is_call_required else "auto"
-            body |= {} if plan.allows_parallel_calls else {"parallel_tool_calls": False}
-        return *self._build_call(request, body, needs_usage), compiled
 
     def _build_call(
         self, request: JsonObject, body: JsonObject, needs_usage: bool
@@ -281,15 +244,3 @@ def _build_tool(function: JsonObject) -> JsonObject:
 def _get_base64_data(part: JsonObject) -> str:
     media = part[part["type"]]
     return str(media.get("data") or media["url"].partition(",")[2])
-
-
-def _check_numbers(json_texts: list[str], request: JsonObject) -> None:
-    """Raise `EngineError` for a number at a limit of the grammar, unless `request` has it too."""
-    numbers = {number for text in json_texts for number in _STRING_OR_NUMBER.findall(text)}
-    if suspects := set(filter(_NUMBER_AT_LIMIT.fullmatch, numbers)):
-        known = re.findall(r"\d++(?:\.\d++)?", msgspec.json.encode(request).decode())
-        if suspects.difference(known):
-            raise create_violation(
-                "with this model, the engine's grammar may have truncated a number; "
-                "give it the type `string`"
-            )

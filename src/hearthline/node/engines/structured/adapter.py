@@ -2,7 +2,6 @@
 
 import contextlib
 import re
-from collections.abc import Iterable
 from typing import ClassVar, NamedTuple, TypeVar
 
 import msgspec
@@ -28,7 +27,15 @@ from hearthline.node.engines.structured.plan import (
     Notation,
     create_plan,
 )
-from hearthline.node.engines.structured.syntaxes import BARE_JSON, HERMES, MARKERS
+from hearthline.node.engines.structured.syntaxes import (
+    BARE_JSON,
+    HERMES,
+    PROMPTED_SYNTAXES,
+    REASONING_TAGS,
+    SILENT_MARKERS,
+    Framing,
+    list_markers,
+)
 from hearthline.node.engines.structured.template import TemplateProfile, inspect_template
 from hearthline.node.http import StatusError, fetch_body, parse_endpoint
 from hearthline.node.interfaces import JsonObject
@@ -44,6 +51,7 @@ PROMPT_FIELDS = (
 _RENDER_TIMEOUT_S = 10.0
 _MAX_PROMPT_BYTES = 16 << 20
 _OPENING_FENCE = re.compile(r"\A\s*(```(json)?\s*)?")
+_HINTING_MARKERS = list_markers((REASONING_TAGS, PROMPTED_SYNTAXES, SILENT_MARKERS))
 _T = TypeVar("_T")
 
 
@@ -57,7 +65,7 @@ class RenderedPrompt(msgspec.Struct):
 
 class RawPrompt(NamedTuple):
     value: object
-    """The `prompt` of a request to `completion_path`."""
+    """The `prompt` of a request to `completion_path`, or None if that cannot take it."""
     ending: str
     """The last text of the prompt. It may be empty for a model without reasoning."""
 
@@ -65,6 +73,7 @@ class RawPrompt(NamedTuple):
 class TemplateAdapter(EngineAdapter):
     """An engine that can render its chat template, and generate raw text under a grammar."""
 
+    buffers_calls = False
     completion_path: ClassVar[str] = "/v1/completions"
     notation: ClassVar[Notation]
     text_field: ClassVar[str]
@@ -93,25 +102,19 @@ class TemplateAdapter(EngineAdapter):
         self._adapt_messages(request)
         plan, prefill = create_plan(request), get_prefill(request)
         stop_sequences = request.pop("stop", [])
-        is_raw = self._can_send_raw_prompt(request) and bool(
-            self._profile.call_syntax or plan.is_call_required or not plan.tools
+        self._check_plan(plan, request)
+        prompt = await self._fetch_prompt(request, has_grammar=bool(plan.tools or plan.format))
+        prefill = self._complete_plan(plan, prompt, prefill)
+        grammar_plan = self._adapt_plan(plan, prompt)
+        compiled = await self._compile_plan(grammar_plan)
+        call = self._build_raw_call(request, prompt, plan, bool(stop_sequences))
+        if grammar_plan is not plan and plan.allows_text():
+            compiled.is_exact = False  # The reasoning could start a call in the grammar.
+        elif plan.tools or plan.format:
+            compiled.is_exact &= self._add_grammar(call.body, compiled.grammar, prefill)
+        decoder: StreamDecoder = ParsingFilter(
+            call.decoder, plan, compiled.argument_types, self.reasoning_key
         )
-        if is_raw:
-            prompt = await self._fetch_prompt(request, has_grammar=bool(plan.tools or plan.format))
-            prefill = self._complete_plan(plan, prompt, prefill)
-            compiled = await self._compile_plan(plan)
-            body, decoder = self._build_raw_call(request, prompt, bool(stop_sequences))
-            if plan.tools or plan.format:
-                compiled.is_exact &= self._add_grammar(body, compiled.grammar, prefill)
-            decoder = ParsingFilter(decoder, plan, compiled.argument_types, self.reasoning_key)
-        elif plan.tools and plan.format:
-            raise create_refusal(
-                "with this input, `tools` and `response_format` exclude each other"
-            )
-        else:
-            body, decoder, compiled = await self._prepare_chat_call(
-                request, plan, bool(stop_sequences)
-            )
         decoder = self._add_reasoning_check(decoder, request)
         if stop_sequences:
             decoder = stop_filter = StopFilter(decoder, stop_sequences, self._get_usage)
@@ -125,7 +128,13 @@ class TemplateAdapter(EngineAdapter):
             recorder.is_stopped = lambda: stop_filter.has_stopped
         can_fail = validated_plan.tools or validated_plan.format or plan.is_call_required
         is_provisional = bool(can_fail and not compiled.is_exact)
-        return PreparedCall(body, recorder, recorder.validate_answer, is_provisional, is_raw)
+
+        async def validate_answer() -> None:
+            if call.validate_answer:
+                await call.validate_answer()
+            await recorder.validate_answer()
+
+        return PreparedCall(call.body, recorder, validate_answer, is_provisional)
 
     def encode_request(self, body: JsonObject) -> bytes:
         endpoint = self.chat_endpoint if "messages" in body else self._completion_endpoint
@@ -133,12 +142,11 @@ class TemplateAdapter(EngineAdapter):
 
     async def _inspect_template(self, template_text: str = "") -> frozenset[Capability]:
         """Return the capabilities that the template lacks."""
-        marker_ids = await self._fetch_marker_ids()
+        marker_ids = await self._fetch_marker_ids(_HINTING_MARKERS)
         profile = await inspect_template(self._render_probe, marker_ids, template_text)
-        if syntax := profile.call_syntax:
-            extra_ids = await self._tokenize_markers(syntax.list_extra_markers())
-            profile = replace(profile, marker_ids=marker_ids | extra_ids)
-        self._profile = profile
+        tables = (profile.call_syntax, profile.framing, profile.reasoning_tags)
+        marker_ids = await self._fetch_marker_ids(list_markers((*tables, SILENT_MARKERS)))
+        self._profile = profile = replace(profile, marker_ids=marker_ids)
         support = {
             Capability.TOOLS: profile.renders_tools,
             Capability.TOOL_HISTORY: profile.renders_results,
@@ -147,10 +155,7 @@ class TemplateAdapter(EngineAdapter):
         }
         return frozenset(capability for capability, value in support.items() if not value)
 
-    async def _fetch_marker_ids(self) -> dict[str, int]:
-        return await self._tokenize_markers(MARKERS)
-
-    async def _tokenize_markers(self, markers: Iterable[str]) -> dict[str, int]:
+    async def _fetch_marker_ids(self, markers: list[str]) -> dict[str, int]:
         """Return the token ID of each of `markers` that is a single token."""
         marker_ids = {}
         for marker in markers:
@@ -176,19 +181,35 @@ class TemplateAdapter(EngineAdapter):
             return decoder
         return decoder if get_prefill(request) else ReasoningCheck(decoder, is_enabled)
 
+    def _check_plan(self, plan: AnswerPlan, request: JsonObject) -> None:
+        """An engine's own parser could change the answer unnoticed, so none is used."""
+        profile = self._profile
+        if plan.tools and not (plan.is_call_required or profile.call_syntax):
+            raise create_refusal(
+                "the model's chat template shows no syntax of calls that can be read exactly; "
+                "force a call with `tool_choice`"
+            )
+        if not profile.framing and _get_reasoning_switch(request):
+            raise create_refusal(
+                "the model's chat template shows no syntax of reasoning; "
+                "turn reasoning off for `tools` or a `response_format`"
+            )
+
     def _complete_plan(self, plan: AnswerPlan, prompt: RawPrompt, prefill: str) -> str:
         """Add the model's syntax to `plan`. Return the part of `prefill` that starts its JSON."""
         syntax = plan.call_syntax = self._profile.call_syntax or BARE_JSON
+        framing = plan.framing = self._profile.framing or Framing()
+        if prefill and framing.text_headers:
+            plan.framing = replace(framing, text_headers=("",))
         if tags := self._profile.reasoning_tags:
             start = prefill.lstrip() or prompt.ending.rstrip()[-len(tags.start) :]
             plan.starts_in_reasoning = start.startswith(tags.start) and tags.end not in start
-            if plan.starts_in_reasoning or not (
-                prefill or prompt.ending.rstrip().endswith(tags.end)
-            ):
+            has_ended = prompt.ending.rstrip().endswith(tags.end) and not framing.separator
+            if plan.starts_in_reasoning or not (prefill or has_ended):
                 plan.reasoning_tags = tags
             if start.startswith(tags.start):
                 prefill = prefill.partition(tags.end)[2].lstrip()
-        if plan.tools and any(marker in prefill for marker in syntax.markers or ['{"name"']):
+        if plan.tools and any(marker in prefill for marker in list_markers(syntax) or ['{"name"']):
             raise create_refusal("a prefill cannot have a tool call; use `tool_choice`")
         json_start = _OPENING_FENCE.sub("", prefill) if plan.format else ""
         if json_start:
@@ -213,8 +234,9 @@ class TemplateAdapter(EngineAdapter):
         except ValueError as error:
             raise EngineError(f"unexpected reply from {path}: {error}") from error
 
-    def _can_send_raw_prompt(self, request: JsonObject) -> bool:
-        return self._profile.has_plain_answers
+    def _adapt_plan(self, plan: AnswerPlan, prompt: RawPrompt) -> AnswerPlan:
+        """Return the plan of the grammar."""
+        return plan
 
     def _take_stop_sequences(self, request: JsonObject) -> list[str]:
         """Remove and return those that the engine would apply wrongly to a chat."""
@@ -234,19 +256,13 @@ class TemplateAdapter(EngineAdapter):
         raise NotImplementedError
 
     def _build_raw_call(
-        self, request: JsonObject, prompt: RawPrompt, needs_usage: bool
-    ) -> tuple[JsonObject, StreamDecoder]:
+        self, request: JsonObject, prompt: RawPrompt, plan: AnswerPlan, needs_usage: bool
+    ) -> PreparedCall:
         """The decoder yields chat chunks whose content is the raw text."""
         raise NotImplementedError
 
     def _add_grammar(self, body: JsonObject, grammar: str, prefill: str) -> bool:
         """Return False if the engine cannot start the grammar with the text `prefill`."""
-        raise NotImplementedError
-
-    async def _prepare_chat_call(
-        self, request: JsonObject, plan: AnswerPlan, needs_usage: bool
-    ) -> tuple[JsonObject, StreamDecoder, CompiledPlan]:
-        """For output that only the engine's own parser can read."""
         raise NotImplementedError
 
     def _get_usage(self, chunk: JsonObject) -> JsonObject | None:

@@ -3,7 +3,7 @@
 import contextlib
 import json
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from hearthline.node.engines.structured.notation import (
@@ -31,22 +31,22 @@ from hearthline.node.engines.structured.schemas import (
 )
 from hearthline.node.engines.structured.syntaxes import (
     ARGUMENTS_FIRST,
+    BARE_JSON,
     SILENT_MARKERS,
     ArgumentTags,
     CallSyntax,
     format_last_name,
 )
-from hearthline.node.engines.structured.values import ANY_OBJECT, ValueCompiler, list_properties
+from hearthline.node.engines.structured.values import (
+    ANY_OBJECT,
+    PYTHON_CONSTANTS,
+    LiteralCompiler,
+    ValueCompiler,
+    list_properties,
+)
 
-_PYTHON_CONSTANTS = {"boolean": ("True", "False"), "null": ("None",)}
 _MAX_PARALLEL_SCHEMA_COUNT = 128
 """Arguments before their name must be parsed by every schema at once."""
-_MAX_OUTLINE_DEPTH = 6
-_MAX_OUTLINE_NODE_COUNT = 4096
-_MAX_LONG_INTEGER = 2**63 - 2
-"""The largest bound that llama-server reads."""
-_MAX_LONG_INTEGER_COUNT = 64
-"""Each adds 10 kB to llama-server's grammar."""
 
 
 class AnswerCompiler:
@@ -66,21 +66,25 @@ class AnswerCompiler:
                 root, self._is_format_validated = _check_schema(plan.format)
                 self._values.set_root(root)
                 value = self._values.compile_value([root])
-                answers.append(self._accept_rule(value, self._is_format_validated))
-        if plan.tools:
-            answers += self._compile_calls(plan.call_syntax)
-        start = join_alternatives(answers) if answers else '""'
+                value = self._accept_rule(value, self._is_format_validated)
+                answers.append(f"{self._format_choice(plan.framing.text_headers)} {value}")
+        if plan.tools and plan.call_syntax:
+            answers.append(self._compile_calls(plan.call_syntax))
+        start = join_alternatives(answers)
+        if plan.framing.text_headers and plan.allows_text():
+            start = self._compile_messages(start)
         if self._marker_ids.keys() >= set(SILENT_MARKERS) and not plan.allows_text():
             before, after = map(grammar.format_markup, SILENT_MARKERS)
             start = f"{before}? {start} {after}?"
-        if plan.call_syntax and isinstance(grammar, LarkGrammar):
-            # llguidance masks each end token but the tokenizer's EOS. llama-server allows them all.
-            end_markers = [one for one in plan.call_syntax.end_markers if one in self._marker_ids]
-            if end_markers:
-                start += f" {join_alternatives(map(grammar.format_markup, end_markers))}?"
+        # llguidance masks each end token but the tokenizer's EOS. llama-server allows them all.
+        if isinstance(grammar, LarkGrammar) or plan.framing.text_headers:
+            markers = plan.framing.end_markers + (plan.call_syntax or BARE_JSON).end_markers
+            if end_markers := [one for one in markers if one in self._marker_ids]:
+                start += f" {self._format_choice(end_markers)}{{0,2}}"
         if tags := plan.reasoning_tags:
             # A vLLM with a reasoning parser starts the whole grammar after the reasoning.
-            start = grammar.add_rule(f"{'' if plan.allows_text() else self._values.space} {start}")
+            has_space = not (plan.allows_text() or plan.framing.separator)
+            start = grammar.add_rule(f"{self._values.space if has_space else ''} {start}")
             reasoning = grammar.add_free_text({tags.end: start}, may_end=False)
             if plan.starts_in_reasoning:
                 start = reasoning
@@ -96,29 +100,41 @@ class AnswerCompiler:
             self._argument_types,
         )
 
+    def _format_choice(self, texts: Iterable[str]) -> str:
+        return join_alternatives([*map(self._grammar.format_markup, texts)] or ['""'])
+
+    def _compile_messages(self, calls: str) -> str:
+        framing, grammar = self._plan.framing, self._grammar
+        messages = grammar.reserve_rule()
+        text = grammar.add_free_text({framing.separator or "\0": messages}, may_end=True)
+        header = self._format_choice(framing.text_headers)
+        return grammar.define_rule(messages, f"{calls} | {header} {text}")
+
     def _accept_rule(self, rule: str | None, is_validated: bool) -> str:
         if rule is None:
             raise SchemaError("no value satisfies it")
         self._is_exact &= self._values.is_exact or not is_validated
         return rule
 
-    def _compile_calls(self, syntax: CallSyntax | None) -> list[str]:
-        """Without a `syntax`, this only checks the schemas."""
+    def _compile_calls(self, syntax: CallSyntax) -> str:
         plan, grammar, space = self._plan, self._grammar, self._values.space
+        if syntax.literals:
+            self._values = LiteralCompiler(grammar, syntax.literals)
         arguments = {}
         for name, schema in plan.tools.items():
             with _name_errors(f"the tool {name[:64]!r}"):
                 arguments[name] = self._compile_arguments(name, schema, syntax)
-        if syntax is None:
-            return []
+        has_text = plan.allows_text() and not plan.framing.text_headers
         call, calls, ending, text = (grammar.reserve_rule() for _ in range(4))
-        closer = join_alternatives(map(grammar.format_markup, syntax.closers))
-        endings = [closer]
+        endings = [closer := self._format_choice(syntax.closers)]
         if plan.allows_parallel_calls:
-            endings = [f"{closer} {text if plan.allows_text() else f'({space} {calls})?'}"]
-            endings += [f"{quote_text(syntax.separator)} {call}"] if syntax.separator else []
+            if not plan.framing.text_headers:
+                endings = [f"{closer} {text if has_text else f'({space} {calls})?'}"]
+            if syntax.separator:
+                endings.append(f"{grammar.format_markup(syntax.separator)} {call}")
         grammar.define_rule(ending, " | ".join(endings))
-        heads = {syntax.format_name(name): f"{rule} {ending}" for name, rule in arguments.items()}
+        name_end = grammar.add_rule(self._format_choice(syntax.name_ends))
+        heads = {syntax.format_name(n): f"{name_end} {a} {ending}" for n, a in arguments.items()}
         choices = [f"{grammar.format_markup(head)} {rest}" for head, rest in heads.items()]
         names: defaultdict[str, list[str]] = defaultdict(list)
         for name, rule in arguments.items():
@@ -139,9 +155,9 @@ class AnswerCompiler:
                 if not any(opener != other and opener.endswith(other) for other in syntax.openers)
             }
             starts = [f"{grammar.format_markup(opener)} {call}" for opener in syntax.openers]
-        if not plan.allows_text():
-            return [grammar.define_rule(calls, " | ".join(starts))]
-        return [grammar.define_rule(text, grammar.add_free_text(triggers, may_end=True))]
+        if not has_text:
+            return grammar.define_rule(calls, " | ".join(starts))
+        return grammar.define_rule(text, grammar.add_free_text(triggers, may_end=True))
 
     def _merge_prefixed_heads(self, heads: dict[str, str]) -> dict[str, str]:
         """Return the same language without a key that extends another, for `add_free_text`."""
@@ -154,7 +170,7 @@ class AnswerCompiler:
                 stem, choices[head] = head, [heads[head]]
         return {key: self._grammar.add_rule(" | ".join(each)) for key, each in choices.items()}
 
-    def _compile_arguments(self, name: str, schema: Schema, syntax: CallSyntax | None) -> str:
+    def _compile_arguments(self, name: str, schema: Schema, syntax: CallSyntax) -> str:
         """A call that is neither strict nor forced may have any arguments, in any order."""
         root, is_validated = _check_schema(schema)
         if root.keys() <= {"type", "properties"} and not root.get("properties"):
@@ -162,7 +178,10 @@ class AnswerCompiler:
         self._values.set_root(root)
         is_enforced = is_validated or self._plan.is_call_required
         schemas = [ANY_OBJECT, root] if is_enforced else [ANY_OBJECT]
-        if syntax and (tags := syntax.argument_tags):
+        if isinstance(self._values, LiteralCompiler):
+            return self._accept_rule(self._values.compile_arguments(schemas), is_validated)
+        if tags := syntax.argument_tags:
+            self._values.is_exact &= not (tags.json_name_end or tags.has_cdata)
             self._argument_types[name] = _list_argument_types(root)
             return self._accept_rule(self._compile_tagged_object(schemas, tags), is_validated)
         value = self._accept_rule(self._values.compile_value(schemas), is_validated)
@@ -213,7 +232,7 @@ class AnswerCompiler:
                     values.is_exact &= not any(part.keys() & TYPE_KEYWORDS[name] for part in parts)
                     expressions.append(any_value)
                 elif expression := values.compile_type(name, parts):
-                    expressions += [expression, *map(quote_text, _PYTHON_CONSTANTS.get(name, ()))]
+                    expressions += [expression, *map(quote_text, PYTHON_CONSTANTS.get(name, ()))]
         values.is_exact &= "string" not in types or types <= {"string", "null"}
         if any_value in expressions:
             return any_value
@@ -262,40 +281,3 @@ def _list_argument_types(root: JsonSchema) -> dict[str, list[str]]:
         name: sorted(types - {"string", "text", *(["number"] if "text" in types else [])})
         for name, types in allowed.items()
     }
-
-
-def build_outlines(schemas: list[JsonSchema]) -> list[JsonSchema]:
-    """Return the types, names and constants of `schemas`. Other keywords can crash llama-server."""
-    node_count = integer_count = 0
-
-    def build_outline(members: list[Any], root: JsonSchema, depth: int) -> JsonSchema:
-        nonlocal node_count
-        node_count += 1
-        if depth and (depth > _MAX_OUTLINE_DEPTH or node_count > _MAX_OUTLINE_NODE_COUNT):
-            return {}
-        outlines: list[JsonSchema] = []
-        for parts in expand_schemas(members, root):
-            if constants := list_constants(parts):
-                outlines.append({"enum": constants})
-            elif len(types := list_types(parts)) < len(ALL_TYPES) - 1:
-                outlines += [build_type(name, parts, root, depth + 1) for name in types]
-            else:
-                return {}
-        return {"anyOf": outlines} if len(outlines) > 1 else next(iter(outlines), {})
-
-    def build_type(name: str, parts: list[JsonSchema], root: JsonSchema, depth: int) -> JsonSchema:
-        nonlocal integer_count
-        outline: JsonSchema = {"type": name}
-        properties, required, other_schemas = list_properties(parts)
-        if name == "object" and properties:
-            members = {key: build_outline(each, root, depth) for key, each in properties.items()}
-            outline |= {"properties": members, "required": [k for k in members if k in required]}
-            outline["additionalProperties"] = False not in other_schemas
-        elif name == "array" and not any("prefixItems" in part for part in parts):
-            outline["items"] = build_outline([part.get("items") for part in parts], root, depth)
-        elif name == "integer" and (integer_count := integer_count + 1) <= _MAX_LONG_INTEGER_COUNT:
-            # Without bounds, its grammar allows only 16 digits.
-            outline |= {"minimum": -_MAX_LONG_INTEGER, "maximum": _MAX_LONG_INTEGER}
-        return outline
-
-    return [build_outline([root], root, 0) for root in map(normalize_schema, schemas)]

@@ -85,11 +85,9 @@ class AnswerRecorder(ChunkFilter):
                             self._arguments[index].append(str(function.get("arguments") or ""))
         yield chunk
 
-    def list_json_texts(self) -> list[str]:
-        return list(map("".join, (self._texts, *self._arguments.values())))
-
     async def validate_answer(self) -> None:
-        plan, (content, *arguments) = self._plan, self.list_json_texts()
+        plan, content = self._plan, "".join(self._texts)
+        arguments = list(map("".join, self._arguments.values()))
         if plan.is_call_required and not arguments:
             raise create_violation("the model has called no tool, although `tool_choice` forces it")
         documents = [

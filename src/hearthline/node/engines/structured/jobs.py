@@ -12,7 +12,7 @@ import msgspec
 
 from hearthline.node.engines.chunks import EngineError
 from hearthline.node.engines.generic import create_refusal
-from hearthline.node.engines.structured.plan import CompileJob, OutlineJob, ValidationJob
+from hearthline.node.engines.structured.plan import CompileJob, ValidationJob
 from hearthline.protocol.messages import StopReason
 
 MAX_CPU_TIME_S = 2.0
@@ -20,7 +20,7 @@ MAX_MEMORY_BYTES = 256 << 20
 _MAX_WORKER_COUNT = 4
 """Further jobs wait. Each holds a slot of a GPU, which bounds their number."""
 
-Job: TypeAlias = CompileJob | OutlineJob | ValidationJob
+Job: TypeAlias = CompileJob | ValidationJob
 _T = TypeVar("_T")
 
 

@@ -140,11 +140,11 @@ class LarkGrammar(Grammar):
         return " ".join(self._tokens.get(part) or quote_text(part) for part in parts) or '""'
 
     def add_free_text(self, continuations: Mapping[str, str], *, may_end: bool) -> str:
-        """The keys share a stem, which may be a special token. They have no other one."""
+        """The keys share their first special token, or else a prefix. That is their stem."""
         text, keys = self._any_text, list(continuations)
-        marker = next(filter(None, map(self._marker_pattern.match, keys)), [""])[0]
+        marker = next(filter(None, map(self._marker_pattern.search, keys)), [""])[0]
         stem = marker or os.path.commonprefix(keys)  # noqa: RUF071
-        rests = {key.removeprefix(stem): following for key, following in continuations.items()}
+        rests = {key.partition(stem)[2]: following for key, following in continuations.items()}
         tokens = [token for name, token in self._tokens.items() if name != marker]
 
         def build_lead(before: str) -> str:
@@ -152,14 +152,14 @@ class LarkGrammar(Grammar):
             spelled = self.add_rule(f"({text} {quote_text(stem)}) & {before}", "lazy")
             return f"({spelled} | {before} {self._tokens[marker]})" if marker else spelled
 
-        # A stem is part of the text unless the rest of a key follows it.
+        # A stem is part of the text unless the rest of a key follows it, or needs a token.
         texts, start = [text], build_lead(text)
-        if "" not in rests:
+        if "" not in rests and not any(map(self._marker_pattern.search, rests)):
             rest = join_alternatives(map(quote_text, rests))
             other_text = self.add_lexeme(f"{text} & ~({rest} {text})")
             start = self.add_rule(f"{start} {build_lead(other_text)}*")
             texts.append(f"{start} {other_text}")
-        choices = (f"{quote_text(rest)} {following}" for rest, following in rests.items())
+        choices = (f"{self.format_markup(rest)} {after}" for rest, after in rests.items())
         endings = [f"{start} {join_alternatives(choices)}", *texts * may_end]
         loop = f"({join_alternatives(texts)} {join_alternatives(tokens)})* " if tokens else ""
         return self.add_rule(loop + join_alternatives(endings))

@@ -4,6 +4,7 @@ Text that is no call is content. Only whitespace beside a call or a reasoning ta
 """
 
 import bisect
+import itertools
 import json
 import re
 import secrets
@@ -13,11 +14,13 @@ from typing import TypeAlias, TypeVar
 
 import msgspec
 
-from hearthline.node.engines.structured.plan import AnswerPlan, ArgumentTypes
+from hearthline.node.engines.structured.plan import AnswerPlan, ArgumentTypes, Schema
 from hearthline.node.engines.structured.syntaxes import (
     ARGUMENTS_FIRST,
+    PYTHON_LITERALS,
     ArgumentTags,
     CallSyntax,
+    Literals,
     format_last_name,
 )
 from hearthline.node.interfaces import JsonObject
@@ -28,6 +31,11 @@ _CALL_ID_LENGTH = 9
 _SPACE = " \t\r\n"
 _JSON_DELIMITER = re.compile(r'[][{}"\\]')
 _PYTHON_CONSTANTS = {"True": "true", "False": "false", "None": "null"}
+_PYTHON_ESCAPE = re.compile(
+    r"\\(?:u[0-9a-fA-F]{4}|x[0-9a-fA-F]{2}|U000[0-9a-fA-F]{5}|.)", re.DOTALL
+)
+_ESCAPED_CHARACTERS = dict(zip("\\'\"/bfnrt", "\\'\"/\b\f\n\r\t", strict=True))
+_PYTHON_CALL = CallSyntax(("",), "NAME", ("",), literals=PYTHON_LITERALS)
 _TYPES_BY_START = {"{": "object", "[": "array", "t": "boolean", "f": "boolean", "n": "null"}
 
 _T = TypeVar("_T")
@@ -35,7 +43,7 @@ _Reader: TypeAlias = Generator[None, None, _T]
 """Yields whenever it needs more text."""
 
 
-class _Literals:
+class _Texts:
     def __init__(self, texts: Iterable[str]) -> None:
         self.texts = frozenset(texts)
         self._sorted_texts = sorted(self.texts)
@@ -60,6 +68,19 @@ class AnswerParser:
         self._text, self._offset, self._has_ended = "", 0, False
         self._held_space = ""
         self._delta: JsonObject = {}
+        self._first_calls: dict[str, str | None] = {}
+        """By the text before its arguments, the name of a call. None if the name comes last."""
+        self._next_calls: dict[str, str | None] = {}
+        if plan.tools and (syntax := plan.call_syntax):
+            heads: dict[str, str | None] = {
+                syntax.format_name(name) + end: name
+                for name in plan.tools
+                for end in syntax.name_ends
+            }
+            heads |= {ARGUMENTS_FIRST: None} if syntax.allows_name_last else {}
+            for head, name in heads.items():
+                self._first_calls |= {opener.lstrip() + head: name for opener in syntax.openers}
+                self._next_calls |= {syntax.separator + head: name} if syntax.separator else {}
         self._reader = self._read_answer()
 
     def parse_text(self, text: str, *, is_last: bool = False) -> JsonObject:
@@ -75,30 +96,42 @@ class AnswerParser:
             is_reasoning = plan.starts_in_reasoning
             if not is_reasoning:
                 space = yield from self._read_space()
-                if is_reasoning := bool((yield from self._match(_Literals([tags.start])))):
+                if is_reasoning := bool((yield from self._match(_Texts([tags.start.lstrip()])))):
                     yield from self._read_space()
                 elif plan.allows_text():
                     self._held_space = space
             if is_reasoning:
                 self.is_complete = False
-                ends = _Literals([tags.end, f"\n{tags.end}"])
+                ends = _Texts([tags.end, f"\n{tags.end}"])
                 if not (yield from self._read_until(ends, self._add_reasoning)):
                     return
                 self.is_complete = True
                 yield from self._read_space()
-        if plan.tools and plan.call_syntax:
-            yield from self._read_calls(plan.call_syntax)
+        if plan.framing.text_headers:
+            yield from self._read_messages()
+        elif self._first_calls:
+            yield from self._read_text_and_calls()
         self._add_text("content", self._held_space)
-        yield from self._read_until(_Literals([]), lambda text: self._add_text("content", text))
+        yield from self._read_until(_Texts([]), self._add_exact_content)
 
-    def _read_calls(self, syntax: CallSyntax) -> _Reader[None]:
+    def _read_messages(self) -> _Reader[None]:
+        framing, self._held_space = self._plan.framing, ""
+        starts = _Texts([*self._first_calls, *map(str.lstrip, framing.text_headers)])
+        endings = {*framing.end_markers, *itertools.accumulate(framing.end_markers)}
+        ends = _Texts(filter(None, [framing.separator, *endings]))
+        while self._offset < len(self._text) or not self._has_ended:
+            if "" not in starts.texts:
+                yield from self._read_space()
+            yield from self._read_calls((yield from self._match(starts)))
+            while (end := (yield from self._read_until(ends, self._add_exact_content))) in endings:
+                while self._offset == len(self._text) and not self._has_ended:
+                    yield
+                if self._offset < len(self._text):  # No token has ended the answer.
+                    self._add_exact_content(end or "")
+
+    def _read_text_and_calls(self) -> _Reader[None]:
         """Return at the end, or at the start of an answer to the `response_format`."""
-        heads: dict[str, str | None] = {syntax.format_name(n): n for n in self._plan.tools}
-        heads |= {ARGUMENTS_FIRST: None} if syntax.allows_name_last else {}
-        first_calls = {one + head: name for one in syntax.openers for head, name in heads.items()}
-        next_calls = {syntax.separator + head: name for head, name in heads.items()}
-        next_calls = next_calls if syntax.separator else {}
-        starts, endings = _Literals(first_calls), _Literals([*syntax.closers, *next_calls])
+        starts = _Texts(self._first_calls)
         while True:
             if self._plan.allows_text():
                 start = yield from self._read_until(starts, self._add_content)
@@ -108,20 +141,29 @@ class AnswerParser:
             if start is None:
                 break
             self._held_space = ""
-            while start in first_calls or start in next_calls:
-                if (name := first_calls.get(start, next_calls.get(start))) is None:
-                    yield from self._read_call_with_name_last(start)
-                elif syntax.argument_tags:
-                    self._start_call(name)
-                    yield from self._read_tagged_arguments(name, syntax.argument_tags)
-                else:
-                    self._start_call(name)
-                    yield from self._read_json_arguments(self._add_arguments)
-                start = (yield from self._match(endings)) or ""
-            if self._has_ended and endings.can_extend(self._text[self._offset :]):
-                self._offset = len(self._text)  # A token limit has ended the closer.
+            yield from self._read_calls(start)
         if self.call_count:
             self._held_space = ""
+
+    def _read_calls(self, start: str | None) -> _Reader[None]:
+        """Read the call that `start` has begun, if any, and those that a separator adds."""
+        if not (start in self._first_calls and (syntax := self._plan.call_syntax)):
+            return
+        endings = _Texts([*syntax.closers, *self._next_calls])
+        while start in self._first_calls or start in self._next_calls:
+            if (name := self._first_calls.get(start, self._next_calls.get(start))) is None:
+                yield from self._read_call_with_name_last(start)
+            else:
+                self._start_call(name)
+                if syntax.argument_tags:
+                    yield from self._read_tagged_arguments(name, syntax.argument_tags)
+                elif syntax.literals:
+                    yield from self._read_literal_arguments(syntax.literals)
+                else:
+                    yield from self._read_json_arguments(self._add_arguments)
+            start = yield from self._match(endings)
+        if self._has_ended and endings.can_extend(self._text[self._offset :]):
+            self._offset = len(self._text)  # A token limit has ended the closer.
 
     def _read_call_with_name_last(self, start: str) -> _Reader[None]:
         """Without the name, which only a token limit prevents, the text is content."""
@@ -129,7 +171,7 @@ class AnswerParser:
         parts: list[str] = []
         self.is_complete, space = False, (yield from self._read_space())
         yield from self._read_json_arguments(parts.append)
-        if ending := (yield from self._match(_Literals(names))):
+        if ending := (yield from self._match(_Texts(names))):
             self._start_call(names[ending])
             self._add_arguments("".join(parts))
         else:
@@ -155,27 +197,76 @@ class AnswerParser:
                     return
                 yield
 
+    def _read_literal_arguments(self, literals: Literals) -> _Reader[None]:
+        """Translate the arguments after their opening bracket to JSON. Numbers keep their text."""
+        delimiters = _Texts([*literals.quotes, *"[]{}", *literals.brackets])
+        assignment, depth = literals.assignment, 1
+        word_pattern = re.compile(rf"([^\s,{assignment}][^,{assignment}]*){assignment}|\w+")
+
+        def translate_word(match: re.Match[str]) -> str:
+            if match[1]:
+                return _encode_string(match[1].rstrip()) + ":"
+            return _PYTHON_CONSTANTS.get(match[0], match[0])
+
+        self._add_arguments("{")
+        while depth:
+            parts: list[str] = []
+            if not (delimiter := (yield from self._read_until(delimiters, parts.append))):
+                return
+            text = word_pattern.sub(translate_word, "".join(parts))
+            if delimiter in literals.quotes:
+                self._add_arguments(text + '"')
+                if not (yield from self._read_string(delimiter, literals.is_python)):
+                    return
+                self._add_arguments('"')
+            elif delimiter in "[{(":
+                depth += 1
+                self._add_arguments(text + delimiter.replace("(", "["))
+            else:
+                depth -= 1
+                closer = delimiter.replace(")", "]") if depth else "}"
+                self._add_arguments(text.rstrip(_SPACE).removesuffix(",") + closer)
+        self.is_complete = True
+
+    def _read_string(self, quote: str, has_escapes: bool) -> _Reader[bool]:
+        """Add the content of a string. Return whether `quote` has ended it."""
+        if not has_escapes:
+            return bool((yield from self._read_until(_Texts([quote]), self._add_string_content)))
+        parts: list[str] = []
+        ends = _Texts([quote, "\\\\", "\\" + quote[0]])
+        while (end := (yield from self._read_until(ends, parts.append))) and end != quote:
+            parts.append(end)
+        text = _PYTHON_ESCAPE.sub(_decode_escape, "".join(parts))
+        # Two escapes may be a surrogate pair, as in JSON.
+        self._add_string_content(text.encode("utf-16", "surrogatepass").decode("utf-16", "replace"))
+        return bool(end)
+
     def _read_tagged_arguments(self, tool_name: str, tags: ArgumentTags) -> _Reader[None]:
         types_by_name = self._argument_types[tool_name]
-        starts, name_ends = _Literals([tags.name_start, tags.end]), _Literals(tags.name_ends)
-        value_ends = _Literals([tags.value_end, tags.padding + tags.value_end])
+        starts, name_ends = _Texts([tags.name_start, tags.end]), _Texts(tags.name_ends)
+        value_ends = _Texts([tags.value_end, tags.padding + tags.value_end])
         self._add_arguments("{")
         separator = ""
         yield from self._read_space()
         while (tag := (yield from self._match(starts))) == tags.name_start:
             name_parts: list[str] = []
             value_parts: list[str] = []
-            if not (yield from self._read_until(name_ends, name_parts.append)):
+            if not (name_end := (yield from self._read_until(name_ends, name_parts.append))):
                 return
             name = "".join(name_parts)
             self._add_arguments(f"{separator}{_encode_string(name)}: ")
-            if types := types_by_name.get(name, types_by_name.get("", [])):
+            types = types_by_name.get(name, types_by_name.get("", []))
+            if tags.json_name_end:
+                types = [*_TYPES_BY_START.values(), "number"] * (name_end == tags.json_name_end)
+            is_cdata = tags.has_cdata and (yield from self._match(_Texts(["<![CDATA["])))
+            if types and not is_cdata:
                 if not (yield from self._read_until(value_ends, value_parts.append)):
                     return
                 self._add_arguments(_encode_raw_value("".join(value_parts), types))
             else:
                 self._add_arguments('"')
-                if not (yield from self._read_until(value_ends, self._add_string_content)):
+                ends = _Texts([f"]]>{tags.value_end}"]) if is_cdata else value_ends
+                if not (yield from self._read_until(ends, self._add_string_content)):
                     return
                 self._add_arguments('"')
             separator = ", "
@@ -184,7 +275,7 @@ class AnswerParser:
             self.is_complete = True
             self._add_arguments("}")
 
-    def _match(self, literals: _Literals) -> _Reader[str | None]:
+    def _match(self, literals: _Texts) -> _Reader[str | None]:
         """Consume and return the longest of `literals` at the current position, if any."""
         prefix, longest = "", "" if "" in literals.texts else None
         while literals.can_extend(prefix):
@@ -200,7 +291,7 @@ class AnswerParser:
         return longest
 
     def _read_until(
-        self, literals: _Literals, handle_text: Callable[[str], None]
+        self, literals: _Texts, handle_text: Callable[[str], None]
     ) -> _Reader[str | None]:
         """Pass on the text before the first of `literals`. Return that, or None at the end."""
         skipped_length = 0
@@ -239,6 +330,9 @@ class AnswerParser:
     def _add_reasoning(self, text: str) -> None:
         self._add_text(self._reasoning_key, text)
 
+    def _add_exact_content(self, text: str) -> None:
+        self._add_text("content", text)
+
     def _add_content(self, text: str) -> None:
         """Trailing whitespace waits, because a call may follow it."""
         text = self._held_space + text
@@ -267,12 +361,28 @@ def _encode_string(text: str) -> str:
     return json.dumps(text, ensure_ascii=False)
 
 
+def _decode_escape(match: re.Match[str]) -> str:
+    escape = match[0]
+    if len(escape) > len("\\n"):
+        return chr(int(escape[2:], 16))
+    return _ESCAPED_CHARACTERS.get(escape[1], escape)
+
+
 def _encode_raw_value(text: str, types: list[str]) -> str:
-    """Return `text` if it is the JSON of a value of one of `types`, and otherwise a string."""
+    """Return the JSON of `text` if it is a literal of one of `types`, and otherwise a string."""
     encoded = _PYTHON_CONSTANTS.get(text.strip(), text.strip())
-    try:
-        msgspec.json.decode(encoded, type=msgspec.Raw)
-    except (ValueError, RecursionError):
+    if encoded[:1] + encoded[-1:] in ("[]", "{}") and not _is_json(encoded):
+        plan = AnswerPlan({"f": Schema({}, False)}, True, False, None, _PYTHON_CALL)
+        delta = AnswerParser(plan, {}, "").parse_text(f"f(v={encoded})", is_last=True)
+        arguments = "" if "content" in delta else delta["tool_calls"][0]["function"]["arguments"]
+        encoded = arguments.removeprefix('{"v":').removesuffix("}")
+    if not _is_json(encoded) or encoded[0] == '"':
         return _encode_string(text)
-    is_allowed = encoded[0] != '"' and _TYPES_BY_START.get(encoded[0], "number") in types
-    return encoded if is_allowed else _encode_string(text)
+    return encoded if _TYPES_BY_START.get(encoded[0], "number") in types else _encode_string(text)
+
+
+def _is_json(text: str) -> bool:
+    try:
+        return bool(msgspec.json.decode(text, type=msgspec.Raw))
+    except (ValueError, RecursionError):
+        return False

@@ -4,7 +4,7 @@ from typing import Any, Literal, TypeAlias
 
 import msgspec
 
-from hearthline.node.engines.structured.syntaxes import CallSyntax, ReasoningTags
+from hearthline.node.engines.structured.syntaxes import CallSyntax, Framing, ReasoningTags
 
 Notation: TypeAlias = Literal["lark", "gbnf"]
 ArgumentTypes: TypeAlias = dict[str, dict[str, list[str]]]
@@ -24,7 +24,7 @@ class AnswerPlan(msgspec.Struct):
     allows_parallel_calls: bool
     format: Schema | None
     call_syntax: CallSyntax | None = None
-    """None if the engine parses the calls."""
+    framing: Framing = Framing()
     reasoning_tags: ReasoningTags | None = None
     """None if the text cannot start with reasoning."""
     starts_in_reasoning: bool = False
@@ -46,12 +46,6 @@ class CompiledPlan(msgspec.Struct):
     """Whether every complete text of the grammar passes the validation."""
     is_format_validated: bool
     argument_types: ArgumentTypes
-
-
-class OutlineJob(msgspec.Struct, tag=True):
-    """Asks for the part of each schema that llama-server's own compiler can take."""
-
-    schemas: list[dict[str, Any]]
 
 
 class Document(msgspec.Struct):

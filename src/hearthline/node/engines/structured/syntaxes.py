@@ -1,10 +1,14 @@
 """How models write tool calls and reasoning. The grammar and the parser both read these tables."""
 
 import json
+import re
 
 import msgspec
 
 ARGUMENTS_FIRST = '"arguments":'
+MARKER_PATTERN = re.compile(r"<[^<>\s]+>|\[/?[A-Z_]+\]|\uff5c\w+\uff5c")
+"""Matches the text that may be a special token."""
+_INNER_MARKER_PATTERN = re.compile(r"\uff5c\w+\uff5c")
 _SPACES = ("\n", "", " ", "\n\n")
 
 
@@ -21,8 +25,22 @@ class ArgumentTags(msgspec.Struct, frozen=True):
     """Follows the last argument."""
     separators: tuple[str, ...] = ("\n",)
     """One of them precedes each `name_start`, and `end`."""
-    markers: tuple[str, ...] = ()
-    """The parts of the other fields that may be special tokens."""
+    json_name_end: str = ""
+    """The one of `name_ends` that precedes JSON, if each other one precedes a string."""
+    has_cdata: bool = False
+    """Whether a string may be an XML CDATA section."""
+
+
+class Literals(msgspec.Struct, frozen=True):
+    """A notation of arguments that differs from JSON in its strings and its unquoted names."""
+
+    brackets: str
+    """Enclose the arguments."""
+    assignment: str
+    """Follows an unquoted name."""
+    quotes: tuple[str, ...]
+    is_python: bool
+    """Whether strings have escapes, and nested names are strings. Otherwise names are sorted."""
 
 
 class CallSyntax(msgspec.Struct, frozen=True):
@@ -35,9 +53,10 @@ class CallSyntax(msgspec.Struct, frozen=True):
     separator: str = ""
     """Replaces a closer and the next opener, if the calls form one list."""
     argument_tags: ArgumentTags | None = None
-    """None if the arguments are one JSON object."""
-    markers: tuple[str, ...] = ()
-    """The parts of the other fields that may be special tokens."""
+    literals: Literals | None = None
+    """Without it and `argument_tags`, the arguments are one JSON object."""
+    name_ends: tuple[str, ...] = ("",)
+    """One of them follows `name_template`."""
     is_opener_text: bool = False
     """Whether ordinary text may have an opener, so that only a tool's name starts a call."""
     allows_name_last: bool = False
@@ -47,18 +66,26 @@ class CallSyntax(msgspec.Struct, frozen=True):
     reasoning_prefix: str = ""
     """The whitespace that the model may write before the tag that starts its reasoning."""
 
-    def list_extra_markers(self) -> tuple[str, ...]:
-        """Return the markers that `MARKERS` lacks, because only this syntax needs them."""
-        return (*(self.argument_tags.markers if self.argument_tags else ()), *self.end_markers)
-
     def format_name(self, name: str) -> str:
         if '"NAME"' in self.name_template:
             name = json.dumps(name, ensure_ascii=False)[1:-1]
-        return self.name_template.replace("NAME", name)
+        bracket = self.literals.brackets[0] if self.literals else ""
+        return self.name_template.replace("NAME", name) + bracket
 
 
 def format_last_name(name: str) -> str:
     return f', "name": {json.dumps(name, ensure_ascii=False)}'
+
+
+class Framing(msgspec.Struct, frozen=True):
+    """What encloses the text of an answer."""
+
+    text_headers: tuple[str, ...] = ()
+    """If there are any, an answer is a series of messages, which are texts or calls."""
+    separator: str = ""
+    """Precedes each message but the first."""
+    end_markers: tuple[str, ...] = ()
+    """The special tokens that end an answer. A message may have several, in this order."""
 
 
 class ReasoningTags(msgspec.Struct, frozen=True):
@@ -66,13 +93,23 @@ class ReasoningTags(msgspec.Struct, frozen=True):
     end: str
 
 
+def list_markers(value: object) -> list[str]:
+    """Return the parts that may be special tokens, of a string or of those in a table."""
+    if isinstance(value, str):
+        return MARKER_PATTERN.findall(value) + _INNER_MARKER_PATTERN.findall(value)
+    if isinstance(value, msgspec.Struct):
+        value = msgspec.structs.astuple(value)
+    members = value if isinstance(value, tuple) else ()
+    return list(dict.fromkeys(marker for member in members for marker in list_markers(member)))
+
+
+PYTHON_LITERALS = Literals("()", "=", ('"', "'", '"""', "'''"), is_python=True)
 _JSON_NAME = '"name": "NAME", "arguments":'
 
 HERMES = CallSyntax(
     openers=tuple(f"<tool_call>{space}{{" for space in _SPACES),
     name_template=_JSON_NAME,
     closers=tuple(f"}}{space}</tool_call>" for space in _SPACES),
-    markers=("<tool_call>", "</tool_call>"),
     allows_name_last=True,
 )
 """Also of Qwen2.5, Qwen3 and Granite 4."""
@@ -82,7 +119,6 @@ QWEN_XML = CallSyntax(
     name_template="NAME>",
     closers=(*(f"{space}</tool_call>" for space in _SPACES), ""),
     argument_tags=ArgumentTags("<parameter=", (">\n",), "</parameter>", "\n", "</function>"),
-    markers=("<tool_call>", "</tool_call>"),
 )
 GLM = CallSyntax(
     openers=("<tool_call>", "<tool_call>\n"),
@@ -95,9 +131,7 @@ GLM = CallSyntax(
         padding="",
         end="</tool_call>",
         separators=("", "\n"),
-        markers=("<arg_key>", "</arg_key>", "<arg_value>", "</arg_value>"),
     ),
-    markers=("<tool_call>", "</tool_call>"),
     is_opener_text=True,
     end_markers=("<|observation|>", "<|user|>"),
     reasoning_prefix="\n",
@@ -108,16 +142,10 @@ MISTRAL_LIST = CallSyntax(
     name_template=_JSON_NAME,
     closers=("}]",),
     separator="}, {",
-    markers=("[TOOL_CALLS]",),
     allows_name_last=True,
 )
 """Of Mistral 7B, NeMo and Ministral 8B."""
-MISTRAL = CallSyntax(
-    openers=("[TOOL_CALLS]",),
-    name_template="NAME[ARGS]",
-    closers=("",),
-    markers=("[TOOL_CALLS]", "[ARGS]"),
-)
+MISTRAL = CallSyntax(openers=("[TOOL_CALLS]",), name_template="NAME[ARGS]", closers=("",))
 """Of Mistral Small 3.2 and later models."""
 BARE_JSON = CallSyntax(
     openers=("{", '{"type": "function", '),
@@ -127,13 +155,64 @@ BARE_JSON = CallSyntax(
     is_opener_text=True,
 )
 """Of Llama 3.1 to 3.3. A forced call has it too if the model's own syntax is unknown."""
+GEMMA = CallSyntax(
+    openers=("<|tool_call>call:",),
+    name_template="NAME",
+    closers=("<tool_call|>",),
+    literals=Literals("{}", ":", ('<|"|>',), is_python=False),
+    end_markers=("<|tool_response>",),
+)
+"""Of Gemma 4."""
+FUNCTION_GEMMA = CallSyntax(
+    openers=("<start_function_call>call:",),
+    name_template="NAME",
+    closers=("<end_function_call>",),
+    literals=Literals("{}", ":", ("<escape>",), is_python=False),
+    end_markers=("<start_function_response>",),
+)
+FUNCTOOLS = CallSyntax(("functools[{",), _JSON_NAME, ("}]",), "}, {", allows_name_last=True)
+"""Of Phi-4-mini with vLLM's template, which asks for another syntax than it renders."""
+LFM = CallSyntax(
+    openers=("<|tool_call_start|>[",),
+    name_template="NAME",
+    closers=("]<|tool_call_end|>",),
+    separator=", ",
+    literals=PYTHON_LITERALS,
+)
+HARMONY = CallSyntax(
+    openers=tuple(
+        f"{channel} to=functions."
+        for channel in ("<|channel|>commentary", "<|channel|>analysis", "")
+    ),
+    name_template="NAME",
+    name_ends=tuple(
+        f"{channel}{content_type}<|message|>"
+        for channel in ("", "<|channel|>commentary", "<|channel|>analysis")
+        for content_type in (" <|constrain|>json", "<|constrain|>json", " json", " code", "")
+    ),
+    closers=("",),
+)
+"""Of gpt-oss, whose template writes only one of the forms that the model does."""
+HARMONY_TAGS = ReasoningTags("<|channel|>analysis<|message|>", "<|end|><|start|>assistant")
+HARMONY_FRAMING = Framing(
+    text_headers=tuple(
+        f"<|channel|>{channel}<|message|>"
+        for channel in ("final", "final <|constrain|>json", "commentary")
+    ),
+    separator=HARMONY_TAGS.end,
+    end_markers=("<|return|>", "<|call|>"),
+)
 
-CALL_SYNTAXES = (HERMES, QWEN_XML, GLM, MISTRAL_LIST, MISTRAL, BARE_JSON)
-REASONING_TAGS = (ReasoningTags("<think>", "</think>"), ReasoningTags("[THINK]", "[/THINK]"))
+CALL_SYNTAXES = (HERMES, QWEN_XML, GLM, MISTRAL_LIST, MISTRAL, BARE_JSON, GEMMA, FUNCTION_GEMMA)
+PROMPTED_SYNTAXES = (HERMES, LFM)
+"""For a template that renders no calls, if its prompt or tokenizer has their first marker."""
+REASONING_TAGS = (
+    ReasoningTags("<think>", "</think>"),
+    ReasoningTags("[THINK]", "[/THINK]"),
+    ReasoningTags("<|channel>thought", "<channel|>"),
+    ReasoningTags("<seed:think>", "</seed:think>"),
+    ReasoningTags("<|START_THINKING|>", "<|END_THINKING|>"),
+    ReasoningTags("<|inner_prefix|>", "<|inner_suffix|>"),
+)
 SILENT_MARKERS = ("<|python_tag|>", "<|eom_id|>")
 """Special tokens of Llama 3 that may precede and follow a call. They are no part of the text."""
-MARKERS = (
-    *dict.fromkeys(marker for syntax in CALL_SYNTAXES for marker in syntax.markers),
-    *(marker for tags in REASONING_TAGS for marker in (tags.start, tags.end)),
-    *SILENT_MARKERS,
-)

@@ -5,40 +5,35 @@ from collections.abc import Awaitable, Callable
 
 import msgspec
 
+from hearthline.node.engines.structured import derivation
+from hearthline.node.engines.structured.derivation import FUNCTION_NAME, remove_prefix
 from hearthline.node.engines.structured.syntaxes import (
     CALL_SYNTAXES,
+    FUNCTOOLS,
+    HARMONY,
+    HARMONY_FRAMING,
+    HARMONY_TAGS,
+    PROMPTED_SYNTAXES,
     REASONING_TAGS,
     SILENT_MARKERS,
     CallSyntax,
+    Framing,
     ReasoningTags,
+    list_markers,
 )
 from hearthline.node.interfaces import JsonObject
 
 _QUESTION = {"role": "user", "content": "probe_question"}
 _FOLLOW_UP = {"role": "user", "content": "probe_follow_up"}
 _ANSWER = {"role": "assistant", "content": "probe_answer"}
-_FUNCTION_NAME, _ARGUMENT_NAME, _ARGUMENT_VALUE = "probe_function", "probe_argument", "probe_value"
-_PARAMETERS = {
-    "type": "object",
-    "properties": {_ARGUMENT_NAME: {"type": "string", "description": "A"}},
-    "required": [_ARGUMENT_NAME],
+_REASONING = dict.fromkeys(("reasoning", "reasoning_content"), "probe_reasoning")
+_PROPERTIES = {name: {"type": "string", "description": "A"} for name in derivation.ARGUMENTS}
+_FUNCTION = {
+    "name": FUNCTION_NAME,
+    "description": "probe_purpose",
+    "parameters": {"type": "object", "properties": _PROPERTIES, "required": list(_PROPERTIES)},
 }
-_FUNCTION = {"name": _FUNCTION_NAME, "description": "probe_purpose", "parameters": _PARAMETERS}
 _TOOL_FIELDS = {"tools": [{"type": "function", "function": _FUNCTION}]}
-_CALL = {"name": _FUNCTION_NAME, "arguments": json.dumps({_ARGUMENT_NAME: _ARGUMENT_VALUE})}
-_CALL_MESSAGES: list[JsonObject] = [
-    {
-        "role": "assistant",
-        "content": "",
-        "tool_calls": [{"id": "call00001", "type": "function", "function": _CALL}],
-    },
-    {
-        "role": "tool",
-        "tool_call_id": "call00001",
-        "name": _FUNCTION_NAME,
-        "content": "probe_result",
-    },
-]
 
 
 class TemplateProfile(msgspec.Struct, frozen=True):
@@ -46,8 +41,8 @@ class TemplateProfile(msgspec.Struct, frozen=True):
     renders_tools: bool = False
     renders_calls: bool = False
     renders_results: bool = False
-    has_plain_answers: bool = False
-    """Whether nothing but reasoning in `reasoning_tags` precedes the text of an answer."""
+    framing: Framing | None = None
+    """None if an answer may have reasoning or a header in an unknown form."""
     call_syntax: CallSyntax | None = None
     reasoning_tags: ReasoningTags | None = None
     has_reasoning_switch: bool = False
@@ -72,9 +67,12 @@ async def inspect_template(
         except ValueError:
             return ""
 
-    prompt = await render(_QUESTION)
+    async def render_calls(*arguments: JsonObject, **fields: str) -> str:
+        return await render(_QUESTION, *_build_calls(arguments, fields), **_TOOL_FIELDS)
+
+    prompt, with_tools = await render(_QUESTION), await render(_QUESTION, **_TOOL_FIELDS)
     conversation = await render(_QUESTION, _ANSWER, _FOLLOW_UP)
-    with_call = await render(_QUESTION, *_CALL_MESSAGES, _ANSWER, _FOLLOW_UP, **_TOOL_FIELDS)
+    with_call = await render_calls(derivation.ARGUMENTS)
     prompts = [
         await render(_QUESTION, chat_template_kwargs=variables)
         for is_enabled, effort in ((True, "high"), (False, "low"))
@@ -83,41 +81,82 @@ async def inspect_template(
         ]
     ]
     evidence = "".join((template_text, prompt, with_call, *prompts, *marker_ids))
-    tags = next((tags for tags in REASONING_TAGS if tags.start in evidence), None)
+    tags = listed = next((t for t in REASONING_TAGS if list_markers(t.start)[0] in evidence), None)
     has_switch = prompts[0] != prompts[1]
     ending = "" if has_switch else prompt.rstrip()
 
-    def get_reply(text: str) -> str:
-        """Return what follows the question, without whitespace and reasoning tags."""
-        reply = "".join(text.partition(_QUESTION["content"])[2].split())
-        return reply.replace(tags.start, "").replace(tags.end, "") if tags else reply
+    def get_turns(text: str) -> str:
+        """Return what follows the question, without the tags of `REASONING_TAGS`."""
+        text = text.partition(_QUESTION["content"])[2]
+        return text.replace(listed.start, "").replace(listed.end, "") if listed else text
 
-    header = get_reply(prompt)
-    has_plain_answers = bool(prompt and (tags or not has_switch)) and (
-        get_reply(conversation).startswith(header + _ANSWER["content"])
-    )
-    call_text = get_reply(with_call).removeprefix(header).removeprefix(SILENT_MARKERS[0])
+    def get_reply(text: str) -> str:
+        """Return the assistant's turn up to the next message's content, or "" without one."""
+        reply = remove_prefix(get_turns(text), header) or ""
+        return reply.partition("probe_result")[0].partition(_FOLLOW_UP["content"])[0]
+
+    header, syntax, framing = get_turns(prompt), None, None
+    text_header, has_answer, text_end = get_reply(conversation).partition(_ANSWER["content"])
+    call_text = get_reply(with_call).replace("[CALL_ID]call00001", "")  # Mistral's is optional.
+    if is_harmony := text_header.strip() in HARMONY_FRAMING.text_headers:
+        syntax, framing, tags, has_switch = HARMONY, HARMONY_FRAMING, HARMONY_TAGS, True
+    elif prompt and has_answer:
+        framing = derivation.derive_framing(header, text_header, text_end)
+        if not tags:
+            with_reasoning = get_reply(await render_calls(derivation.ARGUMENTS, **_REASONING))
+            tags = derivation.derive_tags(with_reasoning, call_text, text_header)
+            if tags and framing.text_headers:
+                framing = msgspec.structs.replace(framing, separator=tags.end)
+                before, name, rest = call_text.partition(FUNCTION_NAME)
+                call_text = before.rpartition(tags.end)[2] + name + rest
+        if has_switch and not tags:
+            framing = None
+        elif not (syntax := _find_call_syntax(call_text)):
+            second_reply = get_reply(await render_calls(*[derivation.ARGUMENTS] * 2))
+            check_reply = get_reply(await render_calls(derivation.CHECK_ARGUMENTS))
+            syntax = derivation.derive_call_syntax(call_text, second_reply, check_reply, framing)
+            if "functools[" in with_tools:
+                syntax = FUNCTOOLS
+            elif FUNCTION_NAME not in call_text:
+                hints = with_tools + "".join(marker_ids)
+                syntax = next((s for s in PROMPTED_SYNTAXES if list_markers(s)[0] in hints), None)
+    is_closed = bool(tags and ending.endswith(tags.end) and not (framing and framing.separator))
     return TemplateProfile(
         renders_names="probe_name" in await render(_QUESTION | {"name": "probe_name"}),
-        renders_tools="probe_purpose" in await render(_QUESTION, **_TOOL_FIELDS),
-        renders_calls=_ARGUMENT_VALUE in with_call,
+        renders_tools="probe_purpose" in with_tools,
+        renders_calls="probe_value" in with_call,
         renders_results="probe_result" in with_call,
-        has_plain_answers=has_plain_answers,
-        call_syntax=_find_call_syntax(call_text) if has_plain_answers else None,
-        reasoning_tags=None if tags and ending.endswith(tags.end) else tags,
+        framing=framing,
+        call_syntax=syntax,
+        reasoning_tags=None if is_closed else tags,
         has_reasoning_switch=has_switch,
-        always_reasons=bool(tags and ending.endswith(tags.start)),
+        always_reasons=is_harmony or bool(tags and ending.endswith(tags.start)),
         marker_ids=marker_ids,
     )
 
 
+def _build_calls(arguments: tuple[JsonObject, ...], fields: dict[str, str]) -> list[JsonObject]:
+    """Return a message with `fields` and a call for each of `arguments`, and their results."""
+    functions = ({"name": FUNCTION_NAME, "arguments": json.dumps(each)} for each in arguments)
+    calls = [
+        {"id": f"call0000{index}", "type": "function", "function": function}
+        for index, function in enumerate(functions, 1)
+    ]
+    result = {"role": "tool", "name": FUNCTION_NAME, "content": "probe_result"}
+    results = [result | {"tool_call_id": call["id"]} for call in calls]
+    return [{"role": "assistant", "content": "", "tool_calls": calls, **fields}, *results]
+
+
 def _find_call_syntax(call_text: str) -> CallSyntax | None:
-    call_text = call_text.replace("[CALL_ID]call00001", "")  # Mistral's models may omit it.
+    """Return the listed syntax whose whole start, up to the first value, matches."""
+    call_text, key = call_text.lstrip().removeprefix(SILENT_MARKERS[0]), "probe_argument"
     for syntax in CALL_SYNTAXES:
-        argument = f'{{"{_ARGUMENT_NAME}"'
+        argument = f'{{"{key}": "'
         if tags := syntax.argument_tags:
-            argument = tags.name_start + _ARGUMENT_NAME + tags.name_ends[0] + _ARGUMENT_VALUE
-        starts = (one + syntax.format_name(_FUNCTION_NAME) + argument for one in syntax.openers)
-        if any(call_text.startswith("".join(start.split())) for start in starts):
+            argument = tags.name_start + key + tags.name_ends[0]
+        elif literals := syntax.literals:
+            argument = key + literals.assignment + literals.quotes[0]
+        head = syntax.format_name(FUNCTION_NAME) + argument + "probe_value"
+        if any(remove_prefix(call_text, one + head) is not None for one in syntax.openers):
             return syntax
     return None

@@ -4,9 +4,10 @@ It ignores each keyword that it cannot express, and so blocks no valid value. do
 the exceptions, such as properties that a schema does not declare.
 """
 
+import itertools
 import json
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from hearthline.node.engines.structured.notation import (
@@ -28,8 +29,11 @@ from hearthline.node.engines.structured.schemas import (
     list_constants,
     list_types,
 )
+from hearthline.node.engines.structured.syntaxes import Literals
 
 ANY_OBJECT: JsonSchema = {"type": "object"}
+PYTHON_CONSTANTS = {"boolean": ("True", "False"), "null": ("None",)}
+_NAME_DELIMITERS = " \t\r\n,{}[]()<'\""
 _MAX_UNORDERED_COUNT = 4
 """Up to this many optional properties may come in any order. Each doubles an object's rules."""
 _MAX_BOUND = 10**40
@@ -48,6 +52,8 @@ _QUOTE = quote_text('"')
 
 class ValueCompiler:
     """Adds the rules of normalized schemas to a grammar. None is the rule that matches nothing."""
+
+    _sorts_names = False
 
     def __init__(self, grammar: Grammar) -> None:
         self.is_exact = True
@@ -158,26 +164,38 @@ class ValueCompiler:
     def _add_string(self, content: str) -> str:
         return self._grammar.add_lexeme(f"{_QUOTE} {content} {_QUOTE}")
 
+    def _format_key(self, name: str | None) -> str:
+        """Return the expression for a name and its colon. None stands for any name."""
+        return f'{self._any_string if name is None else self._add_constants([name])} ":"'
+
     def _compile_object(self, parts: list[JsonSchema]) -> str | None:
+        return self._compile_members(parts, self._format_key, "{}")
+
+    def _compile_members(
+        self, parts: list[JsonSchema], format_key: Callable[[str | None], str], brackets: str
+    ) -> str | None:
         properties, required, other_schemas = list_properties(parts)
+        names = sorted(properties, key=str.lower) if self._sorts_names else properties
 
         def compile_member(key: str, schemas: list[Any]) -> str | None:
             value = self.compile_value(schemas)
-            return value and self._grammar.add_rule(f'{key} ":" {self.space} {value}')
+            return value and self._grammar.add_rule(f"{key} {self.space} {value}")
 
-        members = {
-            name: compile_member(self._add_constants([name]), schemas)
-            for name, schemas in properties.items()
-        }
-        other = compile_member(self._any_string, other_schemas)
+        members = {name: compile_member(format_key(name), properties[name]) for name in names}
+        other = compile_member(format_key(None), other_schemas)
         self.is_exact &= not (other and members)  # It may repeat a declared name.
-        content = self.join_members(members, required, other, f'"," {self.space}')
-        return None if content is None else self._enclose_content("{}", content)
+        separator = f'"," {self.space}'
+        content = self.join_members(members, required, other, separator)
+        if self._sorts_names and other and content:  # An undeclared name may come anywhere.
+            member = join_alternatives([*filter(None, members.values()), other])
+            content = f"({member} ({separator} {member})*)?"
+        return None if content is None else self._enclose_content(brackets, content)
 
     def _enclose_content(self, brackets: str, content: str) -> str:
         """Two adjacent spaces would make the grammar ambiguous."""
         body = f"({content.removesuffix('?')} {self.space}){'?' * content.endswith('?')}"
-        return f'"{brackets[0]}" {self.space} {body if content else ""} "{brackets[1]}"'
+        opener, closer = map(quote_text, (brackets[:-1], brackets[-1]))
+        return f"{opener} {self.space} {body if content else ''} {closer}"
 
     def _compile_array(self, parts: list[JsonSchema]) -> str | None:
         min_count, max_count = self._get_counts(parts, "minItems", "maxItems")
@@ -251,6 +269,76 @@ class ValueCompiler:
             return None
         pattern = build_integer_pattern(minimum, maximum)
         return self._grammar.add_lexeme(self._patterns.compile_pattern(pattern))
+
+
+class LiteralCompiler(ValueCompiler):
+    """Writes values in the notation `literals`. Only the validator restricts their strings."""
+
+    def __init__(self, grammar: Grammar, literals: Literals) -> None:
+        self._literals, self._sorts_names = literals, not literals.is_python
+        if literals.is_python:
+            self._string = grammar.add_lexeme(
+                join_alternatives(_compile_python_string(grammar, one) for one in literals.quotes)
+            )
+        else:
+            content = grammar.add_free_text({literals.quotes[0]: '""'}, may_end=False)
+            self._string = grammar.add_rule(
+                f"{grammar.format_markup(literals.quotes[0])} {content}"
+            )
+        name_character = _format_other_class(grammar, _NAME_DELIMITERS + literals.assignment)
+        self._any_name = grammar.add_lexeme(f"{name_character}+")
+        super().__init__(grammar)
+
+    def compile_arguments(self, schemas: list[Any]) -> str | None:
+        """The expression starts after the opening bracket."""
+        alternatives = self.list_alternatives(schemas)
+        self.is_exact &= not any(map(list_constants, alternatives))
+        closer = self._literals.brackets[1]
+        objects = [self._compile_members(one, self._format_name, closer) for one in alternatives]
+        return join_alternatives(filter(None, objects)) if any(objects) else None
+
+    def compile_type(self, name: str, parts: list[JsonSchema]) -> str | None:
+        if name == "string":
+            self.is_exact &= not any(part.keys() & TYPE_KEYWORDS[name] for part in parts)
+            return self._string
+        constants = map(quote_text, PYTHON_CONSTANTS.get(name, ()))
+        expression = super().compile_type(name, parts)
+        return expression and " | ".join([expression, *constants])
+
+    def _format_name(self, name: str | None) -> str:
+        key = self._any_name if name is None else quote_text(name)
+        self.is_exact &= name is None or not set(name) & {*_NAME_DELIMITERS, *":="}
+        return f"{key} {quote_text(self._literals.assignment)}"
+
+    def _format_key(self, name: str | None) -> str:
+        if not self._literals.is_python:
+            return self._format_name(name)
+        return f'{self._string if name is None else self._add_constants([name])} ":"'
+
+    def _add_constants(self, values: list[Any]) -> str:
+        if any(isinstance(one, dict | list) for one in values):
+            self.is_exact = False
+            return self.compile_value([]) or ""
+        if self._literals.is_python:
+            reprs = map(quote_text, map(repr, values))
+            return join_alternatives([super()._add_constants(values), *reprs])
+        quote = self._literals.quotes[0]
+        texts = (f"{quote}{v}{quote}" if isinstance(v, str) else json.dumps(v) for v in values)
+        return join_alternatives(map(self._grammar.format_markup, texts))
+
+
+def _format_other_class(grammar: Grammar, characters: str) -> str:
+    """Return the class of all characters but `characters`."""
+    bounds = [0, *sorted(set(map(ord, characters))), 0xD800]
+    ranges = [(low + 1, high - 1) for low, high in itertools.pairwise(bounds) if high - low > 1]
+    return grammar.format_class([*ranges, (0xE000, 0x10FFFF)])
+
+
+def _compile_python_string(grammar: Grammar, quote: str) -> str:
+    escape = f"{quote_text(chr(92))} {_format_other_class(grammar, '')}"
+    character = f"({_format_other_class(grammar, quote + chr(92))} | {escape})"
+    inner_quotes = f"{quote_text(quote[0])}{{0,{len(quote) - 1}}}" if quote[1:] else ""
+    return f"{quote_text(quote)} ({inner_quotes} {character})* {quote_text(quote)}"
 
 
 def list_properties(parts: list[JsonSchema]) -> tuple[dict[str, list[Any]], set[str], list[Any]]:

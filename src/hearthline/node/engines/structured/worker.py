@@ -12,10 +12,10 @@ from multiprocessing.connection import Connection
 
 import msgspec
 
-from hearthline.node.engines.structured.compiler import AnswerCompiler, build_outlines
+from hearthline.node.engines.structured.compiler import AnswerCompiler
 from hearthline.node.engines.structured.jobs import MAX_CPU_TIME_S, MAX_MEMORY_BYTES, Job, Reply
 from hearthline.node.engines.structured.notation import SchemaError
-from hearthline.node.engines.structured.plan import CompileJob, OutlineJob
+from hearthline.node.engines.structured.plan import CompileJob
 from hearthline.node.engines.structured.schemas import find_violation
 
 _MAX_RECURSION_DEPTH = 20_000
@@ -25,8 +25,6 @@ _NICENESS = 5
 def compute_result(job: Job) -> object:
     if isinstance(job, CompileJob):
         return AnswerCompiler(job).compile_plan()
-    if isinstance(job, OutlineJob):
-        return build_outlines(job.schemas)
     for document in job.documents:
         if violation := find_violation(document.schema, document.text):
             return f"the model's output for {document.name} {violation}"
