@@ -199,3 +199,11 @@ def test_only_a_prompt_that_extends_no_slot_pays_for_cache_copies():
     ]
     times_s = [run_alone(gpu, prompt, 10 * index) for index, prompt in enumerate(prompts)]
     assert times_s == pytest.approx([1.6, 1.6, 0.3201 + 0.16, 0.0161 + 0.032 + 0.8])
+
+
+def test_slot_without_a_cache_keeps_only_its_last_prompt():
+    gpu = create_gpu(slots=1, keeps_slot_prompts=True, cache_tokens=0)
+    first, sibling = Prompt(1600, range(100)), Prompt(1600, [*range(75), *range(200, 225)])
+    prompts = [first, sibling, Prompt(160, range(1, 11)), first]
+    times_s = [run_alone(gpu, prompt, 10 * index) for index, prompt in enumerate(prompts)]
+    assert times_s == pytest.approx([1.6, 0.4, 0.16, 1.6])

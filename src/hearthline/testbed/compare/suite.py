@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Annotated, Any
 
 import msgspec
+from msgspec.structs import replace
 
 from hearthline.config import Config, ConfigError, PositiveInt, load_config
 from hearthline.testbed.scenario import Positive, ShortName, load_scenario
@@ -86,6 +87,9 @@ def build_scenario_table(case: Case) -> dict[str, Any]:
     """Return the case's scenario with its `changes`, and with absolute paths."""
     scenario = load_scenario(case.scenario)
     table = tomllib.loads(case.scenario.read_text("utf-8-sig"))
+    if "extends" in table:
+        base_path = case.scenario.parent / table.pop("extends")
+        table = build_scenario_table(replace(case, scenario=base_path, changes={})) | table
     if scenario.trace:
         table["trace"] = str(scenario.trace.resolve())
     if scenario.workload and scenario.workload.lengths:

@@ -30,6 +30,8 @@ class EngineModel(Config, frozen=True):
     cache_restore_s_per_1k_tokens: Annotated[float, msgspec.Meta(ge=0, le=60)] = 0.0
     cache_save_s_per_1k_tokens: Annotated[float, msgspec.Meta(ge=0, le=60)] = 0.0
     """Above 0, slots keep their last prompts and both copies pause the GPU, as in llama-server."""
+    keeps_slot_prompts: bool = False
+    """Slots keep their last prompts. With `cache_tokens` 0, that is a home's llama-server."""
 
 
 class FakeEngineConfig(EngineModel, frozen=True):

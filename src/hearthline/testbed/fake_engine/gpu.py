@@ -75,7 +75,8 @@ class Gpu:
         self._config = config
         self._rng = random.Random(config.seed)
         self._cache = PrefixCache(config.cache_tokens)
-        self._idle_slots = IdleSlots() if config.cache_save_s_per_1k_tokens else None
+        has_slot_prompts = config.keeps_slot_prompts or config.cache_save_s_per_1k_tokens
+        self._idle_slots = IdleSlots() if has_slot_prompts else None
         self._slot_limit = config.slots
         self._now_s = now_s
         self._speed = config.speed_factor

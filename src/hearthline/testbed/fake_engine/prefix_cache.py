@@ -83,7 +83,7 @@ class PrefixCache:
 
 
 class IdleSlots:
-    """The last prompt of each idle slot. A request that extends one needs no cache copy."""
+    """The last prompt of each idle slot. A request that shares half of one gets its slot."""
 
     def __init__(self) -> None:
         self._entries: list[tuple[Prompt, int]] = []  # With output tokens, in order of release.
@@ -94,9 +94,9 @@ class IdleSlots:
     def acquire_slot(self, prompt: Prompt, free_slot_count: int) -> tuple[int, int]:
         """Return the tokens of `prompt` that its slot holds, and the tokens that it displaces."""
         matches = [
-            (len(hashes), index)
+            (count, index)
             for index, ((_, hashes), _) in enumerate(self._entries)
-            if hashes and _count_shared_blocks(hashes, prompt.block_hashes) == len(hashes)
+            if 2 * (count := _count_shared_blocks(hashes, prompt.block_hashes)) >= len(hashes) > 0
         ]
         if matches:
             block_count, index = max(matches)
