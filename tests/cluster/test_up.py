@@ -11,8 +11,10 @@ import openai
 import psutil
 import pytest
 
-from tests.support.cluster import fetch_json
+from tests.support.cluster import fetch_json, start_cluster
 from tests.support.commands import UpProcess, run_hearthline, run_up
+from tests.support.operations import administer_cluster
+from tests.support.sdk import build_chat_request
 from tests.support.waiting import wait_until
 
 MESSAGES = [{"role": "user", "content": "Hello"}]
@@ -153,3 +155,12 @@ def has_ended(process: psutil.Process) -> bool:
         return process.status() == psutil.STATUS_ZOMBIE
     except psutil.NoSuchProcess:
         return True
+
+
+def test_restart_does_not_wait_for_a_revoked_home(tmp_path):
+    for is_first_run in (True, False):
+        with start_cluster(tmp_path, node_count=2, router_count=1) as cluster:
+            if is_first_run:
+                administer_cluster(cluster, "home", "revoke", "local-node-0")
+            with cluster.create_client() as client:
+                assert client.chat.completions.create(**build_chat_request()).choices

@@ -102,6 +102,13 @@ def test_removed_machine_is_revoked_and_returns_with_new_credentials(directory):
         ("{machine}.{metro}.internal", "{metro}.internal", "the address denver.internal:"),
         ("{machine}.{metro}.example", "https://{machine}", "`$.public_host`"),
         ("weight = 400", "weight = nan", "`$.metros[0].weight`"),
+        ('site = "south"', 'site = "North"', "site north of boulder has a majority"),
+        ('site = "south", ', "", "boulder/m3 has no `site`"),
+        (
+            'site = "east", router_count = 2, is_replica = true, enrols_homes = true',
+            'site = "east", is_replica = true',
+            "has all of its routers",
+        ),
         ("slots = 8", "slot = 8", "[hardware.rtx-4090]"),
         ("[admin_tokens]", "[router]\nadmin_tls = false\n[admin_tokens]", "which is generated"),
         ("[admin_tokens]", "[router.journal]\nretention_s = 0\n[admin_tokens]", "retention_s"),
@@ -133,7 +140,7 @@ def test_mutated_file_loads_or_is_refused(tmp_path):
         except ConfigError:
             continue
         loaded_count += 1
-        addresses = [address for site in fleet.sites for address in site.link_addresses]
+        addresses = [address for metro in fleet.all_metros for address in metro.link_addresses]
         assert len(set(addresses)) == len(addresses) > 0
     assert 0 < loaded_count < 300
 

@@ -79,6 +79,9 @@ class RunningCluster:
     def find_router_process(self, router_id: str) -> Process:
         return self._cluster.table.select_processes(router_id, "router")[0]
 
+    def find_standby_process(self, standby_id: str) -> Process:
+        return self._cluster.table.select_processes(standby_id, "standby")[0]
+
     def wait_for_exit(self, process: Process, timeout_s: float) -> None:
         self._run_coroutine(self._cluster.table.wait_for_exits([process], timeout_s))
         assert process.exit_code == 0

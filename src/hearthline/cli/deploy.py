@@ -60,7 +60,7 @@ def generate_files(
     with convert_errors(f"cannot generate the files of {fleet_path}"):
         generator = Generator(fleet, fleet_path.parent)
         changes = generator.generate_files(revoked_ids, updated_metros, allows_import=allows_import)
-    router_count = sum(len(site.routers) for site in fleet.sites)
+    router_count = sum(len(metro.routers) for metro in fleet.all_metros)
     click.echo(
         f"Changed {len(changes.paths)} files in {generator.output_directory}, "
         f"for {len(fleet.machines)} machines with {router_count} routers."
@@ -80,12 +80,12 @@ def push_files(fleet_path: Path, names: Sequence[str], restart: bool) -> None:
     """Run `deploy install` over SSH on every machine, or on those named."""
     fleet = load_config(fleet_path, FleetFile)
     machines, bundles = fleet.machines, {}
-    if unknown := set(names) - machines.keys() - {site.name for site in fleet.sites}:
+    if unknown := set(names) - machines.keys() - {metro.name for metro in fleet.all_metros}:
         raise ConfigError(f"{fleet_path} has no metro or machine {min(unknown)}")
     groups: dict[str, list[str]] = {}
-    for machine_id, (site, _) in machines.items():
-        if not names or machine_id in names or site.name in names:
-            groups.setdefault(site.name if restart else machine_id, []).append(machine_id)
+    for machine_id, (metro, _) in machines.items():
+        if not names or machine_id in names or metro.name in names:
+            groups.setdefault(metro.name if restart else machine_id, []).append(machine_id)
             with convert_errors("run `hearthline deploy generate` first"):
                 directory = fleet_path.parent / fleet.output_directory / "machines" / machine_id
                 bundles[machine_id] = msgspec.json.encode(read_bundle(directory))

@@ -16,6 +16,7 @@ DIRECTORIES_FILE = "systemd/tmpfiles.conf"
 
 ROUTER_UNIT_PREFIX = "hearthline-router@"
 HAPROXY_UNIT = "hearthline-haproxy.service"
+STANDBY_UNIT = "hearthline-standby.service"
 JOURNAL_UNIT = "hearthline-journal.service"
 USAGE_UNIT = "hearthline-usage.timer"
 HOME_UNITS = ("hearthline-watchdog.service", "hearthline-node.service")

@@ -27,7 +27,7 @@ OBJECT_STORE_FILES = {
 }
 """By key of `[object_store]`: the path of its file in the bundle of a machine with routers."""
 
-_HAPROXY_SERVER = re.compile(rb"^(  server router-(\d+) )(\S+)$", re.MULTILINE)
+_HAPROXY_SERVER = re.compile(rb"^(  server router-(\d+) )(\S+)", re.MULTILINE)
 _HAPROXY_CONFIG = """\
 global
   default-path config
@@ -40,17 +40,22 @@ defaults
   # Without this, the kernel holds tokens for up to 200 ms.
   option http-no-delay
   option abortonclose
-  timeout connect 1s
+  timeout connect 200ms
+  # With `tcp-ut`, a silent machine's connections close after 2 s. A paused router's stay open.
+  option srvtcpka
+  srvtcpka-idle 1s
+  srvtcpka-intvl 1s
+  srvtcpka-cnt 2
   timeout http-request 10s
   timeout http-keep-alive 75s
   # A reply may take as long as its request's timeout of an hour.
   timeout client 65m
   timeout server 65m
+  timeout check 300ms
   balance leastconn
   # Only a failed connection is retried, because a repeated request could run twice.
   retries 3
   option redispatch 1
-  default-server check inter 1s fall 2 rise 1
 
 frontend api
   bind {address} ssl crt certificate.pem
@@ -61,21 +66,24 @@ frontend api
 backend ready
   option httpchk
   http-check send meth GET uri /readyz ver HTTP/1.1 hdr Host localhost
+  default-server check inter 200ms fastinter 100ms fall 2 rise 1
 {servers}
 backend running
+  default-server check inter 1s fall 2 rise 1
 {servers}"""
 
 
 def format_router_config(
-    fleet: FleetFile, site: Entry, machine: Machine, index: int, tokens: Sequence[AdminToken]
+    fleet: FleetFile, metro: Entry, machine: Machine, index: int, tokens: Sequence[AdminToken]
 ) -> bytes:
     ports = machine.ports
-    addresses = {each.name: each.link_addresses for each in fleet.sites}
+    addresses = {each.name: each.link_addresses for each in fleet.all_metros}
     table = {
         "router_id": f"{machine.name}-{index}",
-        "metro": site.name,
+        "metro": metro.name,
         "credentials_directory": f"router-{index}/credentials",
         "api_address": f"127.0.0.1:{ports.router_api + index}",
+        "standby_socket_path": f"{machine.state_directory}/standby.sock",
         "link_address": format_address(machine.listen_host, ports.link + index),
         "advertised_link_address": format_address(machine.public_host, ports.link + index),
         "admin_address": format_address(machine.private_host, ports.admin + index),
@@ -83,12 +91,12 @@ def format_router_config(
         "admin_tokens": tokens,
         "forwarding_weights": fleet.forwarding_weights,
         "journal": {
-            "etcd_endpoints": [f"https://{each.client_address}" for each in _list_replicas(site)],
+            "etcd_endpoints": [f"https://{each.client_address}" for each in _list_replicas(metro)],
             "credentials_directory": f"router-{index}/journal-credentials",
             "witness_directory": machine.state_directory,
         },
         "object_store": _build_object_store_table(fleet),
-        "metros": list_other_metros(site.name, addresses, fleet.list_neighbours(site.name)),
+        "metros": list_other_metros(metro.name, addresses, fleet.list_neighbours(metro.name)),
     }
     if machine.enrols_homes and index == 0:
         address = format_address(machine.listen_host, ports.enrolment)
@@ -96,12 +104,12 @@ def format_router_config(
     return _format_config(RouterConfig, table, fleet.router, "router")
 
 
-def format_replica_config(fleet: FleetFile, site: Entry, machine: Machine) -> bytes:
+def format_replica_config(fleet: FleetFile, metro: Entry, machine: Machine) -> bytes:
     table: dict[str, object] = {
         "name": machine.name,
         "data_directory": f"{machine.state_directory}/journal",
         "credentials_directory": "journal-credentials",
-        "replicas": _list_replicas(site),
+        "replicas": _list_replicas(metro),
     }
     if machine.router_count:  # Other machines lack the credentials, or the embedded store's file.
         table["object_store"] = _build_object_store_table(fleet)
@@ -111,12 +119,12 @@ def format_replica_config(fleet: FleetFile, site: Entry, machine: Machine) -> by
 def format_admin_config(fleet: FleetFile) -> bytes:
     metros = [
         MetroAddresses(
-            site.name,
-            tuple(f"https://{address}" for address in site.admin_addresses),
-            tuple(site.list_enrolling_addresses("link")),
-            tuple(site.list_enrolling_addresses("enrolment")),
+            metro.name,
+            tuple(f"https://{address}" for address in metro.admin_addresses),
+            tuple(metro.list_enrolling_addresses("link")),
+            tuple(metro.list_enrolling_addresses("enrolment")),
         )
-        for site in fleet.sites
+        for metro in fleet.all_metros
     ]
     for name, hardware in fleet.hardware.items():
         format_node_config("home", metros[0], name, hardware)
@@ -147,7 +155,9 @@ def format_machine_haproxy_config(machine: Machine) -> bytes:
 
 
 def format_haproxy_config(address: str, router_addresses: Sequence[str]) -> bytes:
-    servers = "".join(f"  server router-{i} {each}\n" for i, each in enumerate(router_addresses))
+    # HAProxy 2.6 ignores `tcp-ut` on a `default-server` line.
+    lines = (f"  server router-{i} {each} tcp-ut 2s\n" for i, each in enumerate(router_addresses))
+    servers = "".join(lines)
     return _HAPROXY_CONFIG.format(address=address, servers=servers).encode()
 
 
@@ -169,8 +179,8 @@ def format_prometheus_config(fleet: FleetFile) -> bytes:
         "tls_config": {"ca_file": "authority.pem"},
         "authorization": {"credentials_file": ADMIN_TOKEN_FILE},
         "static_configs": [
-            {"targets": site.admin_addresses, "labels": {"metro": site.name}}
-            for site in fleet.sites
+            {"targets": metro.admin_addresses, "labels": {"metro": metro.name}}
+            for metro in fleet.all_metros
         ],
     }
     content = {"rule_files": ["alerts.yml"], "scrape_configs": [job]}
@@ -182,13 +192,13 @@ def _build_object_store_table(fleet: FleetFile) -> dict[str, str]:
     return {key: OBJECT_STORE_FILES.get(key, value) for key, value in table.items()}
 
 
-def _list_replicas(site: Entry) -> list[ReplicaConfig]:
+def _list_replicas(metro: Entry) -> list[ReplicaConfig]:
     return [
         ReplicaConfig(
             each.name,
             *(format_address(each.private_host, each.ports.journal + i) for i in range(3)),
         )
-        for each in site.replicas
+        for each in metro.replicas
     ]
 
 

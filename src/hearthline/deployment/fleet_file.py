@@ -9,6 +9,7 @@ import msgspec
 from msgspec.structs import force_setattr, replace
 
 from hearthline.config import Config, Name
+from hearthline.deployment.sites import check_replica_sites
 from hearthline.objects.config import DEFAULT_SQLITE_NAME, ObjectStoreConfig
 from hearthline.protocol.addresses import check_addresses
 from hearthline.registry.state import Scope
@@ -41,6 +42,8 @@ class Ports(Config, frozen=True):
 class Machine(Config, frozen=True):
     name: Annotated[Name, msgspec.Meta(max_length=60)]
     router_count: Annotated[int, msgspec.Meta(ge=0, le=64)] = 0
+    site: Name | None = None
+    """Machines of one site may fail together."""
     is_replica: bool = False
     enrols_homes: bool = False
     exports_usage: bool = False
@@ -87,6 +90,20 @@ class Entry(Config, frozen=True):
             raise ValueError(
                 f"{self.name} has {len(self.replicas)} machines with `is_replica`, "
                 f"expected one of {REPLICA_COUNTS}"
+            )
+        if sites := {machine.site.lower() for machine in self.machines if machine.site}:
+            self._check_sites(len(sites))
+
+    def _check_sites(self, site_count: int) -> None:
+        if names := [machine.name for machine in self.machines if not machine.site]:
+            raise ValueError(f"{self.name}/{names[0]} has no `site`, unlike other machines there")
+        replica_sites = [str(machine.site).lower() for machine in self.replicas]
+        check_replica_sites(self.name, site_count, replica_sites)
+        router_sites = {str(machine.site).lower() for machine, _ in self.routers}
+        if site_count > len(router_sites) == 1:
+            raise ValueError(
+                f"the site {min(router_sites)} of {self.name} has all of its routers, so its loss "
+                "would stop the metro: set `router_count` in another site too"
             )
 
     @property
@@ -148,7 +165,7 @@ class FleetFile(Config, frozen=True):
     replica: dict[str, Any] = msgspec.field(default_factory=dict)
 
     def __post_init__(self) -> None:
-        _check_unique("metro or entry", (site.name for site in self.sites))
+        _check_unique("metro or entry", (metro.name for metro in self.all_metros))
         for metro in self.metros:
             names = [other.name for other in self.metros if other is not metro]
             if unknown := [name for name in metro.neighbours if name not in names]:
@@ -157,10 +174,10 @@ class FleetFile(Config, frozen=True):
                 )
         if not any(metro.weight for metro in self.metros):
             raise ValueError("at least one metro needs a `weight` above 0")
-        for site in self.sites:
-            machines = tuple(self._resolve_hosts(site, machine) for machine in site.machines)
-            force_setattr(site, "machines", machines)
-        machines = tuple(machine for site in self.sites for machine in site.machines)
+        for each in self.all_metros:
+            machines = tuple(self._resolve_hosts(each, machine) for machine in each.machines)
+            force_setattr(each, "machines", machines)
+        machines = tuple(machine for metro in self.all_metros for machine in metro.machines)
         _check_unique(
             "address", (format_address(m.private_host, p) for m in machines for p in m.list_ports())
         )
@@ -169,13 +186,18 @@ class FleetFile(Config, frozen=True):
         self.resolve_object_store()
 
     @property
-    def sites(self) -> tuple[Entry, ...]:
+    def all_metros(self) -> tuple[Entry, ...]:
+        """The entries included."""
         return (*self.metros, *self.entries)
 
     @property
     def machines(self) -> dict[str, tuple[Entry, Machine]]:
         """By ID, which is METRO/MACHINE."""
-        return {f"{site.name}/{m.name}": (site, m) for site in self.sites for m in site.machines}
+        return {
+            f"{metro.name}/{m.name}": (metro, m)
+            for metro in self.all_metros
+            for m in metro.machines
+        }
 
     @property
     def forwarding_weights(self) -> dict[str, float]:
@@ -195,10 +217,10 @@ class FleetFile(Config, frozen=True):
         default = ObjectStoreConfig(Path(machines[0].state_directory, DEFAULT_SQLITE_NAME))
         return self.object_store or default
 
-    def get_api_paths(self, site: Entry, machine: Machine) -> list[Path]:
+    def get_api_paths(self, metro: Entry, machine: Machine) -> list[Path]:
         """Return the paths of the machine's API certificate and of its key."""
         return [
-            Path(str(path).replace("{machine}", machine.name).replace("{metro}", site.name))
+            Path(str(path).replace("{machine}", machine.name).replace("{metro}", metro.name))
             for path in (self.api_certificate_path, self.api_key_path)
         ]
 
@@ -206,7 +228,7 @@ class FleetFile(Config, frozen=True):
         pairs = ({metro.name, other} for metro in self.metros for other in metro.neighbours)
         return {other for pair in pairs if name in pair for other in pair} - {name}
 
-    def _resolve_hosts(self, site: Entry, machine: Machine) -> Machine:
+    def _resolve_hosts(self, metro: Entry, machine: Machine) -> Machine:
         hosts = {
             "private_host": machine.private_host or self.private_host,
             "public_host": machine.public_host or self.public_host,
@@ -214,8 +236,8 @@ class FleetFile(Config, frozen=True):
         }
         for key, pattern in hosts.items():
             if not pattern and (machine.router_count or key == "private_host"):
-                raise ValueError(f"{site.name}/{machine.name} has no `{key}`")
-            hosts[key] = pattern.format(machine=machine.name, metro=site.name)
+                raise ValueError(f"{metro.name}/{machine.name} has no `{key}`")
+            hosts[key] = pattern.format(machine=machine.name, metro=metro.name)
             check_addresses(format_address(hosts[key], machine.ports.link))
         return replace(machine, **hosts)
 

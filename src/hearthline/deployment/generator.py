@@ -152,11 +152,11 @@ class Generator:
 
     def _check_replica_ports(self) -> None:
         """Routers and replicas that have restarted must still find a majority of the replicas."""
-        for site in self._fleet.sites:
+        for metro in self._fleet.all_metros:
             moved_names = []
-            for machine in site.replicas:
+            for machine in metro.replicas:
                 path = (
-                    self.output_directory / "machines" / site.name / machine.name / "journal.toml"
+                    self.output_directory / "machines" / metro.name / machine.name / "journal.toml"
                 )
                 if path.exists():
                     address = load_config(path, SupervisorConfig).own_replica.client_address
@@ -165,7 +165,7 @@ class Generator:
                     )
             if len(moved_names) > 1:
                 raise ConfigError(
-                    f"`ports.journal` changes on {', '.join(moved_names)} of {site.name}; change "
+                    f"`ports.journal` changes on {', '.join(moved_names)} of {metro.name}; change "
                     "one replica, run `generate` and `push --restart`, and then change the next"
                 )
 
@@ -227,8 +227,8 @@ class Generator:
         self._files["prometheus/prometheus.yml"] = configs.format_prometheus_config(fleet)
         self._files["prometheus/alerts.yml"] = bundle.read_packaged_file("alerts.yml").encode()
         object_store_files = _read_object_store_files(fleet)
-        for machine_id, (site, machine) in fleet.machines.items():
-            files = _build_bundle(fleet, site, machine, tokens)
+        for machine_id, (metro, machine) in fleet.machines.items():
+            files = _build_bundle(fleet, metro, machine, tokens)
             if machine.router_count:
                 files |= object_store_files
             self._files |= {f"machines/{machine_id}/{name}": files[name] for name in files}
@@ -247,9 +247,9 @@ class Generator:
         migrate_authority(root)
         for directory in self._list_token_directories():
             self._write_trust_files(root, directory)
-        for machine_id, (site, machine) in self._fleet.machines.items():
+        for machine_id, (metro, machine) in self._fleet.machines.items():
             journal = Authority.load_or_create(
-                get_journal_authority_directory(root.directory, site.name)
+                get_journal_authority_directory(root.directory, metro.name)
             )
             directory, holder, hosts = (
                 f"machines/{machine_id}",
@@ -258,23 +258,23 @@ class Generator:
             )
             for index in range(machine.router_count):
                 name, prefix = f"{holder}-{index}", f"{directory}/router-{index}"
-                identity = Identity(Role.ROUTER, name, site.name)
+                identity = Identity(Role.ROUTER, name, metro.name)
                 self._ensure_credential(root, f"{prefix}/credentials", identity, hosts, holder)
                 identity, path = (
-                    Identity(Role.JOURNAL, name, site.name),
+                    Identity(Role.JOURNAL, name, metro.name),
                     f"{prefix}/journal-credentials",
                 )
                 self._ensure_credential(journal, path, identity, [JOURNAL_HOSTNAME], holder)
             if machine.is_replica:
                 identity, path = (
-                    Identity(Role.JOURNAL, holder, site.name),
+                    Identity(Role.JOURNAL, holder, metro.name),
                     f"{directory}/journal-credentials",
                 )
                 self._ensure_credential(journal, path, identity, [JOURNAL_HOSTNAME, *hosts], holder)
             if machine.enrols_homes:
                 self._credential_paths.append(path := f"{directory}/issuer/{AUTHORITY_KEY_FILE}")
                 if not self._read_valid_certificate(root, path):
-                    root.create_issuer((self.output_directory / path).parent, holder, site.name)
+                    root.create_issuer((self.output_directory / path).parent, holder, metro.name)
 
     def _write_signer_list(self, *, allows_import: bool) -> None:
         root = Authority.load(self._authority_directory)
@@ -336,19 +336,23 @@ class Generator:
 
 
 def _build_bundle(
-    fleet: FleetFile, site: Entry, machine: Machine, tokens: Sequence[AdminToken]
+    fleet: FleetFile, metro: Entry, machine: Machine, tokens: Sequence[AdminToken]
 ) -> bundle.Bundle:
     files, units = {}, []
     if machine.is_replica:
-        files["journal.toml"] = configs.format_replica_config(fleet, site, machine)
+        files["journal.toml"] = configs.format_replica_config(fleet, metro, machine)
         units.append(bundle.JOURNAL_UNIT)
+    if machine.router_count:
+        units.append(bundle.STANDBY_UNIT)
     for index in range(machine.router_count):
-        content = configs.format_router_config(fleet, site, machine, index, tokens)
+        content = configs.format_router_config(fleet, metro, machine, index, tokens)
         files[f"router-{index}.toml"] = content
         units.append(f"{bundle.ROUTER_UNIT_PREFIX}{index}.service")
     if machine.router_count:
         files["haproxy/haproxy.cfg"] = configs.format_machine_haproxy_config(machine)
-        files["haproxy/certificate.pem"] = _read_api_certificate(fleet.get_api_paths(site, machine))
+        files["haproxy/certificate.pem"] = _read_api_certificate(
+            fleet.get_api_paths(metro, machine)
+        )
         units.append(bundle.HAPROXY_UNIT)
     if machine.exports_usage:
         units.append(bundle.USAGE_UNIT)

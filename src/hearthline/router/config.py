@@ -89,6 +89,8 @@ class RouterConfig(Config, frozen=True):
     api_key_path: Path | None = None
     api_allows_plain_http: bool = False
     """Beyond loopback. Set it only on a private network, behind a proxy that terminates TLS."""
+    standby_socket_path: Path | None = None
+    """Where `hearthline standby` listens, which continues the streams if this router dies."""
     cors_origins: tuple[str, ...] = ()
     """The origins whose pages may call the public API, or `*`."""
     admin_tls: bool = False
@@ -115,6 +117,11 @@ class RouterConfig(Config, frozen=True):
     def __post_init__(self) -> None:
         if bool(self.api_certificate_path) != bool(self.api_key_path):
             raise ValueError("set both `api_certificate_path` and `api_key_path`, or neither")
+        if self.standby_socket_path and self.api_certificate_path:
+            raise ValueError(
+                "a standby cannot continue a TLS connection: remove `standby_socket_path`, or "
+                "terminate TLS in a proxy and remove `api_certificate_path`"
+            )
         if self.forwarding_weights and not any(self.forwarding_weights.values()):
             raise ValueError("`forwarding_weights` needs at least one weight above 0")
         for origin in self.cors_origins:

@@ -26,6 +26,7 @@ from hearthline.router.admin.application import create_admin_application
 from hearthline.router.admin.enrolment import create_enrolment_application
 from hearthline.router.admin.views import Views
 from hearthline.router.api.server import ApiServer
+from hearthline.router.api.standby import StandbyClient
 from hearthline.router.config import RouterConfig
 from hearthline.router.core import Router
 from hearthline.router.memory import manage_garbage
@@ -142,7 +143,10 @@ def _create_api_context(config: RouterConfig) -> ssl.SSLContext | None:
 async def _serve_api(stack: contextlib.AsyncExitStack, router: Router) -> ApiServer:
     config = router.config
     limits = config.api_connection_limit, config.api_memory_limit_mib << 20
-    server = ApiServer(router.service, router.catalogue, router.runtime, *limits)
+    standby = None
+    if path := config.standby_socket_path:
+        standby = StandbyClient(path, config.api_address, config.api_connection_limit)
+    server = ApiServer(router.service, router.catalogue, router.runtime, *limits, standby)
     server.set_cors_origins(config.cors_origins)
     server.ssl_context = _create_api_context(config)
     await server.start()

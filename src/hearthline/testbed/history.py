@@ -14,7 +14,7 @@ from hearthline.config import ConfigError
 from hearthline.testbed.grouping import sum_by_key
 from hearthline.testbed.scenario import RestartDisk
 
-TargetRole: TypeAlias = Literal["node", "agent", "router", "journal", "object_store"]
+TargetRole: TypeAlias = Literal["node", "agent", "router", "journal", "standby", "object_store"]
 ProcessAction: TypeAlias = Literal["kill", "restart", "pause", "resume", "drain"]
 PanelAction: TypeAlias = Literal["set_budget", "silence_panel", "restore_panel"]
 LinkAction: TypeAlias = Literal["partition", "degrade_link", "heal_link"]

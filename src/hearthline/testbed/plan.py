@@ -50,6 +50,8 @@ class MetroPlan:
     """The adjacent ones, at most two, on a ring of the metros with homes in file order."""
     server_sites: dict[str, int]
     """The index of each router's and replica's site."""
+    standby_ids: dict[int, str]
+    """By the index of their site."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -158,6 +160,11 @@ def _plan_metro(scenario: Scenario, metro_index: int) -> MetroPlan:
             for server_ids in (router_ids, replica_ids)
             for index, server_id in enumerate(server_ids)
         },
+        standby_ids={
+            site: f"{metro.name}-standby-{site}"
+            for site in range(min(metro.sites, metro.routers))
+            if scenario.has_standbys(metro.name)
+        },
     )
 
 
@@ -195,6 +202,8 @@ def _order_candidates(
         case "site":
             sites = set(metro_plan.server_sites.values()) if event.site is None else {event.site}
             candidates = [str(site) for site in sorted(sites)]
+        case "standby":
+            candidates = list(metro_plan.standby_ids.values())
         case "router":
             candidates = list(metro_plan.router_ids)
         case _:
@@ -237,11 +246,15 @@ def _list_members(
     """Return the role and the ID of each member of a target. Only a site has several."""
     if event.role != "site":
         return [("journal" if event.role == "journal_leader" else event.role, target_id)]
-    return [
+    site = int(target_id or 0)
+    members: list[tuple[TargetRole, str | None]] = [
         ("router" if server_id in metro.router_ids else "journal", server_id)
-        for server_id, site in metro.server_sites.items()
-        if str(site) == target_id
+        for server_id in metro.server_sites
+        if metro.server_sites[server_id] == site
     ]
+    if site in metro.standby_ids and event.action != "partition":  # It has a router's address.
+        members.insert(0, ("standby", metro.standby_ids[site]))
+    return members
 
 
 def _count_targets(event: Event, candidate_count: int) -> int:

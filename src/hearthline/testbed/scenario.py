@@ -29,7 +29,7 @@ EventAction: TypeAlias = Literal[
 ]
 LINK_EVENT_ACTIONS = ("degrade_link", "partition")
 EventRole: TypeAlias = Literal[
-    "node", "agent", "router", "journal", "journal_leader", "site", "object_store"
+    "node", "agent", "router", "journal", "journal_leader", "standby", "site", "object_store"
 ]
 RestartDisk: TypeAlias = Literal["intact", "empty", "old"]
 
@@ -39,7 +39,7 @@ _SHARE_SUM_TOLERANCE = 0.021
 _ROLES_OF_ACTION = {
     "reclaim": ("node",),
     "silence_panel": ("node",),
-    "drain": ("router", "journal", "journal_leader"),
+    "drain": ("router", "journal", "journal_leader", "standby"),
 }
 _OUTAGE_ACTIONS = ("kill", "pause", "partition")
 _ACTION_OF_OPTION = {
@@ -159,6 +159,8 @@ class Event(Config, frozen=True):
             )
         if self.role == "site" and self.action not in _OUTAGE_ACTIONS:
             raise ValueError(f"the role 'site' needs an action in {_OUTAGE_ACTIONS}")
+        if self.role == "standby" and self.action not in ("kill", "pause", "drain"):
+            raise ValueError("the role 'standby' needs the action 'kill', 'pause' or 'drain'")
         if self.site is not None and self.role != "site":
             raise ValueError(f"`site` is for the role 'site', not {self.role!r}")
         if self.redraw_targets and not self.every_s:
@@ -279,6 +281,8 @@ class Scenario(Config, frozen=True, kw_only=True):
     """Routers get a table that weighs each metro by its capacity."""
     load_balancer: bool = False
     """In a benchmark, clients reach each metro over TLS through the generated HAProxy."""
+    standby: bool | None = None
+    """Each site at which requests enter has a standby. None follows `load_balancer`."""
     preload_journal: bool = False
     """A benchmark first fills each journal to the size that it has after hours of the load."""
 
@@ -337,6 +341,10 @@ class Scenario(Config, frozen=True, kw_only=True):
         has_burst = any(burst.metro == metro_name for burst in bursts)
         return bool(self.trace or has_burst or self.get_traffic_weights()[metro_name])
 
+    def has_standbys(self, metro_name: str) -> bool:
+        is_enabled = self.load_balancer if self.standby is None else self.standby
+        return is_enabled and self.has_traffic(metro_name)
+
     def select_metros(self, name: str | None) -> list[Metro]:
         """Return the metro called `name`, or every metro for None."""
         return [metro for metro in self.metros if name in (None, metro.name)]
@@ -366,6 +374,8 @@ class Scenario(Config, frozen=True, kw_only=True):
                 f"`{key}.at_s` is {event.at_s:g}, after `duration_s` ({self.duration_s:g})"
             )
         for metro in self.select_metros(event.metro):
+            if event.role == "standby" and not self.has_standbys(metro.name):
+                raise ValueError(f"`{key}.role` is 'standby', but {metro.name!r} has none")
             if (event.site or 0) >= metro.sites:
                 raise ValueError(
                     f"`{key}.site` is {event.site}, but the metro {metro.name!r} has the sites "
@@ -383,7 +393,9 @@ def count_candidates(metro: Metro, role: EventRole) -> int:
     """Return how many members of `metro` an event with `role` can target."""
     if role in ("journal_leader", "object_store"):
         return 1
-    counts = {"router": metro.routers, "journal": metro.journal_replicas, "site": metro.sites}
+    if role in ("site", "standby"):
+        return metro.sites
+    counts = {"router": metro.routers, "journal": metro.journal_replicas}
     return counts.get(role, metro.nodes)
 
 

@@ -47,13 +47,13 @@ class Channel(asyncio.Protocol, abc.ABC):
     __slots__ = (
         "_final_offset",
         "_poll_timer",
-        "_socket",
         "_tls",
         "_transport",
         "_unacknowledged",
         "_write_event",
         "is_closing",
         "is_congested",
+        "socket",
         "written_bytes",
     )
 
@@ -93,7 +93,7 @@ class Channel(asyncio.Protocol, abc.ABC):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self._transport.set_write_buffer_limits(WRITE_BUFFER_BYTES)
-        self._socket: socket.socket = transport.get_extra_info("socket")
+        self.socket: socket.socket = transport.get_extra_info("socket")
         if self._tls and self._read_tcp_info().state != _TCP_ESTABLISHED:
             self.abort()  # The client gave up in the backlog, so its handshake would be wasted.
 
@@ -186,7 +186,7 @@ class Channel(asyncio.Protocol, abc.ABC):
         if self._final_offset is None:
             self._end_connection()
             if self._final_offset != self.written_bytes:
-                self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
+                self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
             self._transport.abort()
 
     def _send_bytes(self, data: bytes) -> None:
@@ -234,5 +234,5 @@ class Channel(asyncio.Protocol, abc.ABC):
             self._finish_replies(self._final_offset, is_final=True)
 
     def _read_tcp_info(self) -> _TcpInfo:
-        info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+        info = self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
         return _TcpInfo._make(_TCP_INFO.unpack(info))

@@ -22,6 +22,7 @@ from hearthline.router.api.gate import ANONYMOUS, MAX_DISCARDED_BYTES, QUERY_TIM
 from hearthline.router.api.inputs import BODY_TOO_LARGE, MAX_BODY_BYTES
 from hearthline.router.api.messages import ChunkedDecoder, RequestHead, validate_head
 from hearthline.router.api.response import ResponseWriter
+from hearthline.router.api.standby import StandbyClient
 
 MAX_HEAD_BYTES = 16 << 10
 """Also the limit on pipelined input. Beyond it, the connection closes after the current call."""
@@ -99,6 +100,10 @@ class ClientConnection(Channel):
     def is_serving(self) -> bool:
         return self.task is not None
 
+    @property
+    def standby(self) -> StandbyClient | None:
+        return self._gate.standby
+
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._limit.add_connection(self)
         super().connection_made(transport)
@@ -143,6 +148,8 @@ class ClientConnection(Channel):
             self.task.cancel()
         self._release_call()
         self._limit.remove_connection(self)
+        if self._gate.standby:
+            self._gate.standby.release_channel(self)
 
     def handle_timeout(self) -> None:
         if not self.call or self.call.reply:

@@ -42,6 +42,7 @@ from hearthline.router.requests.interfaces import (
 from hearthline.router.requests.output_tokens import estimate_output_tokens
 from hearthline.router.requests.readers import write_new_events
 from hearthline.runtime import Runtime
+from hearthline.standby.table import ResumeCall
 
 
 class Refusal(NamedTuple):
@@ -69,6 +70,8 @@ Routes: TypeAlias = dict[str, dict[bytes, Handler]]
 """By the path's regular expression, whose group is the `path_parameter`, and by method."""
 
 REQUEST_ID_PATTERN = "([A-Za-z0-9._~-]{1,200})"
+_REPLAY_HEADERS = (b"authorization", b"x-stainless-helper-method")
+"""Those on which a stream's frames depend."""
 _EVENT_BYTES = 100
 """The memory and the rendering time of an event, as that of so many bytes of text."""
 _MAX_PROMPT_BYTES = 4 * inputs.MAX_BODY_BYTES
@@ -359,8 +362,14 @@ class Endpoints(abc.ABC):
             _get_acknowledgement(info),
             self._create_renderer(request, info, starting_after),
         )
+        slot = None
+        if standby := request.connection.standby:
+            call = _build_resume_call(
+                request, f"{self.path}/{info.request_id}", cursor, starting_after
+            )
+            slot = standby.protect_stream(request.connection, call)
         try:
-            stream = EventStream(request.writer, headers, renderer, cursor, self._runtime)
+            stream = EventStream(request.writer, headers, renderer, cursor, self._runtime, slot)
         except ConnectionError:
             if handle:
                 handle.abandon()
@@ -460,6 +469,14 @@ def _compute_route(tenant: str, parsed: ParsedRequest) -> Route:
     options, messages = parsed.options, parsed.sent_messages or parsed.chat_fields["messages"]
     digest = hash_conversation(tenant, options.model, options.prompt_cache_key, messages)
     return Route(digest, parsed.metro)
+
+
+def _build_resume_call(
+    request: Request, path: str, cursor: Cursor, starting_after: int
+) -> ResumeCall:
+    headers = request.call.head.headers
+    replayed = {name: headers[name] for name in _REPLAY_HEADERS if name in headers}
+    return ResumeCall(path, replayed, starting_after, cursor.attempt, cursor.is_fresh)
 
 
 def _check_framing(request: Request) -> None:

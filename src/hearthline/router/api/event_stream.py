@@ -16,6 +16,7 @@ from hearthline.router.api.response import ResponseWriter
 from hearthline.router.requests.interfaces import Cursor
 from hearthline.router.requests.output_tokens import estimate_output_tokens
 from hearthline.runtime import Runtime
+from hearthline.standby.table import SlotWriter
 
 KEEP_ALIVE_INTERVAL_S = 5.0
 
@@ -85,6 +86,7 @@ class EventStream:
         "_keep_alive_timer",
         "_renderer",
         "_runtime",
+        "_standby_slot",
         "has_output",
         "token_offsets",
     )
@@ -96,6 +98,7 @@ class EventStream:
         renderer: Renderer,
         cursor: Cursor,
         runtime: Runtime,
+        standby_slot: SlotWriter | None = None,
     ) -> None:
         """Send the head. The caller must call `close` afterwards."""
         writer.start_stream(_STREAM_HEADERS | headers)
@@ -103,11 +106,13 @@ class EventStream:
         self._renderer = renderer
         self._cursor = cursor
         self._runtime = runtime
+        self._standby_slot = standby_slot
         self._backlog: deque[tuple[int, int, Sequence[Event], int]] = deque()
         self._backlog_task: asyncio.Task[None] | None = None
         self.has_output = False
         """Whether an event has rendered a frame. A renderer may hold events back."""
         self.token_offsets = TokenOffsets()
+        self._record_checkpoint(b"")
         self._write(renderer.render_start())
         self._schedule_keep_alive()
 
@@ -176,13 +181,20 @@ class EventStream:
             _logger.exception("failed to write events to a client")
             self._channel.abort()
 
-    def _write(self, frames: bytes) -> None:
+    def _write(self, frames: bytes, *, is_comment: bool = False) -> None:
         if not frames:
             return
         self._is_idle = False
         if not frames.isascii():
             frames = _escape_line_breaks(frames)
         self._channel.write(b"%x\r\n%b\r\n" % (len(frames), frames))
+        self._record_checkpoint(b"" if is_comment else frames)
+
+    def _record_checkpoint(self, frames: bytes) -> None:
+        # The slot of a connection that has ended may be another's by now.
+        if self._standby_slot and not self._channel.is_closing:
+            attempt = (self._cursor.attempt or 0) if self.has_output else 0
+            self._standby_slot.record_write(self._channel.written_bytes, frames, attempt)
 
     async def _write_backlog(self) -> None:
         try:
@@ -203,7 +215,7 @@ class EventStream:
 
     def _send_keep_alive(self) -> None:
         if self._is_idle:
-            self._write(b": keep-alive\n\n")
+            self._write(b": keep-alive\n\n", is_comment=True)
         self._schedule_keep_alive()
 
 

@@ -20,6 +20,7 @@ from hearthline.router.api.inputs import (
     get_api_key,
 )
 from hearthline.router.api.messages import RequestHead, parse_target
+from hearthline.router.api.standby import StandbyClient
 from hearthline.router.requests.interfaces import RequestService
 from hearthline.runtime import Runtime
 
@@ -50,6 +51,7 @@ class Gate:
         self.service = service
         self.accounts = accounts
         self.cors_origins: frozenset[str] = frozenset()
+        self.standby: StandbyClient | None = None
         self.get_time = runtime.get_time
         self._add_jitter = runtime.add_jitter
 

@@ -11,6 +11,7 @@ from hearthline.router.api.application import Application
 from hearthline.router.api.connection import ClientConnection
 from hearthline.router.api.connection_limit import ConnectionLimit
 from hearthline.router.api.gate import Gate
+from hearthline.router.api.standby import StandbyClient
 from hearthline.router.catalogue import Catalogue
 from hearthline.router.requests.interfaces import RequestService
 from hearthline.runtime import Runtime
@@ -28,6 +29,7 @@ class ApiServer:
         runtime: Runtime,
         max_connection_count: int,
         max_held_bytes: int,
+        standby: StandbyClient | None = None,
     ) -> None:
         # Homes and the journal need descriptors too.
         descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -36,6 +38,7 @@ class ApiServer:
         """It may be replaced, for the connections accepted from then on."""
         self.accounts = Accounts(runtime.get_time, max_held_bytes)
         self._gate = Gate(service, runtime, self.accounts)
+        self._gate.standby = standby
         self._application = Application(self._gate, catalogue, runtime)
 
     async def start(self) -> None:
@@ -69,6 +72,8 @@ class ApiServer:
     def _sweep_connections(self) -> None:
         loop, now = asyncio.get_running_loop(), self._gate.get_time()
         self._sweep_timer = loop.call_later(SWEEP_INTERVAL_S, self._sweep_connections)
+        if self._gate.standby:
+            self._gate.standby.maintain_connection()
         for connection in self.list_connections():
             if connection.timeout_at <= now:
                 connection.handle_timeout()

@@ -216,6 +216,12 @@ class Resolver:
                     found, self._shorten_wait(query, timeout_at), sink
                 ):
                     return answer
+                # A stream's client need not wait for the session of a dead process to end.
+                address = owner.link_address if owner and is_foreign else ""
+                is_dead = query.cursor and self._peers.has_refused_since(address, tried_at)
+                if is_dead and await self._recovery.take_over_request(found, needs_node=True):
+                    stalled_at = get_time()
+                    continue
                 if query.operation is Operation.POLL:
                     if info := await self._read_polled_info(query, found):
                         if found.record.node_id or info.mode is not Mode.BACKGROUND:

@@ -252,6 +252,7 @@ class Peers:
         self._dials: dict[str, asyncio.Task[None]] = {}
         self._failed_at: dict[str, float] = {}
         self._timed_out_at: dict[str, float] = {}
+        self._refused_at: dict[str, float] = {}
         self._waiting_counters: dict[str, Counters] = {}
         """By address, until its dial ends."""
         self._links: list[_CallerLink | _CalleeLink] = []
@@ -316,6 +317,10 @@ class Peers:
         """Return whether the latest dial has just timed out, so that a call would probably wait."""
         timed_out_at = self._timed_out_at.get(address, -math.inf)
         return self._runtime.get_time() < timed_out_at + _TIMEOUT_MEMORY_S
+
+    def has_refused_since(self, address: str, time: float) -> bool:
+        """Return whether a dial has found no process at `address` since `time`."""
+        return self._refused_at.get(address, -math.inf) >= time
 
     def start_dials(self, addresses: Sequence[str]) -> None:
         for address in addresses:
@@ -397,8 +402,10 @@ class Peers:
         except TimeoutError:
             record_failure()
             self._timed_out_at[address] = self._runtime.get_time()
-        except OSError:
+        except OSError as error:
             record_failure()
+            if isinstance(error, ConnectionRefusedError):
+                self._refused_at[address] = self._runtime.get_time()
             self._timed_out_at.pop(address, None)
         finally:
             del self._dials[address]

@@ -49,7 +49,7 @@ class ResourceUsage:
     machine_stolen_cores: float = 0.0
     """The part of `machine_busy_cores` in which a hypervisor withheld a runnable core."""
     server_cpu_s: dict[str, float] = field(default_factory=dict)
-    """Of Hearthline's servers, by part: `router`, `entry`, `etcd` and `supervisor`."""
+    """Of Hearthline's servers, by part: `router`, `entry`, `standby`, `etcd` and `supervisor`."""
 
     @property
     def invalid_reason(self) -> str | None:
@@ -166,8 +166,10 @@ class _Sampler:
 
     def _find_server_part(self, process: psutil.Process) -> str | None:
         leader = self._table.find_process(os.getpgid(process.pid))
-        if not leader or leader.spec.role not in ("router", "journal"):
+        if not leader or leader.spec.role not in ("router", "journal", "standby"):
             return None
+        if leader.spec.role == "standby":
+            return "standby"
         if leader.spec.role == "router":
             return "entry" if leader.spec.member_id in self._entry_ids else "router"
         if process.pid == leader.pid:

@@ -14,12 +14,12 @@ from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.replica.config import ReplicaConfig, SupervisorConfig
 from hearthline.router.config import EnrolmentConfig, RouterConfig, TenantConfig, list_other_metros
 from hearthline.testbed.cluster.layout import (
+    HomeGroupLayout,
     HomeLayout,
     Layout,
     MetroLayout,
     ReplicaLayout,
     RouterLayout,
-    SiteLayout,
 )
 from hearthline.testbed.cluster.object_store import prepare_client_config
 from hearthline.testbed.cluster.settings import ClusterSettings
@@ -56,6 +56,7 @@ class ConfigBuilder:
         else:
             journal = JournalConfig(self.state.path / f"{metro.plan.name}.sqlite", **limits)
         weights = self.settings.tenant_weights
+        standby_id = metro.plan.standby_ids.get(metro.plan.server_sites[router.router_id])
         config = RouterConfig(
             router_id=router.router_id,
             metro=metro.plan.name,
@@ -65,6 +66,7 @@ class ConfigBuilder:
             or prepare_client_config(self.state, self.layout.object_store),
             api_address=router.api_address,
             api_allows_plain_http=not is_loopback_address(router.api_address),
+            standby_socket_path=self.get_standby_socket_path(standby_id) if standby_id else None,
             admin_address=router.admin_address,
             admin_tls=router.has_admin_tls,
             link_address=router.link_address,
@@ -140,11 +142,11 @@ class ConfigBuilder:
         )
         return [self._adjust_config(node_id, config) for config in configs]
 
-    def build_panel_config(self, site: SiteLayout) -> FakePanelConfig:
+    def build_panel_config(self, group: HomeGroupLayout) -> FakePanelConfig:
         return FakePanelConfig(
-            budget_watts={home.home.node_id: home.home.full_draw_watts for home in site.homes},
-            listen=site.panel_address,
-            log_path=self.state.get_panel_log_path(site.panel_id),
+            budget_watts={home.home.node_id: home.home.full_draw_watts for home in group.homes},
+            listen=group.panel_address,
+            log_path=self.state.get_panel_log_path(group.panel_id),
         )
 
     def build_proxy_config(self, metro: MetroLayout, router: RouterLayout) -> ProxyConfig:
@@ -161,6 +163,9 @@ class ConfigBuilder:
             directory=self.state.path / router.router_id,
             backends=select_backends(backends, metro.routers.index(router), len(metro.routers)),
         )
+
+    def get_standby_socket_path(self, standby_id: str) -> Path:
+        return self.state.path / standby_id / "standby.sock"
 
     def _get_pid_path(self, node_id: str, gpu_index: int) -> Path:
         return self.state.path / node_id / f"engine-{gpu_index}.pid"

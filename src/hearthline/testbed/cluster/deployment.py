@@ -30,11 +30,11 @@ from hearthline.testbed.cluster.entry_points import (
     serve_nodes,
 )
 from hearthline.testbed.cluster.layout import (
+    HomeGroupLayout,
     HomeLayout,
     MetroLayout,
     ReplicaLayout,
     RouterLayout,
-    SiteLayout,
 )
 from hearthline.testbed.cluster.processes import ProcessSpec
 from hearthline.testbed.cluster.state import ROUTER_LOG_FILE
@@ -59,9 +59,13 @@ class Deployment:
                 )
             self._state.prepare_bootstrap(metro.plan.replica_ids)
             yield from (self.prepare_replica(metro, replica) for replica in metro.replicas)
+        for site, standby_id in (
+            () if self._settings.uses_proxies else metro.plan.standby_ids.items()
+        ):
+            yield self._prepare_standby(standby_id, metro.routers[site])
         yield from (self.prepare_router(metro, router) for router in metro.routers)
-        for site in metro.sites:
-            yield from self.prepare_site(site)
+        for group in metro.home_groups:
+            yield from self.prepare_home_group(group)
 
     def prepare_replica(self, metro: MetroLayout, replica: ReplicaLayout) -> ProcessSpec:
         member_id, config = replica.replica_id, self._configs.build_replica_config(metro, replica)
@@ -108,18 +112,18 @@ class Deployment:
         addresses = (router.api_address,)
         return ProcessSpec(member_id, "router", router.endpoint, main, log_path, addresses)
 
-    def prepare_site(self, site: SiteLayout) -> Iterator[ProcessSpec]:
-        path = self._write_config(site.panel_id, "panel", self._configs.build_panel_config(site))
+    def prepare_home_group(self, group: HomeGroupLayout) -> Iterator[ProcessSpec]:
+        path = self._write_config(group.panel_id, "panel", self._configs.build_panel_config(group))
         main = partial(run_subcommand, "fake-panel", "--config", str(path))
-        log_path, addresses = path.with_suffix(".log"), (site.panel_address,)
-        yield ProcessSpec(site.panel_id, "panel", site.endpoint, main, log_path, addresses)
+        log_path, addresses = path.with_suffix(".log"), (group.panel_address,)
+        yield ProcessSpec(group.panel_id, "panel", group.endpoint, main, log_path, addresses)
         if self._settings.uses_proxies:
-            main = partial(run_service, enforce_budgets, [*map(build_peer_home, site.homes)])
+            main = partial(run_service, enforce_budgets, [*map(build_peer_home, group.homes)])
             log_path = path.with_name("budget-enforcer.log")
-            yield ProcessSpec(site.panel_id, "agent", site.endpoint, main, log_path)
+            yield ProcessSpec(group.panel_id, "agent", group.endpoint, main, log_path)
 
         pack_size, packed_homes = self._settings.homes_per_process, []
-        for home in site.homes:
+        for home in group.homes:
             self._create_member_directory(home.home.node_id)
             if pack_size == 1 or home.home.node_id in self._signalled_ids:
                 yield from self._prepare_home(home)
@@ -127,6 +131,12 @@ class Deployment:
                 packed_homes.append(home)
         for start in range(0, len(packed_homes), pack_size):
             yield from self._prepare_pack(packed_homes[start : start + pack_size])
+
+    def _prepare_standby(self, standby_id: str, neighbour: RouterLayout) -> ProcessSpec:
+        log_path = self._create_member_directory(standby_id) / "standby.log"
+        socket_path = self._configs.get_standby_socket_path(standby_id)
+        main = self._create_main([*HEARTHLINE_COMMAND, "standby", "--socket", str(socket_path)])
+        return ProcessSpec(standby_id, "standby", neighbour.endpoint, main, log_path)
 
     def _prepare_home(self, home: HomeLayout) -> Iterator[ProcessSpec]:
         node_id = home.home.node_id

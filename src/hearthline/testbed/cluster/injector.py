@@ -21,13 +21,14 @@ from hearthline.testbed.plan import LinkState
 from hearthline.testbed.scenario import RestartDisk
 
 _KILL_TIMEOUT_S = 10.0
-_REPLICA_STOP_TIMEOUT_S = 90.0
+_DRAIN_TIMEOUT_S = 90.0
 # Engines are signalled last and continued first, so that no watchdog acts in between.
 _PROCESS_ROLES: dict[TargetRole, tuple[ProcessRole, ...]] = {
     "node": ("watchdog", "agent", "engine"),
     "agent": ("agent",),
     "router": ("router",),
     "journal": ("journal",),
+    "standby": ("standby",),
     "object_store": ("object_store",),
 }
 
@@ -82,9 +83,9 @@ class ClusterInjector:
     async def restart(self, role: TargetRole, target_id: str, disk: RestartDisk) -> None:
         if role == "router":  # One that is still draining hands its requests over on SIGINT.
             await self._stop_processes(role, target_id, signal.SIGINT)
-        else:  # A draining replica stops only once the others vote.
+        else:  # A draining replica or standby chooses when to exit.
             draining = [p for p in self._select_processes(role, target_id) if p.is_exit_expected]
-            await self._table.wait_for_exits(draining, _REPLICA_STOP_TIMEOUT_S)
+            await self._table.wait_for_exits(draining, _DRAIN_TIMEOUT_S)
         if disk != "intact":
             directory = self._cluster.state.get_data_directory(target_id)
             saved_directory = _get_saved_directory(directory) if disk == "old" else None

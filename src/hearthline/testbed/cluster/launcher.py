@@ -34,7 +34,7 @@ _REAP_INTERVAL_S = 0.1
 # Routers hand their requests over while the journal is still up.
 _STOP_ORDER: tuple[tuple[ProcessRole, ...], ...] = (
     ("router", "agent", "watchdog"),
-    ("engine", "panel", "journal", "load_balancer", "object_store"),
+    ("engine", "panel", "journal", "standby", "load_balancer", "object_store"),
 )
 
 

@@ -52,7 +52,7 @@ class HomeLayout:
 
 
 @dataclass(frozen=True, slots=True)
-class SiteLayout:
+class HomeGroupLayout:
     """Homes of one metro on one network stack. They share the process that serves their panels."""
 
     panel_id: str
@@ -66,11 +66,11 @@ class MetroLayout:
     plan: MetroPlan
     routers: tuple[RouterLayout, ...]
     replicas: tuple[ReplicaLayout, ...]
-    sites: tuple[SiteLayout, ...]
+    home_groups: tuple[HomeGroupLayout, ...]
 
     @property
     def homes(self) -> list[HomeLayout]:
-        return [home for site in self.sites for home in site.homes]
+        return [home for group in self.home_groups for home in group.homes]
 
 
 @dataclass(frozen=True, slots=True)
@@ -116,14 +116,14 @@ def build_layout(
         addresses = allocate_addresses(home.node_id, services)
         return HomeLayout(home, get_endpoint(home.node_id), addresses, panel_address)
 
-    def build_sites(metro: MetroPlan) -> Iterable[SiteLayout]:
+    def build_home_groups(metro: MetroPlan) -> Iterable[HomeGroupLayout]:
         groups: dict[object, list[Home]] = {}
         for home in metro.homes:
             endpoint = get_endpoint(home.node_id)
             groups.setdefault(endpoint.namespace or endpoint.host, []).append(home)
         for index, homes in enumerate(groups.values()):
             (panel_address,) = allocate_addresses(homes[0].node_id, ["panel"])
-            yield SiteLayout(
+            yield HomeGroupLayout(
                 f"{metro.name}-panels-{index}",
                 get_endpoint(homes[0].node_id),
                 panel_address,
@@ -139,7 +139,7 @@ def build_layout(
             metro,
             tuple(map(build_router, metro.router_ids)),
             tuple(map(build_replica, metro.replica_ids)),
-            tuple(build_sites(metro)),
+            tuple(build_home_groups(metro)),
         )
         for name, metro in plan.metros.items()
     }

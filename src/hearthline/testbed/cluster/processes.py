@@ -16,7 +16,15 @@ from hearthline.testbed.cluster.fork_server import ForkServer
 from hearthline.testbed.links import Endpoint
 
 ProcessRole: TypeAlias = Literal[
-    "router", "journal", "agent", "watchdog", "engine", "panel", "load_balancer", "object_store"
+    "router",
+    "journal",
+    "agent",
+    "watchdog",
+    "engine",
+    "panel",
+    "standby",
+    "load_balancer",
+    "object_store",
 ]
 
 _POLL_INTERVAL_S = 0.01

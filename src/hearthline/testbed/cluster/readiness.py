@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import ssl
 from collections.abc import Awaitable, Callable, Container, Iterable
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import aiohttp
 
@@ -58,29 +58,37 @@ async def wait_for_routers(
 ) -> None:
     """Wait until each router has a session and knows the other routers and the homes.
 
-    A home that is paused, or whose link is too bad for a timely handshake, is not waited for.
+    A home that is paused or revoked, or whose link is too bad for a timely handshake, is left out.
     """
-    home_count = sum(
-        home.link.loss <= _MAX_USABLE_LOSS and home.link.rtt_ms <= _MAX_USABLE_RTT_MS
+    node_ids = {
+        home.node_id
         for home in metro.plan.homes
+        if home.link.loss <= _MAX_USABLE_LOSS and home.link.rtt_ms <= _MAX_USABLE_RTT_MS
         if home.node_id not in paused_node_ids
-    )
-
+    }
     headers = {"Authorization": f"Bearer {state.saved.admin_token}"}
     context = ssl.create_default_context(
         cadata=encode_certificates([state.authority.certificate]).decode()
     )
     context.check_hostname = False  # The testbed's certificates name no host.
 
+    async def fetch_json(url: str) -> Any:
+        async with aiohttp.request("GET", url, headers=headers, ssl=context) as response:
+            response.raise_for_status()
+            return await response.json()
+
     async def is_ready(router: RouterLayout) -> bool:
-        url = f"{router.admin_url}/status"
         with contextlib.suppress(aiohttp.ClientError):
-            async with aiohttp.request("GET", url, headers=headers, ssl=context) as response:
-                status = await response.json()
-            has_members = status["router_count"] >= len(metro.routers)
-            return bool(
-                status["is_ready"] and has_members and status["local_node_count"] >= home_count
-            )
+            status = await fetch_json(f"{router.admin_url}/status")
+            if status["router_count"] < len(metro.routers):
+                return False
+            if status["is_ready"] and status["local_node_count"] >= len(node_ids):
+                return True
+            revoked_ids = (await fetch_json(f"{router.admin_url}/overview"))["revoked_ids"]
+            home_count = len(node_ids.difference(revoked_ids))
+            # A router never becomes ready if every home is revoked.
+            is_serving = status["is_ready"] or (node_ids and not home_count)
+            return bool(is_serving and status["local_node_count"] >= home_count)
         return False
 
     await wait_for_each(metro.routers, is_ready)

@@ -139,9 +139,9 @@ class _Machine:
         for router in metro.routers:
             if router.router_id in member_ids:
                 yield deployment.prepare_router(metro, router)
-        for site in metro.sites:
-            if site.homes[0].home.node_id in member_ids:
-                yield from deployment.prepare_site(site)
+        for group in metro.home_groups:
+            if group.homes[0].home.node_id in member_ids:
+                yield from deployment.prepare_home_group(group)
 
     async def _bootstrap(self, cluster: Cluster) -> None:
         """The first replica's machine creates the journal, but never once load may have come."""

@@ -105,7 +105,7 @@ class _Observer:
         return _AppliedFault(fault.metro, fault.target_id, started_at, ended_at)
 
     def measure_response(self, event: Event, faults: Sequence[_AppliedFault]) -> dict[str, Any]:
-        if event.role == "router":
+        if event.role in ("router", "standby"):
             return self._measure_takeover(faults)
         if event.role == "site":
             return self._measure_takeover(faults) | self._measure_refusals(faults)

@@ -1,0 +1,148 @@
+"""Continues one stream on its client's socket, from another router's replay."""
+
+import asyncio
+import contextlib
+import logging
+import socket
+import zlib
+from collections.abc import AsyncIterator, Callable, Sequence
+from http import HTTPStatus
+
+import aiohttp
+import msgspec
+
+from hearthline.standby.table import Checkpoint, ResumeCall
+
+RESUME_TIMEOUT_S = 30.0
+"""A machine's only router restarts within this time. Until then the client gets comments."""
+
+_KEEP_ALIVE_INTERVAL_S = 5.0
+_REPLY_TIMEOUT_S = 5.0
+_WRITE_TIMEOUT_S = 30.0
+_MIN_RETRY_DELAY_S = 0.05
+_MAX_RETRY_DELAY_S = 0.5
+_FRAME_END = b"\n\n"
+
+_logger = logging.getLogger(__name__)
+
+
+class _ResumeError(Exception):
+    """No further call can continue the stream."""
+
+
+class _Error(msgspec.Struct):
+    code: str
+    is_transient: bool
+    next_attempt: int | None = None
+
+
+class _ErrorBody(msgspec.Struct):
+    error: _Error
+
+
+class Resumption:
+    """It sends nothing unless the replay begins with exactly the frames that the client has."""
+
+    def __init__(
+        self,
+        session: aiohttp.ClientSession,
+        list_routers: Callable[[], Sequence[str]],
+        call: ResumeCall,
+        checkpoint: Checkpoint,
+    ) -> None:
+        self._session = session
+        self._list_routers = list_routers
+        self._call = call
+        self._checkpoint = checkpoint
+        self._attempt = checkpoint.attempt or call.attempt
+        self._is_relaying = False
+
+    async def run(self, client: socket.socket) -> None:
+        """Close `client` at the stream's end, or without its last chunk if that is out of reach."""
+        reader, writer = await asyncio.open_connection(sock=client)
+        relay = asyncio.create_task(self._relay_stream(writer))
+        client_input = asyncio.create_task(reader.read(1))
+        tasks = [relay, client_input]
+        try:
+            while not any(task.done() for task in tasks):
+                if not self._is_relaying:
+                    _write_chunk(writer, b": keep-alive" + _FRAME_END)
+                await asyncio.wait(
+                    tasks, timeout=_KEEP_ALIVE_INTERVAL_S, return_when=asyncio.FIRST_COMPLETED
+                )
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+            writer.close()
+        if not relay.cancelled() and (error := relay.exception()):
+            writer.transport.abort()
+            fields = {"path": self._call.path, "error": f"{type(error).__name__}: {error}"}
+            _logger.warning("stream not resumed", extra=fields)
+
+    async def _relay_stream(self, writer: asyncio.StreamWriter) -> None:
+        """The socket of the replay is held too, so this one outlasts a second router's death."""
+        async with contextlib.AsyncExitStack() as stack:
+            async with asyncio.timeout(RESUME_TIMEOUT_S):
+                response, pending = await self._open_replay(stack)
+            self._is_relaying = True
+            _write_chunk(writer, pending)
+            async for data in response.content.iter_any():
+                _write_chunk(writer, data)
+                await asyncio.wait_for(writer.drain(), _WRITE_TIMEOUT_S)
+            writer.write(b"0\r\n\r\n")
+            writer.close()
+
+    async def _open_replay(
+        self, stack: contextlib.AsyncExitStack
+    ) -> tuple[aiohttp.ClientResponse, bytes]:
+        """Return a replay that has passed the checkpoint, and what has been read beyond that."""
+        retry_count = 0
+        while True:
+            if routers := self._list_routers():
+                index = self._checkpoint.frame_crc + retry_count  # Spreads the streams.
+                with contextlib.suppress(aiohttp.ClientError, TimeoutError):
+                    async with asyncio.timeout(_REPLY_TIMEOUT_S):
+                        response = await self._send_call(routers[index % len(routers)])
+                    await stack.enter_async_context(response)
+                    if response.status == HTTPStatus.OK:
+                        return response, await self._skip_sent_frames(response.content.iter_any())
+                    self._handle_error(await response.read())
+                await stack.aclose()
+            await asyncio.sleep(min(_MAX_RETRY_DELAY_S, _MIN_RETRY_DELAY_S * retry_count))
+            retry_count += 1
+
+    async def _send_call(self, router_address: str) -> aiohttp.ClientResponse:
+        query = {"stream": "true", "starting_after": str(self._call.starting_after)}
+        query |= {"attempt": str(self._attempt)} if self._attempt else {}
+        headers = {k.decode(): value.decode("latin-1") for k, value in self._call.headers.items()}
+        url = f"http://{router_address}{self._call.path}"
+        return await self._session.get(url, params=query, headers=headers)
+
+    def _handle_error(self, body: bytes) -> None:
+        error = msgspec.json.decode(body, type=_ErrorBody).error
+        if error.next_attempt and self._call.is_fresh and not self._checkpoint.attempt:
+            self._attempt = error.next_attempt
+        elif not error.is_transient:
+            raise _ResumeError(f"a router answered {error.code}")
+
+    async def _skip_sent_frames(self, replay: AsyncIterator[bytes]) -> bytes:
+        pending, byte_count, crc = bytearray(), 0, 0
+        while byte_count < self._checkpoint.frame_bytes:
+            if (end := pending.find(_FRAME_END)) < 0:
+                if (data := await anext(replay, None)) is None:
+                    break
+                pending += data
+                continue
+            frame = pending[: end + len(_FRAME_END)]
+            del pending[: len(frame)]
+            if not frame.startswith(b":"):
+                byte_count, crc = byte_count + len(frame), zlib.crc32(frame, crc)
+        if (byte_count, crc) != (self._checkpoint.frame_bytes, self._checkpoint.frame_crc):
+            raise _ResumeError("the replay differs from what the client has")
+        return bytes(pending)
+
+
+def _write_chunk(writer: asyncio.StreamWriter, data: bytes) -> None:
+    if data:
+        writer.write(b"%x\r\n%b\r\n" % (len(data), data))

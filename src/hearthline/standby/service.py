@@ -1,0 +1,143 @@
+"""The standby's process: it holds routers' sockets, and resumes those of a router that ends."""
+
+import asyncio
+import contextlib
+import fcntl
+import logging
+import os
+import signal
+import socket
+import struct
+import termios
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import aiohttp
+
+from hearthline.config import ConfigError
+from hearthline.process import watch_stop_signals
+from hearthline.standby.resumption import Resumption
+from hearthline.standby.table import SLOT_BYTES, SLOT_INDEX, decode_slot, open_socket_address
+
+_MAX_PACKET_BYTES = 512
+_BYTES_ACKED = struct.Struct("120xQ")
+"""In Linux's `struct tcp_info`."""
+_QUEUE_BYTES = struct.Struct("i")
+
+_logger = logging.getLogger(__name__)
+
+
+@dataclass(slots=True, eq=False)
+class _Router:
+    connection: socket.socket
+    api_address: str = ""
+    table_descriptor: int = -1
+    clients: dict[int, int] = field(default_factory=dict)
+    """Their sockets' descriptors, by slot."""
+
+
+class Standby:
+    """Its memory and descriptors are bounded by its routers' `api_connection_limit`."""
+
+    def __init__(self, session: aiohttp.ClientSession) -> None:
+        self.resumptions: set[asyncio.Task[None]] = set()
+        self._session = session
+        self._routers: list[_Router] = []
+        self._loop = asyncio.get_running_loop()
+
+    async def accept_routers(self, listener: socket.socket) -> None:
+        while True:
+            connection, _ = await self._loop.sock_accept(listener)
+            self._routers.append(router := _Router(connection))
+            self._loop.add_reader(connection, self._read_packets, router)
+
+    def _list_api_addresses(self) -> list[str]:
+        return [router.api_address for router in self._routers if router.api_address]
+
+    def _read_packets(self, router: _Router) -> None:
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                packet, descriptors, _, _ = socket.recv_fds(router.connection, _MAX_PACKET_BYTES, 1)
+                if not packet:
+                    self._resume_streams(router)
+                    self._remove_router(router)
+                    return
+                if not router.api_address:
+                    router.api_address = packet.decode()
+                    router.table_descriptor = next(iter(descriptors), -1)
+                    continue
+                (index,) = SLOT_INDEX.unpack(packet)
+                if descriptors:
+                    router.clients[index] = descriptors[0]
+                elif index in router.clients:
+                    os.close(router.clients.pop(index))
+
+    def _resume_streams(self, router: _Router) -> None:
+        """A router closes its connection only by exiting, so it writes to no socket any more."""
+        earlier_count = len(self.resumptions)
+        while router.clients:
+            index, descriptor = router.clients.popitem()
+            with contextlib.ExitStack() as stack, contextlib.suppress(OSError):
+                client = stack.enter_context(socket.socket(fileno=descriptor))
+                slot = os.pread(router.table_descriptor, SLOT_BYTES, index * SLOT_BYTES)
+                if stream := decode_slot(slot, _count_written_bytes(client)):
+                    resumption = Resumption(self._session, self._list_api_addresses, *stream)
+                    self.resumptions.add(task := self._loop.create_task(resumption.run(client)))
+                    task.add_done_callback(self.resumptions.remove)
+                    stack.pop_all()
+        stream_count = len(self.resumptions) - earlier_count
+        _logger.info("router ended", extra={"address": router.api_address, "streams": stream_count})
+
+    def _remove_router(self, router: _Router) -> None:
+        self._routers.remove(router)
+        self._loop.remove_reader(router.connection)
+        router.connection.close()
+        for descriptor in {*router.clients.values(), router.table_descriptor} - {-1}:
+            os.close(descriptor)
+
+
+async def serve_standby(socket_path: Path) -> None:
+    """Serve until a signal. SIGTERM then waits for the resumed streams, or for a second signal."""
+    stop_signals, connector = watch_stop_signals(), aiohttp.TCPConnector(limit=0, force_close=True)
+    async with aiohttp.ClientSession(
+        connector=connector, timeout=aiohttp.ClientTimeout()
+    ) as session:
+        standby = Standby(session)
+        with _open_listener(socket_path) as listener:
+            acceptor = asyncio.create_task(standby.accept_routers(listener))
+            _logger.info("standby started")
+            is_draining = await stop_signals.get() == signal.SIGTERM
+            # It stays in service meanwhile, because a resumption needs the routers' addresses.
+            while is_draining and standby.resumptions and stop_signals.empty():
+                await asyncio.wait(standby.resumptions, timeout=0.1)
+            acceptor.cancel()
+            await asyncio.wait([acceptor])
+
+
+def _open_listener(path: Path) -> socket.socket:
+    listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK)
+    try:
+        if path.is_socket():
+            path.unlink()
+        with open_socket_address(path) as address:
+            listener.bind(address)
+        path.chmod(0o600)  # A router's address receives its clients' API keys.
+    except OSError as error:
+        listener.close()
+        raise ConfigError(f"cannot listen on {path}: {error.strerror}") from error
+    listener.listen()
+    return listener
+
+
+def _count_written_bytes(client: socket.socket) -> int:
+    """Return all that the kernel has accepted, whether it has been acknowledged or not."""
+
+    def read_acknowledged_bytes() -> int:
+        info = client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _BYTES_ACKED.size)
+        return int(_BYTES_ACKED.unpack(info)[0])
+
+    while True:
+        acknowledged_bytes = read_acknowledged_bytes()
+        queue = fcntl.ioctl(client, termios.TIOCOUTQ, bytes(_QUEUE_BYTES.size))
+        if read_acknowledged_bytes() == acknowledged_bytes:
+            return acknowledged_bytes + int(_QUEUE_BYTES.unpack(queue)[0])

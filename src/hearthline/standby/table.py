@@ -1,0 +1,99 @@
+"""What a router shares with its standby: a Unix socket, and a table in shared memory.
+
+The first packet on the socket has the router's API address and the table's descriptor. Each later
+one has the index of a slot, with a client's socket to hold for it, or without one to release that.
+A slot has a stream's `ResumeCall` and its latest checkpoints. The standby reads it only once the
+router is dead.
+"""
+
+import contextlib
+import mmap
+import os
+import struct
+import zlib
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+SLOT_INDEX = struct.Struct("I")
+SLOT_BYTES = 1024
+
+_CHECKPOINT = struct.Struct("QQII")
+_CHECKPOINT_COUNT = 8
+"""The event loop sends the writes of one iteration together, so the latest may still be unsent."""
+_CHECKPOINTS_BYTES = _CHECKPOINT_COUNT * _CHECKPOINT.size
+_CALL = struct.Struct(f"{SLOT_BYTES - _CHECKPOINTS_BYTES}s")
+_EMPTY_SLOT = bytes(SLOT_BYTES)
+
+
+class ResumeCall(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The call by ID that replays a stream from its first byte."""
+
+    path: str
+    headers: dict[bytes, bytes]
+    starting_after: int
+    attempt: int | None
+    is_fresh: bool
+    """The client has seen no earlier stream of the request, so any attempt may be its first."""
+
+
+class Checkpoint(NamedTuple):
+    socket_offset: int
+    """Of all bytes that the router had written to the socket, at the end of an HTTP chunk."""
+    frame_bytes: int
+    """Of the stream's SSE frames up to there, without comments."""
+    frame_crc: int
+    attempt: int
+    """0 until a frame has output."""
+
+
+class SlotWriter:
+    """A router's record of the stream on one connection."""
+
+    __slots__ = ("_frame_bytes", "_frame_crc", "_start", "_table", "_write_count")
+
+    def __init__(self, table: mmap.mmap, index: int) -> None:
+        self._table, self._start = table, index * SLOT_BYTES
+        self._frame_bytes = self._frame_crc = self._write_count = 0
+
+    def start_stream(self, call: ResumeCall) -> None:
+        """A call that exceeds the slot is truncated, and so is never resumed."""
+        self.clear()
+        self._frame_bytes = self._frame_crc = 0
+        encoded = msgspec.json.encode(call)
+        _CALL.pack_into(self._table, self._start + _CHECKPOINTS_BYTES, encoded)
+
+    def record_write(self, socket_offset: int, frames: bytes, attempt: int) -> None:
+        """Note a write that ended at `socket_offset`. For a comment, `frames` is empty."""
+        self._frame_bytes += len(frames)
+        self._frame_crc = zlib.crc32(frames, self._frame_crc)
+        self._write_count += 1
+        start = self._start + self._write_count % _CHECKPOINT_COUNT * _CHECKPOINT.size
+        _CHECKPOINT.pack_into(
+            self._table, start, socket_offset, self._frame_bytes, self._frame_crc, attempt
+        )
+
+    def clear(self) -> None:
+        self._table[self._start : self._start + SLOT_BYTES] = _EMPTY_SLOT
+
+
+def decode_slot(slot: bytes, socket_offset: int) -> tuple[ResumeCall, Checkpoint] | None:
+    """Return None unless a stream was open, and `socket_offset` is the end of one of its writes."""
+    for checkpoint in map(Checkpoint._make, _CHECKPOINT.iter_unpack(slot[:_CHECKPOINTS_BYTES])):
+        if checkpoint.socket_offset == socket_offset > 0:
+            with contextlib.suppress(msgspec.DecodeError):
+                encoded = slot[_CHECKPOINTS_BYTES:].rstrip(b"\0")
+                return msgspec.json.decode(encoded, type=ResumeCall), checkpoint
+    return None
+
+
+@contextlib.contextmanager
+def open_socket_address(path: Path) -> Iterator[str]:
+    """Yield an address of the Unix socket at `path`, which may exceed the limit of 107 bytes."""
+    directory = os.open(path.parent, os.O_PATH)
+    try:
+        yield f"/proc/self/fd/{directory}/{path.name}"
+    finally:
+        os.close(directory)

@@ -1,0 +1,145 @@
+"""A stock SDK's stream through the death of its router, and of the standby itself."""
+
+import contextlib
+import itertools
+import json
+
+import httpx2
+import openai
+import psutil
+import pytest
+from msgspec.structs import replace
+
+from hearthline.testbed.cluster.local import DEFAULT_SCENARIO
+from tests.support.cluster import start_cluster
+from tests.support.operations import administer_cluster
+from tests.support.sdk import (
+    assert_single_run,
+    build_chat_request,
+    build_response_request,
+    join_text,
+    resume_chat,
+)
+from tests.support.waiting import wait_until
+
+STANDBY_ID = "local-standby-0"
+TOKEN_COUNT = 250
+SCENARIO = replace(DEFAULT_SCENARIO, standby=True)
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("standby")
+    with start_cluster(directory, node_count=2, scenario=SCENARIO) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def cluster(shared_cluster):
+    for router in shared_cluster.description.routers:
+        shared_cluster.restart_member("router", router.id)
+    shared_cluster.wait_until_ready()
+    wait_for_standby(shared_cluster)
+    return shared_cluster
+
+
+def wait_for_standby(cluster):
+    def is_connected():
+        maps = (psutil.Process(each.pid).memory_maps() for each in cluster.description.routers)
+        return all(any("standby-table" in region.path for region in each) for each in maps)
+
+    wait_until(is_connected)
+
+
+def kill_router(cluster, index=0):
+    cluster.kill_member("router", cluster.description.routers[index].id)
+
+
+def start_chat(client, token_count=TOKEN_COUNT, **fields):
+    stream = client.chat.completions.create(
+        **build_chat_request(token_count, **fields), stream=True
+    )
+    return [next(stream), next(stream)], stream
+
+
+def read_usage(cluster, path, request_id):
+    administer_cluster(cluster, "usage", "export", path, "--keep")
+    rows = map(json.loads, path.read_text().splitlines())
+    return [row for row in rows if row["request_id"] == request_id]
+
+
+def test_every_kind_of_stream_continues_and_is_billed_once(cluster, tmp_path):
+    with cluster.create_client() as client:
+        chunks, chat = start_chat(client, stream_options={"include_usage": True})
+        by_id = resume_chat(client, chunks[0].id, attempt=1, starting_after=0)
+        helper_chunks, helper_chat = start_chat(
+            client, extra_headers={"x-stainless-helper-method": "stream"}
+        )
+        response = client.responses.create(**build_response_request(TOKEN_COUNT), stream=True)
+        events = list(itertools.islice(response, 6))
+        kill_router(cluster)
+        chunks += chat
+        events += response
+        assert_single_run(join_text(chunks), TOKEN_COUNT)
+        assert_single_run(join_text([chunks[0], *by_id]), TOKEN_COUNT)
+        assert_single_run(join_text([*helper_chunks, *helper_chat]), TOKEN_COUNT)
+    assert chunks[-1].usage.completion_tokens == TOKEN_COUNT
+    assert [event.sequence_number for event in events] == list(range(len(events)))
+    deltas = (event.delta for event in events if event.type == "response.output_text.delta")
+    assert_single_run("".join(deltas), TOKEN_COUNT)
+    for request_id in (chunks[0].id, events[0].response.id):
+        rows = wait_until(lambda i=request_id: read_usage(cluster, tmp_path / "usage.jsonl", i))
+        assert [(row["status"], row["completion_tokens"]) for row in rows] == [
+            ("completed", TOKEN_COUNT)
+        ]
+
+
+def test_stream_outlasts_a_second_death_and_waits_for_a_restart(cluster):
+    with cluster.create_client() as client:
+        chunks, stream = start_chat(client, 2 * TOKEN_COUNT)
+        kill_router(cluster, 0)
+        chunks += itertools.islice(stream, 25)
+        kill_router(cluster, 1)
+        cluster.restart_member("router", cluster.description.routers[0].id)
+        assert_single_run(join_text([*chunks, *stream]), 2 * TOKEN_COUNT)
+
+
+def test_stream_whose_home_dies_too_fails_instead_of_continuing_another_attempt(cluster):
+    with cluster.create_client() as client:
+        chunks, stream = start_chat(client, 4 * TOKEN_COUNT)
+        (node,) = wait_until(lambda: len(nodes := cluster.find_active_nodes()) == 1 and nodes)
+        cluster.pause_member("router", cluster.description.routers[0].id)
+        cluster.kill_member("agent", node.id)
+        cluster.restart_member("agent", node.id)
+        kill_router(cluster)
+        with pytest.raises((openai.APIError, httpx2.TransportError)):
+            for chunk in stream:
+                chunks.append(chunk)
+    text = join_text(chunks)
+    assert_single_run(text, text.count(" "))
+
+
+def test_paused_or_dead_standby_delays_and_cuts_nothing(cluster):
+    with cluster.create_client() as client:
+        chunks, stream = start_chat(client)
+        cluster.pause_member("standby", STANDBY_ID)
+        new_chunks, new_stream = start_chat(client, 20, extra_headers={"Connection": "close"})
+        assert_single_run(join_text([*new_chunks, *new_stream]), 20)
+        cluster.kill_member("standby", STANDBY_ID)
+        assert_single_run(join_text([*chunks, *stream]), TOKEN_COUNT)
+        log_path = cluster.state_directory / cluster.description.routers[0].id / "router.log"
+        connection_count = log_path.read_text().count("standby connected")
+        cluster.restart_member("standby", STANDBY_ID)
+        wait_until(lambda: log_path.read_text().count("standby connected") > connection_count)
+        chunks, stream = start_chat(client)
+        kill_router(cluster)
+        assert_single_run(join_text([*chunks, *stream]), TOKEN_COUNT)
+
+
+def test_standby_holds_no_socket_of_a_client_that_has_left(cluster):
+    process = psutil.Process(cluster.find_standby_process(STANDBY_ID).pid)
+    with contextlib.ExitStack() as stack:
+        for _ in range(5):
+            stack.enter_context(start_chat(stack.enter_context(cluster.create_client()))[1])
+        wait_until(lambda: len(process.net_connections("tcp")) == 5)
+    wait_until(lambda: not process.net_connections("tcp"))

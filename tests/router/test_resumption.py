@@ -1,0 +1,94 @@
+"""The standby's checkpoints, and its check of a replay, against a scripted router."""
+
+import asyncio
+import itertools
+import mmap
+import random
+import socket
+
+import aiohttp
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer
+
+from hearthline.standby.resumption import Resumption
+from hearthline.standby.table import SLOT_BYTES, ResumeCall, SlotWriter, decode_slot
+
+CALL = ResumeCall("/v1/chat/completions/id", {b"authorization": b"Bearer key"}, -1, None, True)
+FRAMES = [b"data: %d\n\n" % index for index in range(30)]
+COMMENT = b": keep-alive\n\n"
+
+
+def record_frames(frames, attempt=1, call=CALL):
+    """Return the slot of a stream whose Nth write ended at the offset 100 (N + 1)."""
+    writer = SlotWriter(table := mmap.mmap(-1, SLOT_BYTES), 0)
+    writer.start_stream(call)
+    for index, frame in enumerate([b"", *frames], start=1):
+        writer.record_write(100 * index, frame, attempt)
+    return table[:]
+
+
+async def resume_stream(sent_frames, respond, attempt=1):
+    """Return the body that the client gets from the standby, and whether it has its last chunk."""
+    application = web.Application()
+    application.router.add_get(CALL.path, respond)
+    stream = decode_slot(record_frames(sent_frames, attempt), 100 * (len(sent_frames) + 1))
+    client, held = socket.socketpair()
+    async with TestServer(application) as server, aiohttp.ClientSession() as session:
+        await Resumption(session, lambda: [f"127.0.0.1:{server.port}"], *stream).run(held)
+    await asyncio.sleep(0)
+    with client, client.makefile("rb") as file:
+        body = b""
+        while (line := file.readline()) and (size := int(line, 16)):
+            body += file.read(size + 2)[:-2]
+    return body.replace(COMMENT, b""), bool(line)
+
+
+def create_replay(parts):
+    async def respond(request):
+        await (response := web.StreamResponse()).prepare(request)
+        for part in parts:
+            await response.write(part)
+            await asyncio.sleep(0.001)
+        return response
+
+    return respond
+
+
+def test_only_the_end_of_a_recent_write_is_a_checkpoint():
+    slot = record_frames(FRAMES)
+    offsets = [offset for offset in range(3300) if decode_slot(slot, offset)]
+    assert offsets == list(range(2400, 3101, 100))
+    assert decode_slot(slot, 2400)[1].frame_bytes == len(b"".join(FRAMES[:23]))
+
+
+def test_call_that_exceeds_its_slot_is_not_resumed():
+    call = ResumeCall(CALL.path, {b"authorization": b"k" * SLOT_BYTES}, -1, None, True)
+    assert decode_slot(record_frames([], call=call), 100) is None
+
+
+@pytest.mark.parametrize("seed", range(10))
+async def test_client_gets_exactly_the_remaining_frames(seed):
+    rng = random.Random(seed)
+    sent_count = rng.randint(0, len(FRAMES))
+    replay = b"".join(COMMENT * (rng.random() < 0.2) + frame for frame in FRAMES)
+    ends = [0, *sorted(rng.sample(range(1, len(replay)), 15)), len(replay)]
+    parts = [replay[start:end] for start, end in itertools.pairwise(ends)]
+    result = await resume_stream(FRAMES[:sent_count], create_replay(parts))
+    assert result == (b"".join(FRAMES[sent_count:]), True)
+
+
+@pytest.mark.parametrize("replay", [[b"data: x\n\n", *FRAMES[1:]], FRAMES[:2], FRAMES[1:]])
+async def test_different_replay_cuts_the_stream(replay):
+    assert await resume_stream(FRAMES[:5], create_replay(replay)) == (b"", False)
+
+
+@pytest.mark.parametrize(("attempt", "expected"), [(0, (FRAMES[1], True)), (1, (b"", False))])
+async def test_next_attempt_is_followed_only_if_the_client_has_no_output(attempt, expected):
+    async def respond(request):
+        if request.query.get("attempt") == "2":
+            return await create_replay(FRAMES[:2])(request)
+        error = {"code": "attempt_abandoned", "is_transient": False, "next_attempt": 2}
+        return web.json_response({"error": error}, status=409)
+
+    assert await resume_stream(FRAMES[:1], respond, attempt) == expected
