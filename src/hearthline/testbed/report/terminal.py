@@ -54,7 +54,7 @@ def print_summary(report: Report) -> None:
             )
             click.echo(f"  Tenant {name}: {', '.join(values)}")
     for event, figures in zip(report["events"], report["per_event"], strict=True):
-        click.echo(f"  {_describe_event(event, figures)}")
+        click.echo(f"  {describe_event(event, figures)}")
     for reason in report["invalid_reasons"]:
         click.secho(f"Invalid run: {_escape_controls(reason)}", fg="yellow")
     if not report["violations"]:
@@ -67,7 +67,7 @@ def print_summary(report: Report) -> None:
         click.echo(f"  {violation['promise']} at {violation['at_s']:.1f} s, {evidence}")
 
 
-def _describe_event(event: Report, figures: Report) -> str:
+def describe_event(event: Report, figures: Report) -> str:
     causes = ", ".join(f"{count} {cause}" for cause, count in figures["unclean_streams"].items())
     return (
         f"{event['action']} of {event['role']} at {event['at_s']:g} s: "
