@@ -42,7 +42,6 @@ We had considered a new cluster ID to shut out the paused replica, and rejected 
 | A separate process suspends etcd while the supervisor hangs | A kernel timer that kills the supervisor would turn every pause into a crash |
 | Routers read the supervisors' addresses from a key. A supervisor that waits for a router also listens at etcd's client address | A router's file of 0.6.0 names only etcd, and a router that lost its own disk must still be able to answer |
 | Half of the routers' machines, not a majority | With two machines, one dead one would cost 60 s. Any one witness exposes a rollback, so no two sets need to intersect |
-| `status` runs `etcdctl endpoint hashkv` | The JSON gateway of 3.4 has no route for that method. The peer port has one, but it is internal |
 
 ## What the checks found in the new design
 

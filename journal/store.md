@@ -24,6 +24,8 @@ model-based test, runs on both and on the simulator's store.
 
 ## Client CPU
 
+[grpc.md](grpc.md) has replaced the gateway of this section.
+
 The prototypes found etcd's JSON gateway 20-38% cheaper for a Python client than gRPC, so we started
 there. The table gives client CPU per request (two transactions) over TLS, as the range of three
 runs of `scripts/journal-benchmark cost` on a busy machine, less the generator's own cost. For the first

@@ -1,12 +1,6 @@
 # K25: Routers answer a stalled journal with retries on new connections
 
-**Severity:** availability
-
-**Issue:** While etcd stalls, each router opens about five connections a second, which can prolong the 503s
-
-**Workaround:** Give replicas their own cores and fast disks
-
-**Status:** open
+**Status:** fixed
 
 **Found by:** the project's records
 
@@ -16,9 +10,9 @@ members, one store with heartbeats and writes opened 16 connections in 2 s, and 
 **Cause:** A connection carries one request, and a try that has no answer keeps it. So each further try dials. The client cannot tell a stalled member
 from one that lost the request in an election, where only a new try finds the new leader.
 
-**Fix:** None. A real one is to multiplex the tries on one connection (HTTP/2), which replaces the client on the path of every request.
+**Fix:** The tries share one HTTP/2 connection ([grpc.md](../grpc.md)).
 
-**Test:** `tests/known_issues/test_failover.py`, an expected failure.
+**Test:** `tests/journal/test_etcd_client.py::test_stalled_member_gets_no_more_connections_than_a_healthy_one`
 
 **Cost:** None.
 

@@ -19,7 +19,10 @@ async def count_voters_after_rejoins(call_order, replaced_names):
     members = create_members()
     for member in members.values():
         if member["name"] in replaced_names:
-            member |= {"name": f"old-{member['name']}", "peerURLs": [f"https://old:{member['ID']}"]}
+            member |= {
+                "name": f"old-{member['name']}",
+                "peer_urls": [f"https://old:{member['member_id']}"],
+            }
     endpoints = {name: FakeEndpoint(members) for name in "de"}
 
     async def try_rejoin(name):
@@ -32,7 +35,7 @@ async def count_voters_after_rejoins(call_order, replaced_names):
         for name in call_order:
             endpoints[name].permits.release()
             await asyncio.sleep(0)
-    return sum(not each.get("isLearner") for each in members.values())
+    return sum(not each.get("is_learner") for each in members.values())
 
 
 @pytest.mark.parametrize("replaced_names", ["", "e", "de"])
@@ -53,12 +56,12 @@ async def test_repeat_of_an_interrupted_rejoin_removes_the_retired_voter(call_co
     interrupted.cancel()
     endpoint.permits = asyncio.Semaphore(MAX_CALL_COUNT)
     await add_learner(endpoint, "e")
-    assert [each["name"] for each in members.values() if not each.get("isLearner")] == [*"abcd"]
+    assert [each["name"] for each in members.values() if not each.get("is_learner")] == [*"abcd"]
 
 
 async def test_rejoin_also_removes_the_voter_that_an_earlier_one_has_left():
     endpoint = FakeEndpoint(members := create_members())
-    members[9] = {"ID": 9, "name": "d", "peerURLs": ["https://127.1.0.9:0"]}
+    members[9] = {"member_id": 9, "name": "d", "peer_urls": ["https://127.1.0.9:0"]}
     endpoint.permits = asyncio.Semaphore(MAX_CALL_COUNT + 1)
     await add_learner(endpoint, "e")
-    assert [each["name"] for each in members.values() if not each.get("isLearner")] == [*"abcd"]
+    assert [each["name"] for each in members.values() if not each.get("is_learner")] == [*"abcd"]

@@ -5,17 +5,27 @@ import contextlib
 import gc
 import socket
 
-import msgspec
 import pytest
-from aiohttp import test_utils, web
+from grpclib import GRPCError, Status
 
 from hearthline.store.checksums import UNVERIFIED_PREFIX, add_checksum
 from hearthline.store.etcd.endpoint import Endpoint
+from hearthline.store.etcd.schema import Method
 from hearthline.store.etcd.store import MAX_TRY_TIMEOUT_S, EtcdStore
 from hearthline.store.interface import QueueTimeoutError, StoreUnavailableError, Transaction
 from hearthline.store.witness.client import Witness
+from tests.support.mock_etcd import serve_transactions
 
-SUCCESS = {"header": {"revision": "7"}, "responses": [{"response_txn": {"succeeded": True}}, {}]}
+APPLIED = {"transaction": {"is_applied": True}}
+
+
+def encode_response(responses, **header):
+    response = Method.TRANSACT.response_type(header={"revision": 7, **header}, responses=responses)
+    return response.SerializeToString()
+
+
+def decode_request(request):
+    return Method.TRANSACT.request_type.FromString(request.message)
 
 
 @pytest.fixture(autouse=True)
@@ -37,10 +47,7 @@ async def open_mock_store():
                     tried_indexes.append(index)
                     return await handler(request)
 
-                application = web.Application()
-                application.router.add_post("/v3/kv/txn", record_try)
-                server = await stack.enter_async_context(test_utils.TestServer(application))
-                urls.append(f"http://{server.host}:{server.port}")
+                urls.append(await stack.enter_async_context(serve_transactions(record_try)))
             store = EtcdStore(urls, None, 1 << 30, Witness())
             stack.push_async_callback(store.close)
             return store, tried_indexes
@@ -48,8 +55,8 @@ async def open_mock_store():
         yield open_store
 
 
-async def succeed(_):
-    return web.json_response(SUCCESS)
+async def succeed(request):
+    return encode_response([APPLIED] * len(decode_request(request).success))
 
 
 async def hang(_):
@@ -57,19 +64,19 @@ async def hang(_):
 
 
 async def refuse(_):
-    return web.json_response({"error": "etcdserver: no leader"}, status=503)
+    raise GRPCError(Status.UNAVAILABLE, "etcdserver: no leader")
 
 
 async def disconnect(request):
     request.transport.abort()
-    return web.Response()
+    await hang(request)
 
 
-async def send_other_json(_):
-    return web.json_response({"message": "not etcd"})
+async def send_other_message(_):
+    return b"not etcd"
 
 
-@pytest.mark.parametrize("failure", [hang, refuse, disconnect, send_other_json])
+@pytest.mark.parametrize("failure", [hang, refuse, disconnect, send_other_message])
 async def test_failed_member_is_tried_once_and_then_avoided(open_mock_store, failure, monkeypatch):
     # On a busy machine the healthy members could miss the shortest timeout, and count as failed.
     monkeypatch.setattr("hearthline.store.etcd.store.MIN_TRY_TIMEOUT_S", MAX_TRY_TIMEOUT_S)
@@ -128,7 +135,7 @@ async def test_slow_cluster_gets_one_copy_of_a_batch(open_mock_store):
 
 async def test_heartbeat_does_not_wait_for_a_backlog(open_mock_store):
     async def hang_on_deletes(request):
-        is_backlog = b'"YmFja2xvZw=="' in await request.read()
+        is_backlog = b"backlog" in request.message
         return await (hang if is_backlog else succeed)(request)
 
     store, _ = await open_mock_store(hang_on_deletes)
@@ -142,20 +149,34 @@ async def test_heartbeat_does_not_wait_for_a_backlog(open_mock_store):
     assert isinstance((await backlog)[-1], QueueTimeoutError)
 
 
+async def test_stalled_member_gets_no_more_connections_than_a_healthy_one(open_mock_store):
+    transports = set()
+
+    async def record_and_hang(request):
+        transports.add(request.transport)
+        await hang(request)
+
+    store, tried_indexes = await open_mock_store(record_and_hang)
+    for _ in range(3):
+        with pytest.raises(StoreUnavailableError):
+            await store.transact(Transaction())
+    assert len(tried_indexes) > 3 and len(transports) == 1
+
+
 async def test_cancelled_request_leaves_its_handshake_for_the_next():
     connections = []
     server = await asyncio.start_server(lambda *pair: connections.append(pair), "127.0.0.1", 0)
     async with server:
         endpoint = Endpoint("http://{}:{}".format(*server.sockets[0].getsockname()), None)
         for iteration_count in (1, 2):
-            response = endpoint.send(b"cancelled", b"")
+            response = endpoint.send("/cancelled", b"")
             for _ in range(iteration_count):
                 await asyncio.sleep(0)
             response.cancel()
         await asyncio.sleep(0.1)
         ((reader, writer),) = connections
-        endpoint.send(b"next", b"").cancel()
-        assert await reader.readline() == b"POST /v3/next HTTP/1.1\r\n"
+        endpoint.send("/next", b"").cancel()
+        assert b"/cancelled" not in await reader.readuntil(b"/next")
         writer.close()
         await writer.wait_closed()
 
@@ -193,15 +214,14 @@ READ = Transaction(reads=[b"key"])
 
 def create_read_handler(value, cluster_id=0):
     """Return the handler of a member that stores `value` under `key`, or nothing if it is None."""
-    kvs = [{"key": b"key", "mod_revision": 5, "value": value}] if value else []
-    responses = [{"response_range": {"kvs": kvs}}]
+    entries = [{"key": b"key", "revision": 5, "value": value}] if value else []
+    responses = [{"read": {"entries": entries}}]
 
     async def send_entries(request):
-        is_local = b"serializable" in await request.read()
-        nested = [{"response_txn": {"succeeded": True, "responses": responses}}, {}]
-        header = {"revision": 7, "cluster_id": cluster_id, "member_id": request.url.port}
-        body = {"header": header, "responses": responses if is_local else nested}
-        return web.json_response(body=msgspec.json.encode(body))
+        is_local = decode_request(request).success[0].HasField("read")
+        nested = [{"transaction": {"is_applied": True, "responses": responses}}, {}]
+        header = {"cluster_id": cluster_id, "member_id": request.port}
+        return encode_response(responses if is_local else nested, **header)
 
     return send_entries
 
@@ -236,12 +256,9 @@ async def test_absence_that_no_second_member_confirms_is_not_returned(
 
 async def test_plain_commit_waits_for_no_confirmation_of_its_batch(open_mock_store):
     async def hang_on_local_reads(request):
-        body = await request.json()
-        if "failure" not in body:
+        if decode_request(request).success[0].HasField("read"):
             await hang(request)
-        return web.json_response(
-            {**SUCCESS, "responses": SUCCESS["responses"][:1] * len(body["success"])}
-        )
+        return await succeed(request)
 
     store, _ = await open_mock_store(*[hang_on_local_reads] * 3)
     read = store.transact(READ)

@@ -15,30 +15,38 @@ from hearthline.replica.disk import ReplicaDisk
 from hearthline.replica.group import Group
 from hearthline.replica.replica import Replica
 from hearthline.store.etcd.endpoint import Endpoint
+from hearthline.store.etcd.schema import Method
 from hearthline.store.interface import StoreUnavailableError
 from tests.support.replica_states import REPLICAS
 
 START_TIMEOUT_S = 0.2
-ETCD_RESPONSE = b"""{
+ETCD_RESPONSE = {
     "header": {"cluster_id": 1, "member_id": 1, "revision": 7},
     "leader": 1,
-    "members": [{"ID": 2, "peerURLs": ["http://b:1"]}, {"ID": 3, "peerURLs": ["http://c:1"]}]
-}"""
+    "members": [
+        {"member_id": 2, "peer_urls": ["http://b:1"]},
+        {"member_id": 3, "peer_urls": ["http://c:1"]},
+    ],
+    "responses": [{}],
+}
 
 
 @pytest.fixture
 async def replica(tmp_path, monkeypatch):
     """Its etcd members have equal data, and fail a write whose timeout is below 4 fsyncs."""
 
-    async def call_etcd(_, method, body, timeout_s):
-        if method in (b"kv/txn", b"kv/put") and timeout_s < 4 * replica.fsync_s:
+    async def call_etcd(_, path, body, timeout_s):
+        if path in (Method.TRANSACT.path, Method.PUT.path) and timeout_s < 4 * replica.fsync_s:
             raise StoreUnavailableError("timeout")
-        return ETCD_RESPONSE
+        method = next(each for each in Method if each.path == path)
+        fields = method.response_type.DESCRIPTOR.fields_by_name
+        values = {name: value for name, value in ETCD_RESPONSE.items() if name in fields}
+        return method.response_type(**values).SerializeToString()
 
     etcd_hash = mock.Mock(hash=1, compact_revision=0)
     monkeypatch.setattr(Endpoint, "call", call_etcd)
     monkeypatch.setattr(Group, "fetch_metrics", mock.AsyncMock(return_value="up 1"))
-    monkeypatch.setattr(consistency, "_run_hashkv", mock.AsyncMock(return_value=etcd_hash))
+    monkeypatch.setattr(consistency, "_call_hash", mock.AsyncMock(return_value=etcd_hash))
     monkeypatch.setattr(member, "START_TIMEOUT_S", START_TIMEOUT_S)
     monkeypatch.setattr(member, "_START_CHECK_INTERVAL_S", START_TIMEOUT_S / 4)
     table = {"name": "a", "data_directory": str(tmp_path), "replicas": REPLICAS}

@@ -15,6 +15,7 @@ from hearthline.replica import operations
 from hearthline.replica.group import Group
 from hearthline.store.checksums import UNVERIFIED_PREFIX
 from hearthline.store.etcd.maintenance import call_method
+from hearthline.store.etcd.schema import Method
 from hearthline.store.interface import Transaction
 from hearthline.store.witness.messages import Phase
 from tests.support.commands import HEARTHLINE
@@ -37,8 +38,8 @@ async def run_old_group(directory, release, replica_count=3, has_tls=False):
         await group.bootstrap()
         async with Group(group.config) as client:
             endpoint, put = client.get_endpoint("a"), {"key": OLD_KEY, "value": OLD_VALUE}
-            reply = await wait_for_result(lambda: call_method(endpoint, b"kv/put", put, dict))
-        yield group, int(reply["header"]["cluster_id"])
+            reply = await wait_for_result(lambda: call_method(endpoint, Method.PUT, put, dict))
+        yield group, reply["header"]["cluster_id"]
 
 
 def upgrade_stopped_group(group):

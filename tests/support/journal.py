@@ -31,6 +31,7 @@ from hearthline.replica.group import Group
 from hearthline.replica.programs import find_etcd
 from hearthline.store.checksums import remove_checksum
 from hearthline.store.etcd.maintenance import call_method
+from hearthline.store.etcd.schema import Method
 from hearthline.store.interface import (
     ABSENT,
     BATCH_DELAY_S,
@@ -57,7 +58,7 @@ class _KeyValue(msgspec.Struct):
 
 
 class _Range(msgspec.Struct):
-    kvs: list[_KeyValue] = []
+    entries: list[_KeyValue] = []
 
 
 class ReplicaGroup:
@@ -269,30 +270,32 @@ class ReplicaGroup:
 
     async def list_voter_urls(self) -> list[str]:
         async with Group(self.config) as group:
-            response = await call_method(group.get_endpoint("a"), b"cluster/member/list", {}, dict)
-        return [item["peerURLs"][0] for item in response["members"] if not item.get("isLearner")]
+            response = await call_method(group.get_endpoint("a"), Method.LIST_MEMBERS, {}, dict)
+        return [item["peer_urls"][0] for item in response["members"] if not item.get("is_learner")]
 
     async def read_replica(self, name: str, prefix: bytes) -> dict[bytes, bytes | None]:
         """Read one replica's own data, once it has caught up with the leader."""
         selection = select_prefix(prefix, limit=0)
-        parameters = {"key": selection.start, "range_end": selection.end}
+        parameters = {"key": selection.start, "end": selection.end}
         async with Group(self.config) as group:
             endpoint = group.get_endpoint(name)
             response = await wait_for_result(
-                lambda: call_method(endpoint, b"kv/range", parameters, _Range, timeout_s=10)
+                lambda: call_method(endpoint, Method.READ, parameters, _Range, timeout_s=10)
             )
-        return {each.key: remove_checksum(each.key, each.value) for each in response.kvs}
+        return {each.key: remove_checksum(each.key, each.value) for each in response.entries}
+
+    def build_journal_config(self, quota_bytes: int, names: Sequence[str] = ()) -> JournalConfig:
+        replicas = map(self.config.get_replica, names or self.names)
+        urls = tuple(self.config.format_url(replica.client_address) for replica in replicas)
+        credentials = self.directory / "router" if self.config.credentials_directory else None
+        witness_directory = self.directory / "witnesses"
+        return JournalConfig(None, urls, credentials, witness_directory, quota_bytes=quota_bytes)
 
     async def open_store(
         self, quota_bytes: int = 1 << 30, router_id: str = "", names: Sequence[str] = ()
     ) -> Store:
         """With `router_id`, the store keeps the replicas' histories on disk, as a router does."""
-        replicas = map(self.config.get_replica, names or self.names)
-        urls = tuple(self.config.format_url(replica.client_address) for replica in replicas)
-        credentials = self.directory / "router" if self.config.credentials_directory else None
-        witness_directory = self.directory / "witnesses"
-        config = JournalConfig(None, urls, credentials, witness_directory, quota_bytes=quota_bytes)
-        return await open_store(config, router_id)
+        return await open_store(self.build_journal_config(quota_bytes, names), router_id)
 
     def close(self) -> None:
         self.kill(*self.processes)

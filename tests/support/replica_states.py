@@ -5,8 +5,6 @@ import dataclasses
 import itertools
 import random
 
-import msgspec
-
 from hearthline.config import load_config
 from hearthline.journal.requests import OwnershipLostError
 from hearthline.journal.sessions import Member
@@ -15,6 +13,7 @@ from hearthline.replica.config import SupervisorConfig
 from hearthline.replica.election_timeout import ElectionMonitor
 from hearthline.replica.state import Entropy, ReplicaState, create_first_epoch
 from hearthline.store import keys
+from hearthline.store.etcd.schema import Method, convert_message
 from hearthline.store.interface import StoreUnavailableError, Transaction, select_prefix
 from hearthline.store.values import encode_value
 from tests.support.records import (
@@ -35,28 +34,38 @@ REPLICAS = [
 class FakeEndpoint:
     """Applies one call for each release of `permits`."""
 
+    url = "http://etcd"
+
     def __init__(self, members):
         self.members, self.permits = members, asyncio.Semaphore(0)
 
-    async def call(self, method, body, timeout_s):
-        if method != b"kv/txn":
-            await self.permits.acquire()
-        parameters = msgspec.json.decode(body)
-        if method.endswith(b"update"):
-            if parameters["ID"] not in self.members:
+    async def call(self, path, message, timeout_s):
+        method = next(each for each in Method if each.path == path)
+        if method is Method.TRANSACT:
+            return method.response_type(responses=[{}]).SerializeToString()
+        await self.permits.acquire()
+        parameters = convert_message(method.request_type.FromString(message))
+        if method is Method.STATUS:
+            return method.response_type(header={}).SerializeToString()
+        if method is Method.UPDATE_MEMBER:
+            if parameters["member_id"] not in self.members:
                 raise StoreUnavailableError("etcdserver: member not found")
-            self.members[parameters["ID"]].update(parameters)
-        elif method.endswith(b"remove"):
-            self.members.pop(parameters["ID"], None)
-        elif method.endswith(b"add"):  # As if the other learner were removed for its silence.
-            self.members[100] = {"ID": 100, **parameters}
-        return msgspec.json.encode({"header": {}, "members": list(self.members.values())})
+            self.members[parameters["member_id"]].update(parameters)
+        elif method is Method.REMOVE_MEMBER:
+            self.members.pop(parameters["member_id"], None)
+        elif method is Method.ADD_MEMBER:  # As if the other learner were removed for its silence.
+            self.members[100] = {"member_id": 100, **parameters}
+        return method.response_type(members=self.members.values()).SerializeToString()
 
 
 def create_members():
     return {
-        index: {"ID": index, "name": each["name"], "peerURLs": [f"https://{each['peer_address']}"]}
-        for index, each in enumerate(REPLICAS)
+        index: {
+            "member_id": index,
+            "name": each["name"],
+            "peer_urls": [f"https://{each['peer_address']}"],
+        }
+        for index, each in enumerate(REPLICAS, 1)
     }
 
 

@@ -4,7 +4,11 @@ import asyncio
 
 from hearthline.journal.config import JournalConfig
 from hearthline.protocol.pki.trust_cache import attach_revocation_cache
-from hearthline.store.etcd.security import create_client_context, list_authority_fingerprints
+from hearthline.store.etcd.security import (
+    create_client_context,
+    create_grpc_context,
+    list_authority_fingerprints,
+)
 from hearthline.store.etcd.store import EtcdStore
 from hearthline.store.etcd.trust import load_trust_store
 from hearthline.store.interface import Store
@@ -25,10 +29,13 @@ async def open_store(config: JournalConfig, router_id: str = "") -> Store:
     state_path = directory / f"witness-{router_id}.db" if directory and router_id else None
     journal_ids = (*config.etcd_endpoints, *list_authority_fingerprints(ssl_context))
     trust = load_trust_store(config.credentials_directory)
-    witness = await asyncio.to_thread(Witness, state_path, journal_ids, trust, bool(router_id))
+    witness = await asyncio.to_thread(
+        Witness, state_path, journal_ids, trust, bool(router_id), ssl_context
+    )
     if trust and directory and router_id:
         attach_revocation_cache(trust, directory / f"revoked-journal-{router_id}.json")
-    return EtcdStore(config.etcd_endpoints, ssl_context, config.quota_bytes, witness)
+    grpc_context = create_grpc_context(config.credentials_directory)
+    return EtcdStore(config.etcd_endpoints, grpc_context, config.quota_bytes, witness)
 
 
 def get_witness(store: Store) -> Witness:

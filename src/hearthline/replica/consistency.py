@@ -6,12 +6,11 @@ from typing import TypeVar
 
 import msgspec
 
-from hearthline.config import ConfigError
-from hearthline.replica.config import SupervisorConfig
 from hearthline.replica.group import REQUEST_TIMEOUT_S, Group
-from hearthline.replica.programs import find_tool, format_client_flags, run_program
 from hearthline.store.etcd.codec import Header
-from hearthline.store.etcd.maintenance import commit_barrier
+from hearthline.store.etcd.endpoint import Endpoint
+from hearthline.store.etcd.maintenance import call_method, commit_barrier
+from hearthline.store.etcd.schema import Method
 from hearthline.store.interface import StoreUnavailableError
 
 _T = TypeVar("_T")
@@ -42,34 +41,32 @@ class _Hash(msgspec.Struct, frozen=True):
     compact_revision: int = 0
 
 
-class _EndpointHash(msgspec.Struct):
-    value: _Hash = msgspec.field(name="HashKV")
+class _CompactionError(StoreUnavailableError):
+    """A compaction has overtaken the comparison."""
 
 
-async def find_inconsistency(
-    config: SupervisorConfig, group: Group, names: Sequence[str]
-) -> str | None:
+async def find_inconsistency(group: Group, names: Sequence[str]) -> str | None:
     """Return how the data of the replicas `names` differ, or raise `ComparisonError`."""
     if len(names) < 2:
         return None
     try:
         for _ in range(_MAX_ATTEMPT_COUNT - 1):
             try:
-                return await _compare_replicas(config, group, names)
-            except ConfigError:  # A compaction can overtake the comparison.
+                return await _compare_replicas(group, names)
+            except _CompactionError:
                 await asyncio.sleep(_RETRY_INTERVAL_S)
-        return await _compare_replicas(config, group, names)
-    except (ConfigError, StoreUnavailableError) as error:
+        return await _compare_replicas(group, names)
+    except StoreUnavailableError as error:
         raise ComparisonError(f"cannot compare the replicas' data: {error}") from error
 
 
-async def fetch_digest(config: SupervisorConfig, group: Group, name: str, revision: int) -> Digest:
-    """Raises `ConfigError` or `StoreUnavailableError`."""
+async def fetch_digest(group: Group, name: str, revision: int) -> Digest:
+    """Raises `StoreUnavailableError`."""
     endpoint = group.get_endpoint(name)
     header = await commit_barrier(endpoint, group.get_write_timeout_s())
     if not 0 < revision <= header.revision:
         return Digest(header.cluster_id, header.revision)
-    result = await _fetch_hash(config, group, endpoint.url, revision, header.revision)
+    result = await _fetch_hash(group, endpoint, revision, header.revision)
     return Digest(header.cluster_id, header.revision, result.hash, result.compact_revision)
 
 
@@ -87,36 +84,34 @@ async def wait_while_responsive(call: Awaitable[_T], is_responsive: _Probe, subj
 
 
 async def _fetch_hash(
-    config: SupervisorConfig, group: Group, url: str, revision: int, current_revision: int
+    group: Group, endpoint: Endpoint, revision: int, current_revision: int
 ) -> _Hash:
     try:
-        return await _run_hashkv(config, group, url, revision)
-    except ConfigError as error:
-        if revision != current_revision or "has been compacted" not in str(error):
+        return await _call_hash(group, endpoint, revision)
+    except _CompactionError:
+        if revision != current_revision:
             raise
         # etcd hashes its compacted revision only as revision 0, which means the current one.
         # During a space alarm no put succeeds, so the two can stay equal without limit.
-        result = await _run_hashkv(config, group, url, 0)
+        result = await _call_hash(group, endpoint, 0)
         if result.header.revision != revision:
             raise
         return result
 
 
-async def _run_hashkv(config: SupervisorConfig, group: Group, url: str, revision: int) -> _Hash:
-    call = run_program(
-        find_tool("etcdctl", config.etcd_command),
-        *format_client_flags(url, config.credentials_directory),
-        *("endpoint", "hashkv", f"--rev={revision}", "--write-out=json"),
-        f"--command-timeout={_HASH_TIMEOUT_S}s",
-    )
-    # etcdctl retries a member that has stopped. Metrics are served also while a member hashes.
-    output = await wait_while_responsive(call, lambda: group.fetch_metrics("", url), url)
-    return msgspec.json.decode(output, type=tuple[_EndpointHash])[0].value
+async def _call_hash(group: Group, endpoint: Endpoint, revision: int) -> _Hash:
+    call = call_method(endpoint, Method.HASH, {"revision": revision}, _Hash, _HASH_TIMEOUT_S)
+    # A paused member keeps its connections. Metrics are served also while a member hashes.
+    url = endpoint.url
+    try:
+        return await wait_while_responsive(call, lambda: group.fetch_metrics("", url), url)
+    except StoreUnavailableError as error:
+        raise (
+            _CompactionError(str(error)) if "has been compacted" in str(error) else error
+        ) from None
 
 
-async def _compare_replicas(
-    config: SupervisorConfig, group: Group, names: Sequence[str]
-) -> str | None:
+async def _compare_replicas(group: Group, names: Sequence[str]) -> str | None:
     # Each barrier follows the previous one in the log, so equal replicas report rising revisions.
     headers: list[Header] = []
     for name in (*names, names[0]):
@@ -128,11 +123,11 @@ async def _compare_replicas(
     if revisions != sorted(revisions):
         return _describe_difference("revisions", names, revisions)
 
-    urls = (group.get_endpoint(name).url for name in names)
-    calls = (_fetch_hash(config, group, url, revisions[0], revisions[-1]) for url in urls)
+    endpoints = map(group.get_endpoint, names)
+    calls = (_fetch_hash(group, each, revisions[0], revisions[-1]) for each in endpoints)
     hashes = await asyncio.gather(*calls)
     if len({item.compact_revision for item in hashes}) > 1:
-        raise ConfigError("they have compacted up to different revisions")
+        raise _CompactionError("they have compacted up to different revisions")
     if len({item.hash for item in hashes}) > 1:
         subject = f"hashes at revision {revisions[0]}"
         return _describe_difference(subject, names, [f"{item.hash:08x}" for item in hashes])

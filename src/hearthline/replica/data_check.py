@@ -183,7 +183,7 @@ class DataCheck:
             endpoint = self._group.get_endpoint(name)
             if not ((status := await fetch_status(endpoint)) and status.leader):
                 raise StoreUnavailableError(f"{name} has no leader")
-            return await fetch_digest(self._config, self._group, name, revision)
+            return await fetch_digest(self._group, name, revision)
 
         async def is_reporting() -> bool:
             return name in self._get_reports()

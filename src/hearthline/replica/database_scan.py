@@ -17,6 +17,7 @@ from hearthline.replica.restore_marker import write_restore_marker
 from hearthline.store.checksums import UNVERIFIED_PREFIX, add_checksum, remove_checksum
 from hearthline.store.etcd import maintenance
 from hearthline.store.etcd.endpoint import Endpoint
+from hearthline.store.etcd.schema import REVISION_TARGET, Method
 from hearthline.store.interface import StoreUnavailableError
 
 DAMAGE_REASON = "its database is damaged"
@@ -66,10 +67,10 @@ async def repair_damage(endpoint: Endpoint, damage: Damage) -> int:
         if remove_checksum(key, value) is None:
             value, lost_count = add_checksum(key, UNVERIFIED_PREFIX + value), lost_count + 1
         parameters = {
-            "compare": [{"key": key, "target": "MOD", "mod_revision": entry.revision}],
-            "success": [{"request_put": {"key": key, "value": value}}],
+            "conditions": [{"key": key, "target": REVISION_TARGET, "revision": entry.revision}],
+            "success": [{"put": {"key": key, "value": value}}],
         }
-        await maintenance.call_method(endpoint, b"kv/txn", parameters, object, _TIMEOUT_S)
+        await maintenance.call_method(endpoint, Method.TRANSACT, parameters, object, _TIMEOUT_S)
     if damage.structure_error:
         await maintenance.defragment_file(endpoint)
     header = await maintenance.commit_barrier(endpoint, _TIMEOUT_S)

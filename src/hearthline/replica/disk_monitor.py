@@ -11,6 +11,7 @@ from hearthline.replica import leadership
 from hearthline.replica.exchange import StateExchange
 from hearthline.replica.group import Group
 from hearthline.store.etcd.maintenance import call_method, fetch_status
+from hearthline.store.etcd.schema import Method
 from hearthline.store.interface import StoreUnavailableError
 
 _logger = logging.getLogger(__name__)
@@ -67,12 +68,9 @@ class DiskMonitor:
         if not (target := await fetch_status(self._group.get_endpoint(successor))):
             return
         fields = {"successor": successor, "fsync_ms": round(1000 * self.samples_s[-1])}
-        method, parameters = (
-            b"maintenance/transfer-leadership",
-            {"targetID": target.header.member_id},
-        )
+        parameters = {"member_id": target.header.member_id}
         try:
-            await call_method(endpoint, method, parameters, object, _TRANSFER_TIMEOUT_S)
+            await call_method(endpoint, Method.MOVE_LEADER, parameters, object, _TRANSFER_TIMEOUT_S)
         except StoreUnavailableError as error:
             _logger.warning("leadership transfer failed", extra=fields | {"error": str(error)})
         else:

@@ -15,7 +15,11 @@ from hearthline.replica.config import ReplicaConfig, SupervisorConfig
 from hearthline.replica.state import PeerReport
 from hearthline.store.etcd.endpoint import Endpoint
 from hearthline.store.etcd.maintenance import MemberStatus, commit_barrier, fetch_status
-from hearthline.store.etcd.security import create_client_context, list_authority_fingerprints
+from hearthline.store.etcd.security import (
+    create_client_context,
+    create_grpc_context,
+    list_authority_fingerprints,
+)
 from hearthline.store.etcd.trust import load_trust_store
 from hearthline.store.interface import StoreUnavailableError
 from hearthline.store.witness.messages import SupervisorStatus
@@ -58,6 +62,7 @@ class Group:
         """For a call that commits. A supervisor replaces it with one that follows the disks."""
         self._config = config
         self._ssl_context = create_client_context(config.credentials_directory)
+        self._grpc_context = create_grpc_context(config.credentials_directory)
         self.authority_fingerprints = frozenset(list_authority_fingerprints(self._ssl_context))
         self.trust = trust = load_trust_store(config.credentials_directory)
         self._endpoints = {
@@ -187,7 +192,7 @@ class Group:
 
     def _create_endpoint(self, client_address: str) -> Endpoint:
         url = self._config.format_url(client_address)
-        return Endpoint(url, self._ssl_context, trust=self.trust)
+        return Endpoint(url, self._grpc_context, self.trust)
 
     def _format_url(self, replica: ReplicaConfig, path: str) -> str:
         return f"{self._config.format_url(replica.supervisor_address)}/{path}"

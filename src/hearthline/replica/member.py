@@ -39,6 +39,7 @@ from hearthline.store.etcd.maintenance import (
     commit_barrier,
     fetch_status,
 )
+from hearthline.store.etcd.schema import Method
 from hearthline.store.interface import StoreFullError, StoreUnavailableError
 from hearthline.store.witness.messages import SUPERVISORS_KEY, TICK_INTERVAL_S, Phase
 
@@ -481,7 +482,7 @@ class MemberRunner:
         value = add_checksum(SUPERVISORS_KEY, " ".join(config.supervisor_urls).encode())
         parameters = {"key": SUPERVISORS_KEY, "value": value}
         with contextlib.suppress(StoreFullError):
-            await call_method(self._endpoint, b"kv/put", parameters, object, timeout_s)
+            await call_method(self._endpoint, Method.PUT, parameters, object, timeout_s)
 
 
 async def _wait_for_exit(process: asyncio.subprocess.Process, gate: SnapshotGate) -> str:

@@ -23,6 +23,7 @@ from hearthline.store.etcd.maintenance import (
     commit_barrier,
     fetch_status,
 )
+from hearthline.store.etcd.schema import Method
 from hearthline.store.interface import StoreUnavailableError
 
 _CATCH_UP_DELAY_S = 0.05
@@ -31,11 +32,11 @@ _PENDING_NUMBER = 0xFF
 
 
 class _Member(msgspec.Struct, frozen=True):
-    member_id: int = msgspec.field(name="ID")
-    peer_urls: Sequence[str] = msgspec.field(name="peerURLs")
+    member_id: int
+    peer_urls: Sequence[str]
     name: str = ""
     """Empty until the member has started."""
-    is_learner: bool = msgspec.field(name="isLearner", default=False)
+    is_learner: bool = False
 
     @property
     def retirement_number(self) -> int:
@@ -55,7 +56,7 @@ class _Membership(msgspec.Struct):
 
 
 async def list_members(voter: Endpoint) -> Sequence[_Member]:
-    return await _call_cluster(voter, b"list", REQUEST_TIMEOUT_S)
+    return await _call_cluster(voter, Method.LIST_MEMBERS, REQUEST_TIMEOUT_S)
 
 
 def describe_mismatch(members: Sequence[_Member], config: SupervisorConfig) -> str | None:
@@ -89,7 +90,7 @@ async def remove_unlisted_voter(
     names = {member.get_replica_name(config) for member in members if not member.is_learner}
     if names >= {replica.name for replica in config.replicas}:
         for member in _list_unlisted_voters(members, config)[:1]:
-            await _call_cluster(voter, b"remove", timeout_s, ID=member.member_id)
+            await _call_cluster(voter, Method.REMOVE_MEMBER, timeout_s, member_id=member.member_id)
 
 
 async def prepare_join(
@@ -103,7 +104,7 @@ async def prepare_join(
         if member.is_learner:
             if not should_remove_learner(name := member.get_replica_name(config)):
                 raise StoreUnavailableError(f"{name} is rejoining, and etcd allows one learner")
-            await _call_cluster(voter, b"remove", timeout_s, ID=member.member_id)
+            await _call_cluster(voter, Method.REMOVE_MEMBER, timeout_s, member_id=member.member_id)
 
 
 async def has_own_member(voter: Endpoint, config: SupervisorConfig) -> bool:
@@ -125,11 +126,15 @@ async def add_learner(
         await commit_barrier(voter, timeout_s)
         await _retire_member(voter, member, min(1 + max(numbers), _PENDING_NUMBER - 1), timeout_s)
         await commit_barrier(voter, timeout_s)
-    members = await _call_cluster(voter, b"add", timeout_s, peerURLs=[peer_url], isLearner=True)
+    members = await _call_cluster(
+        voter, Method.ADD_MEMBER, timeout_s, peer_urls=[peer_url], is_learner=True
+    )
     while retired := _find_next_removal(members, config):  # An earlier rejoin can have left one.
         await commit_barrier(voter, timeout_s)
-        members = await _call_cluster(voter, b"remove", timeout_s, ID=retired.member_id)
-    status = await call_method(voter, b"maintenance/status", {}, MemberStatus, timeout_s)
+        members = await _call_cluster(
+            voter, Method.REMOVE_MEMBER, timeout_s, member_id=retired.member_id
+        )
+    status = await call_method(voter, Method.STATUS, {}, MemberStatus, timeout_s)
     peer_urls = {member.get_replica_name(config): member.peer_urls[0] for member in members}
     return status.raft_index, format_membership_flags("existing", peer_urls)
 
@@ -138,7 +143,9 @@ async def update_peer_url(voter: Endpoint, member_id: int, peer_url: str, timeou
     """List the member under `peer_url`, if its disk has moved there from another address."""
     for member in await list_members(voter):
         if member.member_id == member_id and peer_url not in member.peer_urls:
-            await _call_cluster(voter, b"update", timeout_s, ID=member_id, peerURLs=[peer_url])
+            await _call_cluster(
+                voter, Method.UPDATE_MEMBER, timeout_s, member_id=member_id, peer_urls=[peer_url]
+            )
 
 
 async def promote_if_caught_up(group: Group, name: str) -> None:
@@ -152,7 +159,9 @@ async def promote_if_caught_up(group: Group, name: str) -> None:
         own = await fetch_status(group.get_endpoint(name))
         if own and own.raft_applied_index >= leader_status.raft_index:
             endpoint = group.get_endpoint(leader_name)
-            await _call_cluster(endpoint, b"promote", timeout_s, ID=own.header.member_id)
+            await _call_cluster(
+                endpoint, Method.PROMOTE_MEMBER, timeout_s, member_id=own.header.member_id
+            )
             return
         await asyncio.sleep(_CATCH_UP_DELAY_S)
 
@@ -163,7 +172,7 @@ async def _retire_member(
     host = ipaddress.IPv4Address(127 << 24 | number << 16 | member.member_id & 0xFFFF)
     retired_url = format_peer_url(f"{host}:0")  # Unique, and nothing listens on port 0.
     return await _call_cluster(
-        voter, b"update", timeout_s, ID=member.member_id, peerURLs=[retired_url]
+        voter, Method.UPDATE_MEMBER, timeout_s, member_id=member.member_id, peer_urls=[retired_url]
     )
 
 
@@ -200,7 +209,6 @@ def _list_unlisted_voters(members: Sequence[_Member], config: SupervisorConfig) 
 
 
 async def _call_cluster(
-    voter: Endpoint, action: bytes, timeout_s: float, **parameters: object
+    voter: Endpoint, method: Method, timeout_s: float, **parameters: object
 ) -> Sequence[_Member]:
-    method = b"cluster/member/" + action
     return (await call_method(voter, method, parameters, _Membership, timeout_s)).members

@@ -166,7 +166,7 @@ async def describe_group(config: SupervisorConfig) -> GroupStatus:
         if leader and not inconsistency:
             voter_names = [status.name for status in present if status.phase is Phase.VOTER]
             try:
-                inconsistency = await find_inconsistency(config, group, voter_names)
+                inconsistency = await find_inconsistency(group, voter_names)
             except ComparisonError as error:
                 comparison_error = str(error)
         mismatch, replacement_names = await _find_unlisted_voters(config, group, present)

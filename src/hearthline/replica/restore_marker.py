@@ -11,6 +11,7 @@ from hearthline.store.checksums import add_checksum, remove_checksum
 from hearthline.store.etcd.codec import Header
 from hearthline.store.etcd.endpoint import Endpoint
 from hearthline.store.etcd.maintenance import call_method
+from hearthline.store.etcd.schema import Method
 from hearthline.store.interface import select_prefix
 from hearthline.store.values import CorruptValueError, decode_value, encode_value
 
@@ -23,7 +24,7 @@ class _KeyValue(msgspec.Struct):
 
 class _RangeResponse(msgspec.Struct):
     header: Header
-    kvs: Sequence[_KeyValue] = ()
+    entries: Sequence[_KeyValue] = ()
 
 
 def encode_restore_marker(stored: bytes, cluster_id: int, revision: int) -> bytes:
@@ -41,11 +42,11 @@ def encode_restore_marker(stored: bytes, cluster_id: int, revision: int) -> byte
 async def write_restore_marker(endpoint: Endpoint) -> None:
     """Also end every session. `endpoint` is an isolated etcd that serves the restored data."""
     key, sessions = keys.GENERATION, select_prefix(keys.SESSION, 1)
-    read = await call_method(endpoint, b"kv/range", {"key": key}, _RangeResponse, _TIMEOUT_S)
-    stored = read.kvs[0].value if read.kvs else b""
+    read = await call_method(endpoint, Method.READ, {"key": key}, _RangeResponse, _TIMEOUT_S)
+    stored = read.entries[0].value if read.entries else b""
     value = encode_restore_marker(stored, read.header.cluster_id, read.header.revision)
     writes = [
-        {"request_put": {"key": key, "value": value}},
-        {"request_delete_range": {"key": sessions.start, "range_end": sessions.end}},
+        {"put": {"key": key, "value": value}},
+        {"delete": {"key": sessions.start, "end": sessions.end}},
     ]
-    await call_method(endpoint, b"kv/txn", {"success": writes}, object, _TIMEOUT_S)
+    await call_method(endpoint, Method.TRANSACT, {"success": writes}, object, _TIMEOUT_S)

@@ -134,7 +134,7 @@ class _Endpoints:
 
     async def _send_digest(self, request: web.Request) -> web.Response:
         revision, config = msgspec.json.decode(await request.read(), type=int), self._replica.config
-        digest = await fetch_digest(config, self._replica.group, config.name, revision)
+        digest = await fetch_digest(self._replica.group, config.name, revision)
         return _create_response(digest)
 
     async def _run_bootstrap(self, request: web.Request) -> web.Response:

@@ -10,6 +10,7 @@ from hearthline.config import ConfigError
 from hearthline.replica import operations
 from hearthline.replica.group import Group
 from hearthline.store.etcd.maintenance import call_method, commit_barrier
+from hearthline.store.etcd.schema import Method
 from hearthline.store.interface import StoreUnavailableError, Transaction
 from hearthline.store.values import CorruptValueError, decode_value
 from hearthline.store.witness.messages import Phase
@@ -38,13 +39,12 @@ async def restart_a_as_leader(group):
 
 
 async def move_leader(group, target_name):
-    parameters = {"targetID": (await group.fetch_status(target_name)).member_id}
+    parameters = {"member_id": (await group.fetch_status(target_name)).member_id}
     async with Group(group.config) as client:
 
         async def transfer_leadership():
             if (name := await group.wait_for_leader()) != target_name:
-                method = b"maintenance/transfer-leadership"
-                await call_method(client.get_endpoint(name), method, parameters, object)
+                await call_method(client.get_endpoint(name), Method.MOVE_LEADER, parameters, object)
             return name == target_name
 
         await wait_for_result(transfer_leadership)

@@ -10,6 +10,7 @@ from hearthline.replica import database_file
 from hearthline.replica.database_file import find_damage
 from hearthline.replica.group import Group
 from hearthline.store.etcd.maintenance import call_method, compact_history
+from hearthline.store.etcd.schema import Method
 from hearthline.store.interface import Transaction
 from tests.support.journal import BLOCK_BYTES, corrupt_value
 from tests.support.replica_damage import store_value
@@ -135,7 +136,7 @@ async def test_only_keys_of_earlier_formats_need_no_checksum(start_group):
     async with Group(group.config) as client:
         for key in (b"record/1", b"\0compacted-at", b"3:record/1", b"s:record/1", b"3zrecord/1"):
             parameters = {"key": key, "value": b"value"}
-            await call_method(client.get_endpoint("a"), b"kv/put", parameters, object)
+            await call_method(client.get_endpoint("a"), Method.PUT, parameters, object)
     await load.wait_for_writes(200)
     group.kill("a")
     with (group.directory / "a/etcd/member/snap/db").open("rb") as file:

@@ -14,6 +14,7 @@ from hearthline.store.etcd.maintenance import (
     commit_barrier,
     compact_history,
 )
+from hearthline.store.etcd.schema import SPACE_ALARM, Method
 from hearthline.store.interface import StoreFullError, Transaction
 from hearthline.store.witness.messages import Phase
 from tests.support.journal import assert_recovered, corrupt_value
@@ -28,8 +29,8 @@ async def raise_alarm_and_compact(group):
 
         async def run_steps():
             member_id = (await commit_barrier(endpoint, WAIT_TIMEOUT_S)).member_id
-            parameters = {"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": str(member_id)}
-            await call_method(endpoint, b"maintenance/alarm", parameters, object)
+            parameters = {"action": 1, "alarm": SPACE_ALARM, "member_id": member_id}
+            await call_method(endpoint, Method.ALARM, parameters, object)
             revision = (await commit_barrier(endpoint, WAIT_TIMEOUT_S)).revision
             await compact_history(endpoint, revision, WAIT_TIMEOUT_S)
             return True

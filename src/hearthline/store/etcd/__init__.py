@@ -1,1 +1,1 @@
-"""The replicated store: a client for the JSON gateway of etcd 3.4 and later."""
+"""The replicated store: a gRPC client for etcd 3.4 and later."""

@@ -1,55 +1,34 @@
-"""Transactions in the JSON of etcd's gateway, where bytes are base64 and defaults are omitted."""
+"""Batches of transactions as etcd's protobuf messages."""
 
 from collections.abc import Sequence
+from typing import Any
 
 import msgspec
+from google.protobuf.message import DecodeError
 
 from hearthline.store.checksums import add_checksum
-from hearthline.store.interface import PRESENT, Entry, KeyRange, Result, Transaction
+from hearthline.store.etcd.schema import GREATER, REVISION_TARGET, Method
+from hearthline.store.interface import (
+    PRESENT,
+    Entry,
+    KeyRange,
+    Result,
+    StoreUnavailableError,
+    Transaction,
+)
 
-_GREATER = 1
-_MOD_REVISION = 2
+TRANSACT_PATH = Method.TRANSACT.path
+
+_Request = Method.TRANSACT.request_type
 _REVISION_KEY = b"\0revision"
-_BARRIER = {"request_delete_range": {"key": b"\0"}}
-_REVISION_PUT = {"key": _REVISION_KEY, "value": add_checksum(_REVISION_KEY, b"")}
-_REVISION_INCREMENT = {"request_txn": {"success": [{"request_put": _REVISION_PUT}]}}
-"""Nested, so that etcd's quota does not refuse it in a batch of deletes."""
-
-
-class _KeyValue(msgspec.Struct, gc=False):
-    key: bytes = b""
-    mod_revision: int = 0
-    value: bytes = b""
-
-
-class _RangeResponse(msgspec.Struct, gc=False):
-    kvs: Sequence[_KeyValue] = ()
-
-
-class _Response(msgspec.Struct, gc=False):
-    response_range: _RangeResponse | None = None
-    response_txn: "_TransactionResponse | None" = None
-
-
-class _TransactionResponse(msgspec.Struct, gc=False):
-    succeeded: bool = False
-    responses: Sequence[_Response] = ()
+_REVISION_VALUE = add_checksum(_REVISION_KEY, b"")
+_ABSENT_KEY = b"\0"
 
 
 class Header(msgspec.Struct, gc=False):
     revision: int = 0
     member_id: int = 0
     cluster_id: int = 0
-
-
-class _BatchResponse(msgspec.Struct, gc=False):
-    header: Header
-    responses: Sequence[_Response]
-
-
-# The gateway quotes 64-bit integers, which only the lax mode converts.
-_batch_decoder = msgspec.json.Decoder(_BatchResponse, strict=False)
-_encoder = msgspec.json.Encoder()
 
 
 def has_writes(transaction: Transaction) -> bool:
@@ -65,12 +44,35 @@ def encode_batch(batch: Sequence[Transaction]) -> bytes:
     Otherwise it is a delete of a nonexistent key, which sends the reads through the Raft log. That
     avoids the stale reads that etcd before 3.4.42 and 3.5.28 can serve after a process pause.
     """
-    operations: list[object] = [{"request_txn": _convert_transaction(item)} for item in batch]
-    operations.append(_REVISION_INCREMENT if any(map(has_writes, batch)) else _BARRIER)
-    # etcd checks its quota only for top-level puts, so add one to the branch that never runs.
-    has_puts = any(transaction.puts for transaction in batch)
-    failure = [{"request_put": {"key": b"\0"}}] if has_puts else []
-    return _encoder.encode({"success": operations, "failure": failure})
+    request = _Request()
+    add_operation = request.success.add
+    for transaction in batch:
+        _fill_transaction(add_operation().transaction, transaction)
+    if any(map(has_writes, batch)):
+        # Nested, so that etcd's quota does not refuse it in a batch of deletes.
+        put = add_operation().transaction.success.add().put
+        put.key, put.value = _REVISION_KEY, _REVISION_VALUE
+    else:
+        add_operation().delete.key = _ABSENT_KEY
+    if any(transaction.puts for transaction in batch):
+        # etcd checks its quota only for top-level puts, so add one to the branch that never runs.
+        request.failure.add().put.key = _ABSENT_KEY
+    message: bytes = request.SerializeToString()
+    return message
+
+
+def decode_batch(url: str, message: bytes, transaction_count: int) -> tuple[Header, list[Result]]:
+    header, responses = _decode_responses(url, message, transaction_count + 1)
+    results = []
+    for response in responses[:-1]:
+        nested = response.transaction
+        entries = [
+            Entry(each.key, each.value, each.revision)
+            for operation in nested.responses
+            for each in operation.read.entries
+        ]
+        results.append(Result(nested.is_applied, header.revision, entries, header.cluster_id))
+    return header, results
 
 
 def encode_local_reads(
@@ -80,65 +82,62 @@ def encode_local_reads(
 
     With `should_wait` the member first catches up with the leader. Otherwise it may refuse.
     """
-    options = {"revision": revision, "keys_only": not has_values, "serializable": not should_wait}
-    ranges = [{"request_range": _convert_range(read) | options} for read in reads]
-    return _encoder.encode({"success": ranges})
+    request = _Request()
+    for read in reads:
+        _fill_read(operation := request.success.add().read, read)
+        operation.revision = revision
+        operation.omits_values, operation.is_serializable = not has_values, not should_wait
+    message: bytes = request.SerializeToString()
+    return message
 
 
-def decode_local_reads(body: bytearray) -> tuple[Header, list[list[Entry]]]:
+def decode_local_reads(
+    url: str, message: bytes, read_count: int
+) -> tuple[Header, list[list[Entry]]]:
     """Return the header, and the entries of each read."""
-    batch = _batch_decoder.decode(body)
-    return batch.header, [
-        [Entry(item.key, item.value, item.mod_revision) for item in response.response_range.kvs]
-        for response in batch.responses
-        if response.response_range
+    header, responses = _decode_responses(url, message, read_count)
+    return header, [
+        [Entry(each.key, each.value, each.revision) for each in response.read.entries]
+        for response in responses
     ]
 
 
-def decode_batch(body: bytearray) -> tuple[Header, list[Result]]:
-    batch = _batch_decoder.decode(body)
-    return batch.header, [
-        Result(
-            nested.succeeded,
-            batch.header.revision,
-            [
-                Entry(item.key, item.value, item.mod_revision)
-                for operation in nested.responses
-                if operation.response_range
-                for item in operation.response_range.kvs
-            ],
-            batch.header.cluster_id,
-        )
-        for response in batch.responses[:-1]
-        if (nested := response.response_txn)
-    ]
+def parse_response(url: str, method: Method, message: bytes) -> Any:
+    try:
+        return method.response_type.FromString(message)
+    except DecodeError as error:
+        raise StoreUnavailableError(f"{url}: not an etcd response: {error}") from error
 
 
-def _convert_transaction(transaction: Transaction) -> object:
-    success: list[object] = [
-        {"request_put": {"key": key, "value": add_checksum(key, value)}}
-        for key, value in transaction.puts
-    ]
+def _decode_responses(url: str, message: bytes, expected_count: int) -> tuple[Header, Any]:
+    response = parse_response(url, Method.TRANSACT, message)
+    if (count := len(responses := response.responses)) != expected_count:
+        raise StoreUnavailableError(f"{url}: {count} responses, expected {expected_count}")
+    header = response.header
+    return Header(header.revision, header.member_id, header.cluster_id), responses
+
+
+def _fill_transaction(output: Any, transaction: Transaction) -> None:
+    output.SetInParent()
+    for key, revision in transaction.conditions:
+        if revision == PRESENT:
+            output.conditions.add(operator=GREATER, target=REVISION_TARGET, key=key)
+        else:
+            output.conditions.add(target=REVISION_TARGET, key=key, revision=revision)
+    add_operation = output.success.add
+    for key, value in transaction.puts:
+        put = add_operation().put
+        put.key, put.value = key, add_checksum(key, value)
     for key in transaction.deletes:
-        success.append({"request_delete_range": {"key": key}})
-    success += map(_convert_read, transaction.reads)
-    return {
-        "compare": [
-            {"key": key, "target": _MOD_REVISION, "result": _GREATER, "mod_revision": 0}
-            if revision == PRESENT
-            else {"key": key, "target": _MOD_REVISION, "mod_revision": revision}
-            for key, revision in transaction.conditions
-        ],
-        "success": success,
-        "failure": list(map(_convert_read, transaction.conflict_reads)),
-    }
+        add_operation().delete.key = key
+    for read in transaction.reads:
+        _fill_read(add_operation().read, read)
+    for read in transaction.conflict_reads:
+        _fill_read(output.failure.add().read, read)
 
 
-def _convert_read(read: bytes | KeyRange) -> object:
-    return {"request_range": _convert_range(read)}
-
-
-def _convert_range(read: bytes | KeyRange) -> dict[str, object]:
+def _fill_read(output: Any, read: bytes | KeyRange) -> None:
     if isinstance(read, KeyRange):
-        return {"key": read.start, "range_end": read.end, "limit": read.limit}
-    return {"key": read}
+        output.key, output.end, output.limit = read.start, read.end, read.limit
+    else:
+        output.key = read

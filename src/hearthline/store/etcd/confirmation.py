@@ -11,8 +11,6 @@ import contextlib
 import itertools
 from collections.abc import Callable, Iterator, Mapping, Sequence
 
-import msgspec
-
 from hearthline.store.etcd import codec, maintenance
 from hearthline.store.etcd.endpoint import Endpoint
 from hearthline.store.interface import (
@@ -78,14 +76,9 @@ class BatchCheck:
         body = codec.encode_local_reads(
             reads, self._revision, has_values=bool(self._damaged_entries), should_wait=should_wait
         )
-        try:
-            header, entries = codec.decode_local_reads(await endpoint.send(b"kv/txn", body))
-        except msgspec.DecodeError as error:
-            raise StoreUnavailableError(f"{endpoint.url}: not an etcd response: {error}") from error
-        is_peer = (
-            header.cluster_id == self._results[0].cluster_id and header.member_id != self.member_id
-        )
-        if not is_peer or len(entries) != len(reads):
+        message = await endpoint.send(codec.TRANSACT_PATH, body, is_bulk=self._batch[0].is_bulk)
+        header, entries = codec.decode_local_reads(endpoint.url, message, len(reads))
+        if header.cluster_id != self._results[0].cluster_id or header.member_id == self.member_id:
             raise StoreUnavailableError(f"{endpoint.url}: not another member of the etcd cluster")
         return entries
 

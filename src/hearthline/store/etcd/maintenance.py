@@ -6,8 +6,15 @@ from typing import TypeVar
 
 import msgspec
 
-from hearthline.store.etcd.codec import Header, encode_batch
+from hearthline.store.etcd.codec import (
+    TRANSACT_PATH,
+    Header,
+    decode_batch,
+    encode_batch,
+    parse_response,
+)
 from hearthline.store.etcd.endpoint import Endpoint
+from hearthline.store.etcd.schema import DISARM_ACTION, SPACE_ALARM, Method, convert_message
 from hearthline.store.interface import StoreUnavailableError
 
 _T = TypeVar("_T")
@@ -16,7 +23,7 @@ REWRITE_TIMEOUT_S = 300.0
 _STATUS_TIMEOUT_S = 0.5
 
 
-class MemberStatus(msgspec.Struct, rename="camel"):
+class MemberStatus(msgspec.Struct):
     """One member's local state. A response says nothing about a majority."""
 
     header: Header
@@ -38,54 +45,51 @@ class MemberStatus(msgspec.Struct, rename="camel"):
 
 
 class Voter(msgspec.Struct):
-    member_id: int = msgspec.field(name="ID")
-    client_urls: Sequence[str] = msgspec.field(name="clientURLs", default=())
-    is_learner: bool = msgspec.field(name="isLearner", default=False)
+    member_id: int
+    client_urls: Sequence[str] = ()
+    is_learner: bool = False
 
 
 class _Membership(msgspec.Struct):
     members: Sequence[Voter] = ()
 
 
-class _Response(msgspec.Struct):
-    header: Header
-
-
 class _Alarms(msgspec.Struct):
-    alarms: Sequence[dict[str, str]] = ()
+    alarms: Sequence[dict[str, int]] = ()
 
 
 async def call_method(
     endpoint: Endpoint,
-    method: bytes,
-    parameters: Mapping[str, object] | msgspec.Raw,
+    method: Method,
+    parameters: Mapping[str, object],
     response_type: type[_T],
     timeout_s: float = CALL_TIMEOUT_S,
 ) -> _T:
-    body = await endpoint.call(method, msgspec.json.encode(parameters), timeout_s)
+    """`parameters` and `response_type` have the field names of `schema`."""
+    request = method.request_type(**parameters).SerializeToString()
+    message = await endpoint.call(method.path, request, timeout_s)
     try:
-        return msgspec.json.decode(body, type=response_type, strict=False)
-    except msgspec.DecodeError as error:
+        fields = convert_message(parse_response(endpoint.url, method, message))
+        return msgspec.convert(fields, response_type)
+    except msgspec.ValidationError as error:
         raise StoreUnavailableError(f"{endpoint.url}: not an etcd response: {error}") from error
 
 
 async def commit_barrier(endpoint: Endpoint, timeout_s: float) -> Header:
     """Commit an entry that changes nothing. The member has then applied every earlier commit."""
-    parameters = msgspec.Raw(encode_batch([]))
-    return (await call_method(endpoint, b"kv/txn", parameters, _Response, timeout_s)).header
+    message = await endpoint.call(TRANSACT_PATH, encode_batch([]), timeout_s)
+    return decode_batch(endpoint.url, message, 0)[0]
 
 
 async def list_voters(endpoint: Endpoint, timeout_s: float) -> list[Voter]:
-    membership = await call_method(endpoint, b"cluster/member/list", {}, _Membership, timeout_s)
+    membership = await call_method(endpoint, Method.LIST_MEMBERS, {}, _Membership, timeout_s)
     return [member for member in membership.members if not member.is_learner]
 
 
 async def fetch_status(endpoint: Endpoint) -> MemberStatus | None:
     """Return None if the member does not respond."""
     try:
-        return await call_method(
-            endpoint, b"maintenance/status", {}, MemberStatus, _STATUS_TIMEOUT_S
-        )
+        return await call_method(endpoint, Method.STATUS, {}, MemberStatus, _STATUS_TIMEOUT_S)
     except StoreUnavailableError:
         return None
 
@@ -100,9 +104,9 @@ async def fetch_statuses(endpoints: Sequence[Endpoint]) -> dict[Endpoint, Member
 
 async def compact_history(endpoint: Endpoint, revision: int, timeout_s: float) -> None:
     """Discard the history before `revision`, and wait until `endpoint`'s member has done so."""
-    parameters = {"revision": revision, "physical": True}
+    parameters = {"revision": revision, "is_physical": True}
     try:
-        await call_method(endpoint, b"kv/compaction", parameters, object, timeout_s)
+        await call_method(endpoint, Method.COMPACT, parameters, object, timeout_s)
     except StoreUnavailableError as error:
         if "has been compacted" not in str(error):
             raise
@@ -110,7 +114,7 @@ async def compact_history(endpoint: Endpoint, revision: int, timeout_s: float) -
 
 async def defragment_file(endpoint: Endpoint) -> None:
     """Copy the member's live data to a new file, which has no free pages."""
-    await call_method(endpoint, b"maintenance/defragment", {}, object, REWRITE_TIMEOUT_S)
+    await call_method(endpoint, Method.DEFRAGMENT, {}, object, REWRITE_TIMEOUT_S)
 
 
 async def clear_space_alarms(endpoints: Sequence[Endpoint]) -> None:
@@ -122,8 +126,8 @@ async def clear_space_alarms(endpoints: Sequence[Endpoint]) -> None:
 
 async def disarm_space_alarms(endpoint: Endpoint) -> None:
     """etcd raises the alarm again at the next put that exceeds its quota."""
-    response = await call_method(endpoint, b"maintenance/alarm", {"action": "GET"}, _Alarms)
+    response = await call_method(endpoint, Method.ALARM, {}, _Alarms)
     for alarm in response.alarms:
-        if alarm["alarm"] == "NOSPACE":
-            parameters = {**alarm, "action": "DEACTIVATE"}
-            await call_method(endpoint, b"maintenance/alarm", parameters, object)
+        if alarm.get("alarm") == SPACE_ALARM:
+            parameters = {**alarm, "action": DISARM_ACTION}
+            await call_method(endpoint, Method.ALARM, parameters, object)

@@ -29,6 +29,12 @@ def create_client_context(credentials_directory: Path | None) -> ssl.SSLContext 
         raise ConfigError(f"credentials_directory {credentials_directory}: {error}") from error
 
 
+def create_grpc_context(credentials_directory: Path | None) -> ssl.SSLContext | None:
+    if context := create_client_context(credentials_directory):
+        context.set_alpn_protocols(["h2"])
+    return context
+
+
 def list_authority_fingerprints(ssl_context: ssl.SSLContext | None) -> list[str]:
     authorities = ssl_context.get_ca_certs(binary_form=True) if ssl_context else []
     return [hashlib.sha256(certificate).hexdigest() for certificate in authorities]

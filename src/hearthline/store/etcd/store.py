@@ -6,15 +6,13 @@ import math
 import ssl
 from collections.abc import Sequence
 
-import msgspec
-
 from hearthline.runtime import Runtime
 from hearthline.store.checksums import verify_result
 from hearthline.store.commit_queue import TRANSACTION_TIMEOUT_S, BatchResult
 from hearthline.store.commit_scheduler import CommitScheduler, create_failed_future
 from hearthline.store.etcd import maintenance
 from hearthline.store.etcd.background_loops import restart_on_error
-from hearthline.store.etcd.codec import decode_batch, encode_batch
+from hearthline.store.etcd.codec import TRANSACT_PATH, decode_batch, encode_batch
 from hearthline.store.etcd.compaction import Compactor
 from hearthline.store.etcd.confirmation import BatchCheck, Confirmer, needs_confirmation
 from hearthline.store.etcd.endpoint import Endpoint
@@ -35,12 +33,12 @@ _STALL_SHARE = 0.5
 """Tries are this share of a stall's duration apart, so that a long stall draws few of them."""
 _MIN_THROUGHPUT_BYTES_PER_S = 4e6
 _BULK_PROCESSING_S = 0.2
-"""etcd's gateway takes about 50 us to parse each operation, and 100 us for each kB."""
+"""Added to the timeouts of a batch that may have thousands of operations."""
 _REFUSAL_BACKOFF_S = 0.05
 _LATENCY_SMOOTHING = 0.1
 _LATENCY_MARGIN = 3
 
-_Tries = dict[asyncio.Future[bytearray], tuple[Endpoint, float]]
+_Tries = dict[asyncio.Future[bytes], tuple[Endpoint, float]]
 """The endpoint and start time of each unanswered try."""
 _PendingResults = dict[int, asyncio.Future[Result | Exception]]
 """By the transaction's index in its batch."""
@@ -50,8 +48,7 @@ class EtcdStore:
     """Sends each batch to the preferred member, and to the next ones while it has no answer.
 
     A try that times out stays open: if the cluster is merely slow, its answer comes first. The
-    preferred member is a healthy one, drawn again every second, because translating a request's
-    JSON costs a member more CPU than replicating it.
+    preferred member is a healthy one, drawn again every second.
     """
 
     def __init__(
@@ -61,6 +58,7 @@ class EtcdStore:
         quota_bytes: int,
         witness: Witness,
     ) -> None:
+        """`ssl_context` is from `create_grpc_context`."""
         self.witness = witness
         create_endpoint = functools.partial(Endpoint, ssl_context=ssl_context, trust=witness.trust)
         self._endpoints = [create_endpoint(url) for url in urls]
@@ -78,7 +76,7 @@ class EtcdStore:
         self._used_bytes = 0
         self._compactor = Compactor(self, quota_bytes)
         self._runtime.spawn_task(restart_on_error(self._poll_status))
-        self._runtime.spawn_task(restart_on_error(lambda: witness.run(self, urls, ssl_context)))
+        self._runtime.spawn_task(restart_on_error(lambda: witness.run(self, urls)))
 
     def transact(self, transaction: Transaction) -> asyncio.Future[Result]:
         if self.witness.refusal:
@@ -189,14 +187,16 @@ class EtcdStore:
                 deadline := started_at + get_timeout_s(is_urgent=is_urgent) + transfer_s
             ):
                 endpoint = self._endpoints[0]
-                tries[endpoint.send(b"kv/txn", body)] = endpoint, now
+                tries[endpoint.send(TRANSACT_PATH, body, is_bulk=batch[0].is_bulk)] = endpoint, now
                 done, _ = await asyncio.wait(
                     tries, timeout=min(timeout_s, deadline - now), return_when="FIRST_COMPLETED"
                 )
                 for response in done:
                     responder, sent_at = tries.pop(response)
                     try:
-                        results = self._accept_response(response, responder, earlier_commit)
+                        results = self._accept_response(
+                            response.result(), len(batch), responder, earlier_commit
+                        )
                     except StoreFullError:
                         raise
                     except StoreUnavailableError as failure:
@@ -228,14 +228,12 @@ class EtcdStore:
 
     def _accept_response(
         self,
-        response: asyncio.Future[bytearray],
+        message: bytes,
+        transaction_count: int,
         endpoint: Endpoint,
         earlier_commit: tuple[int, int],
     ) -> list[Result]:
-        try:
-            header, results = decode_batch(response.result())
-        except msgspec.DecodeError as error:
-            raise StoreUnavailableError(f"{endpoint.url}: not an etcd response: {error}") from error
+        header, results = decode_batch(endpoint.url, message, transaction_count)
         self.witness.check_commit(header.cluster_id, header.revision, earlier_commit)
         endpoint.member_id = header.member_id
         return results
@@ -276,7 +274,7 @@ class EtcdStore:
             ):
                 self._endpoints = endpoints[index:] + endpoints[:index]
                 for each in endpoints[index:]:
-                    each.add_spare_connection()
+                    each.prepare_connection()
                 return
 
     async def _refresh_status(self) -> maintenance.MemberStatus:

@@ -14,9 +14,9 @@ from msgspec.structs import replace
 
 from hearthline.protocol.pki.trust import TrustStore
 from hearthline.runtime import Runtime
-from hearthline.store.etcd.endpoint import Endpoint
 from hearthline.store.interface import Store, StoreUnavailableError, Transaction
 from hearthline.store.witness.commit_record import CommitRecord
+from hearthline.store.witness.endpoint import SupervisorEndpoint
 from hearthline.store.witness.histories import Histories, get_generation, merge_histories
 from hearthline.store.witness.messages import (
     SUPERVISORS_KEY,
@@ -62,6 +62,7 @@ class Witness:
         journal_ids: Sequence[str] = (),
         trust: TrustStore | None = None,
         is_router: bool = False,
+        ssl_context: ssl.SSLContext | None = None,
     ) -> None:
         """Blocks while it reads `state_path`. A start of a replica can wait only for a router."""
         self.trust = trust
@@ -84,8 +85,8 @@ class Witness:
         self._replaced_cluster_ids = self._list_replaced_cluster_ids()
         self._machine = socket.gethostname()
         self._runtime = Runtime()
-        self._ssl_context: ssl.SSLContext | None = None
-        self._endpoints: dict[str, Endpoint] = {}
+        self._ssl_context = ssl_context
+        self._endpoints: dict[str, SupervisorEndpoint] = {}
 
     @property
     def replica_count(self) -> int:
@@ -133,11 +134,8 @@ class Witness:
     def has_slow_disk(self, member_id: int) -> bool:
         return any(s.has_slow_disk for s in self.statuses.values() if s.member_id == member_id)
 
-    async def run(
-        self, store: Store, etcd_urls: Sequence[str], ssl_context: ssl.SSLContext | None
-    ) -> None:
+    async def run(self, store: Store, etcd_urls: Sequence[str]) -> None:
         """Exchange histories with the supervisors until cancelled."""
-        self._ssl_context = ssl_context
         loops = [self._discover_supervisors(store, etcd_urls), self._poll_supervisors()]
         if self._file:
             loops.append(self._save_changes(self._file))
@@ -193,9 +191,9 @@ class Witness:
         )
         try:
             if not (endpoint := self._endpoints.get(url)):
-                endpoint = Endpoint(url, self._ssl_context, WITNESS_PATH, self.trust)
+                endpoint = SupervisorEndpoint(url, WITNESS_PATH, self._ssl_context, self.trust)
                 self._endpoints[url] = endpoint
-            body = await endpoint.call(b"", msgspec.json.encode(request), _EXCHANGE_TIMEOUT_S)
+            body = await endpoint.post_json(msgspec.json.encode(request), _EXCHANGE_TIMEOUT_S)
             response = msgspec.json.decode(body, type=WitnessResponse)
         except (StoreUnavailableError, ValueError):
             self.statuses.pop(url, None)
