@@ -26,7 +26,7 @@ One log of create-only objects, a cache of it in each journal, and a copy in eac
 | How does a metro confirm? | It writes the cache, and calls each router. One that does not answer stops serving within a session's timeout, because heartbeats read the cache's head | |
 | Form of the cache | Pages of 2,000 rows, and the raw entries since | A key for each row: a million etcd keys. Raw entries only: a signature check for each at every start |
 | An exact snapshot without a pause | Pages of the live tables, and then the rows that changed meanwhile | A copy of the tables blocks the loop. A lock delays revocations |
-| Fleets without a signer list | Routers keep every scope | A token's hash does not give its public key, so existing files could not be converted. Binding a key at a token's first use lets a thief bind each unused token |
+| Fleets without a signer list | Only the root's key signs, so `up` needs no list. A fleet with issuers must run `sign-tokens` once | Routers kept every scope at first, which left K38 open by default. A token's hash does not give its public key, so existing files could not be converted. Binding a key at a token's first use lets a thief bind each unused token |
 
 ## Measurements
 

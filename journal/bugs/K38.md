@@ -5,7 +5,7 @@
 **Found by:** the project's records
 
 **Fix:** Every entry of the [registry log](../registry-log.md) is signed, and a router's signature covers only its own metro's homes. Commands sign on the operator's machine, so no router sees their token.
-A fleet without a fleet file has this once its operator has run `credentials sign-tokens`. A fleet file can give each machine its own API certificate and key, as the example does.
+No fleet has an unsigned mode: without a signer list, only the root's key signs an operator's change. A fleet file can give each machine its own API certificate and key, as the example does.
 
 **Test:** `tests/registry/test_log.py::test_stolen_router_changes_nothing_and_cannot_stop_the_log` and `tests/simulator/test_registry_staleness.py::test_key_that_a_router_adds_without_an_operator_is_refused_in_every_metro`. The keys: `tests/operations/test_exposure.py`
 

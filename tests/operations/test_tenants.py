@@ -11,7 +11,8 @@ import openai
 import pytest
 
 from hearthline.protocol.pki.credentials import hash_secret
-from tests.support.cluster import start_cluster
+from hearthline.router.config import RouterConfig
+from tests.support.cluster import override_config, start_cluster
 from tests.support.operations import TWO_METROS, administer_cluster, call_url, invoke_command
 from tests.support.sdk import build_chat_request, fetch_text
 from tests.support.waiting import wait_until
@@ -177,9 +178,12 @@ def test_forwarding_commands_through_different_metros_both_take_effect(cluster):
     assert {"first", "second"} <= set(output.split())
 
 
-def test_signer_list_takes_effect_at_a_reload_and_ends_a_removed_tokens_changes(tmp_path):
+def test_router_without_the_root_key_takes_changes_only_from_the_signer_list(tmp_path):
     paths = {name: tmp_path / f"{name}-token" for name in ("admin", "other")}
-    with start_cluster(tmp_path / "state", node_count=1, router_count=1) as cluster:
+    adjust_config = override_config(RouterConfig, enrolment=None)
+    with start_cluster(
+        tmp_path / "state", node_count=1, router_count=1, adjust_config=adjust_config
+    ) as cluster:
         directory, (router,) = cluster.state_directory, cluster.description.routers
         token = cluster.description.admin_token
         paths["admin"].write_text(f"\ufeff{token}\r\n")
@@ -193,6 +197,8 @@ def test_signer_list_takes_effect_at_a_reload_and_ends_a_removed_tokens_changes(
             url = f"{router.admin_url}/registry/tables/signer_lists"
             wait_until(lambda: paths[name].name in call_url(url, token)[1])
 
+        result = administer_cluster(cluster, "tenant", "create", "unsigned", exit_code=1)
+        assert "credentials sign-tokens" in result.stderr
         sign_tokens("admin")
         create_key(cluster, "signed")
         sign_tokens("other")

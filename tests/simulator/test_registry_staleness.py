@@ -235,9 +235,10 @@ def test_confirmed_changes_outlast_faults_of_the_store_and_restores(monkeypatch,
     run_script(cluster, run_steps)
 
 
-def test_key_that_a_router_adds_without_an_operator_is_refused_in_every_metro():
+@pytest.mark.parametrize("has_signer_list", [False, True])
+def test_key_that_a_router_adds_without_an_operator_is_refused_in_every_metro(has_signer_list):
     cluster, stolen_id = create_fleet(), "west-router-0"
-    for simulated in cluster.routers.values():
+    for simulated in cluster.routers.values() if has_signer_list else ():
         simulated.credentials.signer_list = create_signer_list()
 
     async def add_key(router):

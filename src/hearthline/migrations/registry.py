@@ -14,6 +14,7 @@ from hearthline.migrations import fence
 from hearthline.migrations.migration import Migration
 from hearthline.migrations.old_values import OldValue, decode_old
 from hearthline.migrations.router_files import get_log_path, read_intact_rows
+from hearthline.registry.entries import SigningKey
 from hearthline.registry.imports import FinishImport, ImportEntries
 from hearthline.registry.log import RegistryLog
 from hearthline.registry.models import Model, Quarantine
@@ -122,7 +123,7 @@ async def migrate_registry(migration: Migration) -> None:
     _add_entries(old, _read_revocation_log(migration))
     try:
         await import_entries(
-            log, migration.credentials.key, _convert_registry(old, migration.metro)
+            log, _get_import_key(migration), _convert_registry(old, migration.metro)
         )
         await log.append_changes(
             migration.credentials.key, lambda _: [FinishImport(is_journal=True)]
@@ -139,7 +140,7 @@ async def upload_revocations(migration: Migration) -> None:
     revocations, log = _convert_registry(old, migration.metro), _create_log(migration)
     try:
         await publish_lists(log, migration.credentials)
-        await import_entries(log, migration.credentials.key, revocations)
+        await import_entries(log, _get_import_key(migration), revocations)
     except RegistryError as error:
         key_ids = [k[:KEY_ID_LENGTH] for k in revocations.revoked_keys if k in log.current.api_keys]
         node_ids = [i for i in revocations.revoked_homes if i not in log.current.revoked_homes]
@@ -148,6 +149,10 @@ async def upload_revocations(migration: Migration) -> None:
         path.replace(path.with_suffix(".not-imported"))
     else:
         path.unlink()
+
+
+def _get_import_key(migration: Migration) -> SigningKey:
+    return migration.credentials.root_key or migration.credentials.key
 
 
 def _create_log(migration: Migration) -> RegistryLog:
@@ -163,7 +168,7 @@ async def _open_log(migration: Migration) -> RegistryLog | None:
         raise ImportRefusedError(str(error)) from error
     if log.current.imports.get(metro, MetroImport()).has_journal:
         return None
-    if not log.current.can_import(metro):
+    if not migration.credentials.select_import_key(log.current, metro):
         raise ImportRefusedError(
             f"{metro} has used up its import into the registry; run `deploy generate` or "
             "`credentials sign-tokens` with --allow-import, and restart this router with the result"

@@ -7,18 +7,23 @@ import msgspec
 from msgspec.structs import replace
 
 from hearthline.protocol.files import update_private_file
-from hearthline.protocol.pki.authority import Authority, read_certificate, read_key
+from hearthline.protocol.pki.authority import (
+    AUTHORITY_KEY_FILE,
+    Authority,
+    read_certificate,
+    read_key,
+)
 from hearthline.protocol.pki.certificates import verify_signatures
 from hearthline.protocol.pki.credentials import CREDENTIAL_FILE, hash_secret
 from hearthline.protocol.pki.trust import TrustStore
 from hearthline.registry.entries import (
     OPERATOR_SCOPES,
-    create_router_key,
+    create_certified_key,
     derive_signing_key,
     is_signed,
 )
 from hearthline.registry.publisher import RouterCredentials
-from hearthline.registry.state import Scope, Signer, SignerList
+from hearthline.registry.state import FIRST_IMPORT_VERSION, Scope, Signer, SignerList
 from hearthline.registry.trust_changes import encode_signed_fields
 
 SIGNERS_FILE = "signers.json"
@@ -29,9 +34,17 @@ _ACCESS_TOKEN_PREFIX = "hls-"
 class FileCredentials(RouterCredentials):
     """Those in a router's `credentials_directory`. Raises `OSError` or `ValueError`."""
 
-    def __init__(self, directory: Path, trust: TrustStore) -> None:
-        key = create_router_key(read_key(directory / CREDENTIAL_FILE), read_certificate(directory))
-        super().__init__(key, trust.authority_pem, read_signer_list(directory))
+    def __init__(
+        self, directory: Path, trust: TrustStore, issuer_directory: Path | None = None
+    ) -> None:
+        key = create_certified_key(
+            read_key(directory / CREDENTIAL_FILE), read_certificate(directory)
+        )
+        root_key = None
+        if issuer_directory and (issuer := Authority.load(issuer_directory)).is_root:
+            private_key = read_key(issuer_directory / AUTHORITY_KEY_FILE)
+            root_key = create_certified_key(private_key, issuer.certificate)
+        super().__init__(key, trust.authority_pem, read_signer_list(directory), root_key)
         self._directory = directory
         self._trust = trust
 
@@ -80,7 +93,7 @@ def sign_tokens(
         for token, (name, scope) in tokens.items()
         if scope in OPERATOR_SCOPES
     )
-    previous = read_signer_list(authority.directory) or SignerList(0, 1, ())
+    previous = read_signer_list(authority.directory) or SignerList(0, FIRST_IMPORT_VERSION, ())
     if previous.signers == signers and not allows_import and _is_signed_by(previous, authority):
         return previous
     # With the time, a list from a restored backup of the directory is still the newest.

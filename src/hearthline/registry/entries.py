@@ -54,7 +54,7 @@ class Position(Stored, frozen=True):
 
 class SigningKey(NamedTuple):
     signer: bytes
-    """An admin token's public key, or a router's certificate in DER."""
+    """An admin token's public key, or the certificate of a router or a root in DER."""
     sign_content: Callable[[bytes], bytes]
 
 
@@ -92,7 +92,9 @@ def derive_signing_key(secret: str) -> SigningKey:
     return SigningKey(key.public_key().public_bytes_raw(), key.sign)
 
 
-def create_router_key(key: ec.EllipticCurvePrivateKey, certificate: x509.Certificate) -> SigningKey:
+def create_certified_key(
+    key: ec.EllipticCurvePrivateKey, certificate: x509.Certificate
+) -> SigningKey:
     return SigningKey(
         certificate.public_bytes(Encoding.DER),
         lambda content: key.sign(content, SIGNATURE_ALGORITHM),
@@ -130,18 +132,18 @@ def verify_entry(data: bytes, registry: Registry) -> tuple[Entry, Author]:
 
 
 def find_author(signer: bytes, registry: Registry, wall_time: float) -> Author:
-    """Without a signer list, the registry gives a router every scope."""
     signer_list, trust = registry.signer_list, registry.trust.get(CURRENT)
     if len(signer) == _PUBLIC_KEY_BYTES:
         if signer_list and (token := signer_list.find_signer(signer)):
             scopes = OPERATOR_SCOPES if token.scope == "all" else (token.scope,)
             return Author(token.name, scopes, "", wall_time)
         return Author("an admin token that is not in the signer list", (), "", wall_time)
+    if trust and _is_root(signer, trust.authority_pem):
+        return Author("the root", ("router", *OPERATOR_SCOPES), "", wall_time)
     router = verify_router(signer, trust.authority_pem) if trust else None
     if not router or f"{router.serial_number:x}" in registry.revoked_serial_numbers:
         return Author("a router that is revoked, or from another authority,", (), "", wall_time)
-    router_scopes = ("router", *(() if signer_list else OPERATOR_SCOPES))
-    return Author(f"router {router.name}", router_scopes, router.metro, wall_time)
+    return Author(f"router {router.name}", ("router",), router.metro, wall_time)
 
 
 def is_operator(author: Author) -> bool:
@@ -162,6 +164,17 @@ def verify_router(certificate_der: bytes, authority_pem: str) -> Identity | None
     except (ValueError, x509.InvalidVersion, UnsupportedAlgorithm):
         return None
     return identity if identity.role is Role.ROUTER else None
+
+
+@functools.lru_cache(maxsize=1024)
+def _is_root(certificate_der: bytes, authority_pem: str) -> bool:
+    """Only the key counts, because a root's certificate can be renewed."""
+    try:
+        key = x509.load_der_x509_certificate(certificate_der).public_key()
+    except (ValueError, x509.InvalidVersion, UnsupportedAlgorithm):
+        return False
+    roots = x509.load_pem_x509_certificates(authority_pem.encode())
+    return isinstance(key, ec.EllipticCurvePublicKey) and any(r.public_key() == key for r in roots)
 
 
 def is_signed(signer: bytes, signature: bytes, content: bytes) -> bool:

@@ -48,7 +48,8 @@ class ImportEntries(BaseChange, frozen=True, omit_defaults=True):
     routings: dict[str, Routing] = {}
 
     def apply(self, registry: Registry, author: Author) -> None:
-        _check_permission(registry, author.metro)
+        if author.metro and not registry.can_import(author.metro):  # The root has no metro.
+            raise UnauthorizedChangeError(f"{author.metro} has already imported its entries")
         self.merge_entries(registry)
 
     def has_effect(self, registry: Registry) -> bool:
@@ -100,21 +101,15 @@ class FinishImport(BaseChange, frozen=True):
     def apply(self, registry: Registry, author: Author) -> None:
         used = registry.imports.get(author.metro, MetroImport())
         if self.is_journal:
-            _check_permission(registry, author.metro)
             registry.imports[author.metro] = replace(used, has_journal=True)
-        elif signer_list := registry.signer_list:
-            version = max(used.import_version, signer_list.import_version)
+        else:
+            version = max(used.import_version, registry.import_version)
             registry.imports[author.metro] = replace(used, import_version=version)
 
 
 def build_routings(weights: dict[str, float]) -> dict[str, Routing]:
     """Return `ImportEntries.routings` for a first forwarding table."""
     return {CURRENT: Routing(1, weights)} if weights else {}
-
-
-def _check_permission(registry: Registry, metro: str) -> None:
-    if not registry.can_import(metro):
-        raise UnauthorizedChangeError(f"{metro} has already imported its entries")
 
 
 def _merge_homes(known: EnrolledHome, imported: EnrolledHome) -> EnrolledHome:

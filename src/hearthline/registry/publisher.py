@@ -22,10 +22,22 @@ _logger = logging.getLogger(__name__)
 class RouterCredentials:
     """A router's key, and the root's lists. This class has no trust list."""
 
-    def __init__(self, key: SigningKey, authority_pem: str, signer_list: SignerList | None) -> None:
+    def __init__(
+        self,
+        key: SigningKey,
+        authority_pem: str,
+        signer_list: SignerList | None,
+        root_key: SigningKey | None,
+    ) -> None:
         self.key = key
         self.authority_pem = authority_pem
         self.signer_list = signer_list
+        self.root_key = root_key
+        """Only if the router enrols homes with the root's own key, as under `hearthline up`."""
+
+    def select_import_key(self, registry: Registry, metro: str) -> SigningKey | None:
+        """Return None if `metro` has used up its import."""
+        return self.root_key or (self.key if registry.can_import(metro) else None)
 
     def reload_signer_list(self) -> None:
         """Raises `OSError` or `ValueError`."""

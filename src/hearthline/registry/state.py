@@ -19,6 +19,7 @@ from hearthline.store.values import Stored
 
 KEY_ID_LENGTH = 12
 """A key's ID is this many leading digits of its hash."""
+FIRST_IMPORT_VERSION = 1
 CURRENT = "current"
 """The name of the entry in a table that has only one."""
 
@@ -166,6 +167,10 @@ class Registry:
     def signer_list(self) -> SignerList | None:
         return self.signer_lists.get(CURRENT)
 
+    @property
+    def import_version(self) -> int:
+        return self.signer_list.import_version if self.signer_list else FIRST_IMPORT_VERSION
+
     @contextlib.contextmanager
     def open_transaction(self, *, is_dry_run: bool = False) -> Iterator[list[Modification]]:
         """Yield a list that gets the block's modifications. An exception reverts them."""
@@ -259,8 +264,7 @@ class Registry:
         return token
 
     def can_import(self, metro: str) -> bool:
-        signer_list, used = self.signer_list, self.imports.get(metro, MetroImport())
-        return not signer_list or used.import_version < signer_list.import_version
+        return self.imports.get(metro, MetroImport()).import_version < self.import_version
 
     def _get_used_serial_number(self, peer: Identity) -> int:
         return int(home.used_serial_number, 16) if (home := self.find_home(peer)) else 0

@@ -59,7 +59,10 @@ async def serve_router(
             stack.push_async_callback(objects.close)
             store = await open_store(config.journal, config.router_id)
             stack.push_async_callback(store.close)
-            credentials = FileCredentials(config.credentials_directory, network.trust)
+            issuer_directory = config.enrolment.authority_directory if config.enrolment else None
+            credentials = FileCredentials(
+                config.credentials_directory, network.trust, issuer_directory
+            )
             router = Router(
                 config,
                 runtime,

@@ -11,6 +11,7 @@ from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.registry.changes import CreateTenant
 from hearthline.store import keys
 from hearthline.store.interface import StoreUnavailableError, Transaction
+from hearthline.testbed.simulator.credentials import ROOT_SIGNING_KEY
 from tests.support.journal_simulation import (
     call_router,
     fetch_result,
@@ -31,7 +32,8 @@ async def commit_change(cluster, router_id, *changes):
 
     async def append_changes(router):
         try:
-            await router.registry.append_changes(build_changes)
+            router.registry.check_loaded()
+            await router.registry.log.append_changes(ROOT_SIGNING_KEY, build_changes)
             await router.registry.synchronize_metro(router.registry.log.position.number)
         except (ObjectStoreUnavailableError, StoreUnavailableError) as error:
             return error  # In a router's task, it would end the simulation.

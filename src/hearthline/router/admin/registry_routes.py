@@ -13,13 +13,17 @@ from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.registry.changes import AddToken, OperatorChange, describe_change
 from hearthline.registry.credentials import verify_access_token
 from hearthline.registry.entries import Change, derive_signing_key, verify_entry
-from hearthline.registry.state import Registry
+from hearthline.registry.state import Registry, RegistryError
 from hearthline.router.admin.access import check_change_scope, describe_caller, get_bearer_token
 from hearthline.router.admin.schema import MAX_PAGE_ROWS, LogHead, TablePage, TenantPage
 from hearthline.router.core import Router
 
 _MAX_CHANGES_PER_CALL = 1000
 _MAX_PAGE_BYTES = 4 << 20
+_NO_SIGNER_LIST = (
+    "no admin token may change the registry yet; run `hearthline credentials sign-tokens "
+    "TOKEN_FILE=all --authority-directory DIRECTORY`, and install the file that it names"
+)
 _Changes = Annotated[
     list[OperatorChange], msgspec.Meta(min_length=1, max_length=_MAX_CHANGES_PER_CALL)
 ]
@@ -115,9 +119,11 @@ class RegistryRoutes:
             check_change_scope(request, change)
         follower = self._follower
         follower.check_loaded()
-        key = follower.credentials.key
+        key = follower.credentials.root_key
         if follower.current.signer_list:
             key = derive_signing_key(get_bearer_token(request))
+        if not key:
+            raise RegistryError(_NO_SIGNER_LIST)
         await follower.log.append_changes(key, lambda _: changes)
         _log_changes(request, changes)
         await follower.synchronize_metro(follower.log.position.number)

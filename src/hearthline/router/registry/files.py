@@ -40,11 +40,10 @@ class FilePublisher:
         if lists != self._published_lists:
             await publish_lists(log, credentials)
             self._published_lists = lists
-        can_import = log.current.can_import(self._metro)
-        if seeds is self._imported_seeds and not (can_import and log.current.signer_list):
+        if seeds is self._imported_seeds and not log.current.can_import(self._metro):
             return False
-        if can_import:
-            await import_entries(log, credentials.key, seeds)
+        if key := credentials.select_import_key(log.current, self._metro):
+            await import_entries(log, key, seeds)
             await log.append_changes(credentials.key, lambda _: [FinishImport()])
         elif seeds.has_effect(log.current):
             _logger.warning("the file has entries that the registry lacks; add them by command")

@@ -11,7 +11,7 @@ from cryptography.hazmat.primitives import hashes
 from hearthline.protocol.link import Identity
 from hearthline.protocol.pki import certificates
 from hearthline.protocol.pki.authority import CREDENTIAL_LIFETIME, generate_key
-from hearthline.registry.entries import create_router_key
+from hearthline.registry.entries import create_certified_key
 from hearthline.registry.publisher import RouterCredentials
 
 ROOT_KEY = generate_key()
@@ -20,11 +20,13 @@ _ROOT_NAME = x509.Name.from_rfc4514_string("CN=Simulated authority")
 _ROOT = certificates.start_root(_ROOT_NAME, ROOT_KEY.public_key()).sign(ROOT_KEY, hashes.SHA256())
 _ROUTER_KEY = generate_key()
 AUTHORITY_PEM = certificates.encode_certificates([_ROOT]).decode()
+ROOT_SIGNING_KEY = create_certified_key(ROOT_KEY, _ROOT)
+"""Signs the changes of the simulated operator."""
 
 
 def create_credentials(identity: Identity) -> RouterCredentials:
-    key = create_router_key(_ROUTER_KEY, issue_certificate(identity))
-    return RouterCredentials(key, AUTHORITY_PEM, None)
+    key = create_certified_key(_ROUTER_KEY, issue_certificate(identity))
+    return RouterCredentials(key, AUTHORITY_PEM, None, None)
 
 
 @functools.cache

@@ -17,6 +17,7 @@ from hearthline.store import keys
 from hearthline.store.interface import Result, StoreUnavailableError, Transaction
 from hearthline.testbed.history import FaultRecord, ProcessAction
 from hearthline.testbed.simulator.cluster import SimulatedCluster
+from hearthline.testbed.simulator.credentials import ROOT_SIGNING_KEY
 from hearthline.testbed.simulator.network import cut_routes
 from hearthline.testbed.simulator.random_faults import claim_faults
 from hearthline.testbed.simulator.random_faults.generator import DURATION_S, draw_duration_s
@@ -90,7 +91,8 @@ class InternalFaults:
             with contextlib.suppress(
                 StoreUnavailableError, ObjectStoreUnavailableError, RegistryError
             ):
-                await simulated.router.registry.append_changes(build_changes)
+                (registry := simulated.router.registry).check_loaded()
+                await registry.log.append_changes(ROOT_SIGNING_KEY, build_changes)
 
         if simulated.process.state is ProcessState.RUNNING:
             simulated.process.start_task(append_table())

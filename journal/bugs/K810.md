@@ -1,0 +1,18 @@
+# K810: What a stolen router can still do in other metros
+
+**Severity:** limit
+
+**Issue:** Until it is revoked, a stolen router learns the API keys without a public key whose requests its metro runs, and can make a keyed request of any metro fail or run twice
+
+**Workaround:** Rotate the keys that were registered by their hash alone. After a theft, follow [the steps](../../docs/credentials.md#revoke-a-machine)
+
+**Status:** open, as a [limit](../../README.md#limits) of the design
+
+**Found by:** the design of K622's fix
+
+**Why it remains:** A metro that knows only a key's SHA-256 can verify nothing but the key itself, short of a zero-knowledge proof of that hash. No router may register a public key for it, because a thief would register its own.
+
+Idempotency keys are decided by two votes of three metros, and by a list of voters that every metro writes. That tolerates a metro that is down, but not one that lies.
+Tolerating one liar needs four voters, three votes and a signature on each, for every keyed request.
+
+**Failed attempts:** None was built. [The design](../stolen-routers.md) has the rejected options.
