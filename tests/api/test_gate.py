@@ -25,6 +25,10 @@ OTHER_TENANT = {"Authorization": f"Bearer {OTHER_API_KEY}"}
 FETCH = encode_head(line=f"GET {CHAT}/{REQUEST_ID}")
 
 
+def count_held_bytes(api_server):
+    return sum(api_server.accounts.memory.amounts.values())
+
+
 @pytest.fixture(autouse=True)
 def shorten_sweep_interval(monkeypatch):
     monkeypatch.setattr(server, "SWEEP_INTERVAL_S", 0.02)
@@ -68,7 +72,7 @@ async def test_pipelined_calls_are_answered_in_order_however_they_are_split(send
         assert [await read_status(reader) for _ in chosen] == [status for _, status in chosen]
         writer.close()
     await wait_until(lambda: not api_server.list_connections())
-    assert api_server.accounts.held_bytes == 0
+    assert count_held_bytes(api_server) == 0
 
 
 async def test_mutated_bytes_raise_nothing_and_leak_nothing(send_bytes, api_server, caplog):
@@ -88,7 +92,7 @@ async def test_mutated_bytes_raise_nothing_and_leak_nothing(send_bytes, api_serv
         writer.write_eof()
         await reader.read()
     await wait_until(lambda: not api_server.list_connections())
-    assert (api_server.accounts.held_bytes, caplog.text) == (0, "")
+    assert (count_held_bytes(api_server), caplog.text) == (0, "")
 
 
 async def test_expect_header_gets_100_only_if_the_call_is_admitted(send_bytes):
@@ -111,7 +115,7 @@ def test_only_unused_accounts_are_removed_beyond_their_limit(monkeypatch):
     monkeypatch.setattr(accounts, "MAX_ACCOUNT_COUNT", 10)
     table = accounts.Accounts(lambda: 0.0, 100)
     before = {tenant: table.get_account(tenant) for tenant in ("holding", "charged", "unused")}
-    table.add_held_bytes(before["holding"], 1)
+    table.memory.add_amount("holding", 1)
     before["charged"].bodies.charge_time(1.0, 0.0)
     for index in range(30):
         table.get_account(f"t{index}")
@@ -121,7 +125,7 @@ def test_only_unused_accounts_are_removed_beyond_their_limit(monkeypatch):
 async def test_stalled_uploads_leave_memory_for_another_tenant(send_bytes, api_server, http):
     readers = [(await send_bytes(encode_head("Content-Length: 1000000")))[0] for _ in range(60)]
     assert await read_status(readers[-1]) == 429
-    assert MAX_HELD_BYTES / 3 < api_server.accounts.held_bytes <= MAX_HELD_BYTES / 2
+    assert MAX_HELD_BYTES / 3 < count_held_bytes(api_server) <= MAX_HELD_BYTES / 2
     assert (await http.post(CHAT, data=BODY.ljust(1_000_000), headers=OTHER_TENANT)).status == 200
 
 
@@ -133,7 +137,7 @@ async def test_unread_fetches_leave_memory_for_another_tenant(
     service.events = build_text_events("a", "x" * 13_000_000)
     readers = [(await send_bytes(FETCH))[0] for _ in range(4)]
     assert await read_status(readers[-1]) == 429
-    assert 0 < api_server.accounts.held_bytes <= MAX_HELD_BYTES / 2
+    assert 0 < count_held_bytes(api_server) <= MAX_HELD_BYTES / 2
     assert (await http.get(f"{CHAT}/{REQUEST_ID}", headers=OTHER_TENANT)).status == 200
 
 

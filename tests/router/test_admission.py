@@ -6,8 +6,8 @@ from collections import Counter, deque
 
 import pytest
 
+from hearthline.budget import SharedBudget
 from hearthline.protocol import parameters
-from hearthline.router.admission.budget import SharedBudget
 from hearthline.router.admission.flex import MAX_CONCURRENT_COMMITS, CommitTurns
 from hearthline.router.admission.rate_limits import HedgeBudget, RateLimits
 from hearthline.router.admission.refusals import MAX_RETRY_AFTER_S, RefusalHistory

@@ -1,4 +1,4 @@
-"""Which tenants may add to the journal: a dynamic threshold, as for a switch's shared buffer.
+"""Which tenants may add to the journal: a `DynamicThreshold` of its free space.
 
 A tenant may hold at most `FREE_SPACE_MULTIPLE` times the space that is still free. So one tenant
 can use most of an empty journal, and the smaller ones always find room. Each router applies this
@@ -11,6 +11,7 @@ from collections import OrderedDict, deque
 
 import msgspec
 
+from hearthline.budget import DynamicThreshold
 from hearthline.journal.records import RequestInfo
 from hearthline.journal.state import JournalState
 from hearthline.store.interface import StoreStatus
@@ -21,7 +22,8 @@ FREE_SPACE_MULTIPLE = 4
 
 _MAX_QUOTA_FRACTION = 0.9
 """All new requests are refused above this fraction. The rest is for accepted requests' outcomes."""
-_RESERVE_MULTIPLE = 0.5
+_SHARE = DynamicThreshold(FREE_SPACE_MULTIPLE)
+_RESERVE = DynamicThreshold(0.5)
 """A tenant may always hold this multiple of the space below `_MAX_QUOTA_FRACTION`.
 
 A large tenant can overrun its limit, with later outcomes and with history that awaits a compaction.
@@ -110,8 +112,8 @@ class JournalSpace:
         """A burst must not outrun the status, so the writes since then count too."""
         added_bytes = self._added_prompt_bytes + self.outcomes.added_bytes + reserved_bytes
         return max(
-            FREE_SPACE_MULTIPLE * (self._free_bytes - added_bytes),
-            _RESERVE_MULTIPLE * (self._max_free_bytes - added_bytes),
+            _SHARE.compute_limit(self._free_bytes - added_bytes),
+            _RESERVE.compute_limit(self._max_free_bytes - added_bytes),
         )
 
     def _get_outcome_bytes(self, tenant: str) -> float:
@@ -173,10 +175,10 @@ class JournalSpace:
         """Return the most `reserved_bytes` within the share, once the tenant's prompts are gone."""
         outcome_bytes = self._get_outcome_bytes(tenant)
         prompt_bytes = self._get_owned_prompt_bytes(tenant)
-        limits = (FREE_SPACE_MULTIPLE, self._free_bytes), (_RESERVE_MULTIPLE, self._max_free_bytes)
         return max(
-            max(0.0, multiple * (free_bytes + prompt_bytes) - outcome_bytes) / (1 + multiple)
-            for multiple, free_bytes in limits
+            0.0,
+            _SHARE.compute_headroom(outcome_bytes, self._free_bytes + prompt_bytes),
+            _RESERVE.compute_headroom(outcome_bytes, self._max_free_bytes + prompt_bytes),
         )
 
     def record_flex_outcome(self, tenant: str, outcome_bytes: int, replaced_bytes: int) -> None:

@@ -2,6 +2,7 @@
 
 Routers hear of each other's requests only a tick later, so each alone would admit a whole burst.
 Their own buckets still apply first, and alone while neither that router nor its standby answers.
+These are the limits that an operator sets. `hearthline.budget` divides each router's resources.
 """
 
 import asyncio

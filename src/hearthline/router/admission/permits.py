@@ -2,12 +2,12 @@
 
 from collections.abc import Callable
 
+from hearthline.budget import SharedBudget
 from hearthline.protocol import parameters
 from hearthline.protocol.capabilities import Capability, PromptFeatures
 from hearthline.protocol.engine_request import estimate_logprob_token_bytes
 from hearthline.protocol.events import MAX_OUTPUT_BYTES
 from hearthline.protocol.messages import Priority
-from hearthline.router.admission.budget import SharedBudget
 from hearthline.router.admission.flex import CommitTurns, FlexBacklog
 from hearthline.router.admission.refusals import RefusalHistory, SearchThrottle
 from hearthline.router.fleet.pools import Pool

@@ -5,6 +5,7 @@ import math
 from collections import OrderedDict
 from collections.abc import Callable
 
+from hearthline.budget import SharedBudget
 from hearthline.router.api.read_slots import ReadSlots
 
 CPU_FRACTION = 0.25
@@ -101,7 +102,6 @@ class Account:
         "call_counts",
         "creations",
         "extra_reader_count",
-        "held_bytes",
         "queries",
         "read_slots",
         "refusals",
@@ -117,7 +117,6 @@ class Account:
         """Never charged: only its slots apply."""
         creations.free_slots = MAX_STARTING_CREATIONS
         self.read_slots = ReadSlots(MAX_CONCURRENT_READS)
-        self.held_bytes = 0
         self.extra_reader_count = 0
         self.call_counts: dict[bytes, int] = {}
         """The running handlers, by the request ID or idempotency key that their calls name."""
@@ -127,7 +126,7 @@ class Account:
         """Return whether a call holds a part of the account, or a budget is in debt."""
         budgets = self.refusals, self.queries, self.bodies, self.creations
         return (
-            bool(self.held_bytes or self.call_counts)
+            bool(self.call_counts)
             or self.queries.free_slots < self._query_window
             or any(each.has_waiting_actions or each.available_at > now for each in budgets)
         )
@@ -146,9 +145,9 @@ class Account:
 
 class Accounts:
     def __init__(self, get_time: Callable[[], float], max_held_bytes: int) -> None:
-        self.held_bytes = 0
+        self.memory = SharedBudget(max_held_bytes)
+        """Of the bodies and outcomes that calls hold, in bytes."""
         self.get_time = get_time
-        self._max_held_bytes = max_held_bytes
         self._accounts = OrderedDict[str, Account]()
         self._backlogged_refusals: set[CpuBudget] = set()
         self._backlogged_queries: set[CpuBudget] = set()
@@ -166,18 +165,9 @@ class Accounts:
             )
         return account
 
-    def can_hold_bytes(self, account: Account, byte_count: int) -> bool:
-        """A tenant may hold as much as remains free. So n large tenants leave 1 / (n + 1) free."""
-        free_bytes = self._max_held_bytes - self.held_bytes - byte_count
-        return account.held_bytes + byte_count <= free_bytes
-
-    def add_held_bytes(self, account: Account, byte_count: int) -> None:
-        account.held_bytes += byte_count
-        self.held_bytes += byte_count
-
     def _remove_oldest_accounts(self) -> None:
         """Examine two for each new account, because a sweep of them all would stall the loop."""
         for _ in range(2):
             tenant, account = self._accounts.popitem(last=False)
-            if account.is_in_use(self.get_time()):
+            if tenant in self.memory.amounts or account.is_in_use(self.get_time()):
                 self._accounts[tenant] = account

@@ -161,15 +161,15 @@ class Call:
     def hold_bytes(self, byte_count: int) -> Failure | None:
         """Account for a body or an outcome until `release_bytes`, or return the refusal."""
         byte_count *= _COPY_COUNT
-        if self._is_released or not self._accounts.can_hold_bytes(self.account, byte_count):
+        if self._is_released or byte_count > self._accounts.memory.compute_headroom(self.tenant):
             return _MEMORY_OVER_BUDGET
         self._held_bytes += byte_count
-        self._accounts.add_held_bytes(self.account, byte_count)
+        self._accounts.memory.add_amount(self.tenant, byte_count)
         return None
 
     def release_bytes(self) -> None:
         if self._held_bytes:
-            self._accounts.add_held_bytes(self.account, -self._held_bytes)
+            self._accounts.memory.add_amount(self.tenant, -self._held_bytes)
             self._held_bytes = 0
         self.body.clear()
 
