@@ -9,6 +9,7 @@ from pathlib import Path
 
 import click
 
+from hearthline.cli._errors import convert_errors
 from hearthline.cli.credentials import Holder
 from hearthline.config import ConfigError, load_config
 from hearthline.migrations.replica_directory import migrate_replica_directory
@@ -27,6 +28,11 @@ from hearthline.store.witness.messages import SupervisorStatus
 _ConfigLoader = Callable[[], SupervisorConfig]
 _DIRECTORY = click.Path(file_okay=False, resolve_path=True, path_type=Path)
 _FILE = click.Path(dir_okay=False, resolve_path=True, path_type=Path)
+_EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+_STORE_RESTORED = (
+    "Restored the object store. Restart the routers, repeat the deletes and "
+    "revocations since the backup, and export usage to a new file."
+)
 _sqlite_option = click.option(
     "--sqlite-path", type=_FILE, help="An SQLite journal, instead of the replicas of --config."
 )
@@ -108,7 +114,7 @@ def back_up_journal(load: _ConfigLoader, output_path: Path, sqlite_path: Path | 
         ):
             click.echo(
                 f"Note: {config.name} has no embedded object store, so the backup has none. "
-                "Unless the fleet uses S3, back up on the routers' machine; see docs/journal.md",
+                "Unless the fleet uses S3, run `journal add-store` with it on the routers' machine",
                 err=True,
             )
     except OSError as error:
@@ -117,7 +123,7 @@ def back_up_journal(load: _ConfigLoader, output_path: Path, sqlite_path: Path | 
 
 
 @command.command("restore")
-@click.argument("backup_path", type=click.Path(exists=True, dir_okay=False, path_type=Path))
+@click.argument("backup_path", type=_EXISTING_FILE)
 @_sqlite_option
 @click.option("--accept-data-loss", is_flag=True, help="Required unless the journal is empty.")
 @click.pass_obj
@@ -138,10 +144,30 @@ def restore_journal(
     except OSError as error:
         raise ConfigError(f"cannot restore {backup_path}: {error}") from error
     if is_store_restored:
-        click.echo(
-            "Restored the object store. Restart the routers, repeat the deletes and "
-            "revocations since the backup, and export usage to a new file."
-        )
+        click.echo(_STORE_RESTORED)
+
+
+@command.command("add-store")
+@click.argument("backup_path", type=_EXISTING_FILE)
+@click.argument("store_path", type=_FILE)
+def add_store(backup_path: Path, store_path: Path) -> None:
+    """Add the embedded object store at STORE_PATH to an etcd backup from another machine."""
+    with convert_errors(f"cannot write {backup_path}"):
+        backups.add_store_to_backup(backup_path, store_path)
+    click.echo(f"Wrote {backup_path} ({backup_path.stat().st_size:,} bytes)")
+
+
+@command.command("restore-store")
+@click.argument("backup_path", type=_EXISTING_FILE)
+@click.argument("store_path", type=_FILE)
+def restore_store(backup_path: Path, store_path: Path) -> None:
+    """Create the embedded object store at STORE_PATH from a backup, if it is absent."""
+    with convert_errors(f"cannot restore {backup_path}"):
+        is_restored = backups.restore_store(backup_path, store_path)
+    if is_restored:
+        click.echo(f"{_STORE_RESTORED} Before that, restore the journal from the same backup.")
+    else:
+        click.echo(f"Kept {store_path}, which has everything in the backup.")
 
 
 @command.command("force-recovery")

@@ -47,10 +47,40 @@ async def back_up_etcd(config: SupervisorConfig, output_path: Path) -> bool:
     if not (store_path and store_path.exists()):
         await _save_current_snapshot(config, output_path)
         return False
+    with tempfile.TemporaryDirectory(dir=output_path.parent, prefix=".backup-") as directory:
+        await _save_current_snapshot(config, snapshot_path := Path(directory, "snapshot"))
+        _pack_snapshot(snapshot_path, store_path, output_path)
+    return True
+
+
+def add_store_to_backup(backup_path: Path, store_path: Path) -> None:
+    """Add the embedded store to a finished etcd backup, so that the store is the later copy."""
+    if _is_sqlite_file(backup_path):
+        raise ConfigError(f"{backup_path} is no plain etcd snapshot, and may have a store already")
+    if not store_path.exists():
+        raise ConfigError(f"there is no object store {store_path}")
+    with backup_path.open("rb") as file:
+        if _compute_digest(file, backup_path.stat().st_size - _DIGEST_BYTES) != file.read():
+            raise ConfigError(f"{backup_path} is truncated, or is no backup of etcd")
+    _pack_snapshot(backup_path, store_path, backup_path)
+
+
+def restore_store(backup_path: Path, store_path: Path) -> bool:
+    """Restore only the embedded store of a backup. Return False if a later one exists."""
+    _verify_backup(backup_path, has_checksum)
+    with (
+        tempfile.TemporaryDirectory(dir=store_path.parent, prefix=".restore-") as directory,
+        _open_database(backup_path, "rw") as backup,
+    ):
+        if not has_table(backup, "objects"):
+            raise ConfigError(f"{backup_path} has no object store")
+        return restore_objects(backup, store_path, Path(directory, "objects"))
+
+
+def _pack_snapshot(snapshot_path: Path, store_path: Path, output_path: Path) -> None:
     if output_path.exists() and output_path.samefile(store_path):
         raise ConfigError(f"{output_path} is the object store itself")
     with _create_atomically(output_path) as path:
-        await _save_current_snapshot(config, snapshot_path := path.with_name("snapshot"))
         with _open_database(path) as backup, snapshot_path.open("rb") as snapshot:
             backup.execute(f"PRAGMA application_id = {_BACKUP_APPLICATION_ID}")
             backup.execute("CREATE TABLE snapshot (number INTEGER PRIMARY KEY, data BLOB)")
@@ -58,10 +88,13 @@ async def back_up_etcd(config: SupervisorConfig, output_path: Path) -> bool:
             backup.execute("BEGIN")
             backup.executemany("INSERT INTO snapshot VALUES (?, ?)", enumerate(chunks))
             backup.execute("COMMIT")
-        snapshot_path.unlink()
         add_objects(store_path, path)
         _append_digest(path)
-    return True
+
+
+def _is_sqlite_file(path: Path) -> bool:
+    with path.open("rb") as file:
+        return file.read(len(_SQLITE_HEADER)) == _SQLITE_HEADER
 
 
 def restore_etcd(config: SupervisorConfig, backup_path: Path, may_replace: bool) -> bool:
@@ -69,9 +102,7 @@ def restore_etcd(config: SupervisorConfig, backup_path: Path, may_replace: bool)
 
     That happens only if `config` names an embedded store, and its file is absent.
     """
-    with backup_path.open("rb") as file:
-        has_objects = file.read(len(_SQLITE_HEADER)) == _SQLITE_HEADER
-    if not has_objects:
+    if not _is_sqlite_file(backup_path):
         asyncio.run(operations.restore_group(config, backup_path, may_replace))
         return False
     if not may_replace:
