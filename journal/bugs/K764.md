@@ -1,8 +1,8 @@
-# K764: Small faults of `input_items`, final messages and `forwarding show`
+# K764: Small faults of `input_items` and final messages
 
 **Severity:** minor
 
-**Issue:** Two final messages of the assistant in a chat get 400 on llama-server. A listed `item_reference` gets 404 when it is sent back as input. After an upgrade, `input_items` of some older turns includes the earlier turns. `forwarding show` lists a deleted tenant as fixed
+**Issue:** Two final messages of the assistant in a chat get 400 on llama-server. A listed `item_reference` gets 404 when it is sent back as input. After an upgrade, `input_items` of some older turns includes the earlier turns
 
 **Status:** open
 

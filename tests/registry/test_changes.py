@@ -209,3 +209,14 @@ def test_router_adds_a_bounded_number_of_homes(monkeypatch):
     certificates = tuple(Certificate(name, "east", "1", 100.0) for name in "abcde")
     apply_directly(registry := Registry(), RecordUses(certificates))
     assert [*registry.homes] == ["a", "b", "c"]
+
+
+def test_deleted_tenant_leaves_the_forwarding_table():
+    routing = Routing(1, {"east": 1.0, "west": 0.0}, tenant_metros={"a": "west", "b": "east"})
+    apply_directly(registry := Registry(), changes.CreateTenant("a"), changes.SetRouting(routing))
+    apply_directly(registry, changes.DeleteTenant("a"))
+    assert registry.routing == Routing(2, routing.weights, tenant_metros={"b": "east"})
+    with pytest.raises(RegistryError, match="tenant a was deleted"):
+        apply_directly(
+            registry, changes.SetRouting(Routing(3, {"east": 1.0}, tenant_metros={"a": "east"}))
+        )

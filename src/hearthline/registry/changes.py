@@ -105,6 +105,10 @@ class DeleteTenant(BaseChange, frozen=True):
             registry.revoke_key(key_hash)
         registry.tenants[self.name] = registry.key_rotations[self.name] = None
         registry.deleted_tenants[self.name] = True
+        if (routing := registry.routing) and self.name in routing.tenant_metros:
+            remaining = {k: metro for k, metro in routing.tenant_metros.items() if k != self.name}
+            routing = replace(routing, version=routing.version + 1, tenant_metros=remaining)
+            registry.routings[CURRENT] = routing
 
 
 class AddKey(BaseChange, frozen=True):
@@ -221,6 +225,9 @@ class SetRouting(BaseChange, frozen=True):
         version = registry.routing.version if registry.routing else 0
         if self.routing != registry.routing and self.routing.version != version + 1:
             raise RegistryError("another command has changed the forwarding table")
+        for tenant in self.routing.tenant_metros:
+            if tenant in registry.deleted_tenants:
+                raise RegistryError(f"tenant {tenant} was deleted")
         registry.routings[CURRENT] = self.routing
 
 
