@@ -12,7 +12,7 @@ A metro that copied 100,000 tenants also refused valid keys with 401 for 40 s.
 
 ## Decision
 
-One log of create-only objects, a cache of it in each journal, and a copy in each router's memory. `tests/models` checks the rules below on a small model.
+One log of create-only objects, a cache of it in each journal, and a copy in each router's memory. `tests/models` checks the rules below on a small model, with disputes and confirmations as they are built. It has no clock, and one fault in each run.
 
 | Question | Choice | Rejected, and why |
 |---|---|---|
@@ -26,6 +26,7 @@ One log of create-only objects, a cache of it in each journal, and a copy in eac
 | How does a metro confirm? | It writes the cache, and calls each router. One that does not answer stops serving within a session's timeout, because heartbeats read the cache's head | |
 | Form of the cache | Pages of 2,000 rows, and the raw entries since | A key for each row: a million etcd keys. Raw entries only: a signature check for each at every start |
 | An exact snapshot without a pause | Pages of the live tables, and then the rows that changed meanwhile | A copy of the tables blocks the loop. A lock delays revocations |
+| The store loses entries | Routers mirror the signed bytes, and a command puts them back, last first ([K621](bugs/K621.md)) | A second log from one router's tables: they are unsigned, and every cache and new reader would need a rule for trusting that log. An automatic repair: a router that is behind would continue the shorter log |
 | Fleets without a signer list | Only the root's key signs, so `up` needs no list. A fleet with issuers must run `sign-tokens` once | Routers kept every scope at first, which left K38 open by default. A token's hash does not give its public key, so existing files could not be converted. Binding a key at a token's first use lets a thief bind each unused token |
 
 ## Measurements
@@ -42,5 +43,5 @@ One log of create-only objects, a cache of it in each journal, and a copy in eac
 
 - A metro that cannot reach the store accepts a key that was revoked meanwhile. The alternative is to stop serving.
 - A stolen router can write its own metro's cache until its revocation, which makes routers rebuild that from the log. It can overwrite the log unless the bucket's policy forbids it.
-- No command starts a new log from a router's copy, so after the loss of the bucket routers serve but the registry cannot change ([K621](bugs/K621.md)).
+- An overwritten entry and a false position together end a dispute for a reader without a cache, which then lacks that entry. The command fails, because the other routers see a dispute. The store's policy forbids the overwrite.
 - A router keeps each revoked key's hash, so that no import or `--key-hash` revives it.

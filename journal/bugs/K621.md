@@ -1,17 +1,13 @@
-# K621: No command starts a new registry log from a router's copy
+# K621: Nothing could repair a registry log whose entries the object store had lost
 
-**Severity:** availability
-
-**Issue:** If the object store loses the registry's entries, routers keep serving from their cache, but no key can be created or revoked, and no home can enrol or renew
-
-**Workaround:** Put the objects back. Otherwise read `GET /registry` and `/registry/tables/`, post the entries to a new fleet, and enrol the homes again
-
-**Status:** open
+**Status:** fixed
 
 **Found by:** reading the design
 
-**Why it remains:** An emptied log must not look like its end, or a revocation would silently vanish. So every router refuses to continue it.
+**Cause:** An emptied log must not look like its end, so routers refused to continue it. They held only its result, and not the signed entries.
 
-**What a design could avoid:** An operator's signed command could begin a second log with an import of one metro's cache, and make the other metros discard theirs.
+**Fix:** Each router mirrors the entries to its disk, and `hearthline registry restore` puts the lost ones back. [The design](../registry-log.md) says why it starts no second log.
 
-**Failed attempts:** None was built.
+**Test:** `tests/registry/test_mirror.py` and `tests/operations/test_registry_on_s3.py::test_command_restores_the_entries_that_the_store_has_lost`
+
+**Failed attempts:** None.

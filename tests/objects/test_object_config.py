@@ -13,7 +13,7 @@ from hearthline.router.config import RouterConfig
 from tests.support.generated_fleet import write_api_certificate
 from tests.support.operations import invoke_command
 from tests.support.operator_commands import EXAMPLE_PATH
-from tests.support.s3 import KEY_ID, SECRET
+from tests.support.s3 import SECRET
 
 S3_TABLE = {"endpoint": "https://127.0.0.1:1", "bucket": "bucket", "credentials_path": "file"}
 CREDENTIALS = "[default]\naws_access_key_id = id\naws_secret_access_key = a%b/c+d=\n"
@@ -63,10 +63,19 @@ def test_generated_fleet_gives_the_credentials_only_to_machines_with_routers(tmp
     invoke_command("deploy", "generate", shutil.copy(EXAMPLE_PATH, tmp_path))
     machines = tmp_path / "generated/machines"
     config = load_config(machines / "denver/r1/router-0.toml", RouterConfig).resolve_object_store()
-    assert read_credentials(config.credentials_path) == (KEY_ID, SECRET)
+    assert read_credentials(config.credentials_path) == ("key-of-denver", SECRET)
     assert config.credentials_path.is_relative_to(machines / "denver/r1")
+    policy = (tmp_path / "generated/object-store/denver-policy.json").read_text()
+    options = "--metro", "denver", "--bucket", "hearthline"
+    assert policy == invoke_command("credentials", "print-store-policy", *options).stdout
     assert not (machines / "denver/j1/object-store").exists()
     assert "[object_store]" in (machines / "boulder/m1/journal.toml").read_text()
+
+
+def test_fleet_file_refuses_one_credential_for_several_metros(tmp_path):
+    (path := tmp_path / "fleet.toml").write_text(EXAMPLE_PATH.read_text().replace("-{metro}", ""))
+    with pytest.raises(ConfigError, match=r"must contain \{metro\}"):
+        load_config(path, FleetFile)
 
 
 def test_fleet_needs_s3_only_for_routers_on_several_hosts(tmp_path):

@@ -1,5 +1,6 @@
 """A generated fleet of two metros, whose registry is on a real S3 server behind a faulty proxy."""
 
+import asyncio
 import contextlib
 import os
 import shutil
@@ -10,12 +11,15 @@ import msgspec
 import openai
 import pytest
 
+from hearthline.objects.policy import format_policy
+from hearthline.objects.s3 import S3ObjectStore
 from hearthline.protocol.pki.credentials import hash_secret
+from hearthline.registry.segments import get_entry_path
 from hearthline.testbed.fake_engine.config import MODEL
 from tests.support.commands import HEARTHLINE
 from tests.support.generated_fleet import HOST, GeneratedFleet
 from tests.support.operations import call_url
-from tests.support.s3 import run_s3_proxy, run_s3_server
+from tests.support.s3 import BUCKET, run_s3_proxy, run_s3_server
 from tests.support.sdk import assert_single_run, build_chat_request, join_text
 from tests.support.waiting import wait_until
 
@@ -47,12 +51,14 @@ def try_streams(fleet, api_key):
 
 @pytest.fixture(scope="module")
 def fleet(tmp_path_factory):
+    s3_directory = tmp_path_factory.mktemp("s3")
+    policies = {metro: format_policy(BUCKET, "", [metro]) for metro in ("denver", "east")}
     with (
-        run_s3_server(tmp_path_factory.mktemp("s3")) as config,
+        run_s3_server(s3_directory, policies) as config,
         run_s3_proxy(config) as proxy,
         GeneratedFleet(tmp_path_factory.mktemp("fleet")) as fleet,
     ):
-        fleet.proxy = proxy
+        fleet.proxy, fleet.store_config = proxy, config
         denver, east = fleet.machines = [
             fleet.build_machine("d1", router_count=1, is_replica=True, enrols_homes=True),
             fleet.build_machine("e1", router_count=1, is_replica=True),
@@ -60,7 +66,8 @@ def fleet(tmp_path_factory):
         fleet.table |= {
             "metros": [{"name": "denver", "weight": 1, "machines": [denver]}],
             "entries": [{"name": "east", "machines": [east]}],
-            "object_store": msgspec.to_builtins(proxy.config, enc_hook=str),
+            "object_store": msgspec.to_builtins(proxy.config, enc_hook=str)
+            | {"credentials_path": f"{s3_directory}/s3-credentials-{{metro}}"},
             "router": {
                 "models": {MODEL: {"allowed_fields": ["fake_*"]}},
                 "tenants": [{"name": "acme", "key_hashes": [hash_secret("from the file")]}],
@@ -92,6 +99,27 @@ def test_concurrent_signed_commands_apply_although_replies_are_lost(fleet):
     with ThreadPoolExecutor(3) as executor:
         assert list(executor.map(create_key, range(3))) == [[200, 200]] * 3
     fleet.proxy.error_probability = fleet.proxy.loss_probability = 0
+
+
+def test_command_restores_the_entries_that_the_store_has_lost(fleet):
+    async def delete_entries():
+        store = S3ObjectStore(fleet.store_config)
+        infos = await store.list_objects(get_entry_path(0).rpartition("/")[0])
+        for info in infos:
+            await store.delete_object(info.path)
+        return len(infos)
+
+    api_key = fleet.run_admin_command("key", "create", "acme").stdout.strip()
+    assert "Restored 0 of" in fleet.run_admin_command("registry", "restore").stdout
+    count = asyncio.run(delete_entries())
+    fleet.processes["east/e1/router@0"].kill()
+    fleet.processes["east/e1/router@0"].wait()
+    fleet.start_units("east/e1", "router@0")
+    wait_until(lambda: try_streams(fleet, api_key))
+    output = fleet.run_admin_command("registry", "restore", "--metro", "east").stdout
+    assert f"Restored {count} of {count} entries" in output
+    fleet.run_admin_command("key", "revoke", hash_secret(api_key))
+    assert list_statuses(fleet, api_key) == [401, 401]
 
 
 def test_routers_that_restart_during_an_outage_serve_and_refuse_as_before(fleet):

@@ -42,7 +42,8 @@ def write_api_certificate(directory: Path) -> None:
         (api_directory / machine_id).mkdir(parents=True, exist_ok=True)
         for name in ("fullchain.pem", "key.pem"):
             shutil.copy(api_directory / name, api_directory / machine_id)
-    write_credentials(directory / "s3-credentials")
+    for metro in example.all_metros:
+        write_credentials(directory / f"s3-credentials-{metro.name}", key_id=f"key-of-{metro.name}")
 
 
 class GeneratedFleet(contextlib.ExitStack):

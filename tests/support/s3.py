@@ -31,19 +31,34 @@ _INSTALLED_PATH = Path(__file__).parents[2] / ".tools/seaweedfs/bin/weed"
 _HOP_HEADERS = ("connection", "transfer-encoding")
 
 
-def write_credentials(path: Path, secret: str = SECRET) -> Path:
-    path.write_text(f"[default]\naws_access_key_id = {KEY_ID}\naws_secret_access_key = {secret}\n")
+def write_credentials(path: Path, secret: str = SECRET, key_id: str = KEY_ID) -> Path:
+    path.write_text(f"[default]\naws_access_key_id = {key_id}\naws_secret_access_key = {secret}\n")
     return path
 
 
 @contextlib.contextmanager
-def run_s3_server(directory: Path) -> Iterator[ObjectStoreConfig]:
-    """Run SeaweedFS with one bucket. It does not sync its writes, so it suits only tests."""
+def run_s3_server(
+    directory: Path, policies: dict[str, bytes] | None = None
+) -> Iterator[ObjectStoreConfig]:
+    """Run SeaweedFS with one bucket. It does not sync its writes, so it suits only tests.
+
+    Each of `policies` applies to the user in the file `s3-credentials-NAME`.
+    """
     if not (program := shutil.which("weed") or shutil.which(_INSTALLED_PATH)):
         pytest.skip("SeaweedFS is not installed")
     credentials = {"accessKey": KEY_ID, "secretKey": SECRET}
     identity = {"name": "test", "credentials": [credentials], "actions": ["Admin"]}
-    (directory / "s3.json").write_text(json.dumps({"identities": [identity]}))
+    identities, documents = [identity], []
+    for name, policy in (policies or {}).items():
+        write_credentials(directory / f"s3-credentials-{name}", key_id=name)
+        credentials = {"accessKey": name, "secretKey": SECRET}
+        identities.append({"name": name, "credentials": [credentials], "policyNames": [name]})
+        documents.append({"name": name, "document": (document := json.loads(policy))})
+        for statement in document["Statement"]:
+            statement.pop("Condition", None)  # SeaweedFS lacks the key `s3:if-none-match`.
+    (directory / "s3.json").write_text(json.dumps({"identities": identities}))
+    access_control = {"policy": {"defaultEffect": "Deny"}, "policies": documents}
+    (directory / "iam.json").write_text(json.dumps(access_control))
     (directory / "buckets").mkdir()
     with contextlib.ExitStack() as stack:
         reservations = stack.enter_context(contextlib.closing(PortReservations()))
@@ -57,6 +72,7 @@ def run_s3_server(directory: Path) -> Iterator[ObjectStoreConfig]:
             *(f"-ip={LOOPBACK_HOST}", "-master.telemetry=false", "-master.peers=none"),
             *("-master.volumeSizeLimitMB=1024", "-volume.max=32", "-volume.minFreeSpace=100MiB"),
             *("-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock"),
+            *(["-s3.iam.config=iam.json"] if policies else []),
             *(f"-{name}={port}" for name, port in ports.items()),
         ]
         log = stack.enter_context((directory / "weed.log").open("w"))

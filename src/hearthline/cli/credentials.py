@@ -21,6 +21,7 @@ from hearthline.deployment.published_lists import (
 )
 from hearthline.deployment.revocation import revoke_holder
 from hearthline.migrations.authority import migrate_authority
+from hearthline.objects.policy import format_policy
 from hearthline.protocol.files import write_private_file
 from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.pki.authority import AUTHORITY_KEY_FILE, Authority, RotationStep
@@ -115,7 +116,7 @@ def issue_router(
     "credential_paths",
     type=Path,
     multiple=True,
-    help="A credential.pem from release 0.6.0, which kept no record of it. Repeatable.",
+    help="A credential.pem of which the authority's directory has no record. Repeatable.",
 )
 @_list_source_options
 def revoke_credentials(
@@ -180,6 +181,17 @@ def sign_admin_tokens(
         f"Copy {authority_directory / SIGNERS_FILE} to the routers' `credentials_directory` and "
         "the operators' `trust_directory`, and reload the routers."
     )
+
+
+@command.command("print-store-policy")
+@click.option("--metro", "metros", multiple=True, required=True, help="Also each earlier name.")
+@click.option("--bucket", required=True)
+@click.option("--prefix", default="", help="As in `[object_store]`.")
+def print_store_policy(metros: tuple[str, ...], bucket: str, prefix: str) -> None:
+    """Print the S3 policy for one metro's credential."""
+    for metro in metros:
+        load_config(None, Holder, {"name": metro, "metro": metro})
+    click.echo(format_policy(bucket, prefix, metros), nl=False)
 
 
 def _get_copy_directory() -> Path:

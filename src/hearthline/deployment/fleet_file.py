@@ -183,7 +183,12 @@ class FleetFile(Config, frozen=True):
         )
         if (exporter_count := sum(machine.exports_usage for machine in machines)) > 1:
             raise ValueError(f"{exporter_count} machines have `exports_usage`, expected at most 1")
-        self.resolve_object_store()
+        credentials_path = self.resolve_object_store().credentials_path
+        if credentials_path and len(self.all_metros) > 1 and "{metro}" not in str(credentials_path):
+            raise ValueError(
+                "`credentials_path` in `[object_store]` must contain {metro}, so that a stolen "
+                "router cannot read other metros' archives; see docs/object-store.md"
+            )
 
     @property
     def all_metros(self) -> tuple[Entry, ...]:

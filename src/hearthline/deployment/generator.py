@@ -21,13 +21,14 @@ from msgspec.structs import replace
 
 from hearthline.config import ConfigError, load_config
 from hearthline.deployment import bundle, configs
-from hearthline.deployment.admin_config import AdminConfig
 from hearthline.deployment.configs import ADMIN_TOKEN_FILE
 from hearthline.deployment.fleet_file import Entry, FleetFile, Machine
 from hearthline.deployment.home_addresses import HomeAddresses, update_home_addresses
 from hearthline.deployment.revocation import revoke_holder
 from hearthline.migrations.authority import migrate_authority
+from hearthline.migrations.generated_files import migrate_manifest
 from hearthline.objects.config import ObjectStoreConfig
+from hearthline.objects.policy import format_policy
 from hearthline.objects.s3 import S3ObjectStore
 from hearthline.protocol.addresses import split_address
 from hearthline.protocol.files import update_private_file
@@ -59,8 +60,8 @@ class _Manifest(msgspec.Struct, frozen=True):
     machine_ids: list[str] = []
     paths: list[str] = []
     forwarding_weights: dict[str, float] = {}
-    home_addresses: list[HomeAddresses] | None = None
-    """Each set that tokens have held. Release 0.7.0 kept no record of them."""
+    home_addresses: list[HomeAddresses] = []
+    """Each set that tokens have held."""
     object_store_path: str = ""
     """Of the embedded store. It stays the default after its machine has left the fleet file."""
 
@@ -84,9 +85,9 @@ class Generator:
         self._tokens: dict[str, tuple[str, Scope]] = {}
         """The name and scope of each admin token."""
         path = self.output_directory / _MANIFEST_FILE
-        self._previous = msgspec.json.decode(
-            path.read_bytes() if path.exists() else b"{}", type=_Manifest
-        )
+        fields = msgspec.json.decode(path.read_bytes(), type=dict) if path.exists() else {}
+        migrate_manifest(fields, self.output_directory)
+        self._previous = msgspec.convert(fields, _Manifest)
         if not fleet.object_store and (store_path := self._previous.object_store_path):
             fleet = replace(fleet, object_store=ObjectStoreConfig(Path(store_path)))
         self._fleet = fleet
@@ -106,7 +107,7 @@ class Generator:
         self._check_revocations(revoked_ids)
         self._check_authorities()
         self._check_replica_ports()
-        home_addresses = update_home_addresses(fleet, self._read_home_addresses(), updated_metros)
+        home_addresses = update_home_addresses(fleet, previous.home_addresses, updated_metros)
         self._add_configs()
         before = self._read_files(previous.paths)
         self._recover_authorities()
@@ -169,13 +170,6 @@ class Generator:
                     "one replica, run `generate` and `push --restart`, and then change the next"
                 )
 
-    def _read_home_addresses(self) -> list[HomeAddresses]:
-        if self._previous.home_addresses is not None:
-            return self._previous.home_addresses
-        paths = sorted(self.output_directory.glob("operators/*/admin.toml"))
-        metros = load_config(paths[0], AdminConfig).metros if paths else ()
-        return [HomeAddresses(m.name, m.link_addresses, m.enrolment_addresses) for m in metros]
-
     def _recover_authorities(self) -> None:
         """An authority's directory may be from a backup, and lack what it has published since."""
         trust_lists: dict[Path, dict[bytes, Path]] = {}
@@ -226,11 +220,14 @@ class Generator:
             self._files[f"{directory}/admin.toml"] = admin_config
         self._files["prometheus/prometheus.yml"] = configs.format_prometheus_config(fleet)
         self._files["prometheus/alerts.yml"] = bundle.read_packaged_file("alerts.yml").encode()
-        object_store_files = _read_object_store_files(fleet)
+        store = fleet.resolve_object_store()
+        for metro in fleet.all_metros if store.bucket else ():
+            policy = format_policy(store.bucket or "", store.prefix, [metro.name])
+            self._files[f"object-store/{metro.name}-policy.json"] = policy
         for machine_id, (metro, machine) in fleet.machines.items():
             files = _build_bundle(fleet, metro, machine, tokens)
             if machine.router_count:
-                files |= object_store_files
+                files |= _read_object_store_files(store, metro.name)
             self._files |= {f"machines/{machine_id}/{name}": files[name] for name in files}
 
     def _list_token_directories(self) -> dict[str, tuple[str, Scope]]:
@@ -359,9 +356,10 @@ def _build_bundle(
     return files | bundle.build_systemd_files(units, machine.state_directory)
 
 
-def _read_object_store_files(fleet: FleetFile) -> bundle.Bundle:
-    config = fleet.resolve_object_store()
+def _read_object_store_files(config: ObjectStoreConfig, metro: str) -> bundle.Bundle:
     if config.endpoint:
+        path = Path(str(config.credentials_path).replace("{metro}", metro))
+        config = replace(config, credentials_path=path)
         S3ObjectStore(config)  # It validates the files, and opens no connection.
     paths = {name: getattr(config, key) for key, name in configs.OBJECT_STORE_FILES.items()}
     return {name: path.read_bytes() for name, path in paths.items() if path}

@@ -79,7 +79,7 @@ class EngineRecord(ctypes.Structure):
     armed_process_id: int
     """Stop timer: its own ID, once it is armed."""
     agent_checked_at: float
-    """Agent: when it last read `phase`, or 0 if it is of release 0.7.0 or earlier."""
+    """Agent: when it last read `phase`, or 0 before its first read."""
     unverified_at: float
     """Agent: when it last gave up a call without evidence that the engine has stopped it."""
     unverified_count: int

@@ -47,7 +47,7 @@ class Identity:
 
     @property
     def generation(self) -> int:
-        """Orders a home's certificates without a clock. The random numbers of 0.6.0 give 0."""
+        """Orders a home's certificates without a clock. A wholly random serial gives 0."""
         generation = self.serial_number >> SERIAL_RANDOM_BITS
         return generation if generation < _MAX_GENERATION else 0
 

@@ -14,6 +14,7 @@ from aiohttp.log import server_logger
 
 from hearthline.config import ConfigError
 from hearthline.journal.stores import create_replica_collector, open_store
+from hearthline.objects.sqlite import SqliteObjectStore
 from hearthline.objects.stores import open_object_store
 from hearthline.process import watch_stop_signals
 from hearthline.protocol.link import Identity, Role
@@ -22,6 +23,7 @@ from hearthline.protocol.pki.authority import check_identity
 from hearthline.protocol.pki.trust_cache import attach_trust_cache
 from hearthline.protocol.tls_network import TlsNetwork
 from hearthline.registry.credentials import FileCredentials
+from hearthline.registry.mirror import LogMirror
 from hearthline.router.admin.application import create_admin_application
 from hearthline.router.admin.enrolment import create_enrolment_application
 from hearthline.router.admin.views import Views
@@ -72,6 +74,10 @@ async def serve_router(
                 credentials,
                 create_placer,
             )
+            if config.resolve_object_store().endpoint:
+                copies = SqliteObjectStore(state_directory / f"registry-{config.router_id}.db")
+                stack.push_async_callback(copies.close)
+                router.registry.mirror = LogMirror(router.registry.log, router.objects, copies)
             router.metrics.registry.register(create_replica_collector(store))
             api_server = await _serve_api(stack, router)
             network.trust.is_recorded = lambda home: (

@@ -13,9 +13,16 @@ from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.registry.changes import AddToken, OperatorChange, describe_change
 from hearthline.registry.credentials import verify_access_token
 from hearthline.registry.entries import Change, derive_signing_key, verify_entry
+from hearthline.registry.mirror import LogMirror
 from hearthline.registry.state import Registry, RegistryError
 from hearthline.router.admin.access import check_change_scope, describe_caller, get_bearer_token
-from hearthline.router.admin.schema import MAX_PAGE_ROWS, LogHead, TablePage, TenantPage
+from hearthline.router.admin.schema import (
+    MAX_PAGE_ROWS,
+    LogHead,
+    MirrorRange,
+    TablePage,
+    TenantPage,
+)
 from hearthline.router.core import Router
 
 _MAX_CHANGES_PER_CALL = 1000
@@ -62,6 +69,8 @@ class RegistryRoutes:
             web.post("/registry/entries", self._append_entry),
             web.get("/registry/tables/{kind}", self._list_rows),
             web.get("/trust-lists", self._list_trust_lists),
+            web.get("/log-mirror", self._describe_mirror),
+            web.post("/log-mirror", self._restore_entries),
         ]
 
     async def _list_tenants(self, request: web.Request) -> web.Response:
@@ -139,6 +148,24 @@ class RegistryRoutes:
             raise web.HTTPPreconditionFailed(text="another change came first")
         _log_changes(request, changes)
         return self._describe_head()
+
+    async def _describe_mirror(self, request: web.Request) -> web.Response:
+        entry_count = await self._get_mirror().copy_entries()
+        return web.json_response(body=msgspec.json.encode(MirrorRange(entry_count)))
+
+    async def _restore_entries(self, request: web.Request) -> web.Response:
+        end_number = msgspec.json.decode(await request.read(), type=MirrorRange).end_number
+        remaining = MirrorRange(*await self._get_mirror().restore_entries(end_number))
+        if count := remaining.restored_count:
+            _logger.info(
+                "registry entries restored", extra={"count": count} | describe_caller(request)
+            )
+        return web.json_response(body=msgspec.json.encode(remaining))
+
+    def _get_mirror(self) -> LogMirror:
+        if not self._follower.mirror:
+            raise RegistryError("the embedded object store has no mirror; restore a backup")
+        return self._follower.mirror
 
     def _describe_head(self) -> web.Response:
         if problem := self._follower.log.failure:

@@ -144,6 +144,14 @@ class FleetView(msgspec.Struct):
     history_interval_s: float
 
 
+class MirrorRange(msgspec.Struct):
+    """The entries of a router's mirror that a restore has yet to check."""
+
+    end_number: int
+    restored_count: int = 0
+    """By the call that returns this."""
+
+
 class LogHead(msgspec.Struct):
     """The end of the registry log, as one router knows it."""
 

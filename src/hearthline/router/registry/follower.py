@@ -11,6 +11,7 @@ from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableErro
 from hearthline.registry.cache import RegistryCache
 from hearthline.registry.entries import Change
 from hearthline.registry.log import RegistryLog
+from hearthline.registry.mirror import LogMirror
 from hearthline.registry.publisher import RouterCredentials
 from hearthline.registry.segments import SEGMENT_LENGTH, write_segment
 from hearthline.registry.state import Registry, RegistryError
@@ -48,6 +49,8 @@ class RegistryFollower:
         self.log = log = RegistryLog(objects, runtime)
         self.credentials = credentials
         self.files = FilePublisher(membership.journal_state.metro, log, credentials)
+        self.mirror: LogMirror | None = None
+        """Set before `run`, if the router has a disk and the store is on another."""
         self._store = store
         self._objects = objects
         self._membership = membership
@@ -132,6 +135,8 @@ class RegistryFollower:
             group.create_task(self._writer.repeat_entry_writes(lambda: self.is_loaded))
             group.create_task(self._writer.repeat_snapshots())
             group.create_task(self._write_segments())
+            if self.mirror:
+                group.create_task(self.mirror.run())
             group.create_task(self._rebuild_after_revocations())
 
     async def _call_router(self, address: str, number: int) -> bool:

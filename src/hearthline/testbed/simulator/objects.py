@@ -16,6 +16,7 @@ from hearthline.objects.interface import (
     StoredObject,
 )
 from hearthline.objects.limits import CALL_TIMEOUT_S
+from hearthline.objects.policy import is_in_policy
 from hearthline.testbed.plan import OBJECT_STORE_ID
 from hearthline.testbed.simulator.network import Host
 from hearthline.testbed.simulator.scheduler import Process, ProcessState, Scheduler
@@ -112,6 +113,7 @@ class SimulatedObjectStore(MemoryObjectStore):
         self._process = process
 
     async def _run_call(self, operation: str, path: str, apply: Callable[[], _T]) -> _T:
+        assert is_in_policy(path), f"`objects/policy.py` gives no router access to {path}"
         service, rng = self._service, self._service.rng
         delay_s = rng.uniform(*service.delay_range_s) / 2
         is_partitioned = self._host.is_partitioned or service.host.is_partitioned
