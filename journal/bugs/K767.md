@@ -1,13 +1,17 @@
-# K767: `up` waits for a revoked home
+# K767: `up` waited for a revoked home
 
-**Severity:** availability
+**Status:** fixed
 
-**Issue:** After `home revoke`, the next `hearthline up` on that state directory waits a minute for the home, and fails. Also, a router that starts while the object store is down repeats one warning at each retry, and a stream that a restore interrupts reports `archive_unavailable`
+**Found by:** an independent model-run test.
 
-**Status:** open
+**Symptom:** After `home revoke`, the next `hearthline up` on that state directory waited a minute for the home, and failed. Also, a router that started while the object store was down
+repeated one warning at each retry, and a stream that a restore interrupted was told that the object store was down.
 
-**Found by:** an independent model-run test. No test in the suite shows these.
+**Cause:** `testbed/cluster/readiness.py` counted every home of the plan. The warning was repeated whenever its text changed, and that text includes the time taken.
 
-**Cause:** `testbed/cluster/readiness.py` counts every home of the plan.
+**Fix:** The wait leaves out the homes that the router lists as revoked. The warning is logged once for each kind of error. `archive_unavailable` is the right answer
+until a restored journal has written its fence, and its message now names that cause too.
+
+**Test:** `tests/cluster/test_up.py::test_restart_does_not_wait_for_a_revoked_home`, `tests/objects/test_identity.py::test_outage_at_the_start_is_logged_once`
 
 **Failed attempts:** None.

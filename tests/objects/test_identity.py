@@ -70,3 +70,17 @@ async def test_store_without_atomic_writes_is_never_used(journal):
     with pytest.raises(ObjectStoreUnavailableError, match="not atomic: 4 of 4"):
         await VerifiedObjectStore(objects, journal, Runtime()).create_object("a", b"")
     assert objects.database.objects == {}
+
+
+async def test_outage_at_the_start_is_logged_once(journal, caplog):
+    class DownStore(MemoryObjectStore):
+        async def get_object(self, path):
+            raise ObjectStoreUnavailableError(f"no answer after {runtime.get_time()} s")
+
+    runtime = Runtime()
+    store = VerifiedObjectStore(DownStore(), journal, runtime)
+    for time_s in range(3):
+        runtime.get_time = lambda time_s=time_s: time_s
+        with pytest.raises(ObjectStoreUnavailableError, match=f"after {time_s} s"):
+            await store.get_object("a")
+    assert caplog.messages == ["the object store cannot be used"]

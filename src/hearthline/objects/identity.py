@@ -44,6 +44,7 @@ class VerifiedObjectStore(ObjectStore):
         self._objects = objects
         self._journal = journal
         self._runtime = runtime
+        self._logged_error_type: type[Exception] | None = None
         self._identity: bytes | None = None
         """What the journal has recorded, once that is known."""
         self._refusal: str | None = "the object store has not been verified"
@@ -83,14 +84,16 @@ class VerifiedObjectStore(ObjectStore):
     async def _run_verification(self) -> None:
         try:
             await self._verify_identity()
-            self._refusal = None
+            self._refusal = self._logged_error_type = None
         except (ObjectStoreUnavailableError, StoreUnavailableError) as error:
             # An outage does not undo an earlier verification.
             if self._refusal or isinstance(error, WrongStoreError):
-                refusal = f"the object store cannot be used: {error}"
-                if refusal != self._refusal and isinstance(error, ObjectStoreUnavailableError):
+                self._refusal = f"the object store cannot be used: {error}"
+                # The text of an outage differs in each retry, because it includes the time taken.
+                is_new = type(error) is not self._logged_error_type
+                if is_new and isinstance(error, ObjectStoreUnavailableError):
                     _logger.warning("the object store cannot be used", extra={"error": str(error)})
-                self._refusal = refusal
+                    self._logged_error_type = type(error)
         finally:
             interval_s = _RETRY_INTERVAL_S if self._refusal else VERIFICATION_INTERVAL_S
             self._verification_due_at = self._runtime.get_time() + interval_s

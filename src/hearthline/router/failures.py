@@ -38,7 +38,10 @@ KEY_EXPIRED = Failure(
     503, "router_stalled", "The Idempotency-Key was released during its lookup. Send it again."
 )
 ARCHIVE_UNAVAILABLE = Failure(
-    503, "archive_unavailable", "The object store that this call needs is unavailable."
+    503,
+    "archive_unavailable",
+    "The object store that this call needs is unavailable, or a restored journal has not yet "
+    "caught up with it.",
 )
 METRO_UNAVAILABLE = Failure(
     503, "metro_unavailable", "No router of the metro that accepted this request is reachable."
