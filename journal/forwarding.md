@@ -119,3 +119,19 @@ The client's 200 still waits for the owner's confirmation. Without that wait, a 
 
 On real processes at 22 requests/s, three runs each, the routers used 16.5 to 19.4 ms of CPU per request before and 16.6 to 17.8 ms after, with idle work. The median first token was 350 to 382 ms and 367 to 383 ms.
 So no gain was measurable there: the prefill hides a hop of 30 ms.
+
+## One large customer
+
+The hash ended at the first user message. With a few-shot example or a fixed greeting, all of a customer's requests shared two metros: on 12 metros, 41% completed, and 21% with keys.
+
+| Option | Result |
+|---|---|
+| Continue down the ranking past busy metros | Rejected. It fills each metro in turn, at the cost of its other tenants, and a conversation's next turn finds another metro |
+| Hash through the last user message | Rejected. Every turn would lose its cache |
+| Rank by the first message whose prefix is not frequent | Rejected. One quick agent loop is frequent too, and would move at each turn |
+| Rank by the first message after the longest prefix that many requests continue differently | Chosen |
+
+The entering router keeps a trie of message checksums, to which each request adds at most one node. Routers exchange nothing, so they can disagree about an opening near the threshold. That costs only caches.
+A prefix below 0.25% of a router's requests is not spread, so that a small customer's long document is computed in one metro.
+
+The first version took the end of the 256 checksums for the end of the request, and scattered every longer conversation. A test of an agent loop found that.

@@ -5,7 +5,7 @@ from collections import Counter
 
 import pytest
 
-from hearthline.registry.routing import Route, Routing, hash_conversation
+from hearthline.registry.routing import Route, Routing, build_route
 
 ROUTES = [Route(random.Random(seed).randbytes(16)) for seed in range(4000)]
 WEIGHTS = {"entry": 0.0, "small": 150.0, "medium": 250.0, "large": 600.0}
@@ -17,7 +17,7 @@ def list_owners(routing):
 
 
 def test_hashes_are_those_of_the_first_release():
-    digest = hash_conversation("acme", "llama", None, [SYSTEM, USER])
+    digest = build_route("acme", "llama", None, [SYSTEM, USER]).digest
     assert digest.hex() == "153959a59318039f58b7f64ff9ff62aa"
     assert Routing(1, WEIGHTS).rank_metros("acme", Route(digest)) == ["large", "medium", "small"]
 
@@ -25,10 +25,10 @@ def test_hashes_are_those_of_the_first_release():
 def test_later_turns_and_content_parts_keep_the_digest():
     parts = {"role": "user", "content": [{"type": "text", "text": USER["content"]}]}
     later = [SYSTEM, parts, {"role": "assistant", "content": "Hi"}, USER]
-    first = hash_conversation("acme", "llama", None, [SYSTEM, USER])
-    assert hash_conversation("acme", "llama", None, later) == first
-    assert hash_conversation("acme", "llama", "cache-key", later) != first
-    assert hash_conversation("other", "llama", None, later) != first
+    first = build_route("acme", "llama", None, [SYSTEM, USER]).digest
+    assert build_route("acme", "llama", None, later).digest == first
+    assert build_route("acme", "llama", "cache-key", later).digest != first
+    assert build_route("other", "llama", None, later).digest != first
 
 
 def test_shares_follow_the_weights_and_a_change_moves_only_what_it_must():

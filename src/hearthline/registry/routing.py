@@ -5,7 +5,9 @@ so no release may change the hashes in this module.
 """
 
 import hashlib
+import itertools
 import math
+import zlib
 from collections.abc import Iterable, Mapping
 from typing import Annotated, Any
 
@@ -15,15 +17,18 @@ from hearthline.config import Name
 from hearthline.store.values import Stored
 
 _Weight = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
+MAX_CHECKSUM_COUNT = 256
 
 
 class Route(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The properties of a request that decide its metro. A retry has the same ones."""
 
     digest: bytes = b""
-    """From `hash_conversation`."""
+    """A hash of the text through the first user message, from `build_route`."""
     metro: str | None = None
     """The metro of an ID that the request refers to. It overrides `digest`."""
+    later_checksums: tuple[int, ...] = ()
+    """For each later message, the CRC-32 of the text through it. Only the entry has them."""
 
 
 class Routing(Stored, frozen=True):
@@ -65,15 +70,31 @@ class Routing(Stored, frozen=True):
         return sorted(scores, key=scores.__getitem__)
 
 
-def hash_conversation(
-    tenant: str, model: str, prompt_cache_key: str | None, messages: Iterable[Mapping[str, Any]]
-) -> bytes:
-    """Hash the text of the messages through the first user message, as the client sent them."""
-    texts = [tenant, model, prompt_cache_key or ""]
-    for message in messages:
-        content = message.get("content") or ""
-        values = [content] if isinstance(content, str) else [part.get("text") for part in content]
-        texts += [value if isinstance(value, str) else "" for value in values]
+def build_route(
+    tenant: str,
+    model: str,
+    prompt_cache_key: str | None,
+    messages: Iterable[Mapping[str, Any]],
+    metro: str | None = None,
+) -> Route:
+    """`messages` are as the client sent them."""
+    texts, remaining = [tenant, model, prompt_cache_key or ""], iter(messages)
+    for message in remaining:
+        texts += _list_texts(message)
         if message["role"] == "user":
             break
-    return hashlib.sha256("\0".join(texts).encode(errors="replace")).digest()[:16]
+    checksums, checksum = [], 0
+    for message in () if metro else itertools.islice(remaining, MAX_CHECKSUM_COUNT):
+        checksum = zlib.crc32(_encode_texts(["", *_list_texts(message)]), checksum)
+        checksums.append(checksum)
+    return Route(hashlib.sha256(_encode_texts(texts)).digest()[:16], metro, tuple(checksums))
+
+
+def _list_texts(message: Mapping[str, Any]) -> list[str]:
+    content = message.get("content") or ""
+    values = [content] if isinstance(content, str) else [part.get("text") for part in content]
+    return [value if isinstance(value, str) else "" for value in values]
+
+
+def _encode_texts(texts: Iterable[str]) -> bytes:
+    return "\0".join(texts).encode(errors="replace")

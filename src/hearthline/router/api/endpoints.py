@@ -14,7 +14,7 @@ from hearthline.journal.records import Mode, Outcome, Prompt, Receipt, RequestIn
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.events import get_event_size
 from hearthline.registry.key_proofs import KeyProof
-from hearthline.registry.routing import Route, hash_conversation
+from hearthline.registry.routing import Route, build_route
 from hearthline.router import failures
 from hearthline.router.admission.control import check_context
 from hearthline.router.api import inputs
@@ -55,7 +55,7 @@ class Refusal(NamedTuple):
 
 
 class _Message(TypedDict):
-    """What `hash_conversation` reads."""
+    """What `build_route` reads."""
 
     role: str
     content: NotRequired[str | list[dict[str, Any]] | None]
@@ -467,8 +467,7 @@ def _has_hashable_messages(parsed: ParsedRequest) -> bool:
 
 def _compute_route(tenant: str, parsed: ParsedRequest) -> Route:
     options, messages = parsed.options, parsed.sent_messages or parsed.chat_fields["messages"]
-    digest = hash_conversation(tenant, options.model, options.prompt_cache_key, messages)
-    return Route(digest, parsed.metro)
+    return build_route(tenant, options.model, options.prompt_cache_key, messages, parsed.metro)
 
 
 def _build_resume_call(

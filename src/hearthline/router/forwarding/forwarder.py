@@ -13,6 +13,7 @@ from hearthline.router import failures
 from hearthline.router.admission.rate_limits import TenantPermit
 from hearthline.router.forwarding.owner import Owner
 from hearthline.router.forwarding.remote import ForwardedCall, RemoteHandle
+from hearthline.router.forwarding.shared_openings import SharedOpenings
 from hearthline.router.forwarding.targets import Refusal, Target, decide_next_target, select_failure
 from hearthline.router.lookup.reader import RequestReader
 from hearthline.router.metros.load import ForwardingThrottle
@@ -63,6 +64,7 @@ class Forwarder:
         self._repeats = repeats
         self._owner = owner
         self._throttle = ForwardingThrottle()
+        self._openings = SharedOpenings(dependencies.runtime)
 
     @property
     def is_active(self) -> bool:
@@ -75,9 +77,8 @@ class Forwarder:
     async def submit(self, submission: Submission, permit: TenantPermit) -> RequestHandle:
         get_time, routing = self._runtime.get_time, self._get_routing()
         self._metros.used_at = get_time()
-        metros = (
-            routing.rank_metros(submission.tenant, submission.route) if routing else [self._metro]
-        )
+        route = self._openings.select_route(submission.route, submission.idempotency_key)
+        metros = routing.rank_metros(submission.tenant, route) if routing else [self._metro]
         refusals: list[Refusal] = []
         while target := decide_next_target(submission, metros, refusals, self, get_time()):
             try:

@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from hearthline.journal.records import Outcome
-from hearthline.registry.routing import Routing
+from hearthline.registry.routing import Route, Routing
 from hearthline.router.metros.calls import (
     GET_STATUS,
     SUBMIT,
@@ -192,7 +192,10 @@ class RemoteMetros:
                 await self._update_status(router)
             received_at = submission.received_at + router.clock_offset_s
             submission = replace(
-                submission, received_at=received_at, reply_delay_s=router.reply_delay_s
+                submission,
+                received_at=received_at,
+                reply_delay_s=router.reply_delay_s,
+                route=Route(submission.route.digest, submission.route.metro),
             )
             forwarded = ForwardedSubmission(submission, router.clock_id or 0)
             response = await self._peers.call_stream(

@@ -6,7 +6,7 @@ from typing import TypeAlias
 import msgspec
 
 from hearthline.config import ConfigError
-from hearthline.registry.routing import Route, Routing, hash_conversation
+from hearthline.registry.routing import Routing, build_route
 from hearthline.testbed.bench.resources import ResourceUsage
 from hearthline.testbed.bench.stalls import read_stalls
 from hearthline.testbed.cluster.records import (
@@ -119,7 +119,7 @@ def compute_owners(bundle: Bundle, assignment: Assignment) -> dict[str, str]:
     tenants = {name: f"tenant-{n}" for n, name in enumerate(bundle.manifest.tenants, start=1)}
     for request in bundle.read_requests(assignment):
         tenant = tenants[request.row.tenant]
-        route = Route(hash_conversation(tenant, MODEL, None, build_messages(request)))
+        route = build_route(tenant, MODEL, None, build_messages(request))
         owners[request.label] = routing.rank_metros(tenant, route)[0]
     return owners
 

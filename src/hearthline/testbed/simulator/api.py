@@ -11,7 +11,7 @@ import msgspec
 from hearthline.journal.records import Mode, Outcome, Receipt, RequestInfo
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.events import Event
-from hearthline.registry.routing import Route, hash_conversation
+from hearthline.registry.routing import build_route
 from hearthline.router.api.errors import build_error_headers
 from hearthline.router.placement.prompts import build_prompt
 from hearthline.router.requests.deliveries import build_receipt, build_stream_receipt
@@ -83,7 +83,7 @@ class _Handler:
             key=self._prove_key(tenant),
             is_flex=request.is_flex,
             is_retry=is_retry,
-            route=Route(hash_conversation(tenant, MODEL, None, fields["messages"])),
+            route=build_route(tenant, MODEL, None, fields["messages"]),
         )
         handle = await self._service.submit(submission)
         info = handle.info
