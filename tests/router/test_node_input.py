@@ -18,7 +18,6 @@ from hearthline.protocol.messages import (
 from hearthline.router.requests.attempt import Attempt
 from hearthline.router.requests.events import LossCause
 from tests.support.router_parts import (
-    MODEL,
     connect_node,
     fleet,  # noqa: F401
 )
@@ -69,13 +68,4 @@ def test_prefix_index_does_not_retain_a_closed_link(fleet):
     del node
     gc.collect()
     assert link_reference() is None
-    assert fleet.find_prefix_holder(MODEL, [PREFIX]) == {}
-
-
-@pytest.mark.parametrize("new_gpu_count", [1, 2])
-def test_prefix_follows_its_gpu_to_a_new_link(fleet, new_gpu_count):
-    node = connect_node(fleet, gpu_count=2)
-    node.handle_message(Cached(1, [PREFIX.fingerprint]))
-    node.handle_close("closed by the test")
-    expected = dict.fromkeys(connect_node(fleet, new_gpu_count).gpus[1:], PREFIX.token_count)
-    assert fleet.find_prefix_holder(MODEL, [PREFIX]) == expected
+    assert (fleet.prefixes.holders, fleet.prefixes.positions_by_gpu) == ({}, {})

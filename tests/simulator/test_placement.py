@@ -197,11 +197,28 @@ def test_burst_finds_the_unreserved_slots_of_a_fleet_that_was_idle(seed, request
     assert all(call.ended_at - call.started_at < 0.4 for call in refusals)
 
 
-def test_conversations_find_their_caches_after_every_router_has_restarted():
-    restart = Event(3, "kill", role="router", share=1, for_s=0.5)
-    cluster = create_metro(40, (replace(SLOW, share=1.0),), events=(restart,))
+@pytest.mark.parametrize("seed", range(3))
+def test_shared_system_prompt_is_used_on_every_gpu_that_holds_it(seed):
+    """One GPU cannot serve this load, and an uncached prompt takes over a second."""
+    cluster = create_metro(60, (GpuClass("gpu", 1.0, 2, 4000, 50, 0.05, 50, 40),), seed=seed)
+    rows = [TraceRow(100 * i, METRO, "t", "", 5200, 100, True, "p", 5000) for i in range(250)]
+    run = run_requests(cluster, plan_requests(rows, seed))
+    late_runs = sorted(run.history.engine_runs, key=lambda each: each.started_at)[-100:]
+    assert sum(each.cached_tokens > 4900 for each in late_runs) >= 98
+
+
+@pytest.mark.parametrize(
+    "event",
+    [Event(3, "kill", role="router", share=1, for_s=0.5), Event(3, "partition", share=1, for_s=10)],
+    ids=["routers restart", "links close"],
+)
+def test_conversations_find_their_caches_over_new_links(event):
+    cluster = create_metro(40, (replace(SLOW, share=1.0),), events=(event,))
+    interval_ms = 12_000 if event.action == "kill" else 28_000
     rows = [
-        TraceRow(12_000 * turn + 200 * index, METRO, "t", f"c{index}", 1000 + 100 * turn, 20, True)
+        TraceRow(
+            interval_ms * turn + 200 * index, METRO, "t", f"c{index}", 1000 + 100 * turn, 20, True
+        )
         for turn in range(2)
         for index in range(5)
     ]

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from hearthline.protocol import parameters
 from hearthline.protocol.link import Link
-from hearthline.protocol.messages import Directory, Prefix
+from hearthline.protocol.messages import Directory
 from hearthline.router.decay import DecayingSum
 from hearthline.router.fleet.loop_lag import LoopLag
 from hearthline.router.fleet.node_link import Gpu, GpuKind, NodeLink
@@ -49,6 +49,7 @@ class Fleet:
         """Called with a node's ID and its `Report.unclaimed_ids`."""
         self.withholding_reasons: dict[str, set[str]] = {}
         """By the ID of each node that keeps its attempts and gets no new ones."""
+        self.prefixes = PrefixIndex()
         self.loop_lag = LoopLag()
         """The router's own delay, which no link must be blamed for."""
         self.recent_cuts = DecayingSum(parameters.CUT_TIME_CONSTANT_S)
@@ -63,7 +64,6 @@ class Fleet:
         self._unlinked_nodes: dict[str, UnlinkedNode] = {}
         """By node ID, oldest first."""
         self._reputations = defaultdict[str, Reputation](Reputation)
-        self._prefixes = PrefixIndex()
         self._known_models: set[str] = set()
         self._pools: dict[str, Pool] = {}
         self._router_addresses: list[str] = []
@@ -95,6 +95,8 @@ class Fleet:
 
     def remove_node(self, node: NodeLink) -> None:
         del self._links[node]
+        for gpu in node.gpus:
+            self.prefixes.remove_gpu(gpu)
         if self.nodes.get(node.node_id) is node:
             del self.nodes[node.node_id]
             self._unlinked_nodes[node.node_id] = UnlinkedNode(
@@ -133,20 +135,11 @@ class Fleet:
 
     def record_prefixes(self, gpu: Gpu, fingerprints: list[int]) -> None:
         if self._has_prefix_affinity:
-            self._prefixes.record_prefixes((gpu.node.node_id, gpu.index), fingerprints)
+            self.prefixes.record_prefixes(gpu, fingerprints)
 
     def report_unclaimed(self, node: NodeLink, request_ids: Sequence[str]) -> None:
         for listener in self.unclaimed_listeners:
             listener(node.node_id, request_ids)
-
-    def find_prefix_holder(self, model: str, prefixes: Sequence[Prefix]) -> dict[Gpu, int]:
-        """Return the GPU that probably caches most of a prompt, if any, with the token count."""
-        for prefix in reversed(prefixes):
-            node_id, gpu_index = self._prefixes.holders.get(prefix.fingerprint, ("", 0))
-            node = self.nodes.get(node_id)
-            if node and gpu_index < len(node.gpus) and node.gpus[gpu_index].info.model == model:
-                return {node.gpus[gpu_index]: prefix.token_count}
-        return {}
 
     def add_known_models(self, names: Iterable[str]) -> None:
         self._known_models.update(names)

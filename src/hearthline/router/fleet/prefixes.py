@@ -1,29 +1,97 @@
-"""Which GPU last computed each prompt prefix. It is a hint: a wrong entry costs one probe."""
+"""Which GPUs have computed each prompt prefix. It is a hint: a wrong entry costs one probe."""
 
-from collections.abc import Iterable
-from typing import TypeAlias
+import itertools
+import random
+from collections.abc import Container, Iterable, Sequence
+
+from hearthline.protocol.messages import Prefix
+from hearthline.router.fleet.node_link import Gpu
 
 MAX_PREFIXES_PER_GPU = 1024
 """A cache of a million tokens holds about 140 conversations, with several prefixes each."""
 
-GpuKey: TypeAlias = tuple[str, int]
-"""A node ID and a GPU index. Unlike a `Gpu`, it does not keep a closed link's buffers alive."""
+_EVICTION_BATCH_SIZE = 64
+"""Finding the oldest key of a dict scans its deleted entries, so one scan evicts this many."""
+
+
+class PrefixMatch:
+    """The holders of one prompt's prefixes."""
+
+    __slots__ = ("_holders", "_levels", "_positions_by_gpu", "max_tokens")
+
+    def __init__(self, index: "PrefixIndex", prefixes: Sequence[Prefix]) -> None:
+        self._holders, self._positions_by_gpu = index.holders, index.positions_by_gpu
+        self._levels: list[Prefix] = []
+        """Longest first. Each has more holders than the one before."""
+        holder_count = 0
+        for prefix in reversed(prefixes):
+            if holders := self._holders.get(prefix.fingerprint):
+                count = len(holders) if isinstance(holders, list) else 1
+                if count > holder_count:
+                    self._levels.append(prefix)
+                    holder_count = count
+        self.max_tokens = self._levels[0].token_count if self._levels else 0
+        """The longest prefix that any GPU holds."""
+
+    def get_cached_tokens(self, gpu: Gpu) -> int:
+        fingerprints: Container[int] = self._positions_by_gpu.get(gpu, ())
+        for prefix in self._levels:
+            if prefix.fingerprint in fingerprints:
+                return prefix.token_count
+        return 0
+
+    def sample_holders(self, count: int, rng: random.Random) -> tuple[list[Gpu], list[Gpu]]:
+        """Return up to `count` holders of the longest prefix, and as many of shorter ones."""
+        groups: list[list[Gpu]] = []
+        for prefix in self._levels:
+            holders = self._holders.get(prefix.fingerprint, [])
+            if not isinstance(holders, list):
+                holders = [holders]
+            groups.append(holders if len(holders) <= count else rng.choices(holders, k=count))
+        return groups[0], list(itertools.islice(itertools.chain(*groups[1:]), count))
 
 
 class PrefixIndex:
-    """Each GPU's entries are evicted only by its own later ones, as in its engine's cache."""
+    """Each GPU's entries are evicted only by its own later ones, as in its engine's cache.
+
+    Adding, removing and drawing a holder take constant time, whatever the number of holders.
+    """
 
     def __init__(self) -> None:
-        self.holders: dict[int, GpuKey] = {}
-        self._fingerprints_by_gpu: dict[GpuKey, dict[int, None]] = {}
+        self.holders: dict[int, Gpu | list[Gpu]] = {}
+        """By fingerprint. Most prefixes have one holder, and a list would double their memory."""
+        self.positions_by_gpu: dict[Gpu, dict[int, int]] = {}
+        """The GPU's index among the holders of each of its fingerprints, oldest first."""
 
-    def record_prefixes(self, gpu_key: GpuKey, fingerprints: Iterable[int]) -> None:
-        if (entries := self._fingerprints_by_gpu.get(gpu_key)) is None:
-            entries = self._fingerprints_by_gpu[gpu_key] = {}
+    def record_prefixes(self, gpu: Gpu, fingerprints: Iterable[int]) -> None:
+        if (positions := self.positions_by_gpu.get(gpu)) is None:
+            positions = self.positions_by_gpu[gpu] = {}
         for fingerprint in fingerprints:
-            if previous_key := self.holders.get(fingerprint):
-                del self._fingerprints_by_gpu[previous_key][fingerprint]
-            self.holders[fingerprint], entries[fingerprint] = gpu_key, None
-        while len(entries) > MAX_PREFIXES_PER_GPU:
-            oldest = next(iter(entries))
-            del self.holders[oldest], entries[oldest]
+            if fingerprint in positions:
+                positions[fingerprint] = positions.pop(fingerprint)
+            elif (holders := self.holders.setdefault(fingerprint, gpu)) is gpu:
+                positions[fingerprint] = 0
+            else:
+                if not isinstance(holders, list):
+                    holders = self.holders[fingerprint] = [holders]
+                positions[fingerprint] = len(holders)
+                holders.append(gpu)
+        if (excess_count := len(positions) - MAX_PREFIXES_PER_GPU) > _EVICTION_BATCH_SIZE:
+            self.remove_prefixes(gpu, list(itertools.islice(positions, excess_count)))
+
+    def remove_prefixes(self, gpu: Gpu, fingerprints: Iterable[int]) -> None:
+        positions = self.positions_by_gpu.get(gpu, {})
+        for fingerprint in fingerprints:
+            if (position := positions.pop(fingerprint, None)) is None:
+                continue
+            holders = self.holders[fingerprint]
+            if not isinstance(holders, list) or len(holders) == 1:
+                del self.holders[fingerprint]
+            elif (last := holders.pop()) is not gpu:
+                holders[position] = last
+                self.positions_by_gpu[last][fingerprint] = position
+
+    def remove_gpu(self, gpu: Gpu) -> None:
+        """Call this when its link has closed. An agent lists its caches on each new link."""
+        self.remove_prefixes(gpu, list(self.positions_by_gpu.get(gpu, ())))
+        self.positions_by_gpu.pop(gpu, None)

@@ -6,19 +6,23 @@ The unit is one first token that misses the target. journal/one-cost.md has each
 import math
 import operator
 import random
-from collections.abc import Container, Mapping
+from collections.abc import Container
 
 from hearthline.protocol import parameters
 from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.router.fleet.link_health import GRAY_RTT_S
 from hearthline.router.fleet.node_link import Gpu
 from hearthline.router.fleet.pools import GpuSet, Pool, predict_prefill_s
+from hearthline.router.fleet.prefixes import PrefixMatch
 from hearthline.router.placement.demand import Demand
 from hearthline.router.placement.shares import compute_headroom_scale
 
 SPILL_RESERVE_FACTOR = 2
 """Work leaves this multiple of the largest reserves in another metro, whose tenants come first."""
 
+_SAMPLED_HOLDER_COUNT = 16
+_MAX_PREFERRED_HOLDER_COUNT = 2
+"""So few holders of the longest prefix are always asked. More are ranked by their costs."""
 _MAX_EXPONENT = 50.0
 _get_rank = operator.itemgetter(0)
 
@@ -31,7 +35,9 @@ class CostModel:
         "_duration_weight",
         "_flex_weight",
         "_inflow_weight",
+        "_match",
         "_metro_risk",
+        "_preferred_gpus",
         "_reserve_fraction",
         "_short_tokens",
         "_slot_reserve_fraction",
@@ -46,7 +52,7 @@ class CostModel:
         self,
         pool: Pool,
         demand: Demand,
-        cached_tokens: Mapping[Gpu, int],
+        match: PrefixMatch,
         reserve_fraction: float,
         metro_risk: float,
         lag_s: float,
@@ -56,7 +62,10 @@ class CostModel:
         """The router's own delay of a node's reply."""
         self.pool = pool
         self.demand = demand
-        self.cached_tokens = cached_tokens
+        self.cached_tokens: dict[Gpu, int] = {}
+        """Of the sampled GPUs that hold a prefix."""
+        self._match = match
+        self._preferred_gpus: Container[Gpu] = ()
         arrived_at = demand.started_at - demand.waited_s
         margin_s = parameters.DELIVERY_MARGIN_S + lag_s + demand.grant_delay_s
         self.target_at = arrived_at + TARGET_FIRST_TOKEN_S - margin_s
@@ -158,7 +167,7 @@ class CostModel:
             if gpu not in excluded and (estimate := self._estimate_offer(gpu, now)):
                 cost, full_probability, failure_probability = estimate
                 rank = cost * (1 + noise * rng.random()) + full_probability
-                if gpu in self.cached_tokens:
+                if gpu in self._preferred_gpus:
                     rank = 0.0
                 elif gpu in self._asked_gpus:
                     # Reports omit the holds that spoiled its answer, and half of those are granted.
@@ -186,6 +195,14 @@ class CostModel:
             gpu_sets.append(pool.neighbours)
         context_tokens = demand.get_context_tokens(pool)
         sample: dict[Gpu, None] = {}
+        match, holders, new_tokens = self._match, [], demand.prompt.token_count
+        if match.max_tokens:
+            longest, shorter = match.sample_holders(_SAMPLED_HOLDER_COUNT, rng)
+            holders = longest + shorter
+            if len(longest) <= _MAX_PREFERRED_HOLDER_COUNT:
+                self._preferred_gpus = tuple(longest)
+            elif len(longest) == _SAMPLED_HOLDER_COUNT:
+                new_tokens -= match.max_tokens
         for gpus in gpu_sets:
             # A tenant's first long prompt has no reserve yet, and must not block a small fleet's.
             min_rank = _compute_prompt_reserve(gpus, demand)
@@ -195,11 +212,7 @@ class CostModel:
             sample_size = parameters.SAMPLE_SIZE
             if is_first_round:
                 # Ranking is a search's main CPU cost, and most idle GPUs suit a short prompt.
-                difficulty = (
-                    gpus.occupancy**2
-                    + demand.prompt.token_count / self._short_tokens
-                    + self._metro_risk
-                )
+                difficulty = gpus.occupancy**2 + new_tokens / self._short_tokens + self._metro_risk
                 sample_size = max(parameters.PROBE_COUNT, int(sample_size * min(1.0, difficulty)))
             if required := demand.prompt.features.capabilities:
                 drawn = gpus.sample_kinds(
@@ -207,7 +220,9 @@ class CostModel:
                 )
             else:
                 drawn = gpus.sample_gpus(sample_size, now, rng)
-            for gpu in (*self.cached_tokens, *drawn):
+            for gpu in (*holders, *drawn):
+                if holders and (cached_tokens := match.get_cached_tokens(gpu)):
+                    self.cached_tokens[gpu] = cached_tokens
                 if (
                     gpu in gpus.slots_by_gpu
                     and demand.is_eligible(gpu, pool, context_tokens)

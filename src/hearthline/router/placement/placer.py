@@ -11,6 +11,7 @@ from hearthline.protocol.messages import Priority
 from hearthline.router.decay import DecayingSums
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.pools import Pool
+from hearthline.router.fleet.prefixes import PrefixMatch
 from hearthline.router.placement.cost import CostModel
 from hearthline.router.placement.demand import Demand, compute_deadline_s
 from hearthline.router.placement.fair_queue import FairQueue, Waiter
@@ -91,10 +92,10 @@ class Placer:
         pool, now = fleet.get_pool(demand.model) or Pool(), self.get_time()
         slot_count = max(1, pool.local.slot_count)
         held_fraction = max(0.0, shares.get_count(demand.tenant) - 1) / slot_count
-        cached_tokens = fleet.find_prefix_holder(demand.model, demand.prompt.prefixes)
+        match = PrefixMatch(fleet.prefixes, demand.prompt.prefixes)
         # A few long prompts can occupy every GPU of a small fleet, while they hold few slots.
         prefill_rate = pool.local.mean_prefill_rate * max(1, len(pool.local.slots_by_gpu))
-        new_tokens = demand.prompt.token_count - sum(cached_tokens.values())
+        new_tokens = demand.prompt.token_count - match.max_tokens
         token_rate = self._token_rates.add_amount(demand.tenant, new_tokens, now) - new_tokens
         used_fraction = max(held_fraction, 0.0 if queue_s else token_rate / prefill_rate)
         relative_size = shares.compare_with_largest(demand.tenant, self._get_weight, now)
@@ -104,7 +105,7 @@ class Placer:
         costs = CostModel(
             pool,
             demand,
-            cached_tokens,
+            match,
             min(parameters.MAX_RESERVE_FRACTION * relative_size, used_fraction),
             min(1.0, cut_count) * free_fraction**2,
             fleet.loop_lag.standing_lag_s,
