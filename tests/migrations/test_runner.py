@@ -12,6 +12,7 @@ import pytest
 
 from hearthline.archive.encoding import decode_object
 from hearthline.archive.log import LogEntry
+from hearthline.migrations import journal as steps
 from hearthline.migrations.fence import FENCE_KEYS
 from hearthline.migrations.migration import FORMAT_KEY, OLD_KEYS
 from hearthline.migrations.runner import JournalFormat
@@ -19,10 +20,10 @@ from hearthline.protocol.errors import RequestError
 from hearthline.store import keys
 from hearthline.store.interface import Transaction
 from hearthline.store.keys import FORMAT_VERSION
-from hearthline.store.values import encode_value
+from hearthline.store.values import decode_value, encode_value
 from hearthline.testbed.scenario import Metro
 from hearthline.testbed.simulator.scheduler import ProcessState, SimulationError
-from tests.support.journal_simulation import call_router
+from tests.support.journal_simulation import call_router, restore_database
 from tests.support.release_data import unpack_release
 from tests.support.releases import RELEASE_COMMITS
 from tests.support.simulator import create_cluster, submit_request
@@ -56,14 +57,15 @@ class OldMetro:
         self.database = self.journal.database
         self.old_values, self.database.cluster_id, self.request_ids = read_journal(release)
         self.migrated_values = None
-        """The requests' entries at the moment at which the migration has ended."""
+        """The requests' entries as the migration has written them, once it has ended."""
+        self.is_usable, self._written_values = False, {}
         self.load_old_values()
         self.journal.observers.append(self._record_end)
 
     def load_old_values(self):
         self.database.apply_transaction(Transaction(deletes=list(self.database.entries)))
         self.database.apply_transaction(Transaction(puts=list(self.old_values.items())))
-        self.migrated_values = None
+        self.migrated_values, self._written_values = None, {}
 
     async def wait_for_migration(self):
         async with asyncio.timeout(600):
@@ -95,12 +97,33 @@ class OldMetro:
         return [record for entry in entries for record in entry.usage]
 
     def _record_end(self, process, transaction, result):
-        if result.is_applied and (FORMAT_KEY, CURRENT_FORMAT) in transaction.puts:
-            entries = self.database.entries.items()
-            self.migrated_values = {
-                k: e.value for k, e in entries if k.startswith(REQUEST_PREFIXES)
-            }
-            self.migrated_values[b"usage"] = self.list_logged_usage()
+        if not is_migration_write(transaction, result):
+            return
+        puts = dict(transaction.puts)
+        self._written_values |= {k: v for k, v in puts.items() if k.startswith(REQUEST_PREFIXES)}
+        if FORMAT_KEY in puts:
+            self.is_usable = decode_value(puts[FORMAT_KEY], JournalFormat).usable_cluster_id
+        if puts.get(FORMAT_KEY) == CURRENT_FORMAT:
+            self.migrated_values = self._written_values | {b"usage": self.list_logged_usage()}
+
+
+def is_migration_write(transaction, result):
+    has_writes = transaction.puts or transaction.deletes
+    return result.is_applied and has_writes and FORMAT_KEY in dict(transaction.conditions)
+
+
+@pytest.fixture
+def resume_steps(monkeypatch):
+    """No background step runs until the result is called."""
+    is_resumed = []
+
+    async def wait_until_resumed(migration):
+        while not is_resumed:
+            await asyncio.sleep(0.1)
+            await migration.read_entry(FORMAT_KEY)
+
+    monkeypatch.setattr(steps, "BACKGROUND_STEPS", (wait_until_resumed, *steps.BACKGROUND_STEPS))
+    return lambda: is_resumed.append(True)
 
 
 @functools.cache
@@ -118,8 +141,7 @@ def fail_migrator(metro, action, write_index):
     indexes, failed_routers = itertools.count(), []
 
     def count_write(process, transaction, result):
-        is_write = result.is_applied and (transaction.puts or transaction.deletes)
-        if metro.migrated_values is not None or not is_write:
+        if metro.migrated_values is not None or not is_migration_write(transaction, result):
             return
         if (index := next(indexes)) == write_index:
             failed_routers.append(metro.routers[process.name])
@@ -154,12 +176,63 @@ def test_routers_use_no_old_journal():
     metro, early_writes = OldMetro("0.8.0"), []
 
     def record_early_write(process, transaction, result):
-        if metro.migrated_values is None:
+        if metro.migrated_values is None and not metro.is_usable:
             early_writes.extend(key for key, _ in transaction.puts if key.startswith(keys.SESSION))
 
     metro.journal.observers.append(record_early_write)
     metro.run_migration()
     assert early_writes == []
+
+
+@pytest.mark.parametrize("release", RELEASE_COMMITS)
+def test_metro_serves_old_and_new_requests_while_its_outcomes_are_migrated(release, resume_steps):
+    """An outcome that a read has converted gets the same entries, and its delete stays in force."""
+    metro = OldMetro(release)
+    cluster, router_id = metro.cluster, next(iter(metro.routers))
+    names = [name for name in metro.request_ids if "unfinished" not in name]
+
+    async def use_metro():
+        await cluster.wait_until_ready()
+        assert (await submit_request(cluster, router_id)).calls[0].result == "completed"
+        early_results = {name: await metro.fetch_result(name) for name in names}
+        assert early_results["batched response"] == "completed"
+        deleted_id = metro.request_ids["batched response"]
+        await call_router(cluster, router_id, lambda r: r.service.delete("tenant-1", deleted_id))
+        await asyncio.sleep(10)
+        assert metro.migrated_values is None and not metro.list_logged_usage()
+        resume_steps()
+        values = await metro.wait_for_migration()
+        await asyncio.sleep(10)
+        results = {name: await metro.fetch_result(name) for name in names}
+        assert results == early_results | {"batched response": "request_deleted"}
+        return values
+
+    assert cluster.scheduler.run(use_metro()) == migrate_without_faults(release)
+
+
+@pytest.mark.parametrize("has_finished", [False, True])
+def test_backup_from_the_middle_of_a_migration_bills_nothing_twice(has_finished, resume_steps):
+    metro = OldMetro("0.8.0")
+    names = "batched chat", "recent chat", "turn 0"
+
+    async def restore_backup():
+        await metro.cluster.wait_until_ready()
+        record = await submit_request(metro.cluster, next(iter(metro.routers)))
+        await metro.fetch_result("recent chat")
+        backup = dict(metro.database.entries)
+        resume_steps()
+        if has_finished:
+            await metro.wait_for_migration()
+            await asyncio.sleep(10)
+        metro.migrated_values = None
+        restore_database(metro.database, backup)
+        await metro.wait_for_migration()
+        await asyncio.sleep(60)
+        billed_ids = [r.request_id for r in metro.list_logged_usage() if not r.is_adjustment]
+        assert record.request_id in billed_ids and len(billed_ids) == len(set(billed_ids))
+        return [await metro.fetch_result(name) for name in names]
+
+    assert metro.cluster.scheduler.run(restore_backup()) == ["completed"] * len(names)
 
 
 def test_backup_of_another_metro_is_refused_unchanged():

@@ -51,6 +51,7 @@ class JournalView(NamedTuple):
     """None in a new journal, or if the value is corrupt."""
     position_revision: int
     generation_revision: int
+    is_migrating: bool
 
     @property
     def is_current(self) -> bool:
@@ -81,7 +82,7 @@ class ArchiveNotReadyError(ObjectStoreUnavailableError):
 
 async def read_journal_view(store: Transactor) -> JournalView:
     result = await store.transact(
-        Transaction(reads=[keys.ARCHIVE_POSITION, keys.CLOCK, keys.GENERATION])
+        Transaction(reads=[keys.ARCHIVE_POSITION, keys.CLOCK, keys.GENERATION, keys.MIGRATION])
     )
     if not (clock := decode_reading(result.find_entry(keys.CLOCK))):
         raise CorruptValueError("journal time is corrupt, and is being repaired")
@@ -93,6 +94,7 @@ async def read_journal_view(store: Transactor) -> JournalView:
         decode_entry(entry, ArchivePosition) if entry else None,
         result.get_revision(keys.ARCHIVE_POSITION),
         result.get_revision(keys.GENERATION),
+        bool(result.find_entry(keys.MIGRATION)),
     )
 
 

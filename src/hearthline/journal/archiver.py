@@ -88,6 +88,8 @@ class Archiver:
     async def archive_outcomes(self) -> None:
         """Archive everything that is due. Any error leaves the rest for the next call."""
         view = await read_journal_view(self._store)
+        if view.is_migrating:
+            return
         name = view.position.archive_name if view.position else self._metro
         run = _Pass(self._runtime, self._store, Archive(self._objects, name), self._retention, view)
         was_interrupted, self._is_interrupted = self._is_interrupted, True

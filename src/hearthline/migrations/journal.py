@@ -3,6 +3,7 @@
 from collections.abc import Awaitable, Callable
 from typing import TypeAlias
 
+from hearthline.journal.clock import ClockReading
 from hearthline.migrations import fence, origin, registry
 from hearthline.migrations.claims import migrate_claims
 from hearthline.migrations.migration import OLD_KEYS, Change, Migration
@@ -12,11 +13,24 @@ from hearthline.migrations.router_files import upload_erasures
 from hearthline.migrations.usage import discard_superseded_requests, migrate_usage
 from hearthline.store import keys
 from hearthline.store.interface import Entry
+from hearthline.store.values import encode_value
 
 Step: TypeAlias = Callable[[Migration], Awaitable[None]]
 
-_UNCHANGED_PREFIXES = (origin.CLOCK, b"roster", b"corrupt/")
+_ROSTER = b"roster"
 _USAGE_PREFIXES = (b"receipt/", b"deferred-usage/", origin.USAGE_BATCH)
+
+
+async def _migrate_clock_and_roster(migration: Migration) -> None:
+    """The old clock stays, so that each outcome is converted alike at any time."""
+    entries = await migration.read_entries([keys.CLOCK, _ROSTER])
+    changes = []
+    if keys.CLOCK not in entries:
+        reading = ClockReading(await origin.read_journal_time(migration))
+        changes.append(Change([(keys.CLOCK, encode_value(reading))]))
+    if roster := entries.get(_ROSTER):
+        changes.append(Change([(keys.ROSTER, roster.value)], [roster]))
+    await migration.apply_changes(changes)
 
 
 async def _remove_remaining_entries(migration: Migration) -> None:
@@ -30,7 +44,7 @@ async def _remove_remaining_entries(migration: Migration) -> None:
 
 def _convert_remaining_entry(entry: Entry) -> list[tuple[bytes, bytes]]:
     """Usage that no step could convert is kept for the operator."""
-    if entry.key.startswith(_UNCHANGED_PREFIXES):
+    if entry.key.startswith(b"corrupt/"):
         return [(keys.PREFIX + entry.key, entry.value)]
     is_usage = entry.key.startswith(_USAGE_PREFIXES)
     return [(keys.CORRUPT + entry.key, entry.value)] if is_usage else []
@@ -39,18 +53,22 @@ def _convert_remaining_entry(entry: Entry) -> list[tuple[bytes, bytes]]:
 CHECKS: tuple[Step, ...] = (origin.check_metro, registry.check_import)
 """Run before the fence. They change no journal, so old routers keep serving while one fails."""
 
-STEPS: tuple[Step, ...] = (
+BLOCKING_STEPS: tuple[Step, ...] = (
     fence.end_old_sessions,
     discard_superseded_requests,
     migrate_claims,
     # Before the outcomes, because a paused old router could still turn a request into one.
     migrate_requests,
-    migrate_outcomes,
-    migrate_usage,
     registry.migrate_registry,
-    _remove_remaining_entries,
+    _migrate_clock_and_roster,
 )
-"""Run in this order, and all of them again after any error or crash."""
+"""Run in this order while no router serves, and all of them again after any error or crash."""
 
-FILE_STEPS: tuple[Step, ...] = (upload_erasures, registry.upload_revocations)
-"""Run by each router at its start, once the journal is current and before the router uses it."""
+BACKGROUND_STEPS: tuple[Step, ...] = (migrate_outcomes, migrate_usage, _remove_remaining_entries)
+"""Run in the same way after those. Routers serve meanwhile, unless the journal is a backup."""
+
+BLOCKING_FILE_STEPS: tuple[Step, ...] = (registry.upload_revocations,)
+"""Run by each router at its start, before it uses the journal."""
+
+FINAL_FILE_STEPS: tuple[Step, ...] = (upload_erasures,)
+"""Run by each router at its start, once the journal has no old entry."""

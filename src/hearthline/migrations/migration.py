@@ -49,6 +49,8 @@ class Change(NamedTuple):
 
     puts: Sequence[tuple[bytes, bytes]] = ()
     old_entries: Sequence[Entry] = ()
+    conditions: Sequence[tuple[bytes, int]] = ()
+    """Of keys that stay."""
 
 
 @dataclass(slots=True)
@@ -107,27 +109,28 @@ class Migration:
 
     async def apply_changes(self, changes: Iterable[Change]) -> None:
         """Commit `changes` in their order, in as few transactions as their size allows."""
-        puts: dict[bytes, bytes] = {}
-        revisions: dict[bytes, int] = {}
-        byte_count = 0
+        group: list[Change] = []
+        byte_count = operation_count = 0
         for change in changes:
             change_bytes = sum(len(key) + len(value) for key, value in change.puts)
-            write_count = len(puts) + len(revisions) + len(change.puts) + len(change.old_entries)
-            if byte_count + change_bytes > _PAGE_BYTES or write_count >= MAX_TRANSACTION_OPERATIONS:
-                await self._commit_writes(puts, revisions)
-                puts, revisions, byte_count = {}, {}, 0
-            puts.update(change.puts)
-            revisions.update((each.key, each.revision) for each in change.old_entries)
             byte_count += change_bytes
-        await self._commit_writes(puts, revisions)
+            operation_count += sum(map(len, change))
+            if byte_count > _PAGE_BYTES or operation_count >= MAX_TRANSACTION_OPERATIONS:
+                await self._commit_changes(group)
+                group, byte_count, operation_count = [], change_bytes, sum(map(len, change))
+            group.append(change)
+        await self._commit_changes(group)
 
     async def delete_entries(self, prefix: bytes) -> None:
         async for entries in self.read_pages(prefix):
             await self.apply_changes([Change(old_entries=entries)])
 
-    async def _commit_writes(self, puts: dict[bytes, bytes], revisions: dict[bytes, int]) -> None:
+    async def _commit_changes(self, changes: Sequence[Change]) -> None:
+        puts = dict(put for each in changes for put in each.puts)
+        revisions = {entry.key: entry.revision for each in changes for entry in each.old_entries}
+        conditions = revisions | dict(c for each in changes for c in each.conditions)
         if puts or revisions:
-            await self.transact(Transaction([*revisions.items()], [*puts.items()], [*revisions]))
+            await self.transact(Transaction([*conditions.items()], [*puts.items()], [*revisions]))
 
 
 async def call_concurrently(calls: Iterable[Callable[[], Awaitable[object]]]) -> None:

@@ -15,6 +15,8 @@ GENERATION = b"generation"
 CLOCK = b"clock"
 NEXT_BATCH = b"next-batch"
 USAGE_BATCH = b"usage/"
+QUEUE_SPAN_S = 3600
+"""Converted outcomes are queued over this much past time, because the archiver reads by seconds."""
 
 _REQUEST_PREFIXES = (b"receipt/", b"record/", b"pack/", b"outcome/")
 _ID_PREFIX = re.compile(r"req_(.+)_[0-9a-f]+$")
@@ -69,10 +71,9 @@ def decode_usage_batch(entry: Entry | None) -> list[UsageRecord] | None:
 
 
 async def read_journal_time(migration: Migration) -> float:
-    """Release 0.6.0 had none. The time stands still until the migration has ended."""
-    entries = await migration.read_entries([CLOCK, keys.CLOCK])
-    clock = decode_old(entries.get(keys.CLOCK) or entries.get(CLOCK), _OldClock)
-    return clock.time_s if clock else 0.0
+    """Return the time at which the old release stopped. Release 0.6.0 had none."""
+    clock = decode_old(await migration.read_entry(CLOCK), _OldClock)
+    return clock.time_s if clock else float(QUEUE_SPAN_S)
 
 
 async def read_restored_revision(migration: Migration) -> int:

@@ -1,12 +1,14 @@
 """Gives each finished request the keys that its commit would write now, for the archiver to move.
 
 An old outcome is under `text/` if it has `store: false`, under `outcome/`, or in a pack of all
-small outcomes of 125 ms. The first that exists applies.
+small outcomes of 125 ms. The first that exists applies. A converted outcome has a bill, which stays
+until the migration's end, because the archiver waits for that.
 """
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from dataclasses import dataclass
+from typing import Self
 
 from msgspec.structs import replace
 
@@ -33,12 +35,14 @@ from hearthline.migrations.claims import InfoConverter
 from hearthline.migrations.migration import Change, Migration
 from hearthline.migrations.old_values import decode_old, remove_old_checksum
 from hearthline.migrations.router_files import read_erased_ids
+from hearthline.protocol.request_ids import truncate_id
 from hearthline.store import keys
 from hearthline.store.interface import ABSENT, Entry
 from hearthline.store.scans import PAGE_SIZE
 from hearthline.store.values import encode_value
 
 _TEXT, _OUTCOME, _PACK = b"text/", b"outcome/", b"pack/"
+_PACK_INTERVAL_MS = 125
 _PENDING, _DEFERRED = b"receipt/", b"deferred-usage/"
 _PENDING_SUFFIXES = (b"", b"/late", b"/delivery")
 _OLD_DEFAULT_RETENTION_S = 3600.0
@@ -50,23 +54,15 @@ async def migrate_outcomes(migration: Migration) -> None:
     for prefix in (_PENDING, _DEFERRED):
         async for entries in migration.read_pages(prefix):
             usage_names.update(_get_name(each.key) for each in entries)
-    converter = _Converter(
-        migration,
-        await InfoConverter.open(migration),
-        usage_names,
-        await origin.read_journal_time(migration),
-        await origin.read_restored_revision(migration),
-        frozenset(read_erased_ids(migration)),
-        await origin.is_restored(migration),
-    )
+    converter = await OutcomeConverter.open(migration)
     for prefix in (_TEXT, _OUTCOME):
         async for entries in migration.read_pages(prefix):
-            await migration.apply_changes(await converter.convert_outcomes(entries))
+            await migration.apply_changes(await converter.convert_outcomes(entries, usage_names))
     async for packs in migration.read_pages(_PACK):
         entries = [entry for pack in packs for entry in _unpack_outcomes(pack)]
         for index in range(0, len(entries), PAGE_SIZE):
             page = entries[index : index + PAGE_SIZE]
-            await migration.apply_changes(await converter.convert_outcomes(page))
+            await migration.apply_changes(await converter.convert_outcomes(page, usage_names))
         await migration.apply_changes([Change(old_entries=packs)])
     if not converter.is_restored:
         await converter.convert_remaining_usage()
@@ -96,11 +92,9 @@ def _list_usage_keys(name: bytes) -> list[bytes]:
 
 
 @dataclass(frozen=True, slots=True)
-class _Converter:
+class OutcomeConverter:
     migration: Migration
     info_converter: InfoConverter
-    usage_names: set[bytes]
-    """The IDs of the few requests that have any of `_list_usage_keys`."""
     time_s: float
     restored_revision: int
     erased_ids: frozenset[str]
@@ -108,13 +102,38 @@ class _Converter:
     is_restored: bool
     """If so, nothing more is billed, because the lost commits may have billed and exported it."""
 
-    async def convert_outcomes(self, holders: Sequence[Entry]) -> list[Change]:
-        """Skip a packed outcome that has its bill, from its text or from an interrupted run."""
+    @classmethod
+    async def open(cls, migration: Migration) -> Self:
+        return cls(
+            migration,
+            await InfoConverter.open(migration),
+            await origin.read_journal_time(migration),
+            await origin.read_restored_revision(migration),
+            frozenset(read_erased_ids(migration)),
+            await origin.is_restored(migration),
+        )
+
+    async def migrate_outcome(self, name: bytes) -> None:
+        """Convert the outcome of one request ID ahead of the others, if it is an old one."""
+        pack_key = _PACK + truncate_id(name.decode(), _PACK_INTERVAL_MS).encode()
+        entries = await self.migration.read_entries([_TEXT + name, _OUTCOME + name, pack_key])
+        packed = _unpack_outcomes(entries.pop(pack_key)) if pack_key in entries else []
+        holders = [*entries.values(), *(each for each in packed if each.key == _OUTCOME + name)]
+        if holders:
+            await self.migration.apply_changes(await self.convert_outcomes(holders[:1], {name}))
+
+    async def convert_outcomes(
+        self, holders: Sequence[Entry], usage_names: Container[bytes]
+    ) -> list[Change]:
+        """Skip a packed outcome that has its bill, from its text or from an earlier conversion.
+
+        `usage_names` has the IDs of the few requests that have any of `_list_usage_keys`.
+        """
         reads: list[bytes] = []
         for holder in holders:
             name = _get_name(holder.key)
             reads.append((_OUTCOME if holder.key.startswith(_TEXT) else keys.BILL) + name)
-            reads += _list_usage_keys(name) if name in self.usage_names else ()
+            reads += _list_usage_keys(name) if name in usage_names else ()
         outcomes = {each: _decode_outcome(each) for each in holders}
         entries, infos = await asyncio.gather(
             self.migration.read_entries(reads),
@@ -168,11 +187,12 @@ class _Converter:
             outcome = build_tombstone(outcome)
         if outcome.history:
             outcome = replace(outcome, retention_s=int(retention_s))
-        puts = encode_outcome(outcome, bill, retention_s, time_s)
+        age_s = -int(outcome.info.created_at) % min(origin.QUEUE_SPAN_S, int(time_s) + 1)
+        puts = encode_outcome(outcome, bill, retention_s, time_s - age_s)
         is_delivered = deferred.is_billed if deferred else not unbilled.adjustment
         if is_delivered and not outcome.info.is_stored:
             puts.append(encode_expiry([keys.TEXT + name], time_s + TEXT_RETENTION_S, request_id))
-        return Change(puts, old_entries)
+        return Change(puts, old_entries, [(keys.BILL + name, ABSENT)])
 
 
 def _decode_pending_usage(name: bytes, entries: dict[bytes, Entry]) -> dict[Entry, UsageRecord]:

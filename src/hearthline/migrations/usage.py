@@ -56,7 +56,12 @@ async def migrate_usage(migration: Migration) -> None:
     if end_number:  # The log's end must be found even if every batch was acknowledged.
         await create_entry(end_number - 1, None)
     # Without a position, the archiver would take the bills for those of a restored backup.
-    position = ArchivePosition(archive.name, next_number=end_number, indexed_number=end_number)
+    position = ArchivePosition(
+        archive.name,
+        next_number=end_number,
+        indexed_number=end_number,
+        archived_journal_s=max(0.0, time_s - origin.QUEUE_SPAN_S),
+    )
     await migration.apply_changes([Change([(keys.ARCHIVE_POSITION, encode_value(position))])])
 
 

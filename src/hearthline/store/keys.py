@@ -16,6 +16,9 @@ CLOCK = PREFIX + b"clock"
 GENERATION = PREFIX + b"generation"
 """One key: the `Generation`, which is rewritten after each restore."""
 
+MIGRATION = PREFIX + b"migration"
+"""One key: the migrator's heartbeat. While it exists, nothing may move to the object store."""
+
 OBJECT_STORE = PREFIX + b"object-store"
 """One key: the identity of the object store that this journal depends on."""
 
