@@ -1,1 +1,1 @@
-"""What the benchmarks run in place of homes and of an earlier release."""
+"""What the benchmarks run in place of homes and of earlier traffic."""

@@ -6,7 +6,12 @@ from collections import defaultdict
 from hearthline.journal.clock import ClockReading
 from hearthline.journal.records import Mode, Outcome, RequestInfo
 from hearthline.protocol.events import TokenCounts, encode_usage
-from hearthline.protocol.request_ids import SECRET_BYTES, format_request_id, truncate_id
+from hearthline.protocol.request_ids import (
+    SECRET_BYTES,
+    format_request_id,
+    parse_creation_time,
+    truncate_id,
+)
 from hearthline.store.interface import Transaction
 from hearthline.store.values import encode_value
 from hearthline.testbed.fake_engine.config import MODEL
@@ -19,16 +24,25 @@ REQUESTS_PER_S, PACK_INTERVAL_MS, BUCKET_COUNT, JOURNAL_TIME_S = 300, 125, 1 << 
 VALUES_PER_WRITE = 24
 
 
+def draw_request_id(metro, tenant, created_at):
+    return format_request_id(metro, created_at, os.urandom(SECRET_BYTES), tenant)
+
+
+def build_outcome(request_id, tenant, key_hash=b""):
+    created_at, usage = parse_creation_time(request_id), encode_usage(TokenCounts(9, 220))
+    fields = request_id, tenant, MODEL, created_at, 800, Mode.STREAMING
+    info = RequestInfo(*fields, idempotency_hash=key_hash)
+    events = [FIRST_CHUNK, build_text(request_id, 1100), LAST_CHUNK]
+    return Outcome(info, 1, "home", created_at, events=events, usage=usage)
+
+
 async def write_old_journal(store, metro, tenant, end_at, duration_s):
     """Return the request IDs."""
-    packs, buckets, usage = defaultdict(dict), defaultdict(dict), encode_usage(TokenCounts(9, 220))
+    packs, buckets = defaultdict(dict), defaultdict(dict)
     for index in range(duration_s * REQUESTS_PER_S):
-        created_at, key_hash = end_at - index / REQUESTS_PER_S, os.urandom(32 * (index % 2))
-        request_id = format_request_id(metro, created_at, os.urandom(SECRET_BYTES), tenant)
-        fields = request_id, tenant, MODEL, created_at, 800, Mode.STREAMING
-        info = RequestInfo(*fields, idempotency_hash=key_hash)
-        events = [FIRST_CHUNK, build_text(request_id, 1100), LAST_CHUNK]
-        value = encode_value(Outcome(info, 1, "home", created_at, events=events, usage=usage))
+        request_id = draw_request_id(metro, tenant, end_at - index / REQUESTS_PER_S)
+        key_hash = os.urandom(32 * (index % 2))
+        value = encode_value(build_outcome(request_id, tenant, key_hash))
         packs[b"pack/" + truncate_id(request_id, PACK_INTERVAL_MS).encode()][request_id] = value
         if key_hash:
             bucket_key = b"claims/%04x" % (int.from_bytes(key_hash[-2:]) % BUCKET_COUNT)
