@@ -210,6 +210,17 @@ def test_input_items_are_listed_only_for_their_tenant(cluster, client, engine):
         client.responses.input_items.list(response_id)
 
 
+def test_listed_references_can_be_sent_back(client, engine):
+    script = set_replies(engine, build_reply({"content": "Hi"}))
+    reference = build_reference(create_response(client, "Hello").output[0].id)
+    message = {"role": "user", "content": "Again"}
+    response_id = create_response(client, [reference, message] * 2).id
+    listed = list(client.responses.input_items.list(response_id, order="asc", limit=1))
+    assert listed[0].id == reference["id"] and len({each.id for each in listed}) == 4
+    create_response(client, [each.to_dict() for each in listed])
+    assert script.requests[-1]["messages"] == script.requests[-2]["messages"]
+
+
 def test_references_cannot_exceed_the_size_of_a_body(client, engine):
     set_replies(engine, build_reply({"content": "x" * 10_000}))
     reference = build_reference(create_response(client, "Hello").output[0].id)

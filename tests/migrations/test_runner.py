@@ -12,11 +12,13 @@ import pytest
 
 from hearthline.archive.encoding import decode_object
 from hearthline.archive.log import LogEntry
+from hearthline.journal.records import Outcome
 from hearthline.migrations import journal as steps
 from hearthline.migrations.fence import FENCE_KEYS
 from hearthline.migrations.migration import FORMAT_KEY, OLD_KEYS
 from hearthline.migrations.runner import JournalFormat
 from hearthline.protocol.errors import RequestError
+from hearthline.router.api.responses.input_list import ListQuery, render_input_page
 from hearthline.store import keys
 from hearthline.store.interface import Transaction
 from hearthline.store.keys import FORMAT_VERSION
@@ -353,3 +355,12 @@ def test_corrupt_format_is_written_again_without_a_migration():
 
     assert cluster.scheduler.run(corrupt_format()).calls[0].result == "completed"
     assert (journal.database.entries[FORMAT_KEY].value, migrators) == (CURRENT_FORMAT, [])
+
+
+@pytest.mark.parametrize("release", ["0.7.0", "0.8.0"])
+def test_snapshot_of_a_conversation_lists_only_its_own_input(release):
+    values, (*_, request_ids) = migrate_without_faults(release), read_journal(release)
+    names = [request_ids[f"turn {index}"].encode() for index in range(11)]
+    outcomes = [decode_value(values[keys.OUTCOME + each], Outcome) for each in names]
+    assert any(b"inherited_count" in each.history for each in outcomes)
+    assert [len(render_input_page(each, ListQuery())["data"]) for each in outcomes] == [1] * 11

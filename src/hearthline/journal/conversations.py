@@ -45,6 +45,8 @@ class StoredTurn(msgspec.Struct, omit_defaults=True):
     """Some of the earlier turns, from which a few rounds of parallel reads reach all."""
     root_id: str = ""
     """Empty for the root itself."""
+    inherited_count: int = 0
+    """How many leading items of `input` are earlier turns. Only a migrated turn has any."""
 
 
 class ConversationCopy(msgspec.Struct, frozen=True):

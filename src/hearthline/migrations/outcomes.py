@@ -6,14 +6,17 @@ until the migration's end, because the archiver waits for that.
 """
 
 import asyncio
+import contextlib
 from collections.abc import Container, Sequence
 from dataclasses import dataclass
 from typing import Self
 
+import msgspec
 from msgspec.structs import replace
 
 from hearthline.billing.usage import UsageRecord
 from hearthline.journal.config import DEFAULT_RETENTION_S
+from hearthline.journal.conversations import StoredTurn
 from hearthline.journal.expiry import encode_expiry
 from hearthline.journal.outcomes import (
     build_corrupt_outcome,
@@ -33,7 +36,7 @@ from hearthline.migrations.bills import (
 )
 from hearthline.migrations.claims import InfoConverter
 from hearthline.migrations.migration import Change, Migration
-from hearthline.migrations.old_values import decode_old, remove_old_checksum
+from hearthline.migrations.old_values import OldValue, decode_old, remove_old_checksum
 from hearthline.migrations.router_files import read_erased_ids
 from hearthline.protocol.request_ids import truncate_id
 from hearthline.store import keys
@@ -47,6 +50,14 @@ _PENDING, _DEFERRED = b"receipt/", b"deferred-usage/"
 _PENDING_SUFFIXES = (b"", b"/late", b"/delivery")
 _OLD_DEFAULT_RETENTION_S = 3600.0
 """An old outcome may hold a copy of a deleted turn, so it does not get today's longer default."""
+
+
+class _Context(OldValue, frozen=True):
+    previous_response_id: str | None = None
+
+
+class _Item(OldValue, frozen=True):
+    id: str | None = None
 
 
 async def migrate_outcomes(migration: Migration) -> None:
@@ -81,6 +92,23 @@ def _unpack_outcomes(pack: Entry) -> list[Entry]:
 def _decode_outcome(holder: Entry) -> Outcome:
     info = build_unknown_info(_get_name(holder.key).decode(errors="replace"), "")
     return decode_old(holder, Outcome) or build_corrupt_outcome(info)
+
+
+def _mark_snapshot(outcome: Outcome) -> bytes:
+    """Return the history. A snapshot holds the earlier turns in place of its parent's ID.
+
+    Those end with an item of the parent's output, whose ID contains the parent's.
+    """
+    with contextlib.suppress(msgspec.DecodeError):
+        parent_id = msgspec.json.decode(
+            outcome.info.api_context, type=_Context
+        ).previous_response_id
+        turn = msgspec.json.decode(outcome.history, type=StoredTurn)
+        if parent_id and not turn.parent_id:
+            item_ids = (msgspec.json.decode(each, type=_Item).id or "" for each in turn.input)
+            counts = (count for count, each in enumerate(item_ids, start=1) if parent_id in each)
+            return msgspec.json.encode(replace(turn, inherited_count=max(counts, default=0)))
+    return outcome.history
 
 
 def _get_name(key: bytes) -> bytes:
@@ -186,7 +214,9 @@ class OutcomeConverter:
         if is_restored_text or request_id in self.erased_ids:
             outcome = build_tombstone(outcome)
         if outcome.history:
-            outcome = replace(outcome, retention_s=int(retention_s))
+            outcome = replace(
+                outcome, history=_mark_snapshot(outcome), retention_s=int(retention_s)
+            )
         age_s = -int(outcome.info.created_at) % min(origin.QUEUE_SPAN_S, int(time_s) + 1)
         puts = encode_outcome(outcome, bill, retention_s, time_s - age_s)
         is_delivered = deferred.is_billed if deferred else not unbilled.adjustment

@@ -86,6 +86,8 @@ class _ItemHead(msgspec.Struct):
 
 class _Reference(msgspec.Struct):
     id: Label
+    item_id: Label | None = None
+    """The target of a reference that `input_items` has listed."""
 
 
 _decode_copy = msgspec.json.Decoder(dict[str, _Turn]).decode
@@ -279,8 +281,8 @@ def _is_reference(item: JsonObject) -> bool:
 def _normalize_item(item: JsonObject, index: int) -> JsonObject:
     """A reference may omit its type. Another item loses its `id`, since it may have been edited."""
     if _is_reference(item) or ("id" in item and "role" not in item and not item.get("type")):
-        item_id = validate_fields(item, _Reference, path=f"input[{index}]").id
-        return {"type": "item_reference", "id": item_id}
+        reference = validate_fields(item, _Reference, path=f"input[{index}]")
+        return {"type": "item_reference", "id": reference.item_id or reference.id}
     return {key: value for key, value in item.items() if key != "id"} if "id" in item else item
 
 

@@ -16,10 +16,19 @@ class ListQuery(msgspec.Struct):
     order: Literal["asc", "desc"] = "desc"
 
 
+class _ItemId(msgspec.Struct):
+    id: str = ""
+
+
 def render_input_page(outcome: Outcome, query: ListQuery) -> JsonObject:
     """List the request's own items. Earlier answers are omitted, since only a fetch bills them."""
-    items = msgspec.json.decode(outcome.history, type=StoredTurn).input
-    items_by_id = {f"in_{outcome.info.request_id}_{i}": item for i, item in enumerate(items)}
+    turn = msgspec.json.decode(outcome.history, type=StoredTurn)
+    items_by_id: dict[str, msgspec.Raw] = {}
+    for index, item in enumerate(turn.input[turn.inherited_count :]):
+        # Only a reference has an ID. A repeated one needs another, because `after` names items.
+        item_id = msgspec.json.decode(item, type=_ItemId).id
+        is_unique = item_id and item_id not in items_by_id
+        items_by_id[item_id if is_unique else f"in_{outcome.info.request_id}_{index}"] = item
     ordered_ids = list(items_by_id) if query.order == "asc" else list(reversed(items_by_id))
     if query.after is not None:
         if query.after not in items_by_id:
