@@ -78,3 +78,21 @@ def test_owner_that_the_backup_revives_does_not_continue():
 @pytest.mark.parametrize("should_restart", [False, True])
 def test_delete_after_the_backup_is_repeated_by_its_router(should_restart):
     assert delete_and_restore(should_restart=should_restart) == "request_deleted"
+
+
+@pytest.mark.parametrize("is_in_backup", [False, True])
+def test_stream_that_a_restore_interrupts_ends_as_lost(is_in_backup):
+    """Its router can tell that only once the restored journal has read the archive's log."""
+    cluster = create_cluster()
+    database, router_id = cluster.journals[METRO].database, next(iter(cluster.routers))
+    cluster.object_service.delay_range_s = (0.3, 0.3)
+
+    async def interrupt_stream():
+        await asyncio.sleep(10)
+        backup = dict(database.entries)
+        stream = asyncio.ensure_future(submit_request(cluster, router_id, 5000))
+        await asyncio.sleep(3)
+        restore_database(database, dict(database.entries) if is_in_backup else backup)
+        assert (await stream).calls[0].error_code == "request_lost"
+
+    run_script(cluster, interrupt_stream)

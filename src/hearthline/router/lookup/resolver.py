@@ -12,6 +12,7 @@ import math
 
 from msgspec.structs import replace
 
+from hearthline.journal.archive_position import ArchiveNotReadyError
 from hearthline.journal.conversations import ConversationCopy
 from hearthline.journal.outcomes import LOST, build_unknown_info
 from hearthline.journal.records import LARGE_WORK_BYTES, Mode, Outcome, Receipt, RequestInfo
@@ -194,7 +195,7 @@ class Resolver:
             tried_at, failure = get_time(), failures.OWNER_UNREACHABLE
             try:
                 found = await self._read_request(query)
-            except StoreUnavailableError:
+            except (StoreUnavailableError, ArchiveNotReadyError):
                 # A response that has begun cannot be retried by a stock client.
                 if not is_open_ended:
                     raise
