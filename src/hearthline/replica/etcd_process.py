@@ -156,7 +156,9 @@ def _prepare_flags(
         "heartbeat-interval": config.heartbeat_interval_ms,
         "election-timeout": config.election_timeout_ms,
         "pre-vote": "true",
-        "snapshot-count": 10_000,
+        # Each start reads every log file, and decodes the entries since the last snapshot.
+        "snapshot-count": 2000,
+        "max-wals": 1,
         "quota-backend-bytes": config.backend_quota_bytes,
         "max-request-bytes": 2 * MAX_TRANSACTION_BYTES,
         "max-txn-ops": 3 * MAX_TRANSACTION_OPERATIONS,
