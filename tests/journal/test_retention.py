@@ -81,7 +81,7 @@ async def test_backlog_is_archived_with_short_reads(store):
         puts += encode_outcome(outcome, Bill(summary, 0.0), RETENTION_S, index / 30)
     await store.put_all(puts)
     await run_maintenance(store, 200)
-    assert sum(count > 300 for count in store.visited_counts) == 1, "only the first read is long"
+    assert max(store.visited_counts) < 300
     assert sorted(each.request_id for each in (await read_usage(store))[0]) == sorted(request_ids)
     await run_maintenance(store, 400)
     for prefix in (keys.OUTCOME, keys.BILL, keys.QUEUE, keys.ARCHIVED):

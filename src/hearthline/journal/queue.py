@@ -23,6 +23,8 @@ TEXT_RETENTION_S = 60.0
 """From the delivery of a `store: false` outcome."""
 
 _NO_DELIVERY = Delivery()
+_SPARSE_SHARE = 1 / 16
+"""After a read that fills no more of a page, the next one spans twice the time."""
 _FIRST_READ_S = 8
 """Of journal time. It exceeds the interval at which an idle archiver advances its position."""
 
@@ -123,7 +125,8 @@ async def read_queue_pages(
             start_s, duration_s = page.time_s, page.time_s - parse_time_s(entries[0]) + 2
             duration_s = min(duration_s, _FIRST_READ_S)
         else:
-            start_s, duration_s = end_s, 2 * duration_s
+            is_sparse = len(entries) <= _SPARSE_SHARE * max_count
+            start_s, duration_s = end_s, 2 * duration_s if is_sparse else _FIRST_READ_S
         end_s = start_s + duration_s
 
 
