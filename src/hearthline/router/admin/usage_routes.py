@@ -1,5 +1,6 @@
 """The admin routes from which usage records are exported."""
 
+import asyncio
 import sys
 from datetime import UTC, datetime
 from typing import Annotated
@@ -10,7 +11,7 @@ from aiohttp import web
 from hearthline.archive.totals import Totals
 from hearthline.archive.usage import UsageReader
 from hearthline.billing.totals import HOUR_S
-from hearthline.journal.archive_position import open_archive, open_usage_export
+from hearthline.journal.archive_position import open_archive, open_usage_export, read_journal_view
 from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableError
 from hearthline.router.admin.schema import (
     MAX_USAGE_PAGE_RECORDS,
@@ -22,6 +23,8 @@ from hearthline.runtime import Runtime
 from hearthline.store.interface import Store
 
 _MAX_PAGE_DURATION_S = 2.0
+_ARCHIVE_TIMEOUT_S = 4.0
+_POLL_INTERVAL_S = 0.1
 
 
 class _UsageQuery(msgspec.Struct):
@@ -41,9 +44,16 @@ class _TotalsQuery(msgspec.Struct):
 def list_usage_routes(
     store: Store, objects: ObjectStore, metro: str, runtime: Runtime
 ) -> list[web.RouteDef]:
+    async def wait_for_archive() -> None:
+        """Routers are ready a moment before a new or migrated journal has opened its archive."""
+        timeout_at = runtime.get_time() + _ARCHIVE_TIMEOUT_S
+        while not (await read_journal_view(store)).is_current and runtime.get_time() < timeout_at:
+            await asyncio.sleep(_POLL_INTERVAL_S)
+
     async def get_usage(request: web.Request) -> web.StreamResponse:
         """Send a `UsagePage` one read at a time, so that reading and sending overlap."""
         query = msgspec.convert(dict(request.query), _UsageQuery, strict=False)
+        await wait_for_archive()
         timeout_at = runtime.get_time() + _MAX_PAGE_DURATION_S
         export, _ = await open_usage_export(store, objects)
         reader = await export.open_reader(query.cursor, query.journal_id)
@@ -74,6 +84,7 @@ def list_usage_routes(
 
     async def get_totals(request: web.Request) -> web.Response:
         query = msgspec.convert(dict(request.query), _TotalsQuery, strict=False)
+        await wait_for_archive()
         timeout_at = runtime.get_time() + _MAX_PAGE_DURATION_S
         archive, _ = await open_archive(store, objects)
         totals, hours = Totals(archive), range(query.start_hour, query.end_hour)
