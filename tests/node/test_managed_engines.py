@@ -21,6 +21,7 @@ from hearthline.router.config import ModelConfig, RouterConfig
 from tests.support.cluster import start_cluster
 from tests.support.commands import run_hearthline
 from tests.support.managed_home import ManagedHome
+from tests.support.operations import administer_cluster
 from tests.support.sdk import cancel_chat
 from tests.support.waiting import wait_until
 from tests.support.watchdog import has_exited
@@ -84,6 +85,17 @@ def test_status_500_for_a_clients_mistake_becomes_400_and_withholds_nothing(home
             home.create_chat("template error")
     completions = home.cluster.create_client(tenant_index=1).chat.completions
     assert completions.create(model=f"mock-{kind}", messages=[{"role": "user", "content": "Hi"}])
+
+
+def test_catalogues_cache_setting_reaches_the_next_start(homes):
+    home = homes["vllm"]
+    administer_cluster(home.cluster, "model", "add", "mock-vllm", "--kv-cache-bits", 8)
+    wait_until(lambda: home.record.kv_cache_bits == 8)
+    assert not homes["ollama"].record.kv_cache_bits
+    os.kill(process_id := home.record.process_id, signal.SIGKILL)
+    wait_until(lambda: home.record.process_id not in (0, process_id))
+    assert home.create_chat("Hello")
+    assert "fp8" in home.list_engine_processes()[0].cmdline()
 
 
 def test_cached_tokens_count_only_what_the_same_tenant_has_sent(homes):

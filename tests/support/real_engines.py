@@ -19,6 +19,7 @@ from aiohttp import web
 from hearthline.node.engine_record import EngineRecord
 from hearthline.node.engines.adapters import create_adapter
 from hearthline.node.engines.client import HttpEngine
+from hearthline.node.engines.generic import DEFAULT_CACHE
 from hearthline.runtime import Runtime
 from tests.support.node import build_engine_config
 from tests.support.waiting import wait_until
@@ -59,15 +60,15 @@ def get_extra_fields(kind):
 
 
 @contextlib.contextmanager
-def start_engine(kind, model, directory):
+def start_engine(kind, model, directory, cache=DEFAULT_CACHE, extra_arguments=()):
     """Run the command of a managed engine, and yield its URL once it can generate."""
     with socket.create_server(("127.0.0.1", 0)) as listener:
         url = f"http://127.0.0.1:{listener.getsockname()[1]}"
     settings = {"url": url, "slots": 2, "context_tokens": 4096}
     settings |= {"model_path": get_model_path(kind, model), "pid_path": None}
-    arguments = list_engine_arguments(kind, model)
+    arguments = list_engine_arguments(kind, model) + extra_arguments
     adapter = create_adapter(build_engine_config(kind=kind, arguments=arguments, **settings))
-    command = adapter.build_command()
+    command = adapter.build_command(cache)
 
     def is_ready():
         assert process.poll() is None, f"{kind} has exited; see {log.name}"

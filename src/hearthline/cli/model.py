@@ -63,6 +63,9 @@ def command() -> None:
     "--tokenizer", "tokenizer_path", metavar="PATH", help="tokenizer.json, on the routers."
 )
 @click.option("--max-tokens-per-s", type=float, help="The highest possible rate.  [default: 2000]")
+@click.option(
+    "--kv-cache-bits", type=int, help="8 or 16.  [default: 16 on vLLM, 8 on the other engines]"
+)
 @click.option("--replace", is_flag=True, help="Reset the settings that have no flag.")
 @_admin.metro_options
 def add_model(metros: list[MetroClient], name: str, replace: bool, **flags: Any) -> None:

@@ -50,6 +50,7 @@ from hearthline.protocol.messages import (
     Reserve,
     Stopped,
     StopReason,
+    Welcome,
 )
 from hearthline.runtime import Runtime, get_release
 
@@ -180,6 +181,9 @@ class Agent:
                     self._holder_leases.record_session(link, message, now)
                 self._announcer.prepare_reply(link)
                 link.send(Report(message.ping_id, self._get_ping_states(now)))
+            case Welcome():
+                for engine, bit_count in zip(self._engines, message.kv_cache_bits, strict=False):
+                    engine.set_kv_cache_bits(bit_count)
             case Reserve():
                 self._handle_reserve(link, message, now)
             case Release(is_attempt=True):

@@ -154,8 +154,12 @@ class AttemptTable:
         """Stop the newest flex attempts of `gpu` that do not fit beside its interactive work."""
         flex_attempts = [a for a in self._list_active() if a.gpu is gpu and a.job.is_flex]
         interactive_count = gpu.count_slots()[0]
+        jobs = [job for job in gpu.jobs if not job.is_flex]
         for index, attempt in enumerate(flex_attempts):
-            is_disturbed = interactive_count and is_isolated(attempt.job)
+            jobs.append(attempt.job)
+            is_disturbed = interactive_count and (
+                is_isolated(attempt.job) or not gpu.has_memory(jobs)
+            )
             if is_disturbed or index >= allowed_slots - interactive_count:
                 attempt.stop(StopReason.PREEMPTED, "an interactive request needs the slot")
 

@@ -47,6 +47,8 @@ class EngineConfig(Config, frozen=True, omit_defaults=True, kw_only=True):
     """An upper limit: the engine may report fewer. 0, until it is resolved, is the engine's own."""
     context_tokens: Annotated[int, msgspec.Meta(ge=1, le=MAX_COUNT)] = 0
     """Of each slot. An upper limit, like `slots`."""
+    kv_cache_tokens: Annotated[int, msgspec.Meta(ge=0, le=MAX_COUNT)] = 0
+    """The capacity of a KV cache that the slots share, or 0. vLLM reports its own."""
     idle_watts: Annotated[float, msgspec.Meta(ge=0)]
     active_watts: Annotated[float, msgspec.Meta(ge=0)] | None = None
     """The least that a working GPU draws above `idle_watts`. None is the draw of all slots."""
@@ -57,6 +59,8 @@ class EngineConfig(Config, frozen=True, omit_defaults=True, kw_only=True):
     """A first estimate. The agent learns the real rate."""
     model_path: Path | None = None
     """The model's weights. With it the engine is managed: the watchdog runs it."""
+    ram_cache_gib: Annotated[int, msgspec.Meta(ge=0, le=4096)] | None = None
+    """The RAM in which a managed vLLM caches prefixes. None derives it from the machine."""
     program: str | None = None
     """A managed engine's executable, if it is not the usual name on `PATH`."""
     arguments: tuple[str, ...] = ()
@@ -86,6 +90,8 @@ class EngineConfig(Config, frozen=True, omit_defaults=True, kw_only=True):
             self._require_keys("without `model_path`", "url")
             if self.program or self.arguments or self.environment:
                 raise ValueError("`program`, `arguments` and `environment` need `model_path`")
+        if self.ram_cache_gib and not (self.is_managed and self.kind == "vllm"):
+            raise ValueError('`ram_cache_gib` needs `model_path` and the `kind` "vllm"')
         if self.kind is None:
             self._require_keys("without `kind`", "slots", "context_tokens")
         if not self.active_watts:

@@ -107,6 +107,10 @@ class EngineRecord(ctypes.Structure):
     """Agent: whether its last inspection found Ollama, which a configuration need not name."""
     killed_at: float
     """Watchdog: when it last killed the engine, which makes the next process load the model."""
+    kv_cache_bits: int
+    """Agent: the setting of the model's catalogue entry, or 0. It is kept across a reboot."""
+    started_cache_bits: int
+    """Watchdog: `kv_cache_bits` when it started the engine."""
 
     _fields_ = (
         ("boot_id", ctypes.c_char * 40),
@@ -147,6 +151,8 @@ class EngineRecord(ctypes.Structure):
         ("agent_phase", ctypes.c_int64),
         ("is_ollama", ctypes.c_int64),
         ("killed_at", ctypes.c_double),
+        ("kv_cache_bits", ctypes.c_int64),
+        ("started_cache_bits", ctypes.c_int64),
     )
 
     def get_unverified_count(self) -> int:

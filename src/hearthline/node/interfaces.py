@@ -78,6 +78,7 @@ class ChargedCalls(Protocol):
     stop_time_s: float
     can_cancel_prefill: Callable[[], bool]
     is_ollama: Callable[[], bool]
+    get_kv_cache_tokens: Callable[[], int]
 
     def start_call(self, body: bytes, listener: EngineListener) -> EngineCall: ...
 

@@ -156,9 +156,8 @@ class LinkManager:
         if type(message) is Directory:
             if self._addresses:
                 self._apply_directory(link.peer.metro, message)
-        elif type(message) is Welcome:
-            if message.version != PROTOCOL_VERSION:
-                raise ProtocolError(f"protocol version {message.version} is not supported")
+        elif type(message) is Welcome and message.version != PROTOCOL_VERSION:
+            raise ProtocolError(f"protocol version {message.version} is not supported")
         else:
             self._listener.handle_link_message(link, message)
 

@@ -149,6 +149,9 @@ def _create_agent(
     def is_ollama(client: HttpEngine) -> bool:
         return isinstance(client.health.adapter, OllamaAdapter)
 
+    def get_kv_cache_tokens(client: HttpEngine) -> int:
+        return client.health.adapter.kv_cache_tokens
+
     engines, offered_engines = [], []
     for index, client in enumerate(clients):
         client.health.has_power = functools.partial(has_power, index)
@@ -173,6 +176,7 @@ def _create_agent(
         )
         tracked_engine.calls.can_cancel_prefill = functools.partial(can_cancel_prefill, client)
         tracked_engine.calls.is_ollama = functools.partial(is_ollama, client)
+        tracked_engine.calls.get_kv_cache_tokens = functools.partial(get_kv_cache_tokens, client)
         engines.append(tracked_engine)
     panel: Panel = RelayedPanel(config.state_directory)
     if config.watchdog == "off":

@@ -32,6 +32,7 @@ _AGENT_ONLY_KEYS = {
     "prefill_tokens_per_s": 1.0,
     "decode_tokens_per_s": 1.0,
     "stall_timeout_s": 2.0,
+    "kv_cache_tokens": 0,
     "health_path": "/",
     "extra_request_fields": {},
 }
@@ -49,9 +50,10 @@ def map_engine_record(state_directory: Path, engine: EngineConfig) -> EngineReco
             raise ConfigError(f"state_directory is unusable: {error}") from error
         fcntl.flock(file, fcntl.LOCK_EX)
         if record.boot_id != (boot_id := _BOOT_ID_PATH.read_bytes()):
-            limits = record.slots, record.context_tokens
+            kept = record.slots, record.context_tokens, record.kv_cache_bits
             ctypes.memset(ctypes.addressof(record), 0, size_bytes)
-            record.boot_id, (record.slots, record.context_tokens) = boot_id, limits
+            record.boot_id = boot_id
+            record.slots, record.context_tokens, record.kv_cache_bits = kept
         fcntl.flock(file, fcntl.LOCK_UN)
     record.path = state_directory / name
     return record

@@ -17,7 +17,7 @@ import msgspec
 from hearthline.protocol.events import Event
 
 PROTOCOL_VERSION = 2
-MAX_GPU_COUNT = 8
+MAX_GPU_COUNT = 16
 
 MAX_COUNT = 100_000_000
 """Limit on a token count, or on milliseconds, in a node's message."""
@@ -213,9 +213,11 @@ class Hello(Fields, frozen=True, tag=1):
 
 
 class Welcome(Fields, frozen=True, tag=2):
-    """Router to node: the answer to `Hello`, with `PROTOCOL_VERSION`."""
+    """Router to node: the answer to `Hello`, with `PROTOCOL_VERSION`. Repeated on a change."""
 
     version: int
+    kv_cache_bits: Annotated[tuple[int, ...], msgspec.Meta(max_length=MAX_GPU_COUNT)] = ()
+    """For each GPU, that of its model's catalogue entry, or 0. Empty without a catalogue."""
 
 
 class Goodbye(Fields, frozen=True, tag=3):

@@ -51,6 +51,8 @@ class Model(Stored, frozen=True, kw_only=True):
     """With none, the model is not audited."""
     max_tokens_per_s: Annotated[float, Meta(gt=0, le=1e9)] = 2000.0
     """No home GPU generates one stream of this model faster."""
+    kv_cache_bits: Literal[8, 16] | None = None
+    """Of managed engines. With None, vLLM has 16 bits, and the engines for GGUF files have 8."""
     is_removed: bool = False
     """The entry stays, so that neither a router's file nor a home's claim restores the model."""
 

@@ -38,6 +38,7 @@ class Catalogue:
         self.has_entries = bool(entries)
         self.entries = {name: model for name, model in entries.items() if not model.is_removed}
         self._fleet.add_known_models(self.entries)
+        self._fleet.set_kv_cache_bits({n: m.kv_cache_bits or 0 for n, m in self.entries.items()})
 
     def list_names(self) -> list[str]:
         if self.has_entries:

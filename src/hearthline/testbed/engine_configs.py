@@ -31,6 +31,7 @@ def build_agent_engine_config(scenario: Scenario, gpu: GpuClass, url: str) -> En
         model=MODEL,
         slots=gpu.slots,
         context_tokens=scenario.engines.context_tokens,
+        kv_cache_tokens=gpu.kv_cache_tokens,
         idle_watts=gpu.idle_watts,
         watts_per_slot=gpu.watts_per_slot,
         active_watts=gpu.active_watts,
@@ -43,6 +44,7 @@ def build_fake_engine_config(scenario: Scenario, home: Home, gpu_index: int) -> 
     gpu, engines = home.gpus[gpu_index], scenario.engines
     name = f"{scenario.seed}/{home.node_id}/{gpu_index}"
     model = {key: getattr(engines, key) for key in EngineModel.__struct_fields__}
+    model["cache_tokens"] = gpu.cache_tokens or engines.cache_tokens
     model["speed_factor"] *= 1 + engines.rate_spread * random.Random(name).uniform(-1, 1)
     return FakeEngineConfig(
         **model,

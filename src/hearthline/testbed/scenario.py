@@ -63,6 +63,10 @@ class GpuClass(Config, frozen=True):
     watts_per_slot: Positive
     active_watts: NonNegative = 0.0
     """The least that a working GPU draws above `idle_watts`."""
+    kv_cache_tokens: Annotated[int, msgspec.Meta(ge=0, lt=1 << 31)] = 0
+    """The agent's key of that name. The fake engine has no such limit."""
+    cache_tokens: Count = 0
+    """Above 0, it replaces that of `Scenario.engines`."""
 
     def compute_draw_watts(self, active_slots: int) -> float:
         working_watts = max(self.active_watts, active_slots * self.watts_per_slot)

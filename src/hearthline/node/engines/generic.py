@@ -30,6 +30,16 @@ class EngineCommand(NamedTuple):
     environment: dict[str, str]
 
 
+class CacheSettings(NamedTuple):
+    bit_count: int = 0
+    """Of a value in the KV cache: 8, 16, or 0 for the default of the engine's kind."""
+    ram_gib: int = 0
+    """For prefixes that the GPU has evicted."""
+
+
+DEFAULT_CACHE = CacheSettings()
+
+
 class ServedModel(msgspec.Struct):
     id: str
     owned_by: str | None = None
@@ -130,11 +140,13 @@ class EngineAdapter:
         """It depends on `config` alone, because the watchdog does not detect an engine's kind."""
         self.capabilities = self.default_capabilities
         """What the engine serves exactly. `fetch_limits` may change it."""
+        self.kv_cache_tokens = 0
+        """The capacity of a KV cache that the slots share, or 0. `fetch_limits` may change it."""
         self.configured_limits = EngineLimits(
             config.slots or DEFAULT_SLOTS, config.context_tokens or DEFAULT_CONTEXT_TOKENS
         )
 
-    def build_command(self) -> EngineCommand:
+    def build_command(self, cache: CacheSettings = DEFAULT_CACHE) -> EngineCommand:
         """Return how to run a managed engine, which always has a `kind`."""
         raise NotImplementedError
 

@@ -12,7 +12,9 @@ from msgspec.structs import replace
 from hearthline.node.engines.chunks import EngineError
 from hearthline.node.engines.gauge import fetch_samples
 from hearthline.node.engines.generic import (
+    DEFAULT_CACHE,
     QUERY_TIMEOUT_S,
+    CacheSettings,
     ChunkFilter,
     EngineAdapter,
     EngineCommand,
@@ -34,6 +36,11 @@ from hearthline.node.engines.structured.syntaxes import HARMONY, list_markers
 from hearthline.node.interfaces import JsonObject
 from hearthline.protocol.capabilities import Capability
 
+_DERIVED_SLOT_TOKENS = 6144
+"""Of a 16-bit KV cache. Memory stands for the GPU's speed, so 8 bits give no further slots."""
+_MAX_DERIVED_SLOTS = 24
+"""More would gain little, and slow each stream (journal/engine-sizing.md)."""
+_SLOTS_ARGUMENT = re.compile(r"--(max[-_]num[-_]seqs|config)\b")
 _ENDING_TOKEN_COUNT = 8
 _FIRST_TOKEN_COUNT = 64
 _SPECIAL_TOKEN = re.compile(r"<[^<>]+>|\[[^][]+\]")
@@ -127,8 +134,9 @@ class VllmAdapter(TemplateAdapter):
     reasoning_key = "reasoning"
     _engine_context_tokens: float = math.inf
 
-    def build_command(self) -> EngineCommand:
+    def build_command(self, cache: CacheSettings = DEFAULT_CACHE) -> EngineCommand:
         config, (slots, context_tokens) = self._config, self.configured_limits
+        slots = _MAX_DERIVED_SLOTS if self._derives_slots() else slots
         directory = Path(config.model_path or "")
         context_tokens = _limit_context(context_tokens, directory)
         arguments = [
@@ -144,6 +152,10 @@ class VllmAdapter(TemplateAdapter):
         ]
         if any(directory.glob("tokenizer.model.v*")) and (directory / "tokenizer.json").exists():
             arguments += ["--tokenizer-mode", "hf"]  # llguidance lacks Mistral's older tokenizers.
+        if cache.bit_count == 8:
+            arguments += ["--kv-cache-dtype", "fp8"]
+        if cache.ram_gib:
+            arguments += ["--kv-offloading-size", str(cache.ram_gib)]
         if any(argument.startswith("--tool-call-parser") for argument in config.arguments):
             arguments.append("--enable-auto-tool-choice")
         return EngineCommand(arguments, {"VLLM_NO_USAGE_STATS": "1", "HF_HUB_OFFLINE": "1"})
@@ -152,15 +164,17 @@ class VllmAdapter(TemplateAdapter):
         return await self._has_model_owner("vllm")
 
     async def fetch_limits(self) -> EngineLimits:
-        """Offer only as many slots as the KV cache holds in full, so that no call is preempted."""
         models = {model.id: model for model in await self._fetch_models()}
         if (model := models.get(self._config.model)) is None:
             raise ValueError(f"it serves {list(models)}, not `model` {self._config.model!r}")
         slots, context_tokens = self.configured_limits
         context_tokens = min(context_tokens, model.max_model_len or context_tokens)
         self._engine_context_tokens = model.max_model_len or math.inf
-        if cache_tokens := await self._fetch_cache_tokens():
-            slots = min(slots, max(1, cache_tokens // context_tokens))
+        self.kv_cache_tokens, is_8_bit = await self._fetch_cache_size()
+        if self.kv_cache_tokens and self._derives_slots():
+            slot_tokens = _DERIVED_SLOT_TOKENS * (2 if is_8_bit else 1)
+            slots = max(1, min(slots, self.kv_cache_tokens // context_tokens))
+            slots = min(max(slots, self.kv_cache_tokens // slot_tokens), _MAX_DERIVED_SLOTS)
         self.capabilities = self.default_capabilities - await self._inspect_template()
         return EngineLimits(slots, context_tokens)
 
@@ -304,15 +318,22 @@ class VllmAdapter(TemplateAdapter):
     def _get_usage(self, chunk: JsonObject) -> JsonObject | None:
         return chunk.get("usage")
 
-    async def _fetch_cache_tokens(self) -> int:
-        """Return the capacity of the KV cache, or 0 if the engine does not publish it."""
+    def _derives_slots(self) -> bool:
+        """vLLM does not publish its limit on running requests, so the node must have set that."""
+        config = self._config
+        has_limit = config.slots or any(map(_SLOTS_ARGUMENT.match, config.arguments))
+        return config.is_managed and not has_limit
+
+    async def _fetch_cache_size(self) -> tuple[int, bool]:
+        """Return the KV cache's capacity in tokens or 0, and whether its values have 8 bits."""
         for sample in await fetch_samples(
             self._root_url, "vllm:cache_config_info", QUERY_TIMEOUT_S
         ):
             sizes = {key: int(value) for key, value in sample.labels.items() if value.isdecimal()}
             block_tokens = sizes.get("num_gpu_blocks", 0) * sizes.get("block_size", 0)
-            return sizes.get("kv_cache_size_tokens", block_tokens)
-        return 0
+            is_8_bit = "8" in sample.labels.get("cache_dtype", "")
+            return sizes.get("kv_cache_size_tokens", block_tokens), is_8_bit
+        return 0, False
 
 
 def _remove_strict_flags(request: JsonObject) -> None:

@@ -18,6 +18,8 @@ _MAX_RECOVERY_AGE_S = 3600.0
 _UNHEALTHY_STALL_TIMEOUT_S = 2.0
 _PREFILL_STALL_FACTOR = 4.0
 _MIN_DECODE_SAMPLE_TOKENS = 16
+_MIN_ANSWER_TOKENS = 2048
+"""The KV cache that an answer reserves, until twice its length exceeds this."""
 _MAX_SIZE_ERROR_RATIO = 2.0
 """A prompt whose true size is further from its estimate says nothing about other prompts."""
 _MIN_KEPT_SAMPLE_TOKENS = 2048
@@ -54,6 +56,20 @@ class Gpu:
             slot_count += not job.has_call
             flex_count += job.is_flex
         return slot_count - flex_count, flex_count
+
+    def has_memory(self, jobs: list[Job]) -> bool:
+        """Return whether the KV cache holds all `jobs` at once, with space for their answers."""
+        cache_tokens = self.config.kv_cache_tokens or self.calls.get_kv_cache_tokens()
+        if not cache_tokens or len(jobs) <= 1:
+            return True
+        context_tokens, total_tokens = self.config.context_tokens, 0
+        for job in jobs:
+            answer_tokens = max(_MIN_ANSWER_TOKENS, 2 * job.token_count)
+            # A flex job's size is unknown until its grant.
+            total_tokens += min(
+                (job.prompt_tokens or context_tokens) + answer_tokens, context_tokens
+            )
+        return total_tokens <= cache_tokens
 
     def is_available(self, now: float) -> bool:
         is_suspended = now < self._suspended_until or self.calls.has_overdue_call(now)

@@ -2,6 +2,7 @@
 
 Invariants:
 - On each GPU, interactive attempts and holds together never exceed its slots. Flex work gives way.
+- A hold or a grant fits the KV cache, together with the interactive work of its GPU.
 - A hold or a start fits the newest power lease, together with all work and holds of the home.
 - A reservation is pulled at most once, and a pull is granted at most once.
 """
@@ -283,7 +284,10 @@ class SlotLedger:
         if job.is_flex and (gpu.scheduler.queue or gpu.count_slots()[0]):
             return False
         holds = [hold for hold in self._holds if hold is not reservation]
-        if not can_share_gpu(job, [*gpu.jobs, *(hold.job for hold in holds if hold.gpu is gpu)]):
+        others = [*gpu.jobs, *(hold.job for hold in holds if hold.gpu is gpu)]
+        if not can_share_gpu(job, others):
+            return False
+        if not gpu.has_memory([job, *(one for one in others if job.is_flex or not one.is_flex)]):
             return False
         if job.is_flex:
             is_held = any(hold.gpu is gpu for hold in holds)

@@ -15,6 +15,7 @@ Cancelled calls whose end nothing has verified count until a gauge reads 0 or th
 
 import asyncio
 import logging
+import math
 import signal
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -46,6 +47,8 @@ HANG_TIMEOUT_S = 60.0
 LOAD_TIMEOUT_S = 900.0
 SUSPENSION_TIMEOUT_S = 60.0
 """A suspended managed engine is then restarted, if the lease covers one slot but not its work."""
+CACHE_RESTART_DELAYS_S = (60.0, 1800.0)
+"""Each engine draws its delay from this range, so that a model's homes do not restart together."""
 
 _MEASUREMENT_INTERVAL_S = 0.03
 _VERIFICATION_INTERVAL_S = 5.0
@@ -88,6 +91,7 @@ class _EngineState:
     found_at: float = 0.0
     has_process: bool = False
     suspended_at: float = 0.0
+    restart_at: float = math.inf
     load_deferred_at: float = 0.0
     """When the engine was last unhealthy only because the agent requested no model load."""
     call_count: int = 0
@@ -148,6 +152,7 @@ class Enforcer:
     ) -> None:
         self._config = config
         self._get_time = runtime.get_time
+        self._rng = runtime.rng
         self._panel = panel
         self._is_agent_alive = is_agent_alive
         self._is_paused = is_paused
@@ -230,7 +235,18 @@ class Enforcer:
                 self._suspend_engine(state)
             elif state.config.is_managed and self._is_hung(state, now):
                 self._change_phase(state, Phase.DRAINING, signal.SIGKILL)
+            elif state.config.is_managed:
+                self._apply_cache_setting(state, now)
         self._set_stop_deadlines(now)
+
+    def _apply_cache_setting(self, state: _EngineState, now: float) -> None:
+        """Restart an engine whose setting has changed, preferably while it has no call."""
+        if state.record.kv_cache_bits == state.record.started_cache_bits:
+            state.restart_at = math.inf
+        elif state.restart_at == math.inf:
+            state.restart_at = now + self._rng.uniform(*CACHE_RESTART_DELAYS_S)
+        elif now > state.restart_at + CACHE_RESTART_DELAYS_S[1] * bool(state.count_slots()):
+            self.kill_if_covered(state.index)
 
     def _read_record(self, state: _EngineState, now: float) -> None:
         record, process_id = state.record, state.engine.find_process_id()

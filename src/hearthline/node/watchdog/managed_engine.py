@@ -10,6 +10,7 @@ import re
 import signal
 import subprocess
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import psutil
@@ -17,6 +18,7 @@ import psutil
 from hearthline.config import ConfigError
 from hearthline.node.config import EngineConfig, NodeConfig
 from hearthline.node.engine_record import WAITING_FOR_POWER
+from hearthline.node.engines.generic import CacheSettings
 from hearthline.node.engines.ollama.adapter import needs_separate_store
 from hearthline.node.watchdog.kernel import DeathSignal, confine_child
 from hearthline.node.watchdog.processes import EngineProcess
@@ -28,6 +30,12 @@ _EXIT_TIMEOUT_S = 1.0
 _READ_BYTES = 1 << 16
 _MAX_LINE_BYTES = 400
 _INHERITED_VARIABLES = ("PATH", "LANG", "LD_LIBRARY_PATH", "CUDA_VISIBLE_DEVICES")
+_NVIDIA_DEVICE = Path("/dev/nvidiactl")
+_SHARED_MEMORY = Path("/dev/shm")
+"""vLLM maps its RAM cache from here."""
+_MIN_RAM_CACHE_GIB = 8
+"""The cache has a copy of what the GPU holds, so a smaller one adds nothing."""
+_MAX_RAM_CACHE_GIB = 48
 _CAUSE_PATTERNS = (
     re.compile(r"\wError: (?!\d+ validation error)|Value error, "),
     re.compile(r"error|failed", re.I),
@@ -41,14 +49,15 @@ class ManagedEngine(EngineProcess):
     def __init__(self, node: NodeConfig, config: EngineConfig, runtime: Runtime) -> None:
         super().__init__(node, config, runtime)
         self._user = user = find_engine_user(node)
-        command = self._adapter.build_command()
-        self._arguments = [*command.arguments, *config.arguments]
+        self._node = node
+        self._has_optional_caches = True
+        """False after a start has failed, which a GPU or a model that lacks them would cause."""
         environment = {key: os.environ[key] for key in _INHERITED_VARIABLES if key in os.environ}
         index = node.engines.index(config)
         if len(node.engines) > 1:
             environment["CUDA_VISIBLE_DEVICES"] = str(index)
         environment |= {"HOME": user.pw_dir, "USER": user.pw_name}
-        environment |= command.environment | config.environment
+        environment |= config.environment
         if needs_separate_store(config, node.engines):
             store = environment.get("OLLAMA_MODELS", f"{environment['HOME']}/.ollama/models")
             environment["OLLAMA_MODELS"] = f"{store}/engine-{index}"
@@ -64,12 +73,19 @@ class ManagedEngine(EngineProcess):
         if not self.is_start_due():
             return
         self._started_at = self._runtime.get_time()
+        self.record.started_cache_bits = bit_count = self.record.kv_cache_bits
+        cache = CacheSettings(bit_count, compute_ram_cache_gib(self._node, self._config))
+        if not self._has_optional_caches:
+            cache = CacheSettings(16 if bit_count == 16 else 0)
+        command = self._adapter.build_command(cache)
+        arguments = [*command.arguments, *self._config.arguments]
+        environment = command.environment | self._environment
         try:
-            self._child = _Child(self._arguments, self._environment, self._user, self._has_served)
+            self._child = _Child(arguments, environment, self._user, self._has_served)
         except (OSError, subprocess.SubprocessError) as error:
             self._schedule_restart(f"cannot start the engine as {self._user.pw_name}: {error}")
         else:
-            _logger.info("started an engine", extra={"command": self._arguments})
+            _logger.info("started an engine", extra={"command": arguments})
 
     def close(self, *, is_record_current: bool) -> None:
         super().close(is_record_current=False)
@@ -80,6 +96,8 @@ class ManagedEngine(EngineProcess):
         if self._child and (cause := self._child.describe_exit()):
             self._child.close()
             self._child = None
+            if not self._has_served() and self.record.killed_at < self._started_at:
+                self._has_optional_caches ^= True
             self._schedule_restart(f"the engine {cause}")
         if self._child is None:
             raise ConfigError(self._absence_reason)
@@ -180,6 +198,19 @@ class _Child:
                 for line, pattern in zip(self._cause_lines, _CAUSE_PATTERNS, strict=True)
             ]
             _logger.info("engine output", extra={"pid": self.process.pid, "lines": texts})
+
+
+def compute_ram_cache_gib(node: NodeConfig, engine: EngineConfig) -> int:
+    """Return the engine's share of the machine's RAM. vLLM can use it only beside a GPU."""
+    if engine.ram_cache_gib is not None:
+        return engine.ram_cache_gib
+    if engine.kind != "vllm" or not (_NVIDIA_DEVICE.exists() and _SHARED_MEMORY.is_dir()):
+        return 0
+    size_bytes = min(
+        psutil.virtual_memory().total / 2, 0.9 * psutil.disk_usage(str(_SHARED_MEMORY)).total
+    )
+    size_gib = int(size_bytes / len(node.engines)) >> 30
+    return min(size_gib, _MAX_RAM_CACHE_GIB) if size_gib >= _MIN_RAM_CACHE_GIB else 0
 
 
 def find_engine_user(config: NodeConfig) -> pwd.struct_passwd:

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from hearthline.protocol import parameters
 from hearthline.protocol.link import Link
-from hearthline.protocol.messages import Directory
+from hearthline.protocol.messages import PROTOCOL_VERSION, Directory, Welcome
 from hearthline.router.decay import DecayingSum
 from hearthline.router.fleet.loop_lag import LoopLag
 from hearthline.router.fleet.node_link import Gpu, GpuKind, NodeLink
@@ -64,6 +64,7 @@ class Fleet:
         self._unlinked_nodes: dict[str, UnlinkedNode] = {}
         """By node ID, oldest first."""
         self._reputations = defaultdict[str, Reputation](Reputation)
+        self._kv_cache_bits: Mapping[str, int] = {}
         self._known_models: set[str] = set()
         self._pools: dict[str, Pool] = {}
         self._router_addresses: list[str] = []
@@ -201,6 +202,17 @@ class Fleet:
             self._router_addresses, self._neighbour_addresses = addresses
             for node in self.nodes.values():
                 self._send_directory(node)
+
+    def set_kv_cache_bits(self, bits_by_model: Mapping[str, int]) -> None:
+        """Repeat each node's `Welcome` if a setting has changed. Empty is no catalogue."""
+        if bits_by_model != self._kv_cache_bits:
+            self._kv_cache_bits = bits_by_model
+            for node in self.nodes.values():
+                node.link.send(self.build_welcome(node))
+
+    def build_welcome(self, node: NodeLink) -> Welcome:
+        bit_counts = tuple(self._kv_cache_bits.get(gpu.info.model, 0) for gpu in node.gpus)
+        return Welcome(PROTOCOL_VERSION, bit_counts if self._kv_cache_bits else ())
 
     def close_links(self, reason: str) -> None:
         for node in self._links:

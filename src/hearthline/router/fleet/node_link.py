@@ -56,6 +56,8 @@ class Receiver(Protocol):
 
 
 class FleetListener(Protocol):
+    def build_welcome(self, node: "NodeLink") -> Welcome: ...
+
     def add_node(self, node: "NodeLink") -> None: ...
 
     def remove_node(self, node: "NodeLink") -> None: ...
@@ -299,7 +301,7 @@ class NodeLink:
         self.hello = hello
         if hello.capabilities:
             self._record_capabilities(hello.capabilities)
-        self.link.send(Welcome(PROTOCOL_VERSION))
+        self.link.send(self._fleet.build_welcome(self))
         self._fleet.add_node(self)
         self.send_ping(self._get_time())
 

@@ -7,7 +7,9 @@ import msgspec
 
 from hearthline.node.config import EngineConfig
 from hearthline.node.engines.generic import (
+    DEFAULT_CACHE,
     STREAM_FIELDS,
+    CacheSettings,
     EngineCommand,
     EngineLimits,
     OpenAiStreamDecoder,
@@ -89,8 +91,11 @@ class LlamaServerAdapter(TemplateAdapter):
         super().__init__(config)
         self._slots = SlotTable(self.configured_limits.slots)
 
-    def build_command(self) -> EngineCommand:
+    def build_command(self, cache: CacheSettings = DEFAULT_CACHE) -> EngineCommand:
         config, (slots, context_tokens) = self._config, self.configured_limits
+        cache_type = "q8_0"
+        if cache.bit_count == 16:  # The memory that `slots` have with 8 bits holds half as many.
+            cache_type, slots = "f16", max(1, slots // 2)
         arguments = [
             config.program or "llama-server",
             *("--model", str(config.model_path), "--alias", config.model),
@@ -104,8 +109,8 @@ class LlamaServerAdapter(TemplateAdapter):
             "LLAMA_ARG_BATCH": "512",  # A cancel takes effect between two batches.
             "LLAMA_ARG_UBATCH": "512",
             "LLAMA_ARG_FLASH_ATTN": "on",
-            "LLAMA_ARG_CACHE_TYPE_K": "q8_0",
-            "LLAMA_ARG_CACHE_TYPE_V": "q8_0",
+            "LLAMA_ARG_CACHE_TYPE_K": cache_type,
+            "LLAMA_ARG_CACHE_TYPE_V": cache_type,
             "LLAMA_ARG_CACHE_RAM": "0",  # The host cache would mix the tenants' prompts.
         }
         return EngineCommand(arguments, environment)

@@ -16,6 +16,8 @@ import psutil
 
 from hearthline.node.config import EngineConfig
 from hearthline.node.engines.generic import (
+    DEFAULT_CACHE,
+    CacheSettings,
     EngineAdapter,
     EngineCommand,
     EngineLimits,
@@ -99,7 +101,7 @@ class OllamaAdapter(EngineAdapter):
         self._context_tokens = self.configured_limits.context_tokens
         self.configured_limits = EngineLimits(1, self._context_tokens)
 
-    def build_command(self) -> EngineCommand:
+    def build_command(self, cache: CacheSettings = DEFAULT_CACHE) -> EngineCommand:
         config = self._config
         parameters = (config.program or "ollama", config.model, str(config.model_path))
         environment = {
@@ -107,7 +109,7 @@ class OllamaAdapter(EngineAdapter):
             "OLLAMA_NUM_PARALLEL": str(self.configured_limits.slots),
             "OLLAMA_MAX_LOADED_MODELS": "1",
             "OLLAMA_FLASH_ATTENTION": "1",
-            "OLLAMA_KV_CACHE_TYPE": "q8_0",
+            "OLLAMA_KV_CACHE_TYPE": "f16" if cache.bit_count == 16 else "q8_0",
             "OLLAMA_NO_CLOUD": "1",
         }
         return EngineCommand(["/bin/sh", "-c", _SERVE_SCRIPT, "sh", *parameters], environment)
