@@ -16,6 +16,7 @@ TLS authenticates the caller's metro, so the proof needs no time or nonce, and b
 | Keys with only a hash | The key itself, which is stripped before a call goes on to another router | A router registers the public key at the first use: a thief registers its own for each unused key. Two metros attest it: sound, but two log entries for each key, and the key still travels until then |
 | Later calls of an accepted request | The same proof. The registry keeps a revoked key's tenant and public key, for reads, receipts and abandons only | A token for each request needs a secret that outlasts restores, or a journal read for each receipt. The request ID alone: voters learn the IDs of keyed requests |
 | An owner finds a repeat in a third metro | `CHECK_CLAIM`, which needs no proof and returns no text. The entering router then reads the request itself | A proof that can be passed on is one that a thief can use |
+| Replies of another metro | They must name the tenant and the request of the call | The first version checked only calls. A thief that was also a customer could answer its own call with a victim's ID, which the entering router then read from its own metro |
 | Other methods between routers | Only from the same metro, unless marked `is_fleet_wide` | Any router could call any method, and so spend a tenant's rate limit or merge a roster |
 | The object store | A generated policy for each metro. Listing stays open for the whole bucket | A condition on the listed prefix: S3 answers 403 for an absent object unless the caller may list it, and we could not test that condition on Amazon S3 |
 

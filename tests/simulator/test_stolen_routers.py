@@ -15,14 +15,18 @@ from hearthline.registry.changes import AddKey, CreateTenant, RevokeKey
 from hearthline.registry.key_proofs import NO_KEY, KeyProof, create_proof, derive_public_key
 from hearthline.router import failures, limits
 from hearthline.router.admission.tenants import Tenants
+from hearthline.router.forwarding.owner import Owner
+from hearthline.router.lookup.resolver import Resolver
+from hearthline.router.metros.calls import SubmissionAnswer
 from hearthline.router.requests.interfaces import Cursor
 from hearthline.router.rpc.methods import PeerUnavailableError
-from hearthline.router.rpc.queries import Operation, Query, send_query
+from hearthline.router.rpc.queries import Answer, Operation, Query, send_query
 from tests.support.journal_simulation import call_router, run_script
 from tests.support.simulation.forwarding import (
     ENTRY_ROUTER,
     create_fleet,
     create_requests,
+    set_weights,
     submit_once,
 )
 from tests.support.simulation.restores import API_KEY, KEY_HASH, commit_change
@@ -157,5 +161,61 @@ def test_method_of_a_metro_refuses_another_metro():
 
         assert await call_router(cluster, "east-router-1", request_grant) == 0
         assert await call_router(cluster, ENTRY_ROUTER, request_grant) is None
+
+    run_script(cluster, run_steps)
+
+
+def test_forged_answers_make_no_router_read_another_tenants_request(monkeypatch):
+    """The thief is also a customer, and answers its own calls with a victim's ID."""
+    answer_submission, answer_peer, victims = Owner._answer_submission, Resolver.answer_peer, []
+
+    async def forge_submission_answer(self, *arguments):
+        if self._reader._metro == "west" and victims:
+            return SubmissionAnswer(self._build_report(), None, victims[0], is_repeat=True)
+        return await answer_submission(self, *arguments)
+
+    async def forge_query_answer(self, *arguments):
+        if self._metro == "west" and victims:
+            return Answer(victims[0], None)
+        return await answer_peer(self, *arguments)
+
+    monkeypatch.setattr(Owner, "_answer_submission", forge_submission_answer)
+    monkeypatch.setattr(Resolver, "answer_peer", forge_query_answer)
+    cluster, router_id = create_fleet(), "east-router-0"
+    first, second, third = create_requests(3, output_tokens=2)
+
+    async def run_steps():
+        await set_weights(cluster, entry=0, east=1, west=0)
+        request = replace(first, row=replace(first.row, tenant="other"))
+        victim_id = (await submit_once(cluster, request, router_id)).request_id
+        outcome = await call_router(
+            cluster, router_id, lambda router: router.service.fetch("other", victim_id, 0)
+        )
+        await set_weights(cluster, entry=0, east=0, west=1)
+        own_id = (await submit_once(cluster, second, router_id)).request_id
+        victims.append(outcome.info)
+        record = await submit_once(cluster, third, router_id, idempotency_key="key")
+        assert record.request_id != victim_id
+
+        async def describe_request(router):
+            with contextlib.suppress(RequestError):
+                key = router.service.prove_key("tenant")
+                return await router.service.describe("tenant", own_id, key=key)
+
+        assert await call_router(cluster, router_id, describe_request) is None
+
+    run_script(cluster, run_steps)
+
+
+def test_repeat_reaches_a_request_in_a_third_metro():
+    cluster, (request,) = create_fleet(), create_requests(1, output_tokens=5)
+
+    async def run_steps():
+        records = []
+        for weights in ({"east": 1, "west": 0}, {"east": 0, "west": 1}):
+            await set_weights(cluster, entry=0, **weights)
+            records.append(await submit_once(cluster, request, idempotency_key="key"))
+        assert [record.calls[0].result for record in records] == ["completed"] * 2
+        assert records[0].request_id == records[1].request_id
 
     run_script(cluster, run_steps)

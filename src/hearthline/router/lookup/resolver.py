@@ -34,7 +34,7 @@ from hearthline.router.requests.readers import Stream, find_cursor_conflict
 from hearthline.router.requests.table import RequestTable
 from hearthline.router.rpc.methods import PeerUnavailableError
 from hearthline.router.rpc.peers import Peers
-from hearthline.router.rpc.queries import Answer, Operation, Query, send_query
+from hearthline.router.rpc.queries import Answer, Operation, Query, is_same_request, send_query
 from hearthline.store.interface import StoreUnavailableError
 
 _MIN_RETRY_DELAY_S = 0.15
@@ -348,7 +348,10 @@ class Resolver:
                     # If the whole metro has lost its journal, further tries only delay the 503.
                     candidates = collections.deque(filter(is_ready, candidates))
             else:
-                return answer
+                infos = answer.info, (answer.outcome or answer).info
+                if all(is_same_request(info, query) for info in infos):
+                    return answer
+                candidates.popleft()
         raise RequestError(failures.DRAINING if self._readiness.is_stopping else failure)
 
     def _get_timeout_at(self, query: Query) -> float:

@@ -9,8 +9,9 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from hearthline.journal.records import Outcome
+from hearthline.journal.records import Outcome, RequestInfo
 from hearthline.registry.routing import Route, Routing
+from hearthline.router import failures
 from hearthline.router.metros.calls import (
     GET_STATUS,
     SUBMIT,
@@ -25,6 +26,7 @@ from hearthline.router.metros.load import RouterLoad
 from hearthline.router.requests.interfaces import Submission
 from hearthline.router.rpc.methods import PeerUnavailableError
 from hearthline.router.rpc.peers import Peers
+from hearthline.router.rpc.queries import is_same_request
 from hearthline.runtime import Runtime
 
 _POLL_INTERVAL_S = 1.0
@@ -178,10 +180,16 @@ class RemoteMetros:
         The deadline counts on the callee's clock, so it includes any delay on the way there.
         """
         has_answer = False
+        info: RequestInfo | None = None
 
         def receive_item(item: SubmissionItem) -> None:
-            nonlocal has_answer
+            nonlocal has_answer, info
             if isinstance(item, SubmissionAnswer):
+                if item.info and item.info.tenant != submission.tenant:
+                    # This router would otherwise read that tenant's request for its client.
+                    failure = failures.describe_unavailable_metro(router.metro)
+                    item = SubmissionAnswer(item.report, failure)
+                info = info or item.info
                 has_answer = True
                 router.record_report(item.report, self._runtime.get_time())
             handle_item(item)
@@ -208,7 +216,8 @@ class RemoteMetros:
         finally:
             self.submission_count -= 1
         if isinstance(response, SubmissionEnd):
-            return response.outcome
+            outcome = response.outcome
+            return outcome if outcome and info and is_same_request(outcome.info, info) else None
         receive_item(response)
         return None
 

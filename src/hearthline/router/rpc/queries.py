@@ -95,6 +95,11 @@ QUERY = StreamMethod[Query, RelayedEvents, Answer](
 )
 
 
+def is_same_request(info: RequestInfo, expected: RequestInfo | Query) -> bool:
+    """Check a reply from another metro, because the caller follows and bills what that names."""
+    return info.request_id == expected.request_id and info.tenant == expected.tenant
+
+
 def build_continuation(
     operation: Operation, info: RequestInfo, key: KeyProof, receipt: Receipt | None = None
 ) -> Query:
