@@ -30,7 +30,7 @@ def find_violation_kinds():
 
 
 def plant_lossy_journal(monkeypatch):
-    async def fetch(service, tenant, request_id, wait_s):
+    async def fetch(service, tenant, request_id, wait_s, key):
         raise RequestError(failures.NOT_FOUND)
 
     monkeypatch.setattr(RequestReader, "fetch", fetch)

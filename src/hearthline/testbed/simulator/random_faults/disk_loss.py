@@ -78,7 +78,8 @@ async def _fetch_outcomes(
     async def fetch_outcome(tenant: str, request_id: str) -> None:
         while request_id not in answers:
             try:
-                answers[request_id] = await simulated.router.service.fetch(tenant, request_id, 0)
+                key = (service := simulated.router.service).prove_key(tenant)
+                answers[request_id] = await service.fetch(tenant, request_id, 0, key)
             except RequestError as error:
                 is_final = error.failure.status != HTTPStatus.SERVICE_UNAVAILABLE
                 if is_final or cluster.scheduler.now > timeout_at:
