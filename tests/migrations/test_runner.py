@@ -24,6 +24,7 @@ from hearthline.store.interface import Transaction
 from hearthline.store.keys import FORMAT_VERSION
 from hearthline.store.values import decode_value, encode_value
 from hearthline.testbed.scenario import Metro
+from hearthline.testbed.simulator.credentials import ROOT_SIGNING_KEY
 from hearthline.testbed.simulator.scheduler import ProcessState, SimulationError
 from tests.support.journal_simulation import call_router, restore_database
 from tests.support.release_data import unpack_release
@@ -267,6 +268,8 @@ def test_running_routers_migrate_a_restored_backup():
     metro.database.apply_transaction(Transaction(deletes=list(metro.database.entries)))
     metro.database.cluster_id += 1
     metro.cluster.object_service.state = ProcessState.DEAD  # So no archive supersedes the backup.
+    for simulated in metro.routers.values():  # As under `up`. Others need `--allow-import`.
+        simulated.credentials.root_key = ROOT_SIGNING_KEY
 
     async def restore_backup():
         await metro.cluster.wait_until_ready()
