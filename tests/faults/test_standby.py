@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import json
+import signal
 
 import httpx2
 import openai
@@ -92,6 +93,15 @@ def test_every_kind_of_stream_continues_and_is_billed_once(cluster, tmp_path):
         assert [(row["status"], row["completion_tokens"]) for row in rows] == [
             ("completed", TOKEN_COUNT)
         ]
+
+
+def test_stream_outlasts_a_stop_without_a_drain(cluster):
+    process = cluster.find_router_process(cluster.description.routers[0].id)
+    with cluster.create_client() as client:
+        chunks, stream = start_chat(client, 2 * TOKEN_COUNT)
+        process.send_signal(signal.SIGINT)
+        assert_single_run(join_text([*chunks, *stream]), 2 * TOKEN_COUNT)
+    cluster.wait_for_exit(process, 30)
 
 
 def test_stream_outlasts_a_second_death_and_waits_for_a_restart(cluster):

@@ -96,6 +96,7 @@ async def serve_router(
             views.run(),
         )
         stack.push_async_callback(router.stop)
+        stack.callback(api_server.announce_exit)
         stack.callback(link_listener.close)
         loop = asyncio.get_running_loop()
         loop.add_signal_handler(signal.SIGHUP, _reload_config, router, api_server, read_config)

@@ -23,6 +23,7 @@ _MAX_PACKET_BYTES = 512
 _BYTES_ACKED = struct.Struct("120xQ")
 """In Linux's `struct tcp_info`."""
 _QUEUE_BYTES = struct.Struct("i")
+_NO_RESET_ON_CLOSE = struct.pack("ii", 0, 0)
 
 _logger = logging.getLogger(__name__)
 
@@ -81,6 +82,7 @@ class Standby:
                 client = stack.enter_context(socket.socket(fileno=descriptor))
                 slot = os.pread(router.table_descriptor, SLOT_BYTES, index * SLOT_BYTES)
                 if stream := decode_slot(slot, _count_written_bytes(client)):
+                    client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _NO_RESET_ON_CLOSE)
                     resumption = Resumption(self._session, self._list_api_addresses, *stream)
                     self.resumptions.add(task := self._loop.create_task(resumption.run(client)))
                     task.add_done_callback(self.resumptions.remove)

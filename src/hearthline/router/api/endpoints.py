@@ -386,6 +386,8 @@ class Endpoints(abc.ABC):
                 stream.replace_renderer(renderer, cursor)
                 frames, ending = await self._relay_events(info, cursor, stream, renderer, None, key)
             delivery.is_broken = is_stream_broken(ending)
+            if standby and isinstance(ending, Failure) and standby.hand_over(channel, ending):
+                return
             stream.finish(frames)
             cursor.token_count = stream.token_offsets.token_count
             delivery.ending = channel.written_bytes, build_stream_receipt(ending, cursor)

@@ -44,6 +44,11 @@ class ApiServer:
     async def start(self) -> None:
         self._sweep_connections()
 
+    def announce_exit(self) -> None:
+        """From now on, a stream that the router's stop would cut is left to the standby."""
+        if self._gate.standby:
+            self._gate.standby.announce_exit()
+
     async def stop(self) -> None:
         """Give the running handlers `_SHUTDOWN_TIMEOUT_S` to finish, and close each connection."""
         self._sweep_timer.cancel()

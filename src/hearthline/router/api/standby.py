@@ -8,6 +8,8 @@ import socket
 from collections import deque
 from pathlib import Path
 
+from hearthline.protocol.errors import Failure
+from hearthline.router import failures
 from hearthline.router.api.channel import Channel
 from hearthline.standby.table import (
     SLOT_BYTES,
@@ -69,6 +71,10 @@ class _StandbyConnection:
             self._released_indexes.append(slot[0])
             self.send_releases()
 
+    def abandon_slot(self, channel: Channel) -> bool:
+        """Leave the socket and its slot with the standby. Return whether it has them."""
+        return self._slots.pop(channel, None) is not None
+
     def send_releases(self) -> None:
         with contextlib.suppress(OSError):
             while self._released_indexes:
@@ -93,7 +99,7 @@ class StandbyClient:
     def __init__(self, socket_path: Path, api_address: str, max_connection_count: int) -> None:
         self._arguments = socket_path, api_address, max_connection_count
         self._connection: _StandbyConnection | None = None
-        self._has_warned = False
+        self._has_warned = self._is_exiting = False
 
     def protect_stream(self, channel: Channel, call: ResumeCall) -> SlotWriter | None:
         """Return where to record each write of the stream that `channel` is about to start."""
@@ -102,6 +108,17 @@ class StandbyClient:
         if slot := self._connection.acquire_slot(channel):
             slot.start_stream(call)
         return slot
+
+    def announce_exit(self) -> None:
+        self._is_exiting = True
+
+    def hand_over(self, channel: Channel, failure: Failure) -> bool:
+        """If `failure` is this router's exit, drop `channel`, whose stream the standby resumes."""
+        if not (self._is_exiting and failure.code == failures.DRAINING.code and self._connection):
+            return False
+        if is_held := self._connection.abandon_slot(channel):
+            channel.abort()
+        return is_held
 
     def release_channel(self, channel: Channel) -> None:
         if self._connection:

@@ -82,6 +82,8 @@ class _CallerLink:
         self.idle_tick_count = 0
         self._unsent_tick_count = 0
         """Since the last call or ping."""
+        self.awaited_since: float | None = None
+        """When the first call began that no message has followed."""
         self.has_answered = asyncio.Event()
         """Set by the first `PeerPong`, or when the link is closed."""
         link.send(PeerPing())
@@ -132,7 +134,7 @@ class _CallerLink:
             self.link.send(PeerPing(counters))
 
     def handle_message(self, message: Message) -> None:
-        self._silent_tick_count = 0
+        self._silent_tick_count, self.awaited_since = 0, None
         if isinstance(message, StreamItem):
             call = self._calls.get(message.handle)
             if call and call.handle_item and not call.reply.done():
@@ -308,6 +310,15 @@ class Peers:
         caller = self._callers.get(address)
         return caller is not None and caller.is_open and caller.is_silent
 
+    def measure_quiet_s(self, address: str) -> float:
+        """Return how long `address` has sent nothing although it was called."""
+        caller = self._get_open_caller(address)
+        return (
+            self._runtime.get_time() - caller.awaited_since
+            if caller and caller.awaited_since
+            else 0
+        )
+
     def is_unreachable(self, address: str) -> bool:
         """Return whether `address` is silent, or its latest link or dial has just failed."""
         failed_at = self._failed_at.get(address, -math.inf)
@@ -368,6 +379,7 @@ class Peers:
             await asyncio.shield(self._start_dial(address))
         if not (caller := self._get_open_caller(address)):
             raise PeerUnavailableError
+        caller.awaited_since = caller.awaited_since or self._runtime.get_time()
         reply = await caller.call(method, _encode_payload(request), handle_item)
         if reply.failure:
             raise RequestError(reply.failure)
