@@ -1,7 +1,9 @@
+import shutil
 from pathlib import Path
 
 import pytest
 
+from hearthline.testbed.outcomes import find_first_response
 from tests.support.bench import FAST_GPU_CLASS, run_bench, write_scenario
 from tests.support.commands import run_hearthline
 from tests.support.links import requires_links
@@ -66,3 +68,22 @@ def test_link_event_without_namespaces_is_an_error(tmp_path, action):
     result = run_hearthline("bench", scenario_path, "--links", "none")
     assert result.returncode == 2
     assert f"events[0] ({action}) needs network namespaces" in result.stderr
+
+
+@requires_links
+@pytest.mark.skipif(not shutil.which("haproxy"), reason="needs haproxy")
+def test_generated_balancer_ends_the_streams_of_a_silent_router(tmp_path):
+    scenario_path = write_scenario(
+        tmp_path,
+        6,
+        duration_s=5,
+        metros=[DENVER | {"journal_replicas": 1}],
+        load_balancer=True,
+        clients={"stock_sdk": True},
+        events=[{"at_s": 3, "action": "partition", "role": "router", "for_s": 10}],
+    )
+    _, history = run_bench(scenario_path)
+    responses = filter(None, map(find_first_response, history.requests))
+    cut_times = [call.ended_at for call in responses if call.result == "broken"]
+    assert cut_times
+    assert max(cut_times) < history.started_at + 10

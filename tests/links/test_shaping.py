@@ -33,6 +33,7 @@ pytestmark = requires_links
 
 HEALTHY = LinkProfile(rtt_ms=40, uplink_mbit=20)
 INTER_METRO_RTT_MS = 60
+SITES = {"near": 0, "east": 1, "east-replica": 1, "west": 2}
 
 
 @pytest.fixture(scope="module")
@@ -42,6 +43,7 @@ def shared_links() -> Iterator[Links]:
     metros = [
         MetroTopology(homes | {"home": HEALTHY}, ["router", "replica", "shaped"], ["shaped"]),
         MetroTopology({"remote-home": HEALTHY}, ["remote-router"], (), INTER_METRO_RTT_MS),
+        MetroTopology({"site-home": HEALTHY}, list(SITES), server_sites=SITES, site_rtt_ms=30),
     ]
     with open_links(None, metros) as links:
         yield links
@@ -65,6 +67,12 @@ def links(shared_links: Links) -> Iterator[Links]:
         ("remote-home", "router", 40 + INTER_METRO_RTT_MS),
         ("router", "remote-router", INTER_METRO_RTT_MS),
         ("router", "replica", 0),
+        ("site-home", "near", 40),
+        ("site-home", "west", 70),
+        ("near", "east", 30),
+        ("west", "east", 30),
+        ("east", "east-replica", 0),
+        ("router", "west", 30),
         ("home", "home", 0),
         (HARNESS, "home", 0),
         (HARNESS, "remote-router", 0),

@@ -25,6 +25,7 @@ from hearthline.router.metros.calls import (
     SubmissionResponse,
 )
 from hearthline.router.metros.load import LoadMeter
+from hearthline.router.metros.proximity import HomeDistance
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.interfaces import Cursor, RequestHandle, Submission
 from hearthline.router.rpc.methods import IncomingCall, PeerUnavailableError
@@ -38,6 +39,7 @@ class Owner:
 
     def __init__(
         self,
+        metro: str,
         dependencies: Dependencies,
         tenants: Tenants,
         peers: Peers,
@@ -46,6 +48,7 @@ class Owner:
     ) -> None:
         self.load_meter = LoadMeter()
         self._dependencies = dependencies
+        self._home_distance = HomeDistance(metro)
         self._tenants = tenants
         self._local = local
         self._reader = reader
@@ -131,6 +134,9 @@ class Owner:
             self._dependencies.readiness.is_ready,
             self._local.list_served_models(),
             sorted({member.link_address for member in members}),
+            self._home_distance.measure_rtt_s(
+                self._dependencies.fleet.nodes.values(), self._dependencies.runtime.get_time()
+            ),
         )
 
     def _build_report(self) -> RouterReport:

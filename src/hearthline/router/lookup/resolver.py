@@ -207,6 +207,9 @@ class Resolver:
                 owner = self._membership.members.get(found.record.owner)
                 # The caller has already waited for this owner, and its client has a stream open.
                 is_lost = owner and owner.link_address in query.unreachable_addresses
+                if owner and query.operation is Operation.CHECK_CLAIM:
+                    # An SDK's retries would otherwise all end before a silent owner's session.
+                    is_lost = self._peers.is_unreachable(owner.link_address)
                 query = replace(query, unreachable_addresses=())
                 if is_foreign and (is_lost or tried_at - stalled_at > _TAKEOVER_DELAY_S):
                     needs_node = query.operation not in _CANCEL_OPERATIONS

@@ -43,6 +43,7 @@ class RouterStatus(_Fields, frozen=True):
     """Those with a linked GPU that is not withheld. Every metro has the whole catalogue."""
     link_addresses: list[str]
     """Of every router of the metro that has a session."""
+    home_rtt_s: float
 
 
 class ForwardedSubmission(_Fields, frozen=True):

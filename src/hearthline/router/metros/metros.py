@@ -23,6 +23,7 @@ from hearthline.router.metros.calls import (
     SubmissionItem,
 )
 from hearthline.router.metros.load import RouterLoad
+from hearthline.router.metros.proximity import weigh_path_delays
 from hearthline.router.requests.interfaces import Submission
 from hearthline.router.rpc.methods import PeerUnavailableError
 from hearthline.router.rpc.peers import Peers
@@ -37,6 +38,8 @@ _DISCOVERY_INTERVAL_S = 60.0
 _DISCOVERY_RETRY_S = 5.0
 _MAX_CLOCK_DRIFT = 0.001
 """Limit on the relative rate of two monotonic clocks."""
+_MAX_QUIET_S = 0.1
+"""A router that is quiet for longer after a call gets no new work while another is answering."""
 _MAX_REPLY_DELAY_S = 0.3
 """One reply that was lost, or read after a stall, must leave the next requests time to search."""
 
@@ -58,6 +61,11 @@ class RemoteRouter:
     """Of the latest poll."""
     is_polled: bool = False
     load: RouterLoad = field(default_factory=RouterLoad)
+
+    @property
+    def path_delay_s(self) -> float | None:
+        """The network's part of a first token's time: the hop, a reservation and a grant."""
+        return self.round_trip_s + 2 * self.status.home_rtt_s if self.status else None
 
     def record_failure(self) -> None:
         self.is_ready, self.status, self.load = False, None, RouterLoad()
@@ -135,7 +143,7 @@ class RemoteMetros:
     def select_router(
         self, metro: str, model: str | None, excluded: Collection[RemoteRouter | None]
     ) -> RemoteRouter | None:
-        """Return a random ready router that has `model`. A slow one is less likely.
+        """Return a random ready router that has `model`. A slow or distant one is less likely.
 
         With no `model`, the call has no other metro to go to, so a linked unready router will do.
         """
@@ -153,8 +161,13 @@ class RemoteMetros:
         ]
         if not candidates and not model:
             candidates = [router for router in routers if router.status]
-        weights = [router.load.weight for router in candidates]
+        candidates = list(filter(self._is_answering, candidates)) or candidates
+        factors = weigh_path_delays([router.path_delay_s for router in candidates])
+        weights = [r.load.weight * factor for r, factor in zip(candidates, factors, strict=True)]
         return self._runtime.rng.choices(candidates, weights)[0] if candidates else None
+
+    def _is_answering(self, router: RemoteRouter) -> bool:
+        return self._peers.measure_quiet_s(router.address) <= router.round_trip_s + _MAX_QUIET_S
 
     def is_busy(self, metro: str, model: str) -> bool:
         return any(model in router.load.busy_models for router in self._routers[metro].values())

@@ -67,7 +67,7 @@ class Intake:
         self.local_submitter = local = LocalSubmitter(
             dependencies, requests, reader, capacity.catalogue, repeats
         )
-        owner = Owner(dependencies, tenants, peers, local, reader)
+        owner = Owner(metro, dependencies, tenants, peers, local, reader)
         forwarder = Forwarder(metro, dependencies, get_routing, metros, reader, repeats, owner)
         submitter = Submitter(dependencies, limits, forwarder, local)
         self.service = RouterService(

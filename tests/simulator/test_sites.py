@@ -1,0 +1,60 @@
+"""A metro whose servers are in three sites, behind an entry."""
+
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from hearthline.testbed.outcomes import find_first_response
+from hearthline.testbed.scenario import Event, Links, Metro
+from tests.support.simulation.forwarding import create_requests
+from tests.support.simulator import create_cluster, run_requests
+
+
+def create_fleet(*events, site_rtt_ms=30):
+    metros = (
+        Metro("entry", nodes=0, journal_replicas=1),
+        Metro("east", nodes=12, routers=3, sites=3, site_rtt_ms=site_rtt_ms),
+    )
+    links = Links(rtt_ms=(10, 30), inter_metro_rtt_ms=30)
+    return create_cluster(metros=metros, forwarding=True, links=links, events=events)
+
+
+def create_stock_requests(count):
+    """Twenty arrive each second, and every other one has a key."""
+    return [
+        replace(
+            each, is_stock_sdk=True, max_retries=2, idempotency_key=each.label if i % 2 else None
+        )
+        for i, each in enumerate(create_requests(count, interval_ms=50))
+    ]
+
+
+@pytest.mark.parametrize(("site_rtt_ms", "lowest", "highest"), [(0, 0.23, 0.43), (30, 0.5, 0.8)])
+def test_entry_prefers_the_router_near_the_homes(site_rtt_ms, lowest, highest):
+    cluster, counts = create_fleet(site_rtt_ms=site_rtt_ms), Counter()
+
+    async def count_submissions():
+        for router_id in cluster.plan.metros["east"].router_ids:
+            submitter = cluster.routers[router_id].router.local_submitter
+
+            def submit(*arguments, router_id=router_id, submit=submitter.submit):
+                counts[router_id] += 1
+                return submit(*arguments)
+
+            submitter.submit = submit
+
+    run_requests(cluster, create_stock_requests(200), count_submissions)
+    assert lowest < counts["east-router-0"] / counts.total() < highest
+
+
+@pytest.mark.parametrize("action", ["kill", "partition"])
+@pytest.mark.parametrize("site", [0, 1])
+def test_lost_site_gives_a_stock_sdk_no_error(action, site):
+    cluster = create_fleet(Event(3, action, "east", "site", site=site, for_s=12))
+    run = run_requests(cluster, create_stock_requests(160))
+    assert run.violations == []
+    responses = [find_first_response(record) for record in run.history.requests]
+    assert {response and response.result for response in responses} == {"completed"}
+    # The entry stops using a quiet router long before it declares that one silent.
+    assert sum(record.calls[0].http_status != 200 for record in run.history.requests) <= 8
