@@ -113,6 +113,8 @@ class RouterConfig(Config, frozen=True):
     drain_timeout_s: PositiveFloat = 3600.0
     """After SIGTERM, how long connected streams may run before other routers adopt them."""
     prefix_affinity: bool = True
+    chunk_interval_ms: Annotated[int, msgspec.Meta(ge=100, le=1000)] = 100
+    """Between the chunks of a stream, while the router uses less than half of its core."""
 
     def __post_init__(self) -> None:
         if bool(self.api_certificate_path) != bool(self.api_key_path):

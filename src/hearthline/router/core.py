@@ -50,7 +50,7 @@ class Router:
         self.metrics = Metrics()
         self.storage = storage = Storage(config, runtime, store, objects, network, credentials)
         self.capacity = capacity = Capacity(config, storage, create_placer)
-        self.execution = execution = Execution(storage, capacity, self.metrics)
+        self.execution = execution = Execution(config, storage, capacity, self.metrics)
         self.intake = intake = Intake(
             storage, capacity, execution, lambda: [each.name for each in self.config.metros]
         )

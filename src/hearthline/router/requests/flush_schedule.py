@@ -8,21 +8,20 @@ import bisect
 import math
 from collections.abc import Callable
 
-from hearthline.protocol.messages import FLUSH_STEP_COUNT
-
-MIN_INTERVAL_MS = 250
 GROUP_SIZE = 64
 """One frame from each stream of a group occupies the event loop for a few milliseconds."""
 
-_STEP_S = MIN_INTERVAL_MS / FLUSH_STEP_COUNT / 1000
-"""Periods start at multiples of this, so that the steps of all groups coincide."""
+_STEP_S = 0.05
+"""Periods start at multiples of this, so that those of several groups coincide."""
 _MAX_GROUP_AGE_S = 2.0
-_BUSY_CORE_FRACTIONS = (0.7, 0.8)
-"""Above each of these, the interval grows by `MIN_INTERVAL_MS`, which postpones refusals."""
+_BUSY_CORE_FRACTIONS = (0.5, 0.7, 0.8)
+_BUSY_INTERVALS_MS = (0, 250, 500, 750)
+"""The shortest interval below and above each of those fractions. It postpones refusals."""
 
 
 class FlushSchedule:
-    def __init__(self, get_cpu_time: Callable[[], float]) -> None:
+    def __init__(self, get_cpu_time: Callable[[], float], min_interval_ms: int) -> None:
+        self._min_interval_ms = min_interval_ms
         self._get_cpu_time = get_cpu_time
         self._started_at, self._started_cpu_s = -math.inf, 0.0
         """Of the current group."""
@@ -34,7 +33,8 @@ class FlushSchedule:
         if age_s > (_MAX_GROUP_AGE_S if self._remaining_count > 0 else _STEP_S):
             cpu_s = self._get_cpu_time()
             level = bisect.bisect(_BUSY_CORE_FRACTIONS, (cpu_s - self._started_cpu_s) / age_s)
-            self._interval_ms, self._remaining_count = (1 + level) * MIN_INTERVAL_MS, GROUP_SIZE
+            self._interval_ms = max(self._min_interval_ms, _BUSY_INTERVALS_MS[level])
+            self._remaining_count = GROUP_SIZE
             self._started_at, self._started_cpu_s = now, cpu_s
         self._remaining_count -= 1
         offset_s = self._started_at - self._started_at % _STEP_S - now - rtt_s

@@ -1,6 +1,7 @@
 """The requests that a router owns: their adoption, their handover and their archiving."""
 
 from hearthline.router.admission.rate_limits import HedgeBudget
+from hearthline.router.config import RouterConfig
 from hearthline.router.failover.recovery import Recovery
 from hearthline.router.failover.transfers import Transfers
 from hearthline.router.maintenance import JournalMaintenance
@@ -15,7 +16,9 @@ from hearthline.router.subsystems.storage import Storage
 
 
 class Execution:
-    def __init__(self, storage: Storage, capacity: Capacity, metrics: Metrics) -> None:
+    def __init__(
+        self, config: RouterConfig, storage: Storage, capacity: Capacity, metrics: Metrics
+    ) -> None:
         self.dependencies = dependencies = Dependencies(
             storage.runtime,
             storage.journal,
@@ -27,7 +30,7 @@ class Execution:
             capacity.commit_lag,
             HedgeBudget(),
             capacity.blame,
-            FlushSchedule(storage.runtime.get_cpu_time),
+            FlushSchedule(storage.runtime.get_cpu_time, config.chunk_interval_ms),
             metrics,
             Recounter(capacity.catalogue, capacity.auditor.examiner.token_counter),
             lambda *arguments: self.transfers.transfer_request(*arguments),
