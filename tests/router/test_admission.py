@@ -13,13 +13,19 @@ from hearthline.router.admission.rate_limits import HedgeBudget, RateLimits
 from hearthline.router.admission.refusals import MAX_RETRY_AFTER_S, RefusalHistory
 from hearthline.router.admission.saturation import WorkLimiter
 from hearthline.router.decay import DecayingSums
-from hearthline.router.placement.shares import MAX_SHARED_TENANT_COUNT, SlotShares
+from hearthline.router.placement.shares import (
+    MAX_SHARED_TENANT_COUNT,
+    SlotShares,
+    compute_slot_limit,
+)
 from hearthline.router.submission.key_lookup import LookupBudget
 from hearthline.runtime import Runtime
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_share_rule_equals_weighted_max_min_fairness(seed):
+@pytest.mark.parametrize("is_running", [False, True])
+def test_share_rule_equals_weighted_max_min_fairness(seed, is_running):
+    """Running requests beyond the limit also deny slots to the tenants just within their share."""
     rng, shares = random.Random(seed), SlotShares()
     weights = {f"t{index}": rng.choice([0.1, 1, 3]) for index in range(rng.randint(1, 30))}
     counts = Counter()
@@ -28,12 +34,45 @@ def test_share_rule_equals_weighted_max_min_fairness(seed):
         shares.add_local_slots(tenant, local_count)
         shares.add_remote_slots(remote_count, {tenant: remote_count}, 1)
         counts[tenant] = local_count + remote_count
-    limit = rng.uniform(0.3, 1.1) * counts.total()
+    slot_count = round(rng.uniform(0.35, 1.25) * counts.total())
+    shares.local_moving_count = 0 if is_running else shares.local_total
     weights["new"] = 1
     for tenant, weight in weights.items():
         level = (counts[tenant] + 1) / weight
         capped_total = sum(min(count, level * weights[name]) for name, count in counts.items())
-        assert shares.is_above_share(tenant, limit, weights.get, 0.0) == (capped_total >= limit)
+        is_above = shares.is_above_share(tenant, slot_count, weights.get, 0.0)
+        is_denied = capped_total >= compute_slot_limit(slot_count)
+        assert is_above == is_denied or (
+            is_above and is_running and 2 * capped_total >= counts.total()
+        )
+
+
+def test_last_slots_of_a_metro_go_to_ever_smaller_tenants():
+    def list_admitted(slot_count):
+        shares, counts = SlotShares(), {"large": 300, "medium": 150, "small": 40, "tiny": 10}
+        for tenant, count in counts.items():
+            shares.add_local_slots(tenant, count)
+        return [
+            each for each in counts if not shares.is_above_share(each, slot_count, lambda _: 1, 0)
+        ]
+
+    assert list_admitted(600) == ["large", "medium", "small", "tiny"]
+    assert list_admitted(560) == ["medium", "small", "tiny"]
+    assert list_admitted(510) == ["small", "tiny"]
+
+
+def test_tenant_that_is_seldom_refused_may_briefly_exceed_the_level_of_a_flood():
+    shares = SlotShares()
+    shares.add_local_slots("flood", 42)
+    shares.add_local_slots("steady", 46)
+    for _ in range(50):
+        shares.record_refusal("flood", 0.0)
+    assert shares.is_above_share("flood", 100, lambda _: 1, 0.0)
+    assert not shares.is_above_share("steady", 100, lambda _: 1, 0.0)
+    for _ in range(50):
+        shares.record_refusal("steady", 1.0)
+    assert shares.is_above_share("steady", 100, lambda _: 1, 1.0)
+    assert not shares.is_above_share("flood", 100, lambda _: 1, 1.0)
 
 
 def test_tenants_with_one_slot_are_neither_visited_nor_sent():

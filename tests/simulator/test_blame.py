@@ -1,13 +1,15 @@
 """A request that crashes engines, and a home that refuses everything, harm nobody else."""
 
 import asyncio
+import math
 
 import pytest
 from msgspec.structs import replace
 
+from hearthline.node.scheduling.ledger import SlotLedger
 from hearthline.protocol.messages import StopReason
 from hearthline.testbed.outcomes import get_last_call, get_status
-from hearthline.testbed.scenario import Metro
+from hearthline.testbed.scenario import GpuClass, Metro
 from tests.support.simulation.blame import (
     create_bad_request,
     intercept_runs,
@@ -48,6 +50,29 @@ def test_crashing_requests_fail_alone_and_their_tenant_is_stopped(monkeypatch, c
     assert set(codes[admitted_count:]) == {"crash_limit_exceeded"}
     assert len({record.calls[0].router_id for record in bad}) > 1
     assert max(run_counts[record.label] for record in bad) == 2
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_request_waits_for_a_briefly_isolated_gpu_beside_full_small_ones(monkeypatch, seed):
+    gpu_classes = (
+        GpuClass("small", 0.8, 1, 8000, 40, 0.05, 50, 40),
+        GpuClass("large", 0.2, 16, 8000, 40, 0.05, 50, 10),
+    )
+    cluster = create_cluster(gpu_classes=gpu_classes, metros=(Metro(METRO, nodes=5),), seed=seed)
+    isolated_until, has_capacity = [math.inf], SlotLedger._has_capacity
+
+    def check_isolation(ledger, reservation, now):
+        is_isolated = reservation.gpu.config.slots > 1 and now < isolated_until[0]
+        return not is_isolated and has_capacity(ledger, reservation, now)
+
+    async def end_isolation():
+        isolated_until[0] = cluster.scheduler.now + 4.4
+
+    monkeypatch.setattr(SlotLedger, "_has_capacity", check_isolation)
+    requests = [create_request(index, 1000 * index, 400, 100) for index in range(5)]
+    requests = [replace(r, row=replace(r.row, tenant=r.label)) for r in requests]
+    run = run_requests(cluster, requests, end_isolation)
+    assert {get_status(record) for record in run.history.requests} == {"completed"}
 
 
 def create_crashing_cluster(monkeypatch, node_count, router_count, crash_delay_s):

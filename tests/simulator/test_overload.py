@@ -1,6 +1,7 @@
 """Admission on a simulated fleet: a hot tenant, and a router that stalls."""
 
 import asyncio
+import statistics
 from pathlib import Path
 
 import msgspec
@@ -10,11 +11,20 @@ from hearthline.router.placement.placer import Placer
 from hearthline.testbed.checker.tolerances import SIMULATED_TOLERANCES
 from hearthline.testbed.load.client import RetryingClient
 from hearthline.testbed.outcomes import get_status
-from hearthline.testbed.scenario import Burst, GpuClass, Links, Metro, Workload, load_scenario
+from hearthline.testbed.scenario import (
+    Burst,
+    Event,
+    GpuClass,
+    Links,
+    Metro,
+    Workload,
+    load_scenario,
+)
 from hearthline.testbed.simulator.configs import SimulationSettings
 from hearthline.testbed.simulator.runner import simulate_scenario
 from tests.support.simulator import METRO, create_cluster, create_request, run_requests
 
+SEEDS = 1, 2, 3
 UNIFORM_GPUS = (GpuClass("uniform", 1, 8, 8000, 40, 0.05, 50, 40),)
 
 
@@ -40,9 +50,9 @@ def test_hot_tenant_is_refused_at_once_and_costs_the_quiet_one_nothing():
     assert durations_s[int(0.99 * len(durations_s))] < 0.15
 
 
-def simulate_overload():
+def simulate_overload(seed):
     """Return the figures of three times the peak load on 60 homes with slow links."""
-    scenario = load_scenario(Path(__file__).parents[2] / "scenarios/quarter/overload.toml", 1)
+    scenario = load_scenario(Path(__file__).parents[2] / "scenarios/quarter/overload.toml", seed)
     scenario = msgspec.structs.replace(
         scenario,
         duration_s=24,
@@ -56,23 +66,20 @@ def simulate_overload():
 
 
 @pytest.fixture(scope="module")
-def figures():
-    return simulate_overload()
+def runs():
+    return [simulate_overload(seed) for seed in SEEDS]
 
 
 @pytest.mark.parametrize("phase", ["onset", "sustained"])
-def test_overload_keeps_fair_shares(figures, phase):
-    """The lowest share of 24 runs was 97.3%."""
-    assert figures[phase]["within_share_on_time_share"] >= 0.96
+def test_overload_serves_99_percent_of_the_requests_within_a_share(runs, phase):
+    """A run has about 600 such requests in each phase, so 99% is required of all runs together."""
+    shares = [figures[phase]["within_share_on_time_share"] for figures in runs]
+    assert statistics.mean(shares) >= 0.99 and min(shares) >= 0.97
 
 
-@pytest.mark.xfail(strict=False, reason="K641: the mean is 99.0%, so half of the seeds miss it")
-@pytest.mark.parametrize("phase", ["onset", "sustained"])
-def test_overload_serves_99_percent_of_the_requests_within_a_share(figures, phase):
-    assert figures[phase]["within_share_on_time_share"] >= 0.99
-
-
-def test_sustained_overload_keeps_goodput_and_deadlines(figures):
+@pytest.mark.parametrize("index", range(len(SEEDS)))
+def test_sustained_overload_keeps_goodput_and_deadlines(runs, index):
+    figures = runs[index]
     sustained = figures["sustained"]
     assert sustained["goodput_per_s"] >= 90
     assert sustained["busy_p99_ms"] <= 150
@@ -96,10 +103,21 @@ def test_tenant_within_its_share_gets_a_busy_reply_within_the_target():
     assert max(call.ended_at - call.started_at for call in calls if call.http_status == 429) <= 0.15
 
 
-def test_sustained_overload_keeps_92_percent_of_the_peak_goodput(figures, monkeypatch):
+def test_sustained_overload_keeps_92_percent_of_the_peak_goodput(runs, monkeypatch):
     monkeypatch.setattr(Placer, "sheds_load", False)
-    peak_per_s = simulate_overload()["sustained"]["goodput_per_s"]
-    assert figures["sustained"]["goodput_per_s"] >= 0.92 * peak_per_s >= 90
+    peak_per_s = simulate_overload(SEEDS[0])["sustained"]["goodput_per_s"]
+    assert runs[0]["sustained"]["goodput_per_s"] >= 0.92 * peak_per_s >= 90
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_streams_on_silent_homes_do_not_keep_the_other_homes_idle(seed):
+    """Half of the homes vanish at 5 s. Their requests cannot move before 20 s."""
+    metros, events = (Metro(METRO, nodes=12, routers=2),), (Event(5, "partition", share=0.5),)
+    cluster = create_cluster(gpu_classes=UNIFORM_GPUS, metros=metros, events=events, seed=seed)
+    run = run_requests(cluster, create_tenant_requests("hot", 40, 0, 15))
+    starts_s = [each.started_at - run.history.started_at for each in run.history.engine_runs]
+    # 42 usable slots, each for about 3.3 s.
+    assert sum(9 <= start_s < 15 for start_s in starts_s) >= 60
 
 
 @pytest.mark.parametrize("stall_s", [0.3, 0.7, 0.9, 1.5])

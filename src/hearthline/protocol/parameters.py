@@ -29,7 +29,7 @@ CUT_TIME_CONSTANT_S = 10.0
 PREEMPTION_WEIGHT = 0.25
 """Cost of interrupting flex work."""
 LOAD_TIME_CONSTANT_S = 60.0
-"""Time constant of a GPU's mean used slots and cache inflow, and of a lowered slot limit."""
+"""Time constant of a GPU's mean used slots and cache inflow."""
 
 # Search.
 
@@ -70,7 +70,7 @@ MAX_RESERVE_FRACTION = 0.15
 """A tenant with a fraction of the slots spares that fraction of the GPUs, up to this."""
 MAX_SLOT_RESERVE_FRACTION = 0.11
 """The same limit for the slots that it leaves free. Keep it below 1 - `TARGET_OCCUPANCY`."""
-SMALL_METRO_SLOT_COUNT = 1600
+SMALL_METRO_SLOT_COUNT = 700
 """Above this, that limit and 1 - `TARGET_OCCUPANCY` shrink with the square root of the slots."""
 RESERVED_BACKLOG_S = 0.2
 """The most prefill backlog that a tenant may cause on a GPU in its reserve."""

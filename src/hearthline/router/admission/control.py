@@ -31,7 +31,6 @@ from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.pools import Pool
 from hearthline.router.placement.cost import SPILL_RESERVE_FACTOR
 from hearthline.router.placement.demand import Demand, compute_deadline_s
-from hearthline.router.placement.shares import compute_slot_limit
 from hearthline.router.placement.token_bounds import count_min_tokens
 from hearthline.router.policy import RequestPolicy
 
@@ -263,6 +262,8 @@ class AdmissionControl:
             return failures.FLEET_BUSY
         demand.is_tenant_overloaded |= failure_count > MAX_FAILURE_COUNT / 2
         demand.is_above_share = self._is_above_share(tenant, demand.model, pool, 1.0, now)
+        if demand.is_above_share:
+            self._counters.shares_by_model[demand.model].record_refusal(tenant, now)
         if demand.is_above_share and not (demand.may_spill and _can_spill(pool, now)):
             self._full_models[tenant] = demand.model
             return failures.FLEET_BUSY
@@ -271,9 +272,8 @@ class AdmissionControl:
     def _is_above_share(
         self, tenant: str, model: str, pool: Pool, factor: float, now: float
     ) -> bool:
-        slot_limit = factor * compute_slot_limit(pool.local.slot_count)
         shares = self._counters.shares_by_model[model]
-        return shares.is_above_share(tenant, slot_limit, self._get_weight, now)
+        return shares.is_above_share(tenant, pool.local.slot_count, self._get_weight, now, factor)
 
     def _has_capacity_for_retry(self, tenant: str, now: float) -> bool:
         """A retry has missed the target, and must not take the slot of a request that has not."""

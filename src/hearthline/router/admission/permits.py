@@ -1,6 +1,6 @@
 """What the requests of each tenant hold at this router."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 from hearthline.budget import SharedBudget
 from hearthline.protocol import parameters
@@ -10,6 +10,7 @@ from hearthline.protocol.events import MAX_OUTPUT_BYTES
 from hearthline.protocol.messages import Priority
 from hearthline.router.admission.flex import CommitTurns, FlexBacklog
 from hearthline.router.admission.refusals import RefusalHistory, SearchThrottle
+from hearthline.router.fleet.node_link import NodeLink
 from hearthline.router.fleet.pools import Pool
 from hearthline.router.placement.demand import Demand
 from hearthline.router.placement.flex import estimate_gpu_s
@@ -86,8 +87,10 @@ class AdmissionPermit:
         "_flex_reservation",
         "_has_slot",
         "_is_adopted",
+        "_is_moving",
         "_is_uncounted",
         "_is_waiting",
+        "_node_id",
         "_offered_at",
         "_output_bytes",
         "_pool",
@@ -114,11 +117,13 @@ class AdmissionPermit:
         self._byte_count = byte_count
         self._is_adopted = is_adopted
         self._has_slot = self._is_waiting = True
-        self._is_uncounted = False
+        self._is_uncounted = self._is_moving = False
         self._starting_work = self._output_bytes = 0
         self._flex_gpu_s = 0.0
         self._flex_reservation = 0, 0.0
         self._offered_at: float | None = None
+        self._node_id: str | None = None
+        """The local home of the latest offer, until the next search."""
         if demand.priority is Priority.NEW:
             self._starting_work = compute_work(byte_count)
             allocations.starting_work.add_amount(demand.tenant, self._starting_work)
@@ -147,7 +152,9 @@ class AdmissionPermit:
             )
         if offer and not is_flex:
             self._is_uncounted = False
-            self._set_slot(has_slot=offer.gpu.node.is_local)
+            node = offer.gpu.node
+            self._node_id = node.node_id if node.is_local else None
+            self._set_slot(has_slot=node.is_local)
         elif offer and is_flex and self._is_waiting:
             self._is_waiting = False
             self._allocations.flex_backlogs[
@@ -160,14 +167,26 @@ class AdmissionPermit:
             unusable_count = pool.count_free_slots_below(context_tokens, now)
             left_count = pool.local.slot_count - (self._shares.get_total() - self._has_slot)
             self._is_uncounted = unusable_count > 0 and left_count <= unusable_count
-            self._set_slot(has_slot=not self._is_uncounted)
+            self._set_slot(has_slot=not self._is_uncounted, is_moving=True)
 
-    def _set_slot(self, *, has_slot: bool) -> None:
+    def check_home(self, nodes: Mapping[str, NodeLink]) -> None:
+        """Count the slot only while its home answers, because only then does the limit count it."""
+        if self._node_id:
+            node = nodes.get(self._node_id)
+            if self._has_slot == (not node or node.health.is_unresponsive):
+                self._set_slot(has_slot=not self._has_slot)
+
+    def _set_slot(self, *, has_slot: bool, is_moving: bool = False) -> None:
+        self._shares.local_moving_count += (has_slot and is_moving) - self._is_moving
+        self._is_moving = has_slot and is_moving
         if has_slot != self._has_slot:
             self._has_slot = has_slot
             self._shares.add_local_slots(self.demand.tenant, 1 if has_slot else -1)
 
     def record_search_start(self, policy: RequestPolicy) -> None:
+        if self._node_id:
+            self._node_id = None
+            self._set_slot(has_slot=True, is_moving=True)
         if self._output_bytes:  # A request that waits again must not block itself.
             self._reserve_output(0)
         if self._starting_work and policy.commit_order is CommitOrder.BEFORE_GRANT:
@@ -199,8 +218,7 @@ class AdmissionPermit:
     def release(self, output_tokens: int = 0) -> None:
         """Call once, when the request is refused, disowned or final."""
         allocations, tenant = self._allocations, self.demand.tenant
-        if self._has_slot:
-            self._shares.add_local_slots(tenant, -1)
+        self._set_slot(has_slot=False)
         if output_tokens:
             self._pool.record_output(self.demand.prompt.token_count, output_tokens)
             if self._flex_gpu_s:

@@ -23,6 +23,7 @@ SPILL_RESERVE_FACTOR = 2
 _SAMPLED_HOLDER_COUNT = 16
 _MAX_PREFERRED_HOLDER_COUNT = 2
 """So few holders of the longest prefix are always asked. More are ranked by their costs."""
+_FULL_OCCUPANCY = 0.8
 _MAX_EXPONENT = 50.0
 _get_rank = operator.itemgetter(0)
 
@@ -37,6 +38,7 @@ class CostModel:
         "_inflow_weight",
         "_match",
         "_metro_risk",
+        "_occupancy",
         "_preferred_gpus",
         "_reserve_fraction",
         "_short_tokens",
@@ -54,10 +56,14 @@ class CostModel:
         demand: Demand,
         match: PrefixMatch,
         reserve_fraction: float,
+        occupancy: float,
         metro_risk: float,
         lag_s: float,
     ) -> None:
-        """`metro_risk` is the risk of a cut that all local homes share, from 0 to 1."""
+        """`occupancy` is the fraction of the metro's slots that all tenants hold.
+
+        `metro_risk` is the risk of a cut that all local homes share, from 0 to 1.
+        """
         self.lag_s = lag_s
         """The router's own delay of a node's reply."""
         self.pool = pool
@@ -77,6 +83,7 @@ class CostModel:
         self._slot_reserve_fraction = min(
             reserve_fraction, scale * parameters.MAX_SLOT_RESERVE_FRACTION
         )
+        self._occupancy = occupancy
         self._metro_risk = metro_risk
         self._flex_weight = 0.0
         self._asked_gpus: set[Gpu] = set()
@@ -141,14 +148,19 @@ class CostModel:
         )
         return not state.used_slots or (is_half_free and not state.backlog_ms)
 
-    def has_spare_capacity(self, gpu: Gpu, now: float) -> bool:
-        """Return whether the granted work that `gpu` reports cannot explain a decline."""
+    def rate_decline(self, gpu: Gpu, now: float) -> int:
+        """Return 1 if the granted work of `gpu` cannot explain a decline, and -1 if it shows load.
+
+        A full GPU of a metro with many free slots shows neither, and gives 0.
+        """
         state, (kept_slots, is_reserved) = self.demand.get_gpu_state(gpu), self.compute_reserve(gpu)
         engine_s = state.backlog_ms / 1000 + predict_prefill_s(
             state, self.demand.prompt.token_count
         )
         limit_s = parameters.RESERVED_BACKLOG_S if is_reserved else self.target_at - now
-        return state.used_slots + kept_slots < state.allowed_slots and 2 * engine_s < limit_s
+        if state.used_slots + kept_slots >= state.allowed_slots:
+            return -1 if self._occupancy > _FULL_OCCUPANCY else 0
+        return 1 if 2 * engine_s < limit_s else -1
 
     def choose_gpus(
         self, excluded: Container[Gpu], round_number: int, now: float, rng: random.Random

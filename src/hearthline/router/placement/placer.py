@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 from hearthline.protocol import parameters
 from hearthline.protocol.messages import Priority
-from hearthline.router.decay import DecayingSums
+from hearthline.router.decay import DecayingSum, DecayingSums
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.pools import Pool
 from hearthline.router.fleet.prefixes import PrefixMatch
@@ -28,6 +28,7 @@ MAX_REPEATED_SEARCH_COUNT = 32
 _MOVE_QUEUE_S = 0.5
 """How long a moved request's reservation waits at a node for a slot."""
 _MAX_MOVE_DEADLINE_FACTOR = 16
+_MOVE_TIME_CONSTANT_S = 3.0
 
 
 class Placer:
@@ -47,6 +48,7 @@ class Placer:
         self._moves = FairQueue(lambda demand: 1 / get_weight(demand.tenant))
         self._token_rates = DecayingSums(1.0)
         """Uncached prompt tokens per second of each tenant's searches."""
+        self._recent_moves = DecayingSum(_MOVE_TIME_CONSTANT_S)
         self._repeating_moves: list[Waiter] = []
         self._flex_queues: dict[str, FlexQueue] = {}
 
@@ -56,6 +58,7 @@ class Placer:
         Moved work waits for an offer without a time limit, and flex work until its deadline.
         """
         if demand.priority is Priority.ACCEPTED:
+            self._recent_moves.add_amount(1, self.get_time())
             self._search_for_move(waiter := Waiter(self._moves, demand, handle_result))
             return waiter
         if demand.priority is Priority.FLEX:
@@ -91,6 +94,7 @@ class Placer:
         fleet, shares = self._fleet, self.shares_by_model[demand.model]
         pool, now = fleet.get_pool(demand.model) or Pool(), self.get_time()
         slot_count = max(1, pool.local.slot_count)
+        free_fraction = max(0.0, 1 - shares.get_total() / slot_count)
         held_fraction = max(0.0, shares.get_count(demand.tenant) - 1) / slot_count
         match = PrefixMatch(fleet.prefixes, demand.prompt.prefixes)
         # A few long prompts can occupy every GPU of a small fleet, while they hold few slots.
@@ -99,14 +103,22 @@ class Placer:
         token_rate = self._token_rates.add_amount(demand.tenant, new_tokens, now) - new_tokens
         used_fraction = max(held_fraction, 0.0 if queue_s else token_rate / prefill_rate)
         relative_size = shares.compare_with_largest(demand.tenant, self._get_weight, now)
+        reserve_fraction = min(parameters.MAX_RESERVE_FRACTION * relative_size, used_fraction)
+        if queue_s and not demand.is_starved:
+            # The moves after an outage would together take every slot, so they count as one tenant.
+            moved_fraction = (self._recent_moves.get_value(now) - 1) / max(1, shares.local_total)
+            moved_fraction = min(
+                parameters.MAX_RESERVE_FRACTION, moved_fraction * (1 - free_fraction)
+            )
+            reserve_fraction = max(reserve_fraction, moved_fraction)
         # Crowding streams on the fastest decoders costs capacity, which a full fleet needs.
-        free_fraction = max(0.0, 1 - shares.get_total() / slot_count)
         cut_count = round(fleet.recent_cuts.get_value(now), 1)
         costs = CostModel(
             pool,
             demand,
             match,
-            min(parameters.MAX_RESERVE_FRACTION * relative_size, used_fraction),
+            reserve_fraction,
+            1 - free_fraction,
             min(1.0, cut_count) * free_fraction**2,
             fleet.loop_lag.standing_lag_s,
         )

@@ -1,7 +1,7 @@
 """The slots of one model that each tenant holds through all routers of the metro.
 
 A request counts from its admission until its end, also while it searches or waits to move.
-`AdmissionPermit.record_wait` has the exception.
+`AdmissionPermit.record_wait` and `check_home` have the exceptions.
 """
 
 import heapq
@@ -9,13 +9,22 @@ import math
 from collections.abc import Callable, Mapping
 
 from hearthline.protocol import parameters
-from hearthline.router.decay import DecayingSum
+from hearthline.router.decay import DecayingSum, DecayingSums
 
 MAX_SHARED_TENANT_COUNT = 128
 """A router names its largest tenants to the others. The rest count only in its total."""
 
 _LEVELS_LIFETIME_S = 0.2
 _OVERLOAD_LEVELS_LIFETIME_S = 0.02
+_LEVELS_LIFETIME_PER_TENANT_S = 0.0003
+"""Keeps the updates of the levels within about 1% of a core."""
+_WITHHOLDING_TIME_CONSTANT_S = 5.0
+_REFUSAL_TIME_CONSTANT_S = 10.0
+_MARGIN_DEVIATIONS = 2.5
+"""With Poisson arrivals, the standard deviation of a tenant's slots is their square root."""
+_HALF_MARGIN_REFUSAL_COUNT = 3.0
+_MAX_REQUIRED_EXCESS_FRACTION = 0.5
+"""Even in a full metro, a tenant is admitted if this part of `_excess_total` is above it."""
 
 
 def compute_headroom_scale(slot_count: int) -> float:
@@ -33,6 +42,8 @@ class SlotShares:
 
     def __init__(self) -> None:
         self.local_total = 0
+        self.local_moving_count = 0
+        """The part of `local_total` that waits to move."""
         self.remote_scale = 1.0
         """Above 1 if this router hears from only a sample of the others."""
         self._local_counts: dict[str, int] = {}
@@ -41,9 +52,16 @@ class SlotShares:
         self._remote_counts: dict[str, int] = {}
         self._remote_total = 0
         self._levels: list[tuple[float, float, str]] = []
-        """Slots per unit of weight, weight and name of each large tenant, in descending order."""
-        self._levels_at = -math.inf
-        self._withheld_fraction = DecayingSum(parameters.LOAD_TIME_CONSTANT_S)
+        """Slots and margin per unit of weight, weight and name of each large tenant, descending."""
+        self._excess_total = 0.0
+        """The slots and margins in `_levels`, beyond one for each tenant."""
+        self._largest = 0.0, ""
+        """The most slots that a tenant holds per unit of weight, and its name."""
+        self._levels_expire_at = -math.inf
+        self._withheld_fraction = DecayingSum(_WITHHOLDING_TIME_CONSTANT_S)
+        self._refusal_counts = DecayingSums(_REFUSAL_TIME_CONSTANT_S)
+        self._refused_tenants: dict[str, int] = {}
+        """Those whose margins give them a level, however few slots they hold. Values are 0."""
 
     def record_failed_search(self, slot_limit: float, now: float) -> None:
         """Lower the slot limit of a nearly full metro, whose free slots have proved unusable.
@@ -54,6 +72,11 @@ class SlotShares:
         if self.get_total() > (1 - max_fraction) * slot_limit:
             room = max_fraction - self._withheld_fraction.get_value(now)
             self._withheld_fraction.add_amount(parameters.FAILED_SEARCH_GAIN * room, now)
+
+    def record_refusal(self, tenant: str, now: float) -> None:
+        """Note that `is_above_share` has denied a request."""
+        if self._refusal_counts.add_amount(tenant, 1, now) > _HALF_MARGIN_REFUSAL_COUNT:
+            self._refused_tenants[tenant] = 0
 
     def get_total(self) -> float:
         return self.local_total + self.remote_scale * self._remote_total
@@ -84,19 +107,31 @@ class SlotShares:
         return {tenant: counts[tenant] for tenant in largest}
 
     def is_above_share(
-        self, tenant: str, slot_limit: float, get_weight: Callable[[str], float], now: float
+        self,
+        tenant: str,
+        slot_count: int,
+        get_weight: Callable[[str], float],
+        now: float,
+        limit_factor: float = 1.0,
     ) -> bool:
-        """Return whether weighted max-min fairness over `slot_limit` denies `tenant` another slot.
+        """Return whether weighted max-min fairness denies `tenant` another of `slot_count` slots.
 
-        That is so if the slots are all taken even when no tenant counts with more than `tenant`
-        would then have, per unit of weight.
+        That is so if the slots up to the limit are all taken even when no tenant counts with more
+        than `tenant` would then have, per unit of weight. A running stream cannot give its slot
+        back, so the further the slots beyond the limit fill, the smaller a tenant must be.
         """
-        overrun = self.get_total() - slot_limit * (1 - self._withheld_fraction.get_value(now))
-        if overrun < 0:
+        total, withheld_fraction = self.get_total(), self._withheld_fraction.get_value(now)
+        slot_limit = limit_factor * compute_slot_limit(slot_count) * (1 - withheld_fraction)
+        if total < slot_limit:
             return False
-        if now >= self._levels_at + _OVERLOAD_LEVELS_LIFETIME_S:
+        if now >= self._levels_expire_at:
             self._update_levels(get_weight, now)
-        own_level = (self.get_count(tenant) + 1) / get_weight(tenant)
+        running_count = total * (1 - self.local_moving_count / max(1, self.local_total))
+        filled_fraction = max(0.0, running_count - slot_limit) / max(1.0, slot_count - slot_limit)
+        required_fraction = min(filled_fraction**2, _MAX_REQUIRED_EXCESS_FRACTION)
+        overrun = max(total - slot_limit, required_fraction * self._excess_total)
+        count = self.get_count(tenant)
+        own_level = (count + 1 + self._compute_margin(tenant, count, now)) / get_weight(tenant)
         for level, weight, name in self._levels:
             if level <= own_level or overrun < 0:
                 break
@@ -108,15 +143,35 @@ class SlotShares:
         self, tenant: str, get_weight: Callable[[str], float], now: float
     ) -> float:
         """Return the tenant's slots as a fraction of the largest tenant's, per unit of weight."""
-        if now >= self._levels_at + _LEVELS_LIFETIME_S:
+        if now >= self._levels_expire_at + _LEVELS_LIFETIME_S:
             self._update_levels(get_weight, now)
-        if not self._levels or self._levels[0][2] == tenant:
+        largest_level, largest_name = self._largest
+        if not largest_level or largest_name == tenant:
             return 1.0
-        return min(1.0, self.get_count(tenant) / get_weight(tenant) / self._levels[0][0])
+        return min(1.0, self.get_count(tenant) / get_weight(tenant) / largest_level)
+
+    def _compute_margin(self, tenant: str, count: float, now: float) -> float:
+        """Return the slots that a tenant counts with beyond `count`, if it is often refused.
+
+        The slots of a tenant whose mean demand is within its share can then vary by that margin.
+        """
+        refusal_count = self._refusal_counts.get_value(tenant, now)
+        fraction = refusal_count / (refusal_count + _HALF_MARGIN_REFUSAL_COUNT)
+        return fraction * _MARGIN_DEVIATIONS * math.sqrt(count + 1)
 
     def _update_levels(self, get_weight: Callable[[str], float], now: float) -> None:
-        self._levels, self._levels_at = [], now
-        for name in self._large_counts | self._remote_counts:
-            weight = get_weight(name)
-            self._levels.append((self.get_count(name) / weight, weight, name))
+        self._levels, self._largest, self._excess_total = [], (0.0, ""), 0.0
+        for name in self._large_counts | self._remote_counts | self._refused_tenants:
+            weight, count = get_weight(name), self.get_count(name)
+            if count > 1:
+                self._largest = max(self._largest, (count / weight, name))
+            if (count := count + self._compute_margin(name, count, now)) > 1:
+                self._levels.append((count / weight, weight, name))
+                self._excess_total += count - 1
+            else:
+                self._refused_tenants.pop(name, None)
         self._levels.sort(reverse=True)
+        lifetime_s = max(
+            _OVERLOAD_LEVELS_LIFETIME_S, _LEVELS_LIFETIME_PER_TENANT_S * len(self._levels)
+        )
+        self._levels_expire_at = now + lifetime_s

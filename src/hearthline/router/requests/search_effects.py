@@ -59,12 +59,14 @@ class SearchEffects:
             self.context.handle_event(events.OtherNodeSeen())
 
     def record_wait(self, now: float) -> None:
-        """Update the tenant's share for a moved request that waits. Call this on each tick."""
+        """Update the tenant's share for a waiting move or a silent home. Call it on each tick."""
         context = self.context
         if self._search and context.state.retries and not context.state.policy.is_flex:
             demand = self.build_demand()
             if pool := context.dependencies.fleet.get_pool(demand.model):
                 context.permit.record_wait(pool, demand.get_context_tokens(pool), now)
+        else:
+            context.permit.check_home(context.dependencies.fleet.nodes)
 
     def take_offer(self) -> Reservation:
         offer, self._offer = self._offer, None

@@ -1,0 +1,29 @@
+# Spikes of many tenants, and outages during them
+
+## Problem
+
+With 1,800 tenants at three times the peak load, the fleet ran at 84% of its slots, and small tenants were refused in the first seconds.
+When 30% of the homes vanished as well, the others stood half idle. Figures are from the simulator with the engines of `realistic.toml`, one seed each.
+Tenants scale with the homes, and follow Zipf's law. Every slot always full would give about 719 clean streams a second on 400 homes.
+
+## Causes
+
+1. **Requests on silent homes counted against a limit that had lost those homes' slots.** They cannot move for 17 s. Meanwhile 34% of all slots were in use, of 70% that were left.
+2. **A failed search lowered the limit for a minute.** The onset's failures thus cost the whole spike about 6 points of occupancy.
+3. **The share was judged by the slots of the moment.** A tenant with a mean of 20 slots often has 28, and was then refused beside a flood that held 25.
+4. **All tenants below the largest could fill the headroom.** The rule assumed that the largest would give way, but its streams ran for seconds more.
+5. **Three rounds see 20 of 500 GPUs.** A small tenant was refused after 140 ms, although the metro freed 90 slots in that time.
+
+## Changes
+
+| Change | Measured on | Without | With |
+|---|---|---|---|
+| Count a request only while its home answers, with the next two rows and a limit of 92% | Outage in mid-spike, 100 homes: clean streams a second | 85 | 118 |
+| A margin for tenants that are often refused | 60 homes, seeds 1 and 3: on time within a share | 98.5, 97.6% | 100, 99.2% |
+| The limit recovers in 5 s, and is 92% instead of 87% | Spike, 100 homes: clean streams a second | 166 | 169 |
+| The fuller the headroom, the smaller a tenant must be | Outage at the onset, 100 homes: on time within a share, first 9 s | 85.8% | 88.4% |
+
+## What failed
+
+- **Subtracting the margin from tenants that are seldom refused.** It is the same rule, but clips at zero. With a fair level of 2 or 3 slots every level became 0, and the smallest tenants fell to 77%.
+- **A limit of 92% on 60 homes.** Busy replies took 265 ms at p99. The headroom now shrinks with the square root of the slots from 700 on, instead of 1,600.
