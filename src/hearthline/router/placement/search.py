@@ -169,6 +169,7 @@ class Search:
         if self._rtt_s <= GRAY_RTT_S < rtt_s:
             self._rtt_s, self._round_s = rtt_s, _compute_round_s(rtt_s + costs.lag_s)
             self._demand.extend_deadline(rtt_s)
+            self._round_count = min(self._round_count, parameters.ROUND_COUNT - 1)
             costs.target_at += 2 * (rtt_s - GRAY_RTT_S)
 
     def _wait_for_cheaper_offer(self, offer: Reservation, now: float) -> bool:
@@ -216,7 +217,8 @@ class Search:
         if not is_final and self._start_round(math.inf, now):
             return True
         # Busy means load, so a refusal needs the answers of most nodes, and the end of their holds.
-        is_undecided = self._queue_s or is_unanswered or (contention > 0 and not is_final)
+        may_be_held = contention > 0 or self._rtt_s > GRAY_RTT_S
+        is_undecided = self._queue_s or is_unanswered or (may_be_held and not is_final)
         if not (is_undecided and self._pending and has_time):
             return self._wait_for_slower_links(self._busy_at if is_final else math.inf, now)
         self._contention = contention
