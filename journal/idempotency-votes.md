@@ -40,7 +40,6 @@ The cost was measured without faults: one router and one replica in each of the 
 | All keyed, votes | 97.6 to 98.7% | 398 to 404 | 23.4 to 24.6 | 38.0 to 41.1 |
 
 So votes cost about twice as much as one home: three remote reads and writes instead of one. At this rate no commits share a batch, so the cost at the peak should be lower. That was not measured.
-A keyed request still commits before its grant, as before.
 
 The code's size decided nothing. The designs differ in four lines, because they share the rule for recovered journals below.
 
@@ -62,6 +61,22 @@ One object with compare-and-swap has both, so no operator has to end a change or
 | A request without a result ran on, for its repeat | In the upgrade test, it kept its metro's vote, and the key of the earlier request stayed split | It is refused, and its votes are freed |
 | A split gave the new request's votes to the older one at once | By reasoning: a repeat could win for the new request meanwhile | Votes move only after the refusal's commit |
 | A recovered journal settled as soon as it had no claim | A later restore returned claims that nobody asked for ([K419](bugs/K419.md)) | It waits 26 hours |
+
+## The claim and the prefill
+
+A keyed request read its key, committed, and only then sent its grant. Each voter also read before it wrote. With sites 30 ms apart, keyed streams were 85% clean on real processes, against 99.3%.
+
+**One write.** A claim is put if its key is absent, and the same transaction reads the filter. If that matches, the archived claim holds, and the new one is deleted. So the repeat of an archived key now creates a record, which is refused before its grant.
+
+| When the grant is sent | Result |
+|---|---|
+| After a claim that overlaps the search | Rejected on paper. Each busy reply would need two writes, and a claim without a record needs its own fencing |
+| Always at once | Rejected. Every repeat would start a prefill |
+| After the commit, or after a third of the slack | With a journal that stalled for 5 s, six SDK retries each generated beside their first request, for up to 2 s |
+| The same, but a retry always waits, and so does any request while commits take over 0.8 s | Chosen |
+
+**Two remote votes.** With its own metro, three journals then have the claim. The third voter is asked after a disagreement or 0.2 s, and first if another was slow in the last 5 s.
+One remote vote would do where the running metro is a voter. But a lost metro and a restored one would then let a key run again.
 
 ## Split votes
 

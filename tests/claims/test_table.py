@@ -12,6 +12,7 @@ from hearthline.claims.sweep import MIN_ARCHIVED_AGE_S, ClaimSweeper
 from hearthline.claims.table import ClaimTable, TableState, get_claim_key
 from hearthline.journal.archive_position import ArchivePosition
 from hearthline.journal.clock import ClockReading
+from hearthline.journal.state import JournalState
 from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.runtime import Runtime
 from hearthline.store import keys
@@ -39,7 +40,8 @@ class Metro:
         self.database, self.objects = MemoryDatabase(1 << 30), MemoryObjectStore()
         self.rng, self.fault_probability, self.is_object_store_down = random.Random(seed), 0, False
         self.objects._run_call = self._call_object_store
-        self.table = ClaimTable(self, self.objects)
+        self.table = ClaimTable(self, self.objects, lambda: self.journal_state)
+        self.journal_state = JournalState(cluster_id=self.database.cluster_id)
         self.sweeper = ClaimSweeper(self, self.objects, Runtime())
         self.put(keys.CLAIM_STATE, encode_value(TableState(HOMES, self.database.cluster_id)))
         position = ArchivePosition("denver", self.database.cluster_id)
@@ -55,14 +57,15 @@ class Metro:
 
     def set_time(self, time_s):
         self.put(keys.CLOCK, encode_value(ClockReading(time_s)))
+        self.journal_state.time_s = time_s
 
     def list_keys(self, prefix):
         return [key for key in self.database.entries if key.startswith(prefix)]
 
     async def vote(self, key_hash, request_id, replaced_id="", retention_s=60.0):
         """Return the ID of the request that the table then names."""
-        claim = Claim(request_id, b"", retention_s)
-        return (await self.table.cast_vote(key_hash, claim, [replaced_id], 0)).claim.request_id
+        claim, replaced_ids = Claim(request_id, b"", retention_s), [replaced_id] * bool(replaced_id)
+        return (await self.table.cast_vote(key_hash, claim, replaced_ids, 0)).claim.request_id
 
     async def vote_all(self, hashes, request_id, **options):
         return {await self.vote(each, request_id, **options) for each in hashes}
@@ -187,7 +190,7 @@ def test_manifest_finds_each_claim_as_objects_come_and_go(seed):
         if rng.random() < 0.4:
             del contents[manifest.objects[tag := rng.choice(list(manifest.objects))].path]
             manifest.remove_objects([tag])
-    key = archive.get_bucket_key(b"\0\0")
+    key = archive.get_bucket_key(bytes(16))
     bucket = Entry(key, manifest.encode_filter(0)[key], 1)
     assert sum(map(len, manifest.tags)) == sum(map(len, contents.values()))
     for path, digests in contents.items():
@@ -235,6 +238,17 @@ async def test_latest_expiry_covers_the_journal_and_the_archive(metro):
 
 def test_tags_outlast_the_longest_claim():
     assert (archive.TAG_COUNT - 2) * sweep.SWEEP_DURATION_S > MAX_LIFETIME_S
+
+
+async def test_write_without_a_read_never_hides_an_archived_claim(metro):
+    transactions, transact = [], metro.transact
+    metro.transact = lambda each: transactions.append(each) or transact(each)
+    assert await metro.vote_all(NEW_HASHES, "new") == {"new"}
+    assert len(transactions) == len(NEW_HASHES)
+    assert await metro.vote_all(OLD_HASHES, "new") == {"old"}
+    await metro.sweep_at(2 * MIN_ARCHIVED_AGE_S)
+    assert not metro.list_keys(keys.CLAIM)
+    assert await metro.vote_all(OLD_HASHES, "newest") == {"old"}
 
 
 @pytest.mark.parametrize("seed", range(10))

@@ -1,5 +1,6 @@
 """The request's state machine, without a loop: events in, effects out."""
 
+import math
 import random
 
 import pytest
@@ -76,8 +77,19 @@ def test_commit_overlaps_the_prefill_and_precedes_the_relay():
 
 def test_keyed_request_is_committed_before_its_grant():
     state = create_state(is_keyed=True)
-    assert feed_events(state, events.Offered("a", 1)) == ["CreateRecord"]
+    assert feed_events(state, events.Offered("a", 1, None, 0.5)) == ["CreateRecord"]
     assert feed_events(state, events.Committed(1)) == ["SendGrant"]
+
+
+@pytest.mark.parametrize("grant_due_at", [-1, 0.5])
+def test_keyed_request_without_slack_is_granted_first_and_stopped_if_it_is_a_repeat(grant_due_at):
+    state = create_state(is_keyed=True)
+    state.may_grant_early = True
+    offer, due = events.Offered("a", 1, None, grant_due_at), events.GrantDue(True)
+    effects = feed_events(state, offer, *[due] * (grant_due_at > 0), events.GrantSent())
+    assert sorted(effects) == ["CreateRecord", "SendGrant"]
+    expected = ["AnswerSubmitter", "DropAttempt", "StopAttempt", "Close"]
+    assert feed_events(state, events.CreationDropped(failures.KEY_EXPIRED)) == expected
 
 
 def test_moved_request_waits_for_a_node_until_its_total_time_ends():
@@ -260,6 +272,7 @@ class RandomDriver:
         self.rng = rng = random.Random(seed)
         names = ("is_keyed", "is_background", "is_flex", "needs_confirmation")
         self.state = create_state(**{name: rng.random() < 0.3 for name in names})
+        self.state.may_grant_early = rng.random() < 0.5
         self.possible_events = {"start": [events.Submitted()]}
         self.now = 0.0
         self.committed = self.written = self.outcome = None
@@ -283,9 +296,7 @@ class RandomDriver:
 
     def _draw_client_event(self):
         if "write" in self.possible_events and self.rng.random() < 0.3:
-            may_be_overdue = self.state.policy.is_keyed and self.rng.random() < 0.5
-            overdue = events.GrantOverdue(self.rng.random() < 0.5)
-            return overdue if may_be_overdue else events.WriteStalled(1)
+            return events.WriteStalled(1)
         rare = (events.ClientLeft(), events.Failed(failures.CANCELLED), events.OwnershipLost())
         common = (events.ClientSeen(), events.Tick(self.now, False))
         return self.rng.choice(rare if self.rng.random() < 0.1 else common)
@@ -295,19 +306,23 @@ class RandomDriver:
         match effect:
             case events.StartSearch():
                 assert not {"search", "attempt", "stop", "write"} & possible.keys()
-                possible["search"] = [events.Offered(self.rng.choice("abc"), self.now + 1)]
+                due_at = self.now + self.rng.choice((-1, 0.5))
+                possible["search"] = [
+                    events.Offered(self.rng.choice("abc"), self.now + 1, None, due_at)
+                ]
             case events.CreateRecord() | events.UpdateRecord() | events.CommitOutcome():
                 assert "write" not in possible and not self.outcome
                 assert isinstance(effect, events.CreateRecord) == (self.committed is None)
                 self.written = record
+                if getattr(effect, "grant_due_at", math.inf) < math.inf:
+                    possible["timer"] = [events.GrantDue(False), events.GrantDue(True)]
                 possible["write"] = [events.Committed(7)]
                 if isinstance(effect, events.CommitOutcome):
                     self.outcome = self.written = effect
             case events.SendGrant():
                 assert record.attempt not in self.granted_attempts
-                assert self.committed == record or not (
-                    self.committed or self.state.policy.is_keyed
-                )
+                must_wait = self.state.policy.is_keyed and not self.state.may_grant_early
+                assert self.committed == record or not (self.committed or must_wait)
                 self.granted_attempts.add(record.attempt)
                 losses = [*map(create_loss, StopReason), events.AttemptLost(LossCause.LINK_CLOSED)]
                 possible["attempt"] = [

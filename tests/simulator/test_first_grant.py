@@ -17,6 +17,7 @@ from hearthline.router.submitter import Submitter
 from hearthline.store import keys
 from hearthline.testbed.scenario import Journal, Metro
 from hearthline.testbed.simulator.scheduler import Process
+from tests.support import simulator
 from tests.support.simulator import (
     METRO,
     create_cluster,
@@ -163,7 +164,45 @@ def delay_creations(monkeypatch, delay_s):
     monkeypatch.setattr(RequestJournal, "create_request", create_slowly)
 
 
+def mark_as_retries(monkeypatch):
+    create_request = simulator.create_request
+    monkeypatch.setattr(
+        simulator,
+        "create_request",
+        lambda **fields: replace(create_request(**fields), retry_count=1),
+    )
+
+
+@pytest.mark.parametrize("commit_s", [0.05, 0.3, 0.6])
+def test_slow_commit_overlaps_the_prefill_of_a_keyed_first_attempt(monkeypatch, commit_s):
+    delay_creations(monkeypatch, commit_s)
+    run, (record,) = run_submissions(create_cluster(), "key", 0)
+    (call,), (engine_run,) = record.calls, run.history.engine_runs
+    assert engine_run.started_at - call.started_at < 0.25
+    assert commit_s < call.first_token_at - call.started_at < 0.8
+
+
+@pytest.mark.parametrize(("is_retry", "commit_s"), [(False, 0.02), (True, 0.02), (True, 0.3)])
+def test_concurrent_repeats_start_no_work(monkeypatch, is_retry, commit_s):
+    delay_creations(monkeypatch, commit_s)
+    if is_retry:
+        mark_as_retries(monkeypatch)
+    run, records = run_submissions(create_cluster(), "key", 0, 0, 1)
+    assert [each.calls[0].result for each in records] == ["completed"] * 3
+    assert len(run.history.engine_runs) == 1
+
+
+def test_unmarked_repeat_is_cancelled_at_its_slow_commit(monkeypatch):
+    delay_creations(monkeypatch, 0.3)
+    run, (first, repeat) = run_submissions(create_cluster(), "key", 0, 1)
+    assert first.request_id == repeat.request_id
+    _, repeated_run = sorted(run.history.engine_runs, key=lambda each: each.started_at)
+    assert repeated_run.is_cancelled
+    assert repeated_run.intervals[-1][1] - repeated_run.started_at < 0.3
+
+
 def test_slow_commit_does_not_hide_an_earlier_stall(monkeypatch):
+    mark_as_retries(monkeypatch)
     delay_creations(monkeypatch, 0.5)
     run, (record,) = run_submissions(
         create_stalling_cluster(monkeypatch, "acceptance", 0.6), "key", 0
@@ -173,8 +212,9 @@ def test_slow_commit_does_not_hide_an_earlier_stall(monkeypatch):
 
 @pytest.mark.parametrize("stall_s", [0, 0.12])
 @pytest.mark.parametrize("commit_s", [0.95, 1.5])
-def test_keyed_request_does_not_wait_for_a_commit_past_its_deadline(monkeypatch, commit_s, stall_s):
+def test_keyed_retry_does_not_wait_for_a_commit_past_its_deadline(monkeypatch, commit_s, stall_s):
     """It was accepted and started late or, after the least stall, refused only at the commit."""
+    mark_as_retries(monkeypatch)
     delay_creations(monkeypatch, commit_s)
     cluster = create_stalling_cluster(monkeypatch, "acceptance", stall_s)
     run, (first, repeat) = run_submissions(cluster, "key", 0, 2)

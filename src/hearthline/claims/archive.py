@@ -2,7 +2,7 @@
 
 A claim's digest selects one of 1,024 slices, one of the slice's 1,024 cells, and a fingerprint of
 two bytes. The slice's manifest, in the object store, has each cell's fingerprints and the object of
-each. The journal has a copy of the fingerprints alone, with 16 cells in each bucket. So only a
+each. The journal has a copy of the fingerprints alone, with 64 cells in each bucket. So only a
 probable repeat reads the object store, and a recovered journal gets its filter from the manifests.
 """
 
@@ -23,10 +23,12 @@ from hearthline.store.interface import Entry, Result
 from hearthline.store.values import encode_value
 
 SLICE_COUNT = 1024
-BUCKETS_PER_SLICE = 64
 TAG_COUNT = 256
-_CELLS_PER_BUCKET = 16
-_CELLS_PER_SLICE = BUCKETS_PER_SLICE * _CELLS_PER_BUCKET
+_CELLS_PER_SLICE = 1024
+_CELLS_PER_BUCKET = 64
+"""etcd wastes a third of its pages on smaller values, and each new key reads one bucket."""
+_PREFIXES_PER_SLICE = (1 << 16) // SLICE_COUNT
+"""Values of a digest's first two bytes."""
 _FINGERPRINT_BYTES = 2
 _FINGERPRINT = slice(3, 3 + _FINGERPRINT_BYTES)
 
@@ -95,23 +97,21 @@ class Manifest(msgspec.Struct):
             return {}
         summary = SliceSummary(min(expiries), max(expiries))
         values = {get_summary_key(slice_number): encode_value(summary)}
-        for index in range(BUCKETS_PER_SLICE):
-            cells = self.fingerprints[index * _CELLS_PER_BUCKET : (index + 1) * _CELLS_PER_BUCKET]
-            if any(cells):
-                key = b"%b%04x" % (keys.CLAIM_FILTER, slice_number * BUCKETS_PER_SLICE + index)
-                values[key] = encode_value(cells)
+        for start in range(0, _CELLS_PER_SLICE, _CELLS_PER_BUCKET):
+            if any(cells := self.fingerprints[start : start + _CELLS_PER_BUCKET]):
+                values[_format_bucket_key(slice_number, start)] = encode_value(cells)
         return values
 
 
 def get_slice_number(digest: bytes) -> int:
-    return int.from_bytes(digest[:2]) // BUCKETS_PER_SLICE
+    return int.from_bytes(digest[:2]) // _PREFIXES_PER_SLICE
 
 
 def get_slice_start(prefix: bytes, slice_number: int) -> bytes:
     """Return the lowest key of a slice's claims or buckets, or above all for `SLICE_COUNT`."""
     if slice_number == SLICE_COUNT:
         return prefix + b"g"
-    return b"%b%04x" % (prefix, slice_number * BUCKETS_PER_SLICE)
+    return b"%b%04x" % (prefix, slice_number * _PREFIXES_PER_SLICE)
 
 
 def get_summary_key(slice_number: int) -> bytes:
@@ -119,7 +119,7 @@ def get_summary_key(slice_number: int) -> bytes:
 
 
 def get_bucket_key(digest: bytes) -> bytes:
-    return keys.CLAIM_FILTER + digest[:2].hex().encode()
+    return _format_bucket_key(get_slice_number(digest), _get_cell_index(digest))
 
 
 def may_be_archived(bucket: Entry | None, digest: bytes) -> bool:
@@ -233,6 +233,11 @@ class ClaimArchive:
             is_written = await objects.replace_object(path, data, version)
         if not is_written:
             raise ObjectStoreUnavailableError(f"another router has written {path}")
+
+
+def _format_bucket_key(slice_number: int, cell_index: int) -> bytes:
+    start = get_slice_start(keys.CLAIM_FILTER, slice_number)
+    return b"%b/%d" % (start, cell_index // _CELLS_PER_BUCKET)
 
 
 def _get_cell_index(digest: bytes) -> int:

@@ -50,6 +50,16 @@ class Election(NamedTuple):
                 return max(map(votes.__getitem__, supporters), key=attrgetter("is_past_retention"))
         return None
 
+    def select_needed_metros(self, own_metro: str, slow_metros: Collection[str]) -> Sequence[str]:
+        """Return the `first_metros` that a new claim of `own_metro` goes to at once.
+
+        Two of three voters suffice, and with `own_metro` three journals still have the claim.
+        """
+        voters = self.first_metros
+        is_plain = len(self.ballots) == 1 and len(voters) == 3 and own_metro not in voters
+        quick_voters = [metro for metro in voters if metro not in slow_metros]
+        return quick_voters[:2] if is_plain and len(quick_voters) >= 2 else voters
+
     def can_decide(self, available_metros: Collection[str]) -> bool:
         return self._has_quorums(available_metros) or self._has_all_metros(available_metros)
 

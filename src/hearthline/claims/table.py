@@ -11,10 +11,19 @@ from hearthline.claims.homes import KeyHomes
 from hearthline.claims.records import RUN_MARGIN_S, Claim, StoredClaim, Vote
 from hearthline.journal.clock import decode_reading
 from hearthline.journal.requests import ClaimWrite
+from hearthline.journal.state import JournalState
 from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableError
 from hearthline.store import keys
 from hearthline.store.corruption import decode_entry
-from hearthline.store.interface import Entry, Result, Store, StoreUnavailableError, Transaction
+from hearthline.store.interface import (
+    ABSENT,
+    BATCH_DELAY_S,
+    Entry,
+    Result,
+    Store,
+    StoreUnavailableError,
+    Transaction,
+)
 from hearthline.store.values import CorruptValueError, Stored, encode_value
 
 _MAX_CACHED_LOOKUPS = 256
@@ -36,7 +45,7 @@ class TableState(Stored, frozen=True):
 
 @dataclass(frozen=True, slots=True)
 class ClaimSlot:
-    """A key's entry in the table, as one read saw it."""
+    """A key's entry in the table, as one read saw it, or as a first write assumes it."""
 
     stored: StoredClaim | None
     """The version that holds, unless it has expired."""
@@ -46,6 +55,13 @@ class ClaimSlot:
     key: bytes
     conditions: list[tuple[bytes, int]]
     """They hold while the entry and `state` are unchanged."""
+    has_hidden_entry: bool = False
+    """Whether the journal has a claim that was written without a read, and has never held."""
+    unchecked_digest: bytes = b""
+    """Set if nothing was read, and the key is only assumed to be free.
+
+    The write then reads the filter. If an archived claim turns up, that one holds.
+    """
 
     @property
     def claim(self) -> Claim | None:
@@ -73,8 +89,16 @@ class ClaimSlot:
         is_past_retention = stored is not None and self.time_s >= stored.expires_s - RUN_MARGIN_S
         return Vote(claim, self.is_reliable, is_past_retention)
 
-    def build_write(self, claim: Claim) -> ClaimWrite:
-        return ClaimWrite(self.conditions, self.build_put(claim), self.state.cluster_id)
+    def build_write(self, claim: Claim | None) -> ClaimWrite:
+        reads = [archive.get_bucket_key(self.unchecked_digest)] if self.unchecked_digest else []
+        return ClaimWrite(self.conditions, self.build_put(claim), self.state.cluster_id, reads)
+
+    def is_write_decisive(self, result: Result) -> bool:
+        """Return whether the `result` of `build_write` shows that its claim holds."""
+        if not (result.is_applied and (digest := self.unchecked_digest)):
+            return result.is_applied
+        bucket = result.find_entry(archive.get_bucket_key(digest))
+        return not archive.may_be_archived(bucket, digest)
 
 
 def get_claim_key(digest: bytes) -> bytes:
@@ -91,7 +115,14 @@ def decode_journal_time(result: Result) -> float:
 class ClaimTable:
     """Each method may raise `StoreUnavailableError`, as it does while the table is incomplete."""
 
-    def __init__(self, store: Store, objects: ObjectStore) -> None:
+    def __init__(
+        self,
+        store: Store,
+        objects: ObjectStore,
+        get_journal_state: Callable[[], JournalState | None] = lambda: None,
+    ) -> None:
+        """`get_journal_state` returns None unless the latest heartbeat is recent."""
+        self._get_journal_state = get_journal_state
         self.state: TableState | None = None
         """The latest that this router has read."""
         self._store = store
@@ -105,6 +136,15 @@ class ClaimTable:
         result = await self._store.transact(Transaction(reads=[keys.CLAIM_STATE, keys.CLOCK]))
         self._apply_state(result)
         return result
+
+    def assume_free_slot(self, key_hash: bytes) -> ClaimSlot | None:
+        """Return a slot that spares a new key the read, if this router's state is recent."""
+        state, entry, journal_state = self.state, self._state_entry, self._get_journal_state()
+        if not (state and entry and journal_state and journal_state.cluster_id == state.cluster_id):
+            return None
+        key = get_claim_key(digest := state.homes.compute_digest(key_hash))
+        conditions = [(key, ABSENT), (keys.CLAIM_STATE, entry.revision)]
+        return ClaimSlot(None, state, journal_state.time_s, key, conditions, False, digest)
 
     async def read_slot(
         self,
@@ -132,14 +172,17 @@ class ClaimTable:
             handle_filter_match()
             version = result.cluster_id, result.get_revision(bucket_key)
             versions += await self._find_archived_claims(digest, version, time_s)
+        latest = None
         if entry := result.find_entry(key):
-            versions.append(decode_entry(entry, StoredClaim) or StoredClaim(None, float("inf")))
+            latest = decode_entry(entry, StoredClaim) or StoredClaim(None, float("inf"))
+            versions.append(latest)
         versions = [each for each in versions if time_s < each.expires_s]
         if not all(each.claim for each in versions):
             raise CorruptValueError("the claim of the idempotency key is corrupt")
         stored = max(versions, key=attrgetter("generation"), default=None)
         conditions = [(each, result.get_revision(each)) for each in checked_keys]
-        return ClaimSlot(stored, state, time_s, key, conditions)
+        has_hidden_entry = bool(latest and stored and stored.claim != latest.claim)
+        return ClaimSlot(stored, state, time_s, key, conditions, has_hidden_entry)
 
     async def cast_vote(
         self,
@@ -152,19 +195,30 @@ class ClaimTable:
 
         `homes_version` is the caller's. Without `claim`, this only withdraws such a claim.
         """
+        assumed_slot = self.assume_free_slot(key_hash) if claim and not replaced_ids else None
         while True:
-            slot = await self.read_slot(key_hash)
+            slot, assumed_slot = assumed_slot or await self.read_slot(key_hash), None
             homes = slot.state.homes
             # An older version may lack the metro whose request has won with a lost vote.
             if homes_version < (homes.oldest_version if slot.is_reliable else homes.version):
                 raise StoreUnavailableError(f"version {homes_version} of the key homes is too old")
             if slot.claim == claim or not slot.accepts_claim(replaced_ids):
+                if slot.has_hidden_entry:  # It would hold once the archived claim has expired.
+                    await self._store.transact(Transaction(slot.conditions, deletes=[slot.key]))
                 return slot.build_vote(slot.claim)
-            write = Transaction(slot.conditions, [slot.build_put(claim)], is_quota_exempt=not claim)
-            result = await self._store.transact(write)
-            if result.cluster_id != slot.state.cluster_id:
+            write = slot.build_write(claim)
+            result = await self._store.transact(
+                Transaction(
+                    write.conditions,
+                    [write.put],
+                    reads=write.reads,
+                    max_delay_s=BATCH_DELAY_S if slot.unchecked_digest else 0.0,
+                    is_quota_exempt=not claim,
+                )
+            )
+            if result.cluster_id != write.cluster_id:
                 raise StoreUnavailableError("the journal was replaced during a vote")
-            if result.is_applied:
+            if slot.is_write_decisive(result):
                 return slot.build_vote(claim)
 
     def _apply_state(self, result: Result) -> TableState | None:

@@ -74,6 +74,8 @@ class ClaimWrite(msgspec.Struct, frozen=True):
     put: tuple[bytes, bytes]
     cluster_id: int
     """Of the journal from which the conditions were read."""
+    reads: Sequence[bytes] = ()
+    """Read together with the write, for `VersionedRecord.claim_result`."""
 
 
 class VersionedRecord(msgspec.Struct, frozen=True):
@@ -86,6 +88,8 @@ class VersionedRecord(msgspec.Struct, frozen=True):
     """After a claim: what an earlier owner gave to `commit_move`."""
     is_adopted: bool = False
     """For `finalize_request`: the owner got the request by a claim."""
+    claim_result: Result | None = None
+    """After a creation with a `ClaimWrite`: the result of its last try."""
 
 
 class RequestJournal(OutcomeStore):
@@ -214,6 +218,7 @@ class RequestJournal(OutcomeStore):
         result = yield Transaction(
             [*conditions, *claim_conditions],
             [*puts, claim.put] if claim else puts,
+            reads=claim.reads if claim else (),
             conflict_reads=[record_key, *(key for key, _ in claim_conditions)],
             max_delay_s=max_delay_s,
             tenant=info.tenant,
@@ -224,7 +229,13 @@ class RequestJournal(OutcomeStore):
         if result.is_applied or result.find_entry(record_key):
             revision = _get_own_revision(result, value)
             self.space.record_prompt_write(len(work_value))
-            return VersionedRecord(info.request_id, record, revision, len(work_value))
+            return VersionedRecord(
+                info.request_id,
+                record,
+                revision,
+                len(work_value),
+                claim_result=result if claim else None,
+            )
         if any(result.get_revision(key) != revision for key, revision in claim_conditions):
             raise ClaimChangedError
         raise OwnershipLostError

@@ -20,7 +20,7 @@ class CommitOrder(enum.Enum):
     WITH_GRANT = enum.auto()
     """The commit overlaps the prefill."""
     BEFORE_GRANT = enum.auto()
-    """A repeat of its idempotency key cannot start the work twice."""
+    """A repeat of its idempotency key starts no work, unless waiting would make a request late."""
     BEFORE_SEARCH = enum.auto()
     """It is acknowledged without a node, and then starts like moved work."""
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 from collections.abc import Awaitable, Callable
 
 from hearthline.claims.records import Claim, Vote
@@ -50,34 +51,48 @@ class NewClaim:
         self._voting = voting
         self._key = key
         self._replaced_ids = replaced_ids
-        self._first_read: asyncio.Task[ClaimSlot | None] | None = None
         self._winner: Claim | None = None
-        self._written: tuple[Claim, ClaimSlot] | None = None
-
-    def start_read(self) -> None:
-        self._first_read = self._runtime.spawn_task(self._read_slot())
-
-    def cancel_read(self) -> None:
-        if self._first_read:
-            self._first_read.cancel()
+        self._claim: Claim | None = None
+        """Set once the record is committed."""
+        self._slot: ClaimSlot | None = None
+        """Where the claim is written. None after the commit if an archived one holds, or may."""
 
     async def commit_record(
-        self, request_id: str, create: Callable[[ClaimWrite], Awaitable[VersionedRecord]]
+        self,
+        request_id: str,
+        create: Callable[[ClaimWrite], Awaitable[VersionedRecord]],
+        handle_filter_match: Callable[[], None],
     ) -> VersionedRecord:
-        claim = Claim(request_id, self.body_hash, self.retention_s)
-        if not (slot := await (self._first_read or self._read_slot())):
-            raise QueueTimeoutError("the request was not sent, because its key cannot be read")
-        while slot.accepts_claim(self._replaced_ids) or slot.claim == claim:
+        claim, table = Claim(request_id, self.body_hash, self.retention_s), self._table
+        read_slot = functools.partial(
+            table.read_slot, self.key_hash, handle_filter_match=handle_filter_match
+        )
+        if not self._slot:  # Otherwise an earlier try may have committed.
+            self._slot = None if self._replaced_ids else table.assume_free_slot(self.key_hash)
+            try:
+                self._slot = self._slot or await read_slot()
+            except StoreUnavailableError:
+                raise QueueTimeoutError("the request was not sent: its key is unread") from None
+        while True:
+            if not (self._slot.accepts_claim(self._replaced_ids) or self._slot.claim == claim):
+                raise DuplicateKeyError
             with contextlib.suppress(ClaimChangedError):
-                current = await create(slot.build_write(claim))
-                self._written = claim, slot
-                return current
-            slot = await self._table.read_slot(self.key_hash)
-        raise DuplicateKeyError
+                current = await create(self._slot.build_write(claim))
+                break
+            self._slot = await read_slot()
+        self._claim, slot, result = claim, self._slot, current.claim_result
+        if slot.unchecked_digest and not (result and slot.is_write_decisive(result)):
+            if result and result.is_applied:
+                handle_filter_match()
+            self._slot = None
+            with contextlib.suppress(StoreUnavailableError):
+                vote = await table.cast_vote(self.key_hash, claim, (), slot.state.homes.version)
+                self._slot = slot if vote.claim == claim else None
+        return current
 
     def start_election(self, handle_event: Callable[[events.RequestEvent], None]) -> None:
-        assert self._written, "start_election before commit_record"
-        claim, slot = self._written
+        claim, slot = self._claim, self._slot
+        assert claim, "start_election before commit_record"
 
         def report_result(vote: Vote | None, has_rival: bool) -> None:
             self._winner = vote.claim if vote else None
@@ -87,14 +102,16 @@ class NewClaim:
             else:  # The withdrawal may decide.
                 asyncio.get_running_loop().call_later(_WITHDRAWAL_TIMEOUT_S, self._set_result, None)
 
-        async def run_election() -> None:
+        async def run_election(slot: ClaimSlot) -> None:
             voting = self._voting
             report_result(*await voting.elect_new_claim(self._key, claim, slot, self._replaced_ids))
 
-        if vote := self._voting.decide_locally(self._key, claim, slot):
+        if not slot:
+            report_result(None, has_rival=False)
+        elif vote := self._voting.decide_locally(self._key, claim, slot):
             report_result(vote, has_rival=False)
         else:
-            self._runtime.spawn_task(run_election())
+            self._runtime.spawn_task(run_election(slot))
 
     def withdraw(self) -> None:
         async def withdraw_claim(claim: Claim) -> None:
@@ -102,15 +119,9 @@ class NewClaim:
             request_ids = (claim.request_id,)
             self._set_result(await self._voting.withdraw_claims(self._key, successor, request_ids))
 
-        if self._written:
-            self._runtime.spawn_task(withdraw_claim(self._written[0]))
+        if self._claim:
+            self._runtime.spawn_task(withdraw_claim(self._claim))
 
     def _set_result(self, vote: Vote | None) -> None:
         if not self.result.done():
             self.result.set_result(vote)
-
-    async def _read_slot(self) -> ClaimSlot | None:
-        try:
-            return await self._table.read_slot(self.key_hash)
-        except StoreUnavailableError:
-            return None

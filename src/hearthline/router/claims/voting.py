@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import math
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from dataclasses import dataclass
 from typing import TypeVar
 
@@ -29,6 +29,9 @@ _MAX_ROUTER_COUNT = 3
 """Limit on the routers of one metro that are asked for one vote."""
 _FAILURE_MEMORY_S = 0.5
 """For this long after a metro gave no vote, no request is started that needs its vote."""
+_HEDGE_DELAY_S = 0.2
+"""If two voters have not decided within this time, the third is asked."""
+_SLOWNESS_MEMORY_S = 5.0
 _LINK_CHECK_INTERVAL_S = 1.0
 
 
@@ -87,6 +90,8 @@ class Voting:
         self._addresses: dict[str, str] = {}
         """By metro: the router that is asked first, and to which a link is kept open."""
         self._failed_at: dict[str, float] = {}
+        self._slow_at: dict[str, float] = {}
+        """By metro: when it last gave no reliable vote within `_HEDGE_DELAY_S`."""
         peers.register_handler(_VOTE, self._cast_vote)
         peers.register_handler(_GET_KEY_STATUS, self._read_status)
 
@@ -122,7 +127,10 @@ class Voting:
         election, version = self._plan_election(key, slot)
         votes = {self._metro: slot.build_vote(claim)}
         proposal = _Proposal(key.key_hash, claim, replaced_ids, version)
-        result = await self._collect_votes(election, proposal, votes)
+        slow_after = self._runtime.get_time() - _SLOWNESS_MEMORY_S
+        slow_metros = [metro for metro, slow_at in self._slow_at.items() if slow_at > slow_after]
+        needed_metros = election.select_needed_metros(self._metro, slow_metros)
+        result = await self._collect_votes(election, proposal, votes, needed_metros)
         has_rival = any(vote.claim != claim for vote in votes.values())
         label = "lost" if has_rival else "undecided"
         self._metrics.key_elections.counts[
@@ -227,31 +235,66 @@ class Voting:
         return _RequestStatus(has_ended=found is None)
 
     async def _collect_votes(
-        self, election: Election, proposal: _Proposal, votes: dict[str, Vote]
+        self,
+        election: Election,
+        proposal: _Proposal,
+        votes: dict[str, Vote],
+        needed_metros: Sequence[str] = (),
     ) -> Vote | None:
-        """Add to `votes` until they decide. The calls that are then in progress continue."""
-        replies: asyncio.Queue[tuple[str, Vote | None]] = asyncio.Queue()
+        """Add to `votes` until they decide. The calls that are then in progress continue.
 
-        async def ask_metro(metro: str) -> None:
-            replies.put_nowait((metro, await self._ask_metro(metro, proposal)))
+        The other `first_metros` are asked once one of `needed_metros` is late or does not agree.
+        """
+        loop, asked_metros, pending_metros = asyncio.get_running_loop(), set(votes), set[str]()
+        decision: asyncio.Future[Vote | None] = loop.create_future()
+        timer: asyncio.TimerHandle
 
-        timeout_at = asyncio.get_running_loop().time() + _ELECTION_TIMEOUT_S
-        for metros in (election.first_metros, election.all_metros):
-            pending_metros = [metro for metro in metros if metro not in votes]
-            for metro in pending_metros:
-                self._runtime.spawn_task(ask_metro(metro))
-            while not (result := election.find_result(votes)) and pending_metros:
-                try:
-                    async with asyncio.timeout_at(timeout_at):
-                        metro, vote = await replies.get()
-                except TimeoutError:
-                    return None
-                pending_metros.remove(metro)
-                if vote:
-                    votes[metro] = vote
-            if result or not all(metro in votes for metro in metros):
-                return result
-        return None
+        def ask_metros(metros: Sequence[str]) -> None:
+            for metro in metros:
+                if metro not in asked_metros:
+                    asked_metros.add(metro)
+                    pending_metros.add(metro)
+                    self._runtime.spawn_task(collect_vote(metro))
+
+        def check_votes() -> None:
+            if not (result := election.find_result(votes)):
+                if not pending_metros:
+                    ask_metros(election.first_metros)
+                if all(metro in votes for metro in election.first_metros):
+                    ask_metros(election.all_metros)
+            if result or not pending_metros:
+                decision.set_result(result)
+
+        async def collect_vote(metro: str) -> None:
+            vote = await self._ask_metro(metro, proposal)
+            pending_metros.remove(metro)
+            if not (vote and vote.is_reliable):
+                self._slow_at[metro] = self._runtime.get_time()
+            if decision.done():
+                return
+            if vote:
+                votes[metro] = vote
+            if not (vote and vote.is_reliable and vote.claim == proposal.claim):
+                ask_metros(election.first_metros)
+            check_votes()
+
+        def handle_hedge_timeout() -> None:
+            nonlocal timer
+            timer = loop.call_later(_ELECTION_TIMEOUT_S - _HEDGE_DELAY_S, handle_timeout)
+            self._slow_at.update(dict.fromkeys(pending_metros, self._runtime.get_time()))
+            ask_metros(election.first_metros)
+
+        def handle_timeout() -> None:
+            if not decision.done():
+                decision.set_result(None)
+
+        timer = loop.call_later(_HEDGE_DELAY_S, handle_hedge_timeout)
+        ask_metros(needed_metros or election.first_metros)
+        check_votes()
+        try:
+            return await decision
+        finally:
+            timer.cancel()
 
     async def _ask_metro(self, metro: str, proposal: _Proposal) -> Vote | None:
         if vote := await self._call_metro(metro, _VOTE, self._cast_vote, proposal):

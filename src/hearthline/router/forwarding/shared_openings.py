@@ -15,7 +15,7 @@ from hearthline.runtime import Runtime
 MAX_PREFIX_COUNT = 20_000
 """The least recently used prefixes beyond it are forgotten."""
 _TIME_CONSTANT_S = 60.0
-_MIN_BRANCH_COUNT = 16
+_MIN_BRANCH_COUNT = 8
 """More than the edits and regenerations of one conversation."""
 _MIN_SHARE = 0.0025
 """Of this router's requests. A rarer prefix keeps its one cache, as it cannot fill a metro."""

@@ -59,8 +59,8 @@ class Offered(_Value, frozen=True):
     send_by: float
     """After this time a first grant would miss the deadline."""
     journal_time_s: float | None = None
-    refuse_at: float = -math.inf
-    """When a refusal is due. Until then a first grant may wait for a commit."""
+    grant_due_at: float = -math.inf
+    """Until this time the first grant of a keyed request waits for its commit."""
 
 
 class SearchNarrowed(_Value, frozen=True):
@@ -144,8 +144,8 @@ class Committed(_Value, frozen=True):
     revision: int
 
 
-class GrantOverdue(_Value, frozen=True):
-    """A keyed request has reached `Offered.send_by` before its `Committed`."""
+class GrantDue(_Value, frozen=True):
+    """A keyed request has reached `Offered.grant_due_at` before its `Committed`."""
 
     has_stalled: bool
     """Whether the cause is a stall of the router, rather than a slow journal."""
@@ -208,7 +208,7 @@ RequestEvent: TypeAlias = (
     | OtherNodeSeen
     | EffectFailed
     | Committed
-    | GrantOverdue
+    | GrantDue
     | WriteStalled
     | CreationDropped
     | OwnershipLost
@@ -271,7 +271,7 @@ class CreateRecord(_Value, frozen=True):
     """Write `RequestState.record`. Like the next two, answered by `Committed`."""
 
     grant_due_at: float = math.inf
-    """`GrantOverdue` precedes a commit after this time."""
+    """`GrantDue` precedes a commit after this time."""
 
 
 class UpdateRecord(_Value, frozen=True):

@@ -15,6 +15,10 @@ _TOLERATED_LATENESS_S = 0.15
 """Only a stall of the router makes a search end this much too late."""
 _NODE_MARGIN_S = 0.05
 """Keeps the node's limit later than the router's, so that a timely grant is not rejected."""
+_CLAIM_MARGIN_S = 0.15
+"""For the error of a prediction, and the hop to an entry."""
+_CLAIM_SLACK_SHARE = 1 / 3
+_MAX_CLAIM_WAIT_S = 0.15
 
 
 def plan_first_grant(offer: Reservation, demand: Demand, now: float) -> tuple[float, int | None]:
@@ -28,10 +32,21 @@ def plan_first_grant(offer: Reservation, demand: Demand, now: float) -> tuple[fl
     return send_by, round(1000 * (reject_at - offer.due_at + 2 * health.rtt_s))
 
 
-def get_refusal_time(demand: Demand) -> float:
-    """Return when a refusal is due. Until then a grant may wait for a commit."""
-    due_at = min(demand.deadline_at, demand.started_at + TARGET_FIRST_TOKEN_S)
-    return due_at - demand.backlog_wait_s
+def plan_commit_wait(
+    offer: Reservation, demand: Demand, now: float, *, may_grant_early: bool
+) -> float:
+    """Return until when a keyed request's grant may wait for the commit that excludes a repeat.
+
+    An early grant comes after a part of the first token's slack, because the prediction may be
+    wrong. Any other waits until a refusal is due.
+    """
+    target_at = min(demand.deadline_at, demand.started_at + TARGET_FIRST_TOKEN_S)
+    if not may_grant_early:
+        return target_at - demand.backlog_wait_s
+    predicted_at = offer.predict_first_token(now) + demand.waited_s
+    due_at = target_at if predicted_at < target_at else demand.deadline_at
+    slack_s = due_at - predicted_at - _CLAIM_MARGIN_S
+    return now + min(_CLAIM_SLACK_SHARE * slack_s, _MAX_CLAIM_WAIT_S)
 
 
 def explain_missing_offer(demand: Demand, now: float) -> Failure:

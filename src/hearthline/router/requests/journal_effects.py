@@ -39,15 +39,16 @@ class KeyedCreation(Protocol):
     body_hash: bytes
     retention_s: float
 
-    def start_read(self) -> None:
-        """Start the read that `commit_record` needs, so that it overlaps the search."""
-
-    def cancel_read(self) -> None: ...
-
     async def commit_record(
-        self, request_id: str, create: Callable[[ClaimWrite], Awaitable[VersionedRecord]]
+        self,
+        request_id: str,
+        create: Callable[[ClaimWrite], Awaitable[VersionedRecord]],
+        handle_filter_match: Callable[[], None],
     ) -> VersionedRecord:
-        """Call `create` while the key is free, or raise `DuplicateKeyError`."""
+        """Call `create` while the key is free, or raise `DuplicateKeyError`.
+
+        `handle_filter_match` is called if the key is probably one that has been archived.
+        """
 
     def start_election(self, handle_event: Callable[[events.RequestEvent], None]) -> None:
         """After the commit: report one `KeyDecided`, at once if no other metro has a vote."""
@@ -114,18 +115,17 @@ class JournalEffects:
 
     def create_record(self, effect: events.CreateRecord, now: float) -> None:
         context, creation, delay_s = self.context, self._creation, 0.0
-        if attempt := self._attempts.current:
+        if (attempt := self._attempts.current) and not creation:  # Votes follow a keyed commit.
             delay_s = min(MAX_BATCH_DELAY_FACTOR * BATCH_DELAY_S, (attempt.predicted_at - now) / 4)
         elif effect.grant_due_at < math.inf:
             loop, self._grant_due_at = asyncio.get_running_loop(), effect.grant_due_at
-            self._grant_timer = loop.call_later(
-                self._grant_due_at - now, self._report_overdue_grant
-            )
+            self._grant_timer = loop.call_later(self._grant_due_at - now, self._report_due_grant)
         send: Callable[..., Awaitable[VersionedRecord]] = functools.partial(
             context.dependencies.journal.create_request, context.work, context.state.record, delay_s
         )
         if creation:
-            send = functools.partial(creation.commit_record, context.work.info.request_id, send)
+            request_id, handle_match = context.work.info.request_id, self._cancel_grant_timer
+            send = functools.partial(creation.commit_record, request_id, send, handle_match)
         self._start_write(send, self._handle_creation)
 
     def update_record(self, effect: events.UpdateRecord, now: float) -> None:
@@ -207,8 +207,7 @@ class JournalEffects:
         self.set_work_bytes(0)
         if self._write:
             self._write.stop()
-        if self._creation:
-            self._creation.cancel_read()
+        self._cancel_grant_timer()
         self._write = self._recount = None
 
     def _start_write(
@@ -231,15 +230,13 @@ class JournalEffects:
 
     @contain_errors
     def _record_creation(self, current: VersionedRecord) -> None:
-        if self._grant_timer:
-            self._grant_timer.cancel()
-            self._grant_timer = None
-            if self.context.dependencies.runtime.get_time() > self._grant_due_at:
-                self._report_overdue_grant()
         self.set_work_bytes(current.work_bytes)
         self.context.permit.record_commit()
         if self._creation:
             self._creation.start_election(self.context.handle_event)
+            if self.context.dependencies.runtime.get_time() > self._grant_due_at:
+                self._report_due_grant()
+            self._cancel_grant_timer()
 
     def _handle_update(self, current: VersionedRecord) -> None:
         self.context.handle_event(events.Committed(current.revision))
@@ -250,10 +247,16 @@ class JournalEffects:
             self._creation.withdraw()
         self.context.handle_event(events.Committed(revision))
 
-    def _report_overdue_grant(self) -> None:
+    def _report_due_grant(self) -> None:
+        self._grant_due_at = math.inf
         dependencies, demand = self.context.dependencies, self.context.permit.demand
         sent_at, now = demand.started_at - demand.backlog_wait_s, dependencies.runtime.get_time()
         # `router_stalled` promises that nothing runs, but an adopter would run the request.
         is_owner = dependencies.membership.is_session_certain
         has_stalled = is_owner and dependencies.fleet.loop_lag.has_stalled_since(sent_at, now)
-        self.context.handle_event(events.GrantOverdue(has_stalled))
+        self.context.handle_event(events.GrantDue(has_stalled))
+
+    def _cancel_grant_timer(self) -> None:
+        if self._grant_timer:
+            self._grant_timer.cancel()
+            self._grant_timer = None

@@ -14,7 +14,7 @@ from hearthline.router.requests import events
 from hearthline.router.requests.context import RequestContext, contain_errors
 from hearthline.router.requests.first_grant import (
     explain_missing_offer,
-    get_refusal_time,
+    plan_commit_wait,
     plan_first_grant,
 )
 from hearthline.router.requests.retries import RetryHistory, has_run
@@ -135,6 +135,8 @@ class SearchEffects:
             if is_first and dependencies.placer.sheds_load:
                 send_by, self.max_overrun_ms = plan_first_grant(offer, demand, now)
             node_id, journal_time_s = offer.gpu.node.node_id, dependencies.journal.state.time_s
-            context.handle_event(
-                events.Offered(node_id, send_by, journal_time_s, get_refusal_time(demand))
-            )
+            grant_due_at = -math.inf
+            if state.policy.is_keyed:
+                is_early = state.may_grant_early
+                grant_due_at = plan_commit_wait(offer, demand, now, may_grant_early=is_early)
+            context.handle_event(events.Offered(node_id, send_by, journal_time_s, grant_due_at))

@@ -6,7 +6,7 @@ decided here, on a `Tick`. The `CommitOrder` of its policy sets the order of the
 | `CommitOrder`   | Phases until RUNNING, which FINALIZING and DONE follow |
 |-----------------|--------------------------------------------------------|
 | `WITH_GRANT`    | PLACING, GRANTING, CREATING                            |
-| `BEFORE_GRANT`  | PLACING, CREATING, GRANTING                            |
+| `BEFORE_GRANT`  | PLACING, CREATING, GRANTING; or a grant while CREATING |
 | `BEFORE_SEARCH` | PLACING, CREATING, WAITING, ASSIGNING                  |
 
 Invariants:
@@ -87,8 +87,10 @@ class RequestState:
         "failure",
         "is_adopted",
         "is_answered",
+        "is_granted",
         "is_link_missing",
         "link_timeout_at",
+        "may_grant_early",
         "needs_confirmation",
         "needs_reader",
         "phase",
@@ -111,6 +113,7 @@ class RequestState:
         submitted_at: float = 0.0,
         *,
         needs_confirmation: bool = False,
+        may_grant_early: bool = False,
     ) -> None:
         """`revision` is 0 for a new request, whose `record` has no node."""
         self.phase = Phase.PLACING
@@ -122,8 +125,12 @@ class RequestState:
         self.submitted_at = submitted_at
         self.needs_reader = policy.needs_reader
         self.needs_confirmation = needs_confirmation
+        self.may_grant_early = may_grant_early
+        """Whether a keyed request is so unlikely a repeat that its grant may precede its commit."""
         self.is_answered = bool(revision)
         """Whether the submitter has its acknowledgement or refusal."""
+        self.is_granted = False
+        """Whether a new request's first grant has been sent."""
         self.is_adopted = False
         """Whether an earlier owner may have relayed events of the record's attempt."""
         self.failure: Failure | None = None
@@ -212,15 +219,17 @@ def _wait_for_link(state: RequestState, event: events.LinkMissing, now: float) -
 
 def _accept_offer(state: RequestState, offer: events.Offered, now: float) -> Effects:
     is_commit_first = state.policy.commit_order is CommitOrder.BEFORE_GRANT
-    send_by = max(offer.send_by, offer.refuse_at) if is_commit_first else offer.send_by
+    send_by, grant_due_at = offer.send_by, offer.grant_due_at
+    if is_commit_first and not state.may_grant_early:
+        send_by = grant_due_at = max(send_by, grant_due_at)
     if now > send_by:
         return _withdraw_request(state, failures.ROUTER_STALLED)
     state.record = replace(state.record, node_id=offer.node_id, started_count=1)
     state.timeout_at = send_by
-    if is_commit_first:
+    if is_commit_first and now <= grant_due_at:
         state.phase = Phase.CREATING
-        return [events.CreateRecord(grant_due_at=send_by)]
-    state.phase = Phase.GRANTING
+        return [events.CreateRecord(grant_due_at=grant_due_at)]
+    state.phase, state.is_granted = Phase.GRANTING, True
     return [events.SendGrant(has_deadline=True)]
 
 
@@ -254,8 +263,9 @@ def _accept_grant(state: RequestState, now: float) -> Effects:
 
 def _finish_creation(state: RequestState, commit: events.Committed, now: float) -> Effects:
     state.revision = commit.revision
-    if state.policy.commit_order is not CommitOrder.BEFORE_GRANT or state.failure:
+    if state.is_granted or state.failure or not state.record.node_id:
         return _acknowledge_request(state, now)
+    state.is_granted = True
     if state.is_answered:
         # It runs for its repeat, whose own creation would wait for the same slow journal.
         return [events.SendGrant(has_deadline=False), *_acknowledge_request(state, now)]
@@ -278,9 +288,22 @@ def _refuse_stalled_creation(state: RequestState, event: RequestEvent, now: floa
     return _refuse_request(state, failures.CREATION_UNCONFIRMED)
 
 
-def _refuse_overdue_grant(state: RequestState, event: events.GrantOverdue, now: float) -> Effects:
-    if state.is_answered or not event.has_stalled:
-        return _refuse_request(state, failures.JOURNAL_SLOW)
+def _handle_due_grant(state: RequestState, event: events.GrantDue, now: float) -> Effects:
+    if state.failure or state.is_answered:
+        return ()
+    if state.may_grant_early and now <= state.timeout_at:
+        state.is_granted = True
+        return [events.SendGrant(has_deadline=True)]
+    if event.has_stalled:
+        return _refuse_late_grant(state)
+    return _refuse_request(state, failures.JOURNAL_SLOW)
+
+
+def _check_early_grant(state: RequestState, event: events.GrantSent, now: float) -> Effects:
+    return _refuse_late_grant(state) if now > state.timeout_at else ()
+
+
+def _refuse_late_grant(state: RequestState) -> Effects:
     state.failure = state.failure or failures.NEVER_ACKNOWLEDGED
     return _refuse_request(state, failures.KEY_RELEASED)
 
@@ -311,6 +334,8 @@ def _withdraw_request(state: RequestState, failure: Failure) -> Effects:
     if state.revision:
         return [*refusal, *_finalize_request(state, state.failure or failures.NEVER_ACKNOWLEDGED)]
     state.phase = Phase.DONE
+    if state.policy.is_keyed and state.is_granted and (node_id := state.record.node_id):
+        refusal = [*refusal, events.DropAttempt(), events.StopAttempt(node_id, 1)]
     return [*refusal, events.Close()]
 
 
@@ -598,7 +623,8 @@ TRANSITIONS: dict[Phase, _Row] = {
         events.Committed: _finish_creation,
         events.WriteStalled: _refuse_stalled_creation,
         events.Tick: _check_creation,
-        events.GrantOverdue: _refuse_overdue_grant,
+        events.GrantDue: _handle_due_grant,
+        events.GrantSent: _check_early_grant,
         events.CreationDropped: _drop_request,
         events.Completed: _keep_result,
         events.AttemptLost: _keep_result,

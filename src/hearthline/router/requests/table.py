@@ -5,6 +5,7 @@ import math
 from hearthline.journal.records import LARGE_WORK_BYTES, Record, RequestInfo, Work
 from hearthline.journal.requests import VersionedRecord
 from hearthline.protocol.errors import Failure
+from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.protocol.request_ids import SECRET_BYTES, format_request_id
 from hearthline.registry.state import KEY_ID_LENGTH
 from hearthline.router import failures
@@ -112,6 +113,7 @@ class RequestTable:
             policy,
             submission.received_at,
             needs_confirmation=submission.needs_confirmation,
+            may_grant_early=bool(creation) and self._is_unlikely_repeat(submission, now),
         )
         pool = dependencies.fleet.get_pool(submission.model)
         if pool and not (submission.deadline_ms or policy.is_flex):
@@ -123,8 +125,6 @@ class RequestTable:
         if policy.commit_order is CommitOrder.BEFORE_SEARCH:
             permit.wait_for_commit_turn(lambda: self._start_queued_request(request))
             return request
-        if creation:
-            creation.start_read()
         request.start()
         return request
 
@@ -166,6 +166,11 @@ class RequestTable:
         for request in list(self.by_id.values()):
             if now >= request.context.tick_at:
                 request.handle_tick(now, with_reader if request.readers.waiters else without_reader)
+
+    def _is_unlikely_repeat(self, submission: Submission, now: float) -> bool:
+        """A stalled journal causes retries, which not every client marks."""
+        commit_lag_s = self._dependencies.commit_lag.get_lag_s(now)
+        return not submission.is_retry and commit_lag_s < TARGET_FIRST_TOKEN_S
 
     def _estimate_age_s(self, info: RequestInfo) -> float:
         """Wall time is precise enough to order requests, and is used if journal time agrees."""

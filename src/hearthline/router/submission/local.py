@@ -87,7 +87,8 @@ class LocalSubmitter:
         refusal = request if isinstance(request, Failure) else None
         lookup = self.repeats.start_lookup(submission, claim.key_hash, refusal)
         try:
-            handle = await self._wait_for_answer(request)
+            if (handle := await self._wait_for_answer(request)) is failures.NEVER_ACKNOWLEDGED:
+                handle = failures.KEY_EXPIRED  # The commit has found an archived claim.
             if isinstance(handle, Failure) and lookup:
                 refused_id = None if isinstance(request, Failure) else request.info.request_id
                 return await self.repeats.resolve_refusal(

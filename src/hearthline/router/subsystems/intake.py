@@ -50,7 +50,12 @@ class Intake:
         )
         reader = RequestReader(metro, dependencies, tenants, self.resolver)
         serve_queries(peers, reader.answer_peer)
-        self.claims = ClaimTable(storage.store, storage.objects)
+        membership = storage.membership
+        self.claims = ClaimTable(
+            storage.store,
+            storage.objects,
+            lambda: membership.journal_state if membership.is_session_certain else None,
+        )
         self._voting = Voting(metro, dependencies, self.claims, peers, metros)
         self._claim_maintenance = ClaimMaintenance(
             metro,

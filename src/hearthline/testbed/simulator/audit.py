@@ -191,17 +191,19 @@ class Audit:
             elif key.startswith(keys.OUTCOME):
                 self._observe_outcome(sender, request_id, decode_value(value, Outcome))
             elif key.startswith(keys.WORK):
-                self._observe_work(metro, decode_value(value, Work))
+                self._observe_work(metro, decode_value(value, Work), result)
             elif key.startswith(keys.BILL) and (trace := self.traces[request_id]).summary is None:
                 trace.summary = decode_value(value, StoredBill).bill.summary
 
-    def _observe_work(self, metro: str, work: Work) -> None:
+    def _observe_work(self, metro: str, work: Work, result: Result) -> None:
+        """The repeat of an archived key is created, and then refused for its filter's match."""
+        has_filter = any(each.key.startswith(keys.CLAIM_FILTER) for each in result.entries)
         request_id, claim = work.info.request_id, (metro, work.info.idempotency_hash)
         if not work.info.idempotency_hash:
             self._unkeyed_ids_by_label[msgspec.json.decode(work.prompt.body)["fake_label"]] = (
                 request_id
             )
-        elif claim in self._idempotency_hashes:
+        elif claim in self._idempotency_hashes and not has_filter:
             self.add_violation("P1", "key_used_twice", f"{request_id} repeats a request")
         self._idempotency_hashes.add(claim)
 
