@@ -7,8 +7,9 @@ import pytest
 
 from hearthline.archive.archive import Absence, Archive
 from hearthline.archive.encoding import DamagedObjectError
-from hearthline.archive.index import MAX_RUN_COUNT
+from hearthline.archive.index import MAX_RUN_COUNT, IndexCache
 from hearthline.archive.log import LogEntry
+from hearthline.archive.markers import request_erasure
 from hearthline.archive.segments import MAX_SEGMENT_BYTES, Location, plan_segments
 from hearthline.testbed.simulator.objects import MemoryObjectStore
 from tests.support.records import build_id
@@ -44,13 +45,31 @@ async def test_lookup_takes_three_round_trips_after_any_writes(seed):
         values |= batch
     for request_id in rng.sample(sorted(values), 50):
         objects.call_count = objects.round_trip_count = 0
-        assert await archive.read_outcome(request_id, 99) == values[request_id]
+        assert await archive.read_outcome(request_id, 99, IndexCache()) == values[request_id]
         assert objects.round_trip_count == 3 and objects.call_count <= MAX_RUN_COUNT + 3
     absent_ids = [build_id(index) for index in range(0, 240_000, 997)]
     locations = await archive.index.find_locations([*values, *absent_ids])
     assert locations.keys() == values.keys()
-    assert await archive.read_outcome(min(values), 100) is Absence.EXPIRED
-    assert await archive.read_outcome(build_id(200_000), 0) is Absence.UNKNOWN
+    assert await archive.read_outcome(min(values), 100, IndexCache()) is Absence.EXPIRED
+    assert await archive.read_outcome(build_id(200_000), 0, IndexCache()) is Absence.UNKNOWN
+
+
+async def test_cached_lookup_takes_one_round_trip_and_misses_no_change(monkeypatch):
+    archive, cache = Archive(objects := CountingStore(), "denver"), IndexCache()
+    await add_outcomes(archive, {build_id(index): b"early" for index in range(3)})
+
+    async def read_outcome(index):
+        objects.round_trip_count = 0
+        return await archive.read_outcome(build_id(index), 0, cache), objects.round_trip_count
+
+    assert [await read_outcome(0), await read_outcome(1)] == [(b"early", 3), (b"early", 1)]
+    await add_outcomes(archive, {build_id(3): b"late"}, number=1)
+    await request_erasure(objects, build_id(1))
+    assert [await read_outcome(1), await read_outcome(3)] == [(Absence.ERASED, 1), (b"late", 3)]
+    monkeypatch.setattr("hearthline.archive.index.MAX_CACHED_BYTES", 1500)
+    await add_outcomes(archive, {build_id(60_000): b"other"}, number=2)
+    await read_outcome(60_000)
+    assert [await read_outcome(60_000), await read_outcome(0)] == [(b"other", 1), (b"early", 3)]
 
 
 async def test_damage_to_any_object_gives_an_error_or_the_right_answer():
@@ -63,7 +82,7 @@ async def test_damage_to_any_object_gives_an_error_or_the_right_answer():
             data[index] ^= 1 << rng.randrange(8)
             stored_objects[path] = stored._replace(data=bytes(data))
             try:
-                assert await archive.read_outcome(build_id(0), 0) == b"answer"
+                assert await archive.read_outcome(build_id(0), 0, IndexCache()) == b"answer"
             except DamagedObjectError as error:
                 assert path in str(error)
         stored_objects[path] = stored

@@ -3,7 +3,7 @@
 import asyncio
 import enum
 
-from hearthline.archive.index import Index
+from hearthline.archive.index import Index, IndexCache
 from hearthline.archive.log import Log
 from hearthline.archive.markers import has_marker
 from hearthline.archive.segments import SegmentExpiredError, Segments
@@ -31,19 +31,25 @@ class Archive:
         self.index = Index(objects, name)
         self.segments = Segments(objects, name)
 
-    async def read_outcome(self, request_id: str, time_s: float) -> bytes | Absence:
-        """Return the encoded outcome at the archive time `time_s`, in three round trips."""
-        is_erased, locations = await asyncio.gather(
-            has_marker(self.objects, request_id), self.index.find_locations([request_id])
+    async def read_outcome(
+        self, request_id: str, time_s: float, cache: IndexCache
+    ) -> bytes | Absence:
+        """Return the encoded outcome at the archive time `time_s`, in up to three round trips."""
+        is_erased, found = await asyncio.gather(
+            has_marker(self.objects, request_id), self._read_record(request_id, time_s, cache)
         )
-        location = locations.get(request_id)
-        if location and time_s >= location.expires_s:
+        if found is Absence.LOST and not is_erased:  # The marker precedes the record's erasure.
+            is_erased = await has_marker(self.objects, request_id)
+        return Absence.ERASED if is_erased and found is not Absence.EXPIRED else found
+
+    async def _read_record(
+        self, request_id: str, time_s: float, cache: IndexCache
+    ) -> bytes | Absence:
+        if not (location := await self.index.find_location(request_id, cache)):
+            return Absence.UNKNOWN
+        if time_s >= location.expires_s:
             return Absence.EXPIRED
-        if is_erased or not location:
-            return Absence.ERASED if is_erased else Absence.UNKNOWN
         try:
-            if value := await self.segments.read_record(request_id, location):
-                return value
+            return await self.segments.read_record(request_id, location) or Absence.LOST
         except SegmentExpiredError:
             return Absence.EXPIRED
-        return Absence.ERASED if await has_marker(self.objects, request_id) else Absence.LOST

@@ -1,14 +1,15 @@
 """The index from request IDs to their records, by the minute in which each ID was created.
 
 A minute has a small manifest, which names a few immutable runs. A run is sorted by ID, and is read
-one block at a time. So a lookup takes two round trips, and no router keeps any part in memory.
+one block at a time. So a lookup takes two round trips, or none if its parts are in a small cache.
 """
 
 import bisect
+import collections
 import functools
 import hashlib
 import itertools
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from typing import TypeAlias
 
 import msgspec
@@ -21,11 +22,16 @@ from hearthline.protocol.request_ids import truncate_id
 
 MAX_RUN_COUNT = 8
 BLOCK_ROW_COUNT = 256
+MAX_CACHED_BYTES = 8 << 20
+"""About the last 12 minutes at 300 requests/s, in which most conversations continue."""
 
+_CACHE_ENTRY_BYTES = 400
 _MINUTE_MS = 60_000
 _MANIFEST_NAME = "manifest"
 
 _Rows: TypeAlias = dict[str, Location]
+_Range: TypeAlias = tuple[str, int, int]
+"""A path, and the offsets of a start and an end."""
 
 
 class _Run(msgspec.Struct, frozen=True):
@@ -40,6 +46,38 @@ class _Manifest(msgspec.Struct, frozen=True):
     runs: list[_Run] = []
     expires_s: float = 0.0
 
+    def list_blocks(self, minute: str, request_ids: Sequence[str]) -> list["_Range"]:
+        """Return the blocks that may have any of `request_ids`."""
+        blocks = (
+            (f"{minute}/{run.name}", run.offsets[index - 1], run.offsets[index])
+            for run in self.runs
+            for request_id in request_ids
+            if (index := bisect.bisect(run.first_ids, request_id))
+        )
+        return list(dict.fromkeys(blocks))
+
+
+class IndexCache:
+    """The latest manifests and blocks that lookups have read, up to `MAX_CACHED_BYTES`.
+
+    A row never changes, so an outdated manifest causes only a miss.
+    """
+
+    def __init__(self) -> None:
+        self._parts = collections.OrderedDict[str | _Range, bytes]()
+        self._size_bytes = 0
+
+    def get_part(self, key: str | _Range) -> bytes | None:
+        return self._parts.get(key)
+
+    def add_part(self, key: str | _Range, data: bytes) -> None:
+        if (previous := self._parts.pop(key, None)) is not None:
+            self._size_bytes -= len(previous) + _CACHE_ENTRY_BYTES
+        self._parts[key] = data
+        self._size_bytes += len(data) + _CACHE_ENTRY_BYTES
+        while self._size_bytes > MAX_CACHED_BYTES:
+            self._size_bytes -= len(self._parts.popitem(last=False)[1]) + _CACHE_ENTRY_BYTES
+
 
 class Index:
     """One metro's index. Several writers may add the same rows at once."""
@@ -47,6 +85,17 @@ class Index:
     def __init__(self, objects: ObjectStore, archive_name: str) -> None:
         self._objects = objects
         self._directory = f"index/{archive_name}"
+
+    async def find_location(self, request_id: str, cache: IndexCache) -> Location | None:
+        (minute,) = self._group_by_minute([request_id])
+        if data := cache.get_part(minute):
+            for block in decode_object(minute, data, _Manifest).list_blocks(minute, [request_id]):
+                rows = (
+                    decode_object(block[0], data, _Rows) if (data := cache.get_part(block)) else {}
+                )
+                if request_id in rows:
+                    return rows[request_id]
+        return (await self._search_minute(minute, [request_id], cache)).get(request_id)
 
     async def find_locations(self, request_ids: Iterable[str]) -> _Rows:
         """Return those of `request_ids` that the index has."""
@@ -88,21 +137,20 @@ class Index:
             return _Manifest(), None
         return decode_object(path, stored.data, _Manifest), stored.version
 
-    async def _search_minute(self, minute: str, request_ids: list[str]) -> _Rows:
+    async def _search_minute(
+        self, minute: str, request_ids: list[str], cache: IndexCache | None = None
+    ) -> _Rows:
         manifest, _ = await self._read_manifest(minute)
-        blocks = {
-            (run.name, run.offsets[index - 1], run.offsets[index]): None
-            for run in manifest.runs
-            for request_id in request_ids
-            if (index := bisect.bisect(run.first_ids, request_id))
-        }
 
-        async def search_block(block: tuple[str, int, int]) -> _Rows:
-            path = f"{minute}/{block[0]}"
-            rows = decode_object(path, await self._objects.get_range(path, *block[1:]), _Rows)
+        async def search_block(block: _Range) -> _Rows:
+            rows = decode_object(block[0], data := await self._objects.get_range(*block), _Rows)
+            if cache and data:
+                cache.add_part(block, data)
             return {each: rows[each] for each in request_ids if each in rows}
 
-        found = await map_concurrently(search_block, blocks)
+        found = await map_concurrently(search_block, manifest.list_blocks(minute, request_ids))
+        if cache and found:
+            cache.add_part(minute, encode_object(manifest))
         return {key: location for rows in found for key, location in rows.items()}
 
     async def _add_run(self, minute: str, rows: _Rows, expires_s: float) -> None:

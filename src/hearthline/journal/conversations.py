@@ -88,7 +88,6 @@ class ConversationCopies:
                 conditions=[(keys.CONVERSATION_BLOCK + name, ABSENT)],
                 puts=self._encode_puts(keys.CONVERSATION_COPY + name, value),
                 max_delay_s=BATCH_DELAY_S,
-                is_bulk=True,
                 tenant=tenant,
             )
             await self._store.transact(write)

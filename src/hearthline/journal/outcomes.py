@@ -7,6 +7,7 @@ from collections.abc import Callable, Mapping, Sequence
 from msgspec.structs import replace
 
 from hearthline.archive.archive import INDEX_MARGIN_S, Absence
+from hearthline.archive.index import IndexCache
 from hearthline.archive.log import KeyEvidence
 from hearthline.archive.markers import create_marker, request_erasure
 from hearthline.billing.bills import Bill
@@ -130,6 +131,7 @@ class OutcomeStore:
         self.conversations = ConversationCopies(store, state)
         self._store = store
         self._objects = objects
+        self._index_cache = IndexCache()
         self._get_wall_time = get_wall_time
 
     async def read_outcome(self, request_id: str, tenant: str) -> Outcome | None:
@@ -226,7 +228,7 @@ class OutcomeStore:
         archive, view = await open_archive(self._store, self._objects)
         request_id, position = unknown_info.request_id, view.require_position()
         time_s = view.convert_to_archive_time(view.time_s + self.unwritten_s)
-        found = await archive.read_outcome(request_id, time_s)
+        found = await archive.read_outcome(request_id, time_s, self._index_cache)
         if isinstance(found, bytes):
             return _decode_outcome(Entry(request_id.encode(), found, ABSENT), unknown_info)
         if found is Absence.ERASED:
