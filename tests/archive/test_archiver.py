@@ -49,6 +49,9 @@ class Client(MemoryObjectStore):
 
         return await self._call_store(apply, StoreUnavailableError)
 
+    async def get_status(self):
+        return self._metro.database.get_status()
+
     async def _run_call(self, operation, path, apply):
         return await self._call_store(apply, ObjectStoreUnavailableError)
 
@@ -506,3 +509,15 @@ async def test_backlog_is_read_in_short_ranges():
     metro.database.read_entries = count_visited_keys
     await metro.create_archiver().archive_outcomes()
     assert len(await metro.read_usage()) == 300 and max(key_counts) <= 20
+
+
+@pytest.mark.parametrize(("target_bytes", "expected_s"), [(1 << 30, 120), (1, 30)])
+async def test_outcome_leaves_a_large_journal_sooner(monkeypatch, target_bytes, expected_s):
+    monkeypatch.setattr("hearthline.journal.expiry.TARGET_JOURNAL_BYTES", target_bytes)
+    metro = Metro()
+    key = keys.OUTCOME + (request_id := await metro.add_outcome()).encode()
+    await metro.run_maintenance(0, expected_s - 1)
+    assert key in metro.database.entries
+    await metro.run_maintenance(1)
+    assert key not in metro.database.entries
+    assert await metro.read_result(request_id) == "completed"

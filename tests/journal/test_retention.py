@@ -29,6 +29,7 @@ class ObservedStore:
 
     def __init__(self, store):
         self.visited_counts = []
+        self.get_status = store.get_status
         self._store = store
         self._keys = set()
 

@@ -14,6 +14,10 @@ from hearthline.store.interface import Entry, KeyRange, Store, Transaction, sele
 from hearthline.store.scans import PAGE_SIZE, read_pages
 from hearthline.store.values import Stored, encode_value
 
+TARGET_JOURNAL_BYTES = 250_000_000
+"""Above this size, archived outcomes leave the journal `EARLY_REMOVAL_S` sooner."""
+EARLY_REMOVAL_S = 90.0
+
 _LARGE_PAGE_SIZE = 16
 """For values of up to megabytes."""
 
@@ -32,10 +36,11 @@ async def remove_archived_outcomes(store: Store, time: ExpiryTime) -> None:
     view = await read_journal_view(store)
     if not (view.position and view.is_current):
         return
+    advance_s = EARLY_REMOVAL_S * ((await store.get_status()).used_bytes > TARGET_JOURNAL_BYTES)
     indexed = KeyRange(keys.ARCHIVED, get_archived_key(view.position.indexed_number), 1)
     while entries := (await store.transact(Transaction(reads=[indexed], is_bulk=True))).entries:
         expiring = decode_entry(entries[0], ExpiringKeys) or ExpiringKeys([], 0.0)
-        if not time.is_due(expiring.due_journal_s, entries[0].revision):
+        if not time.is_due(expiring.due_journal_s - advance_s, entries[0].revision):
             return
         await _delete_keys(store, entries[0], expiring.keys)
 
