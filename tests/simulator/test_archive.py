@@ -5,7 +5,9 @@ import asyncio
 import pytest
 
 from hearthline.journal.archive_position import may_have_requests
+from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.store import keys
+from hearthline.testbed.simulator.objects import SimulatedObjectStore
 from hearthline.testbed.simulator.scheduler import ProcessState
 from hearthline.testbed.simulator.usage import list_written_usage
 from tests.support.journal_simulation import call_router, fetch_result, restore_database, run_script
@@ -98,6 +100,24 @@ def test_outage_of_the_object_store_fails_no_stream_and_loses_nothing(state):
     assert (run.violations, run.leaks) == ([], {})
     assert {each.calls[0].result for each in run.history.requests} == {"completed"}
     assert list_billed_ids(cluster) == sorted(run.audit.traces)
+
+
+def test_other_routers_archive_if_only_the_first_lacks_the_object_store(monkeypatch):
+    cluster, run_call = create_cluster(), SimulatedObjectStore._run_call
+
+    async def run_call_of_others(store, *arguments):
+        if cluster.routers[store._host.name].router.membership.is_first_member:
+            raise ObjectStoreUnavailableError("no route to the store")
+        return await run_call(store, *arguments)
+
+    async def run_steps():
+        await asyncio.sleep(3)
+        monkeypatch.setattr(SimulatedObjectStore, "_run_call", run_call_of_others)
+        request_id = (await submit_request(cluster, next(iter(cluster.routers)))).request_id
+        await asyncio.sleep(30)
+        assert list_billed_ids(cluster) == [request_id]
+
+    run_script(cluster, run_steps)
 
 
 def test_loss_of_every_disk_loses_only_what_was_not_archived():

@@ -24,6 +24,8 @@ from hearthline.store.interface import Store, StoreUnavailableError
 
 _INTERVAL_S = 1.0
 _ARCHIVE_INTERVAL_S = 2.0
+_ARCHIVE_STALL_S = 20.0
+"""A working archiver changes its position every few seconds, even without any request."""
 _JANITOR_INTERVAL_S = 15.0
 _TOTALS_INTERVAL_S = 60.0
 _CLOCK_INTERVAL_S = MAX_STEP_S / 2
@@ -57,6 +59,8 @@ class JournalMaintenance:
         self._erasures = ErasureFinisher(store, outcomes)
         self._archive_error: str | None = None
         """Empty after a successful pass, and None before the first pass."""
+        self._position_seen = 0, runtime.get_time()
+        """The revision of the archiver's position, and when this router first saw it."""
         self._totalled_number = 0
         """The log entries below it have their totals."""
         self._swept_cluster_id = 0
@@ -103,11 +107,18 @@ class JournalMaintenance:
 
     async def _check_quota(self) -> None:
         status = await self._store.get_status()
-        lag_s = (await read_journal_view(self._store)).archive_lag_s
+        view = await read_journal_view(self._store)
+        if view.position_revision != self._position_seen[0]:
+            self._position_seen = view.position_revision, self._runtime.get_time()
+        lag_s = view.archive_lag_s
         self._outcomes.space.update_limit(status, len(self._membership.members), lag_s)
 
     async def _archive_outcomes(self) -> None:
+        """Any router steps in if the first one alone cannot reach the object store."""
         if not self._membership.is_first_member:
+            if self._runtime.get_time() - self._position_seen[1] > _ARCHIVE_STALL_S:
+                self._position_seen = self._position_seen[0], self._runtime.get_time()
+                await self._archiver.archive_outcomes()
             return
         try:
             await self._archiver.archive_outcomes()
