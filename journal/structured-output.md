@@ -109,7 +109,16 @@ It has no interface for raw text under a grammar, and its repairs took 800 lines
 
 ## Cost
 
-The adapters have 3,843 lines instead of 4,827.
+The adapters have 4,500 lines instead of 4,827, so the goal of 3,000 was missed. They had 3,843 before the agent parsed every syntax. The grammar's compiler has 1,300, and the syntaxes and their parser 950. These ways to shrink them were examined:
+
+| Option | Lines | Verdict |
+|---|---|---|
+| Delete the path through an engine's parser | 150 | Done |
+| llguidance's `%json` instead of the compiler | 850 | A stock llama-server lacks it, and it ends `2.5e-7` after `2.5` |
+| GBNF for both engines | 55 | llguidance matches a special token only by its ID, which needs Lark |
+| Pillow for the sizes of images | 55 | It would run C decoders on tenants' bytes, in the process that enforces the lease |
+| Raw text for plain chat too | 80 | Each request would wait for a further call to the engine, and a model with unknown tags would lose its reasoning |
+| Derive the listed syntaxes too | 60 | Models write more forms than their templates do |
 
 Plain chat does not reach the new code, except for a reasoning model on vLLM, whose text the agent now parses. The agent's CPU time for a request with 200 tokens from a scripted engine, as the best of 150 batches, in three alternating runs:
 
@@ -118,3 +127,12 @@ Plain chat does not reach the new code, except for a reasoning model on vLLM, wh
 | vLLM | 1.43, 1.35, 1.40 | 1.38, 1.45, 1.39 |
 | llama-server | 1.54, 1.61, 1.62 | 1.58, 1.61, 1.68 |
 | Ollama | 1.40, 1.38, 1.33 | 1.29, 1.28, 1.28 |
+
+For a model with `<think>` on vLLM, with 100 tokens of reasoning and 100 of text, as the best of 40 batches. Release 0.8.0 ran with vLLM's reasoning parser. Only the figures of one row are comparable:
+
+| | 0.8.0 (ms) | With the agent's parser (ms) |
+|---|---|---|
+| Each token is a chunk, which five filters and the translator inspect | 1.71, 1.56, 1.58 | 4.29, 4.52, 4.17 |
+| **A plain token is a pair of strings, and the prompt's ending is decoded only if it has a tag** | 2.45, 2.38, 2.40 | 2.45, 2.30, 2.41 |
+
+A template that opens the reasoning itself still needs that further call, and `stop` or `logprobs` the chunks.

@@ -5,6 +5,7 @@ import html
 import json
 
 import pytest
+from msgspec.structs import replace
 
 from hearthline.node.engines.adapters import create_adapter
 from hearthline.node.engines.chunks import EngineError
@@ -16,6 +17,7 @@ from hearthline.protocol.messages import StopReason
 from tests.support.api import build_chunk_fields
 from tests.support.engine_calls import (
     STREAM_HEAD,
+    TOOLS,
     build_request,
     create_engine_of_kind,
     create_llama_adapter,
@@ -157,6 +159,18 @@ async def test_template_that_escapes_its_values_has_no_syntax():
 
     renderer = build_renderer("", "<f={name}>{arguments}</f>", "", "", "<p={}>{}</p>", encode_value)
     assert (await inspect(renderer)).call_syntax is None
+
+
+@pytest.mark.parametrize("effort", [None, "none", "high"])
+async def test_tools_need_reasoning_off_if_its_tags_are_unknown(effort):
+    adapter = create_llama_adapter()
+    adapter._profile = await inspect(RENDERERS["list"])
+    changes = {"reasoning_tags": None, "has_reasoning_switch": True, "reasons_by_default": True}
+    adapter._profile = replace(adapter._profile, **changes)
+    request = rebuild_request(build_request(tools=TOOLS, reasoning_effort=effort), ())
+    # The engine is unreachable.
+    with pytest.raises(OSError if effort == "none" else EngineError):
+        await adapter.prepare_call(request)
 
 
 async def test_vllm_gets_the_reasoning_effort_of_gpt_oss():

@@ -30,13 +30,13 @@ HAS_REAL_ENGINES = "HEARTHLINE_MODELS" in os.environ
 START_TIMEOUT_S = 300
 _ARGUMENTS = {
     "llama-server": ("--threads", "2", "--chat-template-file", str(TEMPLATE_PATH)),
-    "vllm": ("--chat-template", str(TEMPLATE_PATH)),
+    "vllm": ("--chat-template", str(TEMPLATE_PATH), "--enable-auto-tool-choice"),
     "ollama": (),
 }
 _VLLM_PARSERS = {
     "smollm": ("--tool-call-parser", "hermes"),
     "markers": ("--tool-call-parser", "qwen3_coder"),
-    "channels": (),
+    "channels": ("--tool-call-parser", "hermes"),
     "reasoner": ("--tool-call-parser", "hermes", "--reasoning-parser", "qwen3"),
 }
 """An owner may have chosen any parser, and none may change an answer."""

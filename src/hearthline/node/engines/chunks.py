@@ -2,7 +2,7 @@
 
 import enum
 import re
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -71,6 +71,16 @@ class EngineError(Exception):
         self.suspect = suspect
 
 
+class TextDelta(NamedTuple):
+    """A chunk with one token of text and nothing else, which needs no validation."""
+
+    key: str
+    text: str
+
+    def build_chunk(self) -> JsonObject:
+        return {"choices": [{"index": 0, "delta": {self.key: self.text}, "finish_reason": None}]}
+
+
 def decode_chunk(payload: bytes) -> JsonObject:
     try:
         return _decode_object(payload)
@@ -125,8 +135,16 @@ class ChunkTranslator:
         self._last_choice: JsonObject | None = None
         self._usage: JsonObject | None = None
 
-    def translate_chunk(self, fields: JsonObject) -> None:
+    def translate_chunk(self, fields: JsonObject | TextDelta) -> None:
         """Process one chunk, or raise `EngineError`."""
+        if isinstance(fields, TextDelta):
+            if self._pending_fields or self._last_choice or not self._has_output:
+                self.translate_chunk(fields.build_chunk())
+            elif fields.key == "content":
+                self._listener.handle_text(fields.text, 1)
+            else:
+                self._listener.handle_chunk(fields.build_chunk())
+            return
         if "prompt_progress" in fields:
             self._listener.handle_progress()
         choice = self._take_choice(fields)

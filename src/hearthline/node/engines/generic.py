@@ -6,7 +6,7 @@ from typing import ClassVar, NamedTuple, TypeVar
 import msgspec
 
 from hearthline.node.config import DEFAULT_CONTEXT_TOKENS, DEFAULT_SLOTS, EngineConfig
-from hearthline.node.engines.chunks import EngineError, decode_chunk
+from hearthline.node.engines.chunks import EngineError, TextDelta, decode_chunk
 from hearthline.node.engines.gauge import ActivityGauge, fetch_samples
 from hearthline.node.engines.sse import SseDecoder
 from hearthline.node.http import fetch_body, parse_endpoint
@@ -51,7 +51,7 @@ class _ModelList(msgspec.Struct):
 
 
 class StreamDecoder:
-    def decode_chunks(self, received: bytes) -> Iterator[JsonObject | None]:
+    def decode_chunks(self, received: bytes) -> Iterator[JsonObject | TextDelta | None]:
         """Yield the Chat Completions chunks that `received` completes, and None at the end."""
         raise NotImplementedError
 
@@ -79,9 +79,11 @@ class ChunkFilter(StreamDecoder):
     def filter_chunk(self, chunk: JsonObject | None) -> Iterator[JsonObject | None]:
         raise NotImplementedError
 
-    def decode_chunks(self, received: bytes) -> Iterator[JsonObject | None]:
+    def decode_chunks(self, received: bytes) -> Iterator[JsonObject | TextDelta | None]:
         for chunk in self._decoder.decode_chunks(received):
-            yield from self.filter_chunk(chunk)
+            yield from self.filter_chunk(
+                chunk.build_chunk() if isinstance(chunk, TextDelta) else chunk
+            )
 
     def has_hidden_output(self) -> bool:
         return self._decoder.has_hidden_output()
@@ -100,10 +102,13 @@ class OpenAiStreamDecoder(StreamDecoder):
     def __init__(self) -> None:
         self._decoder = SseDecoder()
 
-    def decode_chunks(self, received: bytes) -> Iterator[JsonObject | None]:
+    def decode_chunks(self, received: bytes) -> Iterator[JsonObject | TextDelta | None]:
         for payload in self._decoder.decode_payloads(received):
             if payload:
-                yield None if payload == b"[DONE]" else decode_chunk(payload)
+                yield None if payload == b"[DONE]" else self.decode_payload(payload)
+
+    def decode_payload(self, payload: bytes) -> JsonObject | TextDelta:
+        return decode_chunk(payload)
 
 
 class PreparedCall(NamedTuple):

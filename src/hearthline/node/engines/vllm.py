@@ -5,11 +5,12 @@ import math
 import re
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Annotated, Literal
 
 import msgspec
 from msgspec.structs import replace
 
-from hearthline.node.engines.chunks import EngineError
+from hearthline.node.engines.chunks import EngineError, TextDelta, decode_chunk
 from hearthline.node.engines.gauge import fetch_samples
 from hearthline.node.engines.generic import (
     DEFAULT_CACHE,
@@ -19,6 +20,7 @@ from hearthline.node.engines.generic import (
     EngineAdapter,
     EngineCommand,
     EngineLimits,
+    OpenAiStreamDecoder,
     PreparedCall,
     StreamDecoder,
 )
@@ -55,14 +57,33 @@ class _ModelSettings(msgspec.Struct):
     rope_scaling: object = None
 
 
-class _CompletionFilter(ChunkFilter):
+class _TextChoice(msgspec.Struct, gc=False):
+    text: Annotated[str, msgspec.Meta(min_length=1)]
+    index: Literal[0] = 0
+    finish_reason: None = None
+    logprobs: None = None
+
+
+class _TextChunk(msgspec.Struct, gc=False):
+    choices: tuple[_TextChoice]
+    usage: None = None
+
+
+_decode_text_chunk = msgspec.json.Decoder(_TextChunk).decode
+
+
+class _CompletionDecoder(OpenAiStreamDecoder):
     """Gives the chunks of `/v1/completions` the form of a chat's."""
 
-    def __init__(self, decoder: StreamDecoder, top_count: int) -> None:
-        super().__init__(decoder)
+    def __init__(self, top_count: int) -> None:
+        super().__init__()
         self._top_count = top_count
 
-    def filter_chunk(self, chunk: JsonObject | None) -> Iterator[JsonObject | None]:
+    def decode_payload(self, payload: bytes) -> JsonObject | TextDelta:
+        try:
+            return TextDelta("content", _decode_text_chunk(payload).choices[0].text)
+        except (ValueError, RecursionError):
+            chunk = decode_chunk(payload)
         match chunk:
             case {"choices": [{"text": str()} as choice]}:
                 choice["delta"] = {"content": choice.pop("text")}
@@ -70,7 +91,7 @@ class _CompletionFilter(ChunkFilter):
                     case {"tokens": tokens, "token_logprobs": values, "top_logprobs": tops}:
                         entries = map(self._build_entry, tokens, values, tops)
                         choice["logprobs"] = {"content": list(entries)}
-        yield chunk
+        return chunk
 
     def _build_entry(self, token: str, logprob: float, top: dict[str, float] | None) -> JsonObject:
         """`top` also has the sampled token, whatever its rank."""
@@ -156,8 +177,6 @@ class VllmAdapter(TemplateAdapter):
             arguments += ["--kv-cache-dtype", "fp8"]
         if cache.ram_gib:
             arguments += ["--kv-offloading-size", str(cache.ram_gib)]
-        if any(argument.startswith("--tool-call-parser") for argument in config.arguments):
-            arguments.append("--enable-auto-tool-choice")
         return EngineCommand(arguments, {"VLLM_NO_USAGE_STATS": "1", "HF_HUB_OFFLINE": "1"})
 
     async def recognize_server(self) -> bool:
@@ -220,8 +239,12 @@ class VllmAdapter(TemplateAdapter):
         if not (tags := profile.reasoning_tags):
             return RawPrompt(value, "")
         last_tokens = tokens[-_ENDING_TOKEN_COUNT:]
+        start_id, end_id = (
+            profile.marker_ids.get(list_markers(t)[0]) for t in (tags.start, tags.end)
+        )
+        if start_id and end_id and not {start_id, end_id}.intersection(last_tokens):
+            return RawPrompt(value, "")
         text = await self._fetch_text(last_tokens)
-        start_id = profile.marker_ids.get(list_markers(tags.start)[0])
         if value and has_grammar and text.rstrip().endswith(tags.start) and start_id in last_tokens:
             # With a reasoning parser, vLLM starts the grammar only after the reasoning. So that
             # must be optional in the grammar, and the model must write the tag itself.
@@ -286,7 +309,7 @@ class VllmAdapter(TemplateAdapter):
     ) -> PreparedCall:
         if not isinstance(prompt.value, list):
             return self._build_media_call(request, plan)
-        body, decoder = self._build_call(request, needs_usage)
+        body, _ = self._build_call(request, needs_usage)
         body = {name: value for name, value in body.items() if name not in PROMPT_FIELDS}
         context_tokens = min(self._engine_context_tokens, self.configured_limits.context_tokens)
         max_tokens = min(body.get("max_tokens", math.inf), context_tokens - len(prompt.value))
@@ -298,9 +321,10 @@ class VllmAdapter(TemplateAdapter):
             "spaces_between_special_tokens": False,
         }
         top_count = body.pop("top_logprobs", 0)
+        decoder: StreamDecoder = _CompletionDecoder(top_count)
         if body.pop("logprobs", False):
-            body["logprobs"] = top_count
-        return PreparedCall(body, _EndTokenFilter(_CompletionFilter(decoder, top_count)))
+            body["logprobs"], decoder = top_count, _EndTokenFilter(decoder)
+        return PreparedCall(body, decoder)
 
     def _add_grammar(self, body: JsonObject, grammar: str, prefill: str) -> bool:
         if not prefill:

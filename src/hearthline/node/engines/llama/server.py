@@ -1,11 +1,11 @@
 """llama.cpp's `llama-server`."""
 
-from collections.abc import Iterator
 from typing import Annotated
 
 import msgspec
 
 from hearthline.node.config import EngineConfig
+from hearthline.node.engines.chunks import decode_chunk
 from hearthline.node.engines.generic import (
     DEFAULT_CACHE,
     STREAM_FIELDS,
@@ -57,19 +57,16 @@ class _Decoder(OpenAiStreamDecoder):
         self._slot = slot
         self._prompt_tokens = 0
 
-    def decode_chunks(self, received: bytes) -> Iterator[JsonObject | None]:
-        for chunk in map(_translate_completion, super().decode_chunks(received)):
-            match chunk:
-                case {"usage": {"prompt_tokens": 0}}:
-                    # It has run nothing, and reports the count of the slot's previous request.
-                    raise create_refusal("the model's chat template renders `messages` as no token")
-                case {"prompt_progress": {"processed": int(token_count)} as progress} if (
-                    token_count > 0
-                ):
-                    self._slot.record_start()
-                    if token_count == progress.get("total"):
-                        self._prompt_tokens = token_count
-            yield chunk
+    def decode_payload(self, payload: bytes) -> JsonObject:
+        match chunk := _translate_completion(decode_chunk(payload)):
+            case {"usage": {"prompt_tokens": 0}}:
+                # It has run nothing, and reports the count of the slot's previous request.
+                raise create_refusal("the model's chat template renders `messages` as no token")
+            case {"prompt_progress": {"processed": int(count)} as progress} if count > 0:
+                self._slot.record_start()
+                if count == progress.get("total"):
+                    self._prompt_tokens = count
+        return chunk
 
     def get_prompt_tokens(self) -> int:
         return self._prompt_tokens
@@ -228,9 +225,9 @@ def _build_usage(chunk: JsonObject) -> JsonObject | None:
     return None
 
 
-def _translate_completion(chunk: JsonObject | None) -> JsonObject | None:
+def _translate_completion(chunk: JsonObject) -> JsonObject:
     """Give a chunk of `/completion` the form of a chat's, and return any other unchanged."""
-    if not chunk or "stop" not in chunk:
+    if "stop" not in chunk:
         return chunk
     choice = {"index": 0, "delta": {"content": chunk.get("content")}, "finish_reason": None}
     result: JsonObject = {key: chunk[key] for key in ("timings", "prompt_progress") if key in chunk}

@@ -118,6 +118,8 @@ class TemplateAdapter(EngineAdapter):
         decoder = self._add_reasoning_check(decoder, request)
         if stop_sequences:
             decoder = stop_filter = StopFilter(decoder, stop_sequences, self._get_usage)
+        if not (plan.tools or plan.format):
+            return call._replace(decoder=decoder)
         validated_plan = replace(
             plan,
             tools={name: schema for name, schema in plan.tools.items() if schema.is_strict},
@@ -189,7 +191,9 @@ class TemplateAdapter(EngineAdapter):
                 "the model's chat template shows no syntax of calls that can be read exactly; "
                 "force a call with `tool_choice`"
             )
-        if not profile.framing and _get_reasoning_switch(request):
+        if (is_reasoning := _get_reasoning_switch(request)) is None:
+            is_reasoning = profile.reasons_by_default and plan.allows_text()
+        if is_reasoning and not profile.reasoning_tags:
             raise create_refusal(
                 "the model's chat template shows no syntax of reasoning; "
                 "turn reasoning off for `tools` or a `response_format`"

@@ -1,5 +1,6 @@
 """Derives the syntax of a model that `syntaxes` does not list from the turns that it renders."""
 
+import contextlib
 import re
 from os.path import commonprefix
 
@@ -126,10 +127,10 @@ def _reads_arguments(syntax: CallSyntax, framing: Framing, check_text: str) -> b
     text = before + name + _remove_indentation(head) + argument + rest
     match AnswerParser(plan, types, "").parse_text(text, is_last=True):
         case {"tool_calls": [{"function": {"arguments": str(arguments)}}]}:
-            try:
-                return bool(msgspec.json.decode(arguments) == CHECK_ARGUMENTS)
-            except ValueError:
-                return False
+            with contextlib.suppress(ValueError):
+                # llama-server joins the items of a list that a template prints without a filter.
+                variants = (CHECK_ARGUMENTS, CHECK_ARGUMENTS | {"probe_list": "1.5True"})
+                return msgspec.json.decode(arguments) in variants
     return False
 
 

@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 
-from hearthline.node.engines.chunks import EngineError
+from hearthline.node.engines.chunks import EngineError, TextDelta
 from hearthline.node.engines.generic import ChunkFilter, StreamDecoder
 from hearthline.node.engines.structured.jobs import JobLimitError, run_job
 from hearthline.node.engines.structured.parser import AnswerParser
@@ -17,6 +17,9 @@ from hearthline.node.interfaces import JsonObject
 from hearthline.node.output import OutputTooLargeError
 from hearthline.protocol.events import MAX_OUTPUT_BYTES
 from hearthline.protocol.messages import StopReason
+
+_PROGRESS = {"prompt_progress": None}
+"""Withheld text is no stall."""
 
 
 class ParsingFilter(ChunkFilter):
@@ -36,17 +39,30 @@ class ParsingFilter(ChunkFilter):
     def has_hidden_output(self) -> bool:
         return self._text_length > 0
 
+    def decode_chunks(self, received: bytes) -> Iterator[JsonObject | TextDelta | None]:
+        for chunk in self._decoder.decode_chunks(received):
+            if not isinstance(chunk, TextDelta):
+                yield from self.filter_chunk(chunk)
+            elif len(delta := self._parse_text(chunk.text)) == 1 and "tool_calls" not in delta:
+                yield TextDelta(*delta.popitem())
+            else:
+                chunk = {"choices": [{"index": 0, "delta": delta, "finish_reason": None}]}
+                yield chunk if delta else chunk | _PROGRESS
+
+    def _parse_text(self, text: str, is_last: bool = False) -> JsonObject:
+        self._text_length += len(text)
+        if self._text_length > MAX_OUTPUT_BYTES:
+            raise OutputTooLargeError(f"the answer exceeds {MAX_OUTPUT_BYTES} bytes")
+        return self._parser.parse_text(text, is_last=is_last)
+
     def filter_chunk(self, chunk: JsonObject | None) -> Iterator[JsonObject | None]:
         match chunk:
             case {"choices": [{"delta": dict(delta)} as choice]} if chunk:
                 text, reason = str(delta.pop("content", None) or ""), choice.get("finish_reason")
-                self._text_length += len(text)
-                if self._text_length > MAX_OUTPUT_BYTES:
-                    raise OutputTooLargeError(f"the answer exceeds {MAX_OUTPUT_BYTES} bytes")
-                delta |= self._parser.parse_text(text, is_last=bool(reason))
+                delta |= self._parse_text(text, is_last=bool(reason))
                 self._held_entries += (choice.pop("logprobs", None) or {}).get("content") or ()
                 if text and not delta:
-                    chunk["prompt_progress"] = None  # Withheld text is no stall.
+                    chunk |= _PROGRESS
                 if self._held_entries and (delta or reason):
                     choice["logprobs"], self._held_entries = {"content": self._held_entries}, []
                 if reason == "stop" and not self._parser.is_complete:

@@ -47,7 +47,8 @@ class _Texts:
     def __init__(self, texts: Iterable[str]) -> None:
         self.texts = frozenset(texts)
         self._sorted_texts = sorted(self.texts)
-        first_characters = "".join({text[:1] for text in self.texts})
+        self.first_characters = frozenset(text[0] for text in self.texts if text)
+        first_characters = "".join(self.first_characters)
         self.start_pattern = re.compile(
             f"[{re.escape(first_characters)}]|\\Z" if first_characters else r"\Z"
         )
@@ -68,6 +69,8 @@ class AnswerParser:
         self._text, self._offset, self._has_ended = "", 0, False
         self._held_space = ""
         self._delta: JsonObject = {}
+        self._plain_reader: tuple[frozenset[str], Callable[[str], None]] | None = None
+        """While `_read_until` waits: the characters that it must see, and its text's handler."""
         self._first_calls: dict[str, str | None] = {}
         """By the text before its arguments, the name of a call. None if the name comes last."""
         self._next_calls: dict[str, str | None] = {}
@@ -85,8 +88,12 @@ class AnswerParser:
 
     def parse_text(self, text: str, *, is_last: bool = False) -> JsonObject:
         """Return the Chat Completions delta that `text` completes, which may be empty."""
-        self._text, self._offset, self._has_ended = self._text[self._offset :] + text, 0, is_last
-        next(self._reader, None)
+        if self._plain_reader and not is_last and self._plain_reader[0].isdisjoint(text):
+            self._plain_reader[1](text)
+        else:
+            self._text, self._offset = self._text[self._offset :] + text, 0
+            self._has_ended, self._plain_reader = is_last, None
+            next(self._reader, None)
         delta, self._delta = self._delta, {}
         return delta
 
@@ -307,6 +314,7 @@ class AnswerParser:
             elif self._has_ended:
                 return None
             else:
+                self._plain_reader = literals.first_characters, handle_text
                 yield
 
     def _read_space(self) -> _Reader[str]:

@@ -42,10 +42,11 @@ class TemplateProfile(msgspec.Struct, frozen=True):
     renders_calls: bool = False
     renders_results: bool = False
     framing: Framing | None = None
-    """None if an answer may have reasoning or a header in an unknown form."""
+    """None if the template's turns of the assistant do not start as its prompts end."""
     call_syntax: CallSyntax | None = None
     reasoning_tags: ReasoningTags | None = None
     has_reasoning_switch: bool = False
+    reasons_by_default: bool = False
     always_reasons: bool = False
     marker_ids: dict[str, int] = {}
     """The token of each marker that is one."""
@@ -109,9 +110,7 @@ async def inspect_template(
                 framing = msgspec.structs.replace(framing, separator=tags.end)
                 before, name, rest = call_text.partition(FUNCTION_NAME)
                 call_text = before.rpartition(tags.end)[2] + name + rest
-        if has_switch and not tags:
-            framing = None
-        elif not (syntax := _find_call_syntax(call_text)):
+        if not (syntax := _find_call_syntax(call_text)):
             second_reply = get_reply(await render_calls(*[derivation.ARGUMENTS] * 2))
             check_reply = get_reply(await render_calls(derivation.CHECK_ARGUMENTS))
             syntax = derivation.derive_call_syntax(call_text, second_reply, check_reply, framing)
@@ -130,6 +129,7 @@ async def inspect_template(
         call_syntax=syntax,
         reasoning_tags=None if is_closed else tags,
         has_reasoning_switch=has_switch,
+        reasons_by_default=has_switch and prompt != prompts[1],
         always_reasons=is_harmony or bool(tags and ending.endswith(tags.start)),
         marker_ids=marker_ids,
     )
