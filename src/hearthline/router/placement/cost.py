@@ -73,7 +73,7 @@ class CostModel:
         self._match = match
         self._preferred_gpus: Container[Gpu] = ()
         arrived_at = demand.started_at - demand.waited_s
-        margin_s = parameters.DELIVERY_MARGIN_S + lag_s + demand.grant_delay_s
+        margin_s = parameters.DELIVERY_MARGIN_S + lag_s
         self.target_at = arrived_at + TARGET_FIRST_TOKEN_S - margin_s
         """When the first token should reach the router, if nothing delayed the grant."""
         # If every link is slow, all requests would otherwise compete for the few fastest GPUs.

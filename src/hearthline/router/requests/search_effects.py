@@ -47,7 +47,7 @@ class SearchEffects:
         context = self.context
         if self._search:
             self._search.cancel()
-        context.permit.record_search_start(context.state.policy)
+        context.permit.record_search_start()
         demand = context.permit.demand
         if context.state.retries:
             demand = self._build_retry_demand(context.state.retries, effect.has_waited, now)
