@@ -66,6 +66,8 @@ class Handler(BaseHTTPRequestHandler):
         with contextlib.suppress(ConnectionError):
             if prompt == "prefill":  # It closes at once after a cancel, and its gauge stays 0.
                 return self.rfile.read()
+            if prompt == "buffer":
+                time.sleep(4)
             self.send_text(json.dumps(request))
             if prompt == "stream":  # It ignores a cancel.
                 PAGES["/metrics"] = PAGES["/metrics"].replace(" 0", " 1")
