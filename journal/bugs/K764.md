@@ -1,11 +1,11 @@
-# K764: Two final messages of the assistant get 400
+# K764: Two final messages of the assistant got 400
 
-**Severity:** minor
+**Status:** fixed
 
-**Issue:** Two final messages of the assistant in a chat get 400 on llama-server
+**Found by:** an independent model-run test.
 
-**Status:** open
+**Symptom:** llama-server refused a chat whose prefill followed an answer. The same test found small faults of `input_items`, `forwarding show` and the fake engine, which are fixed too.
 
-**Found by:** an independent model-run test. No test in the suite shows it.
+**Fix:** The router inserts an empty message of the user before such a prefill.
 
-**Failed attempts:** None.
+**Test:** `test_prefill_may_follow_an_answer`
