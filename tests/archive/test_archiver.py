@@ -185,7 +185,7 @@ class Metro:
 def use_small_limits(monkeypatch):
     monkeypatch.setattr("hearthline.store.values._MIN_COMPRESSED_BYTES", 1 << 30)
     monkeypatch.setattr(archiver_module, "MAX_ENTRY_REQUESTS", 6)
-    monkeypatch.setattr(archiver_module, "PAGE_SIZE", 4)
+    monkeypatch.setattr(archiver_module, "BULK_KEY_COUNT", 4)
     monkeypatch.setattr(archiver_module, "MAX_REPLAYED_ENTRIES", 4)
 
 

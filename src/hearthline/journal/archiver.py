@@ -26,6 +26,7 @@ from hearthline.journal.archive_position import ArchivePosition, JournalView, re
 from hearthline.journal.config import Retention
 from hearthline.journal.expiry import ExpiringKeys, encode_expiry, get_archived_key
 from hearthline.journal.queue import (
+    BULK_KEY_COUNT,
     BillUpdate,
     Put,
     QueuedRequest,
@@ -40,7 +41,6 @@ from hearthline.protocol.request_ids import parse_creation_time
 from hearthline.runtime import Runtime
 from hearthline.store import keys
 from hearthline.store.interface import Result, Store, StoreUnavailableError, Transaction
-from hearthline.store.scans import PAGE_SIZE
 from hearthline.store.values import Stored, encode_value
 
 MAX_ENTRY_REQUESTS = 2000
@@ -50,6 +50,7 @@ INDEX_INTERVAL_S = 30.0
 MAX_REPLAYED_ENTRIES = 150
 """A recovered journal that lacks more of the log drops its open bills instead."""
 
+_MAX_READ_BYTES = 1 << 20
 _MAX_INDEXED_ENTRIES = 32
 _IDLE_INTERVAL_S = 5.0
 _ALL_REVISIONS = 1 << 62
@@ -283,11 +284,11 @@ class _Pass:
             return
         update = decode_object(f"log entry {number}", entry.journal_update, JournalUpdate)
         puts, deletes = _list_writes(update, entry.segments, number)
-        while len(puts) + len(deletes) > PAGE_SIZE:
+        while len(puts) + len(deletes) > BULK_KEY_COUNT:
             # The queue's entries are deleted last, so that they lead a later pass to this entry.
-            put_count = min(len(puts), PAGE_SIZE)
-            await self._save_position(puts[:put_count], deletes[: PAGE_SIZE - put_count])
-            puts, deletes = puts[put_count:], deletes[PAGE_SIZE - put_count :]
+            put_count = min(len(puts), BULK_KEY_COUNT)
+            await self._save_position(puts[:put_count], deletes[: BULK_KEY_COUNT - put_count])
+            puts, deletes = puts[put_count:], deletes[BULK_KEY_COUNT - put_count :]
         index_due_s = self._position.index_due_s
         if self._position.indexed_number == number:
             index_due_s = max(index_due_s, self._view.time_s)
@@ -306,10 +307,10 @@ class _Pass:
         lock = asyncio.Lock()
 
         async def upload_segment(segment: Segment) -> None:
-            outcome_keys, values = [keys.OUTCOME + each.encode() for each in segment.sizes], {}
+            values = {}
             async with lock:
-                for index in range(0, len(outcome_keys), PAGE_SIZE):
-                    read = Transaction(reads=outcome_keys[index : index + PAGE_SIZE], is_bulk=True)
+                for outcome_keys in _group_outcome_keys(segment):
+                    read = Transaction(reads=outcome_keys, is_bulk=True)
                     for entry in (await self.transact(read)).entries:
                         values[entry.key.removeprefix(keys.OUTCOME).decode()] = entry.value
             await self._archive.segments.create_segment(segment, values)
@@ -360,6 +361,15 @@ class _Pass:
         if not result.is_applied:
             raise StoreUnavailableError("another archiver has changed the position")
         self._revision, self._position = result.revision, position
+
+
+def _group_outcome_keys(segment: Segment) -> list[list[bytes]]:
+    """Return the keys of each read, which has about `_MAX_READ_BYTES`."""
+    groups: dict[tuple[int, int], list[bytes]] = {}
+    for index, (request_id, location) in enumerate(segment.iterate_locations()):
+        group = groups.setdefault((location.offset // _MAX_READ_BYTES, index // BULK_KEY_COUNT), [])
+        group.append(keys.OUTCOME + request_id.encode())
+    return list(groups.values())
 
 
 def _list_writes(

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from hearthline.journal.archive_position import read_journal_view
 from hearthline.journal.clock import ExpiryTime
 from hearthline.journal.generation import predates_restore
-from hearthline.journal.queue import Put, format_time_key, parse_time_s
+from hearthline.journal.queue import BULK_KEY_COUNT, Put, format_time_key, parse_time_s
 from hearthline.store import keys
 from hearthline.store.corruption import decode_entry
 from hearthline.store.interface import Entry, KeyRange, Store, Transaction, select_prefix
@@ -84,5 +84,6 @@ async def drop_restored_texts(store: Store) -> None:
 async def _delete_keys(store: Store, holder: Entry, listed_keys: Sequence[bytes]) -> None:
     """Delete `listed_keys`, and then the `holder` of that list."""
     deletes = [*listed_keys, holder.key]
-    for index in range(0, len(deletes), PAGE_SIZE):
-        await store.transact(Transaction(deletes=deletes[index : index + PAGE_SIZE], is_bulk=True))
+    for index in range(0, len(deletes), BULK_KEY_COUNT):
+        page = deletes[index : index + BULK_KEY_COUNT]
+        await store.transact(Transaction(deletes=page, is_bulk=True))

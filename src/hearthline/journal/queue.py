@@ -14,11 +14,12 @@ from hearthline.billing.usage import Delivery, OutcomeSummary, UsageRecord
 from hearthline.store import keys
 from hearthline.store.corruption import decode_entry
 from hearthline.store.interface import ABSENT, Entry, KeyRange, Result, Transaction
-from hearthline.store.scans import PAGE_SIZE
 from hearthline.store.values import Stored, encode_value
 
 Put: TypeAlias = tuple[bytes, bytes]
 
+BULK_KEY_COUNT = 1000
+"""Of the small values or the deletes in one transaction. Their round trips bound a catch-up."""
 TEXT_RETENTION_S = 60.0
 """From the delivery of a `store: false` outcome."""
 
@@ -243,8 +244,8 @@ async def _read_request_keys(
     store: Transactor, request_ids: Sequence[str], prefixes: Sequence[bytes]
 ) -> dict[bytes, Entry]:
     found: dict[bytes, Entry] = {}
-    for index in range(0, len(request_ids), PAGE_SIZE):
-        names = [each.encode() for each in request_ids[index : index + PAGE_SIZE]]
+    for index in range(0, len(request_ids), BULK_KEY_COUNT):
+        names = [each.encode() for each in request_ids[index : index + BULK_KEY_COUNT]]
         read = Transaction(reads=[each + name for name in names for each in prefixes], is_bulk=True)
         found.update((entry.key, entry) for entry in (await store.transact(read)).entries)
     return found
