@@ -182,6 +182,8 @@ class MigratedStore:
             ):
                 raise StoreUnavailableError("another router is migrating the journal")
             await self._migrate_journal(stored if is_usable else None)
+        elif result.find_entry(keys.MIGRATION):  # It would stop the archiver for good.
+            await migration.transact(Transaction(deletes=[keys.MIGRATION]))
         self._converter = None
         await self._run_file_steps(journal.BLOCKING_FILE_STEPS + journal.FINAL_FILE_STEPS)
         self._set_cluster_id(result.cluster_id)
