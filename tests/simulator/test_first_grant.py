@@ -82,13 +82,13 @@ def create_stalling_cluster(monkeypatch, step, stall_s, **scenario_fields):
     return cluster
 
 
-def run_submissions(cluster, key, *delays_s):
+def run_submissions(cluster, key, *delays_s, **options):
     """Submit through another router after each delay, counted from the start."""
     records = []
 
     async def submit_after(router_id, delay_s):
         await asyncio.sleep(delay_s)
-        return await submit_request(cluster, router_id, idempotency_key=key)
+        return await submit_request(cluster, router_id, idempotency_key=key, **options)
 
     async def submit_all():
         records.extend(await asyncio.gather(*map(submit_after, cluster.routers, delays_s)))
@@ -199,6 +199,22 @@ def test_unmarked_repeat_is_cancelled_at_its_slow_commit(monkeypatch):
     _, repeated_run = sorted(run.history.engine_runs, key=lambda each: each.started_at)
     assert repeated_run.is_cancelled
     assert repeated_run.intervals[-1][1] - repeated_run.started_at < 0.3
+
+
+def test_early_grant_is_stopped_with_its_refusal_and_the_key_stays_usable(monkeypatch):
+    create_request = RequestJournal.create_request
+    delay_creations(monkeypatch, 2.5)
+    create_slowly, delays = RequestJournal.create_request, iter([True])
+    monkeypatch.setattr(
+        RequestJournal,
+        "create_request",
+        lambda *arguments: (create_slowly if next(delays, False) else create_request)(*arguments),
+    )
+    run, (first, repeat) = run_submissions(create_cluster(), "key", 0, 4, output_tokens=400)
+    assert first.calls[0].error_code == "journal_unavailable"
+    assert repeat.calls[0].result == "completed"
+    first_run = min(run.history.engine_runs, key=lambda each: each.started_at)
+    assert first_run.intervals[-1][1] < first.calls[0].ended_at + 0.1
 
 
 def test_slow_commit_does_not_hide_an_earlier_stall(monkeypatch):

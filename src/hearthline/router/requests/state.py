@@ -157,6 +157,10 @@ class RequestState:
         return self.phase >= Phase.CONFIRMING and self.failure is not failures.NEVER_ACKNOWLEDGED
 
     @property
+    def has_uncommitted_grant(self) -> bool:
+        return self.is_granted and not self.revision
+
+    @property
     def is_unconfirmed(self) -> bool:
         return self.phase is Phase.CONFIRMING
 
@@ -280,10 +284,13 @@ def _check_creation(state: RequestState, tick: events.Tick, now: float) -> Effec
 
 
 def _refuse_stalled_creation(state: RequestState, event: RequestEvent, now: float) -> Effects:
-    """The write is still settled. A keyed request then runs for its repeat, and any other fails."""
+    """The write is still settled. A request that waits for it then runs for its repeat.
+
+    One that is already running is stopped, because its repeat could start elsewhere meanwhile.
+    """
     if state.is_answered:
         return ()
-    if not state.policy.is_keyed:
+    if state.is_granted or not state.policy.is_keyed:
         state.failure = failures.NEVER_ACKNOWLEDGED
     return _refuse_request(state, failures.CREATION_UNCONFIRMED)
 
@@ -323,7 +330,8 @@ def _refuse_request(state: RequestState, failure: Failure) -> Effects:
     if state.is_answered:
         return ()
     state.is_answered = True
-    if state.policy.is_keyed or not (node_id := state.record.node_id):
+    may_run_for_repeat = state.policy.is_keyed and not state.has_uncommitted_grant
+    if may_run_for_repeat or not (node_id := state.record.node_id):
         return [events.AnswerSubmitter(failure)]
     return [events.AnswerSubmitter(failure), events.DropAttempt(), events.StopAttempt(node_id, 1)]
 
@@ -334,8 +342,6 @@ def _withdraw_request(state: RequestState, failure: Failure) -> Effects:
     if state.revision:
         return [*refusal, *_finalize_request(state, state.failure or failures.NEVER_ACKNOWLEDGED)]
     state.phase = Phase.DONE
-    if state.policy.is_keyed and state.is_granted and (node_id := state.record.node_id):
-        refusal = [*refusal, events.DropAttempt(), events.StopAttempt(node_id, 1)]
     return [*refusal, events.Close()]
 
 
@@ -503,6 +509,8 @@ def _keep_failure(state: RequestState, event: events.Failed, now: float) -> Effe
 
 
 def _handle_departure(state: RequestState, event: events.ClientLeft, now: float) -> Effects:
+    if state.policy.is_keyed and state.has_uncommitted_grant:
+        return _refuse_stalled_creation(state, event, now)
     if state.policy.is_keyed and state.phase is not Phase.PLACING:
         return ()  # A repeat can still find the request.
     return state.handle_event(events.Failed(failures.CLIENT_GONE), now)
