@@ -73,7 +73,8 @@ A keyed request read its key, committed, and only then sent its grant. Each vote
 | After a claim that overlaps the search | Rejected on paper. Each busy reply would need two writes, and a claim without a record needs its own fencing |
 | Always at once | Rejected. Every repeat would start a prefill |
 | After the commit, or after a third of the slack | With a journal that stalled for 5 s, six SDK retries each generated beside their first request, for up to 2 s |
-| The same, but a retry always waits, and so does any request while commits take over 0.8 s | Chosen |
+| The same, but a retry always waits, and so does any request while commits take over 0.8 s | After a journal's loss, an early grant generated on for up to 6 s, beside its retry in another metro |
+| And an early grant is stopped with its 503 | Chosen |
 
 **Two remote votes.** With its own metro, three journals then have the claim. The third voter is asked after a disagreement or 0.2 s, and first if another was slow in the last 5 s.
 One remote vote would do where the running metro is a voter. But a lost metro and a restored one would then let a key run again.
@@ -100,11 +101,22 @@ Omitting any of six rules gives two winners. [K830](bugs/K830.md) is the one sta
 
 ## A day of claims
 
-A metro can store 56 million claims: 150 keyed requests/s, each in four journals. As journal keys they would take several gigabytes. Each claim moves to the object store within 10 minutes.
+A metro can store 42 million claims: 150 keyed requests/s, each in three journals. As journal keys they would take several gigabytes. Each claim moves to the object store within 10 minutes.
 
 At first the journal kept three bytes of its hash and one that named its object, and only the journal had that index. A recovered journal had to read a day of the archive's log, or 230,000 objects.
 Now each of 1,024 slices has a manifest in the object store, and the journal has a copy of its fingerprints, at two bytes each. A recovery reads the manifests, and the log since the sweep's checkpoint.
 
-The price is a second read for a probable repeat, and more of them: 0.08% of new keys at 56 million claims, instead of 0.005%. Every claim is now archived, however few there are, because that bounds the log that a recovery reads.
+The price is a second read for a probable repeat, and more of them: 0.06% of new keys, instead of 0.005%. Every claim is now archived, however few there are, because that bounds the log that a recovery reads.
+
+`scripts/claims-benchmark` fills one real etcd 3.4 replica for 450 claims/s. One run each:
+
+| Buckets | Filter, of 84 MB of fingerprints | With the recent claims | During the sweep | Filter restored in |
+|---|---|---|---|---|
+| 65,536 of 1.3 KB | 135 MB | 169 MB | 176 MB | 5.1 s |
+| 16,384 of 5 KB, chosen | 101 MB | 137 MB | 141 MB | 3.4 s |
+
+The restore's time lacks the object store's delay for 2,048 calls, 16 at a time. The sweep takes 2% of a core.
+
+An old repeat needs up to five reads of the object store, which exceeded the 0.8 s that an entry waits. The owner now reports a repeat at once, and the entry then waits longer.
 
 A filter in the object store alone would make a restarted router depend on it. One filter for each period would need a read of each.

@@ -6,6 +6,7 @@ from unittest.mock import AsyncMock
 import pytest
 from msgspec.structs import replace
 
+from hearthline.archive.archive import Archive
 from hearthline.archive.log import Log
 from hearthline.claims.sweep import MIN_ARCHIVED_AGE_S
 from hearthline.router.claims import maintenance
@@ -149,6 +150,24 @@ def test_repeats_of_archived_keys_get_no_busy_reply_from_a_full_metro(monkeypatc
         first_ids = await fleet.submit_new() + await fleet.submit_new(NEW_REQUESTS)
         await asyncio.sleep(MIN_ARCHIVED_AGE_S + 20)
         assert await fleet.submit(REQUESTS + NEW_REQUESTS) == first_ids
+
+    fleet.run(repeat_requests)
+
+
+def test_forwarded_repeat_of_an_archived_key_outlasts_the_deadline(monkeypatch):
+    monkeypatch.setattr(maintenance, "SWEEP_DURATION_S", 10)
+    fleet, read_outcome = Fleet(3), Archive.read_outcome
+
+    async def read_slowly(*arguments):
+        await asyncio.sleep(1)
+        return await read_outcome(*arguments)
+
+    async def repeat_requests():
+        await fleet.send_all_to("north")
+        first_ids = await fleet.submit_new(FEW_REQUESTS)
+        await asyncio.sleep(MIN_ARCHIVED_AGE_S + 40)
+        monkeypatch.setattr(Archive, "read_outcome", read_slowly)
+        assert await fleet.submit(FEW_REQUESTS) == first_ids
 
     fleet.run(repeat_requests)
 

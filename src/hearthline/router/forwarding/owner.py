@@ -1,6 +1,7 @@
 """A router's duties as the owner of requests that may have entered elsewhere."""
 
 import asyncio
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
@@ -17,6 +18,7 @@ from hearthline.router.metros.calls import (
     SUBMIT,
     Confirmation,
     ForwardedSubmission,
+    RepeatNotice,
     RouterReport,
     RouterStatus,
     SubmissionAnswer,
@@ -56,14 +58,19 @@ class Owner:
         peers.register_handler(GET_STATUS, self._get_status)
         peers.register_stream_handler(SUBMIT, self._serve_submission)
 
-    async def submit_request(self, submission: Submission, permit: TenantPermit) -> RequestHandle:
+    async def submit_request(
+        self,
+        submission: Submission,
+        permit: TenantPermit,
+        handle_repeat: Callable[[], None] = lambda: None,
+    ) -> RequestHandle:
         """Run a request in this metro."""
         if submission.is_flex:
             return await self._local.submit(submission, permit)
         meter, get_time = self.load_meter, self._dependencies.runtime.get_time
         started_at = get_time()
         try:
-            handle = await self._local.submit(submission, permit)
+            handle = await self._local.submit(submission, permit, handle_repeat)
         except RequestError as error:
             meter.record_refusal(submission.model, error.failure, get_time())
             raise
@@ -77,7 +84,7 @@ class Owner:
         self, forwarded: ForwardedSubmission, call: IncomingCall[SubmissionItem]
     ) -> SubmissionResponse:
         """A request without a key runs only once its forwarder has the answer, and so one ID."""
-        answer = await self._answer_submission(forwarded, call.caller_metro)
+        answer = await self._answer_submission(forwarded, call)
         if not (info := answer.info) or answer.is_repeat:
             return answer
         if info.idempotency_hash and info.mode is Mode.BACKGROUND:
@@ -104,13 +111,15 @@ class Owner:
         return SubmissionEnd(await query_request(Operation.FETCH, None) if is_blocking else None)
 
     async def _answer_submission(
-        self, forwarded: ForwardedSubmission, caller_metro: str
+        self, forwarded: ForwardedSubmission, call: IncomingCall[SubmissionItem]
     ) -> SubmissionAnswer:
         """A forwarded submission is never forwarded again."""
         submission = replace(forwarded.submission, needs_confirmation=True, is_forwarded=True)
         try:
-            self._check_submission(submission, forwarded.clock_id, caller_metro)
-            handle = await self.submit_request(submission, UNLIMITED_PERMIT)
+            self._check_submission(submission, forwarded.clock_id, call.caller_metro)
+            handle = await self.submit_request(
+                submission, UNLIMITED_PERMIT, lambda: call.send_item(RepeatNotice())
+            )
         except RequestError as error:
             return SubmissionAnswer(self._build_report(), error.failure)
         has_outcome = isinstance(handle.state, Outcome)

@@ -9,13 +9,15 @@ from hearthline.protocol.errors import Failure, RequestError
 from hearthline.registry.key_proofs import KeyProof
 from hearthline.router import failures
 from hearthline.router.lookup.reader import RequestReader
-from hearthline.router.metros.calls import SubmissionAnswer, SubmissionItem
+from hearthline.router.metros.calls import RepeatNotice, SubmissionAnswer, SubmissionItem
 from hearthline.router.metros.metros import RemoteMetros, RemoteRouter
 from hearthline.router.requests.interfaces import Cursor, Sink, Submission
 from hearthline.router.requests.outcomes import was_refused
 from hearthline.router.rpc.methods import PeerReplyLostError, PeerUnavailableError
 from hearthline.router.rpc.queries import Answer, Operation, RelayedEvents, build_continuation
 from hearthline.runtime import Runtime
+
+_REPEAT_TIMEOUT_S = 5.0
 
 
 class ForwardedCall:
@@ -31,6 +33,7 @@ class ForwardedCall:
         self._router = router
         self._answer: asyncio.Future[SubmissionAnswer | PeerUnavailableError] = create_future()
         self._task: asyncio.Task[Outcome | Failure | None] | None = None
+        self._timeout: asyncio.Timeout | None = None
         self._stream: tuple[Cursor, Sink] | None = None
         self._unread: list[RelayedEvents] = []
         """What arrives before `read_outcome`, which the submitter calls without delay."""
@@ -39,11 +42,13 @@ class ForwardedCall:
         """Raises `TimeoutError` or `PeerUnavailableError` without an answer."""
         self._task = self._runtime.spawn_task(self._run_call(submission))
         try:
-            async with asyncio.timeout(timeout_s):
+            async with asyncio.timeout(timeout_s) as self._timeout:
                 answer = await self._answer
         except (asyncio.CancelledError, TimeoutError):
             self.cancel()
             raise
+        finally:
+            self._timeout = None
         if isinstance(answer, PeerUnavailableError):
             raise answer
         return answer
@@ -91,6 +96,10 @@ class ForwardedCall:
         elif isinstance(item, SubmissionAnswer):
             if not self._answer.done():
                 self._answer.set_result(item)
+        elif isinstance(item, RepeatNotice):
+            timeout, self._timeout = self._timeout, None
+            if timeout and (timeout_at := timeout.when()) and not timeout.expired():
+                timeout.reschedule(timeout_at + _REPEAT_TIMEOUT_S)
         elif not self.confirmation.done():
             self.confirmation.set_result(True)
 

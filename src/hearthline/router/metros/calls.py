@@ -4,7 +4,8 @@ One `SUBMIT` call carries a new request from its submission to its outcome:
 
 | Item or response   | When                                                                    |
 |--------------------|-------------------------------------------------------------------------|
-| `SubmissionAnswer` | Always first. It ends the call if the owner has nothing more to send    |
+| `RepeatNotice`     | The idempotency key has a claim, whose request may take long to read    |
+| `SubmissionAnswer` | Always. It ends the call if the owner has nothing more to send          |
 | `Confirmation`     | The owner has the receipt of that answer, and so will not cancel it     |
 | `RelayedEvents`    | For a stream                                                            |
 | `SubmissionEnd`    | Last                                                                    |
@@ -66,12 +67,16 @@ class Confirmation(_Fields, frozen=True, tag=2):
     """Only for a request without an idempotency key whose client gets an acknowledgement."""
 
 
+class RepeatNotice(_Fields, frozen=True, tag=4):
+    """A repeat has no deadline, and an old one needs up to five reads of the object store."""
+
+
 class SubmissionEnd(_Fields, frozen=True, tag=3):
     outcome: Outcome | None
     """None for a background request."""
 
 
-SubmissionItem: TypeAlias = SubmissionAnswer | Confirmation | RelayedEvents
+SubmissionItem: TypeAlias = RepeatNotice | SubmissionAnswer | Confirmation | RelayedEvents
 SubmissionResponse: TypeAlias = SubmissionAnswer | SubmissionEnd
 
 GET_STATUS = Method[None, RouterStatus](

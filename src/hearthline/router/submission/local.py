@@ -1,6 +1,7 @@
 """The last step of a submission: admission at this router, and the wait for its answer."""
 
 import asyncio
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
@@ -46,11 +47,19 @@ class LocalSubmitter:
         self._reader = reader
         self._catalogue = catalogue
 
-    async def submit(self, submission: Submission, permit: TenantPermit) -> LocalHandle:
-        """Return once the request is committed or found to be a repeat, or raise its refusal."""
+    async def submit(
+        self,
+        submission: Submission,
+        permit: TenantPermit,
+        handle_repeat: Callable[[], None] = lambda: None,
+    ) -> LocalHandle:
+        """Return once the request is committed or found to be a repeat, or raise its refusal.
+
+        `handle_repeat` is called as soon as its key is known to have a claim.
+        """
         self._readiness.submitted_at = submission.received_at
         if submission.idempotency_key is not None:
-            return await self._submit_keyed(submission, permit)
+            return await self._submit_keyed(submission, permit, handle_repeat)
         request = self._admit_request(submission, permit, None)
         if isinstance(result := await self._wait_for_answer(request), Failure):
             raise self.repeats.create_refusal(self._delay_retry(result), submission.tenant)
@@ -62,10 +71,12 @@ class LocalSubmitter:
         names = filter(fleet.get_pool, fleet.list_models())
         return [name for name in names if name in catalogue.entries or not catalogue.has_entries]
 
-    async def _submit_keyed(self, submission: Submission, permit: TenantPermit) -> LocalHandle:
+    async def _submit_keyed(
+        self, submission: Submission, permit: TenantPermit, handle_repeat: Callable[[], None]
+    ) -> LocalHandle:
         submission, replaced_ids = replace(submission, needs_confirmation=True), tuple[str, ...]()
         for _ in range(_MAX_CLAIM_COUNT):
-            result = await self._claim_key(submission, permit, replaced_ids)
+            result = await self._claim_key(submission, permit, replaced_ids, handle_repeat)
             if isinstance(result, LocalHandle):
                 return result
             if isinstance(result, Failure):
@@ -73,13 +84,18 @@ class LocalSubmitter:
                     self.repeats.start_withdrawal(submission, replaced_ids)
                 raise self.repeats.create_refusal(self._delay_retry(result), submission.tenant)
             if result.claim:
+                handle_repeat()
                 if repeat := await self.repeats.open_repeat(submission, result):
                     return repeat
                 replaced_ids += (result.claim.request_id,)
         raise self.repeats.create_refusal(failures.KEY_UNAVAILABLE, submission.tenant)
 
     async def _claim_key(
-        self, submission: Submission, permit: TenantPermit, replaced_ids: tuple[str, ...]
+        self,
+        submission: Submission,
+        permit: TenantPermit,
+        replaced_ids: tuple[str, ...],
+        handle_repeat: Callable[[], None],
     ) -> LocalHandle | Vote | Failure:
         """Return a new request that has won the key, the vote for another one, or a refusal."""
         claim = self.repeats.create_claim(submission, replaced_ids)
@@ -89,6 +105,8 @@ class LocalSubmitter:
         try:
             if (handle := await self._wait_for_answer(request)) is failures.NEVER_ACKNOWLEDGED:
                 handle = failures.KEY_EXPIRED  # The commit has found an archived claim.
+            if handle is failures.KEY_EXPIRED:
+                handle_repeat()
             if isinstance(handle, Failure) and lookup:
                 refused_id = None if isinstance(request, Failure) else request.info.request_id
                 return await self.repeats.resolve_refusal(
