@@ -58,3 +58,9 @@ def test_chunk_gaps_and_server_cpu_cover_the_run():
     assert report["chunk_gap_p99_ms"] == 250
     assert report["server_cpu_ms_per_request"] == 5
     assert report["server_cpu_parts_ms"] == {"etcd": 3, "router": 2}
+
+
+def test_stall_outside_the_events_does_not_raise_the_baseline():
+    late = {i: create_request(i / RATE, 1) for i in [*range(100, 130), *range(400, 410)]}
+    (figures,) = build_run_report([{"at_s": 40, "for_s": 9}], late)["per_event"]
+    assert (figures["baseline_unclean_share"], figures["lost_traffic_s"]) == (0, 1)

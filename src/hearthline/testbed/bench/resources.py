@@ -22,6 +22,7 @@ _SERVER_SAMPLE_INTERVAL_S = 0.25
 """Bounds the CPU time that goes uncounted when a server is killed."""
 _FULL_SAMPLE_INTERVAL_S = 5.0
 _MACHINE_SAMPLE_INTERVAL_S = 1.0
+_PEAK_INTERVAL_S = 1.0
 _MAX_SATURATED_SHARE = 0.02
 
 
@@ -34,6 +35,8 @@ class RoleUsage:
     peak_process_rss_mb: float
     longest_run_queue_share: float
     """The largest share of the time that one main thread was runnable and had no core."""
+    peak_process_cores: float = 0.0
+    """The most that one process used over a second, or over 5 s if it is a home's or a client's."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -70,6 +73,15 @@ class _ProcessUsage:
     cpu_s: float = 0.0
     run_queue_s: float = 0.0
     peak_rss_bytes: int = 0
+    peak_cores: float = 0.0
+    interval_start: tuple[float, float] | None = None
+    """The monotonic time and the CPU time at which the latest interval of `peak_cores` began."""
+
+    def update_peak(self, now: float) -> None:
+        started_at, cpu_s = self.interval_start = self.interval_start or (now, self.cpu_s)
+        if now - started_at >= _PEAK_INTERVAL_S:
+            self.peak_cores = max(self.peak_cores, (self.cpu_s - cpu_s) / (now - started_at))
+            self.interval_start = now, self.cpu_s
 
 
 async def measure_resources(
@@ -135,7 +147,7 @@ class _Sampler:
 
     def sample_servers(self) -> None:
         usages = list(self._usages.items())  # `sample_all` may add to it in another thread.
-        servers = [process for process, usage in usages if usage.server_part]
+        servers = [p for p, usage in usages if usage.server_part or usage.role == "load_balancer"]
         self._sample_processes(servers, is_baseline=False)
 
     def sum_server_cpu_s(self) -> dict[str, float]:
@@ -156,6 +168,7 @@ class _Sampler:
                     self._usages[process] = _ProcessUsage(role, part, *initial_times)
                 usage = self._usages[process]
                 usage.cpu_s = max(usage.cpu_s, cpu_s - usage.initial_cpu_s)
+                usage.update_peak(time.monotonic())
                 usage.run_queue_s = max(usage.run_queue_s, run_queue_s - usage.initial_run_queue_s)
                 usage.peak_rss_bytes = max(usage.peak_rss_bytes, process.memory_info().rss)
 
@@ -186,6 +199,7 @@ def _summarize_usages(usages: list[_ProcessUsage], duration_s: float) -> RoleUsa
         busiest_process_cores=round(max(usage.cpu_s for usage in usages) / duration_s, 2),
         peak_process_rss_mb=round(max(usage.peak_rss_bytes for usage in usages) / 1e6, 1),
         longest_run_queue_share=round(max(usage.run_queue_s for usage in usages) / duration_s, 3),
+        peak_process_cores=round(max(usage.peak_cores for usage in usages), 2),
     )
 
 

@@ -1,5 +1,6 @@
 """HAProxy in front of a metro's routers, with the configuration that a fleet file generates."""
 
+import os
 from collections.abc import Sequence
 from functools import partial
 
@@ -16,8 +17,9 @@ from hearthline.testbed.links import Endpoint
 from hearthline.testbed.peers.haproxy import find_program
 from hearthline.testbed.priorities import LOAD_WORKER_PRIORITY, set_realtime_priority
 
-_THREADS_CONFIG = "global\n  nbthread 2\n"
-"""By default it starts a thread for each core of the machine, which the whole cluster shares."""
+_CORES_PER_THREAD = 4
+"""By default it starts a thread for each core, which the whole cluster shares. Two threads cannot
+keep up with the TLS handshakes of a spike at full size."""
 
 
 def prepare_load_balancer(state: StateDirectory, metro: MetroLayout, port: int) -> ProcessSpec:
@@ -30,7 +32,8 @@ def prepare_load_balancer(state: StateDirectory, metro: MetroLayout, port: int) 
     write_private_file(directory / "certificate.pem", certificate + encode_key(key))
     path = directory / "haproxy.cfg"
     path.write_bytes(format_haproxy_config(address, [each.api_address for each in metro.routers]))
-    (threads_path := directory / "threads.cfg").write_text(_THREADS_CONFIG)
+    thread_count = max(2, len(os.sched_getaffinity(0)) // _CORES_PER_THREAD)
+    (threads_path := directory / "threads.cfg").write_text(f"global\n  nbthread {thread_count}\n")
     main = partial(_run_haproxy, [*find_program(), "-db", "-f", str(threads_path), "-f", str(path)])
     endpoint, log_path = Endpoint(LOOPBACK_HOST), path.with_suffix(".log")
     return ProcessSpec(member_id, "load_balancer", endpoint, main, log_path, (address,))

@@ -169,11 +169,13 @@ class _Observer:
             during_s += [
                 t - fault.started_at for t in times if fault.started_at <= t < fault.ended_at
             ]
-            if event.action == "degrade_link" and self._plan.homes[fault.target_id or ""].is_gray:
+            is_gray = self._plan.homes[fault.target_id or ""].is_gray
+            if event.action == "degrade_link" and is_gray:
                 continue  # Its link stays gray after the undo.
             later_times_s = (t - fault.ended_at for t in times if t >= fault.ended_at)
             after_s.append(min(later_times_s, default=math.inf))
-            unreturned_count += math.isfinite(fault.ended_at) and math.isinf(after_s[-1])
+            is_unused = math.isfinite(fault.ended_at) and math.isinf(after_s[-1])
+            unreturned_count += is_unused and not is_gray  # A gray home may get no work anyway.
         return {
             "start_count": len(during_s),
             "unreturned_count": unreturned_count,

@@ -1,12 +1,14 @@
 """What each event of a scenario cost the clients, in seconds of offered traffic."""
 
 import math
+import statistics
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 from http import HTTPStatus
 from typing import Any
 
+from hearthline.testbed.grouping import group_by
 from hearthline.testbed.history import History, RequestRecord
 from hearthline.testbed.outcomes import find_first_response, is_clean_800
 from hearthline.testbed.plan import Plan
@@ -18,6 +20,8 @@ _LEAD_S = 1.0
 _RECOVERY_S = 20.0
 """After the undo. A restarted replica can take most of it to vote again."""
 _INTERVAL_S = 10
+_OUTLIER_DEVIATIONS = 3
+"""Of a Poisson count."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -57,9 +61,19 @@ def measure_lost_traffic(plan: Plan, history: History) -> list[dict[str, Any]]:
     # An event that lasts for all of the scored time is a condition of the run, and no fault.
     fault_periods = [p for p in periods if p.start_s >= scenario.warmup_s or p.end_s < math.inf]
     unaffected = [s for s in streams if not any(s.affected_s in each for each in fault_periods)]
-    baseline_share = divide(sum(bool(s.defect) for s in unaffected), len(unaffected)) or 0.0
+    baseline_share = _measure_baseline(unaffected)
     rate = len(streams) / (scenario.duration_s - scenario.warmup_s)
     return [_measure_period(streams, period, baseline_share, rate) for period in periods]
+
+
+def _measure_baseline(streams: Sequence[_Stream]) -> float:
+    """Return their unclean share. Seconds of a spike or a stall would hide an event's cost."""
+    seconds = group_by(streams, lambda stream: int(stream.affected_s)).values()
+    counts = [(sum(bool(stream.defect) for stream in each), len(each)) for each in seconds]
+    median = statistics.median([unclean for unclean, _ in counts] or [0])
+    limit = median + _OUTLIER_DEVIATIONS * math.sqrt(median + 1)
+    usual = [each for each in counts if each[0] <= limit]
+    return divide(sum(unclean for unclean, _ in usual), sum(total for _, total in usual)) or 0.0
 
 
 def _find_period(plan: Plan, event: Event) -> _Period:
