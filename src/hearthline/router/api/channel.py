@@ -20,8 +20,10 @@ WRITE_BUFFER_BYTES = 64 << 10
 MAX_UNACKNOWLEDGED_REPLY_COUNT = 16
 """Of one connection. Only a client that pipelines its calls can have more than two."""
 
-_POLL_DELAY_S = 0.05
+_POLL_DELAY_S = 0.04
 """Linux delays an acknowledgement by 40 ms, and signals none to the event loop."""
+_POLL_STEP_S = 0.05
+"""Open connections are polled together at multiples of this, when frames arrive anyway."""
 _CLOSING_POLL_DELAY_S = 0.002
 _MAX_POLL_DELAY_S = 1.0
 """Up to this, the delay doubles after each poll that leaves a reply unacknowledged."""
@@ -39,6 +41,15 @@ class _TcpInfo(NamedTuple):
     state: int
     last_data_recv_ms: int
     acknowledged_bytes: int
+
+
+class _BorrowedSocket(socket.socket):
+    """A view of a transport's socket. uvloop's own builds such an object for every call."""
+
+    __slots__ = ()
+
+    def __del__(self) -> None:
+        self.detach()
 
 
 class Channel(asyncio.Protocol, abc.ABC):
@@ -93,7 +104,7 @@ class Channel(asyncio.Protocol, abc.ABC):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self._transport.set_write_buffer_limits(WRITE_BUFFER_BYTES)
-        self.socket: socket.socket = transport.get_extra_info("socket")
+        self.socket = _BorrowedSocket(fileno=transport.get_extra_info("socket").fileno())
         if self._tls and self._read_tcp_info().state != _TCP_ESTABLISHED:
             self.abort()  # The client gave up in the backlog, so its handshake would be wasted.
 
@@ -198,7 +209,10 @@ class Channel(asyncio.Protocol, abc.ABC):
         if self._poll_timer:
             self._poll_timer.cancel()
         loop = asyncio.get_running_loop()
-        self._poll_timer = loop.call_later(delay_s, self._poll_socket, delay_s)
+        due_at = loop.time() + delay_s
+        if not self.is_closing:
+            due_at += -due_at % _POLL_STEP_S
+        self._poll_timer = loop.call_at(due_at, self._poll_socket, delay_s)
 
     def _poll_socket(self, delay_s: float) -> None:
         info, self._poll_timer = self._read_tcp_info(), None

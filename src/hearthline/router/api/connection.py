@@ -14,6 +14,7 @@ import httptools
 import msgspec
 
 from hearthline.protocol.errors import Failure
+from hearthline.registry.key_proofs import KeyProof
 from hearthline.router.api.calls import BODIES_OVER_BUDGET, Call
 from hearthline.router.api.channel import Channel
 from hearthline.router.api.connection_limit import ConnectionLimit
@@ -54,6 +55,8 @@ class Request(msgspec.Struct):
     query: bytes = b""
     handle_acceptance: Callable[[], None] | None = None
     """What the parser of a creation leaves to do until the request is accepted."""
+    key: KeyProof | None = None
+    """The result of `prove_key`, once that has been called."""
 
 
 class ClientConnection(Channel):

@@ -456,7 +456,8 @@ def authenticate(service: RequestService, request: Request) -> str:
 
 
 def prove_key(service: RequestService, request: Request) -> KeyProof:
-    return service.prove_key(inputs.get_api_key(request.call.head.headers))
+    request.key = request.key or service.prove_key(inputs.get_api_key(request.call.head.headers))
+    return request.key
 
 
 def _has_hashable_messages(parsed: ParsedRequest) -> bool:

@@ -57,7 +57,9 @@ class Gate:
 
     def check_head(self, head: RequestHead) -> Call:
         """Return the call, with its `reply` if the headers decide it."""
-        path = parse_target(head.target)[0].encode()
+        path = head.target
+        if path not in _CREATION_PATHS:
+            path = parse_target(path)[0].encode()
         if path in (b"/healthz", b"/readyz"):
             call = Call(head, _HEALTH_CHECKER, self.accounts)
             call.is_counted = True

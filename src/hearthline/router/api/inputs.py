@@ -42,6 +42,11 @@ class CreateHeaders(
     idempotency_key: Annotated[str, msgspec.Meta(min_length=1, max_length=255)] | None = None
 
 
+_CREATE_HEADER_NAMES = [
+    (name.lower().encode(), name) for name in CreateHeaders.__struct_encode_fields__
+]
+
+
 class RetrieveQuery(msgspec.Struct):
     stream: bool = False
     attempt: Annotated[int, msgspec.Meta(ge=1, lt=1 << 31)] | None = None
@@ -58,8 +63,8 @@ def get_api_key(headers: Mapping[bytes, bytes]) -> str:
 
 def parse_create_headers(headers: Mapping[bytes, bytes]) -> CreateHeaders:
     values = {}
-    for name in CreateHeaders.__struct_encode_fields__:
-        if (value := headers.get(name.lower().encode())) is not None:
+    for lower_name, name in _CREATE_HEADER_NAMES:
+        if (value := headers.get(lower_name)) is not None:
             if not value.isascii():
                 raise create_invalid_request_error(f"The header `{name}` must be ASCII.", name)
             values[name] = value.decode().strip()
@@ -74,6 +79,8 @@ def parse_query(query: bytes, query_type: type[_T]) -> _T:
 def decode_body(body: bytes) -> dict[str, Any]:
     """Decode a JSON object that is within `MAX_NESTING_DEPTH`."""
     fields = decode_object(body)
+    if body.count(b"{") + body.count(b"[") <= MAX_NESTING_DEPTH:
+        return fields
     containers: list[Any] = [fields]
     for _ in range(MAX_NESTING_DEPTH):
         containers = [

@@ -22,16 +22,6 @@ from hearthline.standby.table import (
 _logger = logging.getLogger(__name__)
 
 
-def _send_fin(descriptor: int) -> None:
-    """A close alone would send none until the standby has closed its duplicate."""
-    with contextlib.suppress(OSError):
-        client = socket.socket(fileno=descriptor)  # uvloop's own object has no `shutdown`.
-        try:
-            client.shutdown(socket.SHUT_WR)
-        finally:
-            client.detach()
-
-
 class _StandbyConnection:
     """It never blocks, and is closed only after the standby has closed it."""
 
@@ -67,7 +57,9 @@ class _StandbyConnection:
     def release_slot(self, channel: Channel) -> None:
         if slot := self._slots.pop(channel, None):
             slot[1].clear()
-            _send_fin(channel.socket.fileno())
+            # A close alone would send no FIN until the standby has closed its duplicate.
+            with contextlib.suppress(OSError):
+                channel.socket.shutdown(socket.SHUT_WR)
             self._released_indexes.append(slot[0])
             self.send_releases()
 
