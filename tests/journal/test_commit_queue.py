@@ -7,9 +7,14 @@ import weakref
 
 import pytest
 
-from hearthline.store.commit_queue import MAX_QUEUED_TRANSACTIONS, CommitQueue
+from hearthline.store.commit_queue import (
+    MAX_QUEUED_TRANSACTIONS,
+    MIN_PIPELINE_INTERVAL_S,
+    CommitQueue,
+)
 from hearthline.store.commit_scheduler import CommitScheduler
 from hearthline.store.interface import Result, StoreUnavailableError, Transaction
+from tests.support.waiting import wait_for_result
 
 HOUR_S = 3600.0
 
@@ -103,3 +108,25 @@ async def test_backlog_of_one_tenant_delays_no_commit_of_another(size_bytes):
     is_released.set()
     await asyncio.gather(*backlog)
     await submit_put("large", 0, value)
+
+
+async def test_pipeline_has_a_bounded_depth_and_gives_each_transaction_its_own_result():
+    releases = []
+
+    async def commit_batch(batch):
+        releases.append(is_released := asyncio.Event())
+        await is_released.wait()
+        return [Result(True, int(each.tenant)) for each in batch]
+
+    queue, futures = CommitQueue(commit_batch, lambda: HOUR_S, get_pipeline_depth=lambda: 3), []
+    for index in range(6):
+        futures.append(queue.submit(Transaction(tenant=str(index))))
+        await wait_for_result(lambda index=index: len(releases) == min(index + 1, 3))
+    await asyncio.sleep(3 * MIN_PIPELINE_INTERVAL_S)
+    assert len(releases) == 3
+    releases[1].set()
+    await wait_for_result(lambda: len(releases) == 4)
+    assert [future.done() for future in futures] == [False, True, False, False, False, False]
+    for is_released in reversed(releases):
+        is_released.set()
+    assert [result.revision for result in await asyncio.gather(*futures)] == list(range(6))

@@ -22,6 +22,9 @@ MAX_QUEUED_TRANSACTIONS = 8192
 MAX_BATCH_TRANSACTIONS = 128
 MAX_BATCH_BYTES = 1 << 20
 """A larger transaction is a batch by itself."""
+MIN_PIPELINE_INTERVAL_S = 0.015
+"""Between the starts of overlapping batches. A healthy journal commits sooner."""
+_MAX_PIPELINE_INTERVAL_S = 0.1
 
 BatchResult = Result | Exception | asyncio.Future[Result | Exception]
 """A future is for a result that is not final yet. The next batch does not wait for it."""
@@ -37,8 +40,9 @@ class _Submission(msgspec.Struct):
 
 
 class CommitQueue:
-    """Commits one batch at a time, and starts the next early only when that batch stalls.
+    """Commits up to `get_pipeline_depth()` batches at a time, and more only if they stall.
 
+    Batches that overlap are spread evenly over a commit's duration, and may commit in any order.
     A transaction's `max_delay_s` counts from the start of the previous batch, so an idle queue
     never delays it.
 
@@ -54,11 +58,13 @@ class CommitQueue:
         handle_idle: Callable[[], object] | None = None,
         *,
         get_timeout_s: Callable[[], float] = lambda: TRANSACTION_TIMEOUT_S,
+        get_pipeline_depth: Callable[[], int] = lambda: 1,
     ) -> None:
         """`handle_idle` is called whenever the last unanswered transaction gets its result."""
         self.queued_bytes_by_tenant: dict[str, int] = {}
         """Bytes submitted since the queue was last empty."""
         self._max_batch_transactions = max_batch_transactions
+        self._get_pipeline_depth = get_pipeline_depth
         self._handle_idle = handle_idle
         self._get_timeout_s = get_timeout_s
         self._commit_batch = commit_batch
@@ -67,10 +73,14 @@ class CommitQueue:
         self._queue: deque[_Submission] = deque()
         self._tasks: set[asyncio.Task[None]] = set()
         self._current_task: asyncio.Task[None] | None = None
+        """Of the latest batch, until that has its result."""
+        self._commit_duration_s = 0.0
         self._started_at = -math.inf
         self._delay_s = math.inf
         """The least `max_delay_s` in the queue."""
         self._start_timer: asyncio.TimerHandle | None = None
+        self._due_at = math.inf
+        """Of `_start_timer`."""
         self._is_closed = False
 
     def submit(self, transaction: Transaction) -> asyncio.Future[Result]:
@@ -87,8 +97,7 @@ class CommitQueue:
         queued_bytes[transaction.tenant] = queued_bytes.get(transaction.tenant, 0) + size_bytes
         if transaction.max_delay_s < self._delay_s:
             self._delay_s = transaction.max_delay_s
-            if self._current_task is None:
-                self._schedule_batch()
+            self._schedule_batch()
         return future
 
     async def wait_for_started_batches(self) -> None:
@@ -105,36 +114,44 @@ class CommitQueue:
         await self.wait_for_started_batches()
 
     def _schedule_batch(self) -> None:
-        self._cancel_start_timer()
-        remaining_s = self._started_at + self._delay_s - self._loop.time()
-        if remaining_s > 0:
-            self._start_timer = self._loop.call_later(remaining_s, self._start_batch)
-        else:
-            self._start_batch()
+        due_at = self._started_at + self._compute_interval_s() if self._queue else math.inf
+        if due_at != self._due_at:
+            self._cancel_start_timer()
+            if (remaining_s := due_at - self._loop.time()) <= 0:
+                self._start_batch()
+            elif self._queue:
+                self._start_timer = self._loop.call_later(remaining_s, self._start_batch)
+                self._due_at = due_at
+
+    def _compute_interval_s(self) -> float:
+        """Return the time from the start of the latest batch to that of the next."""
+        if not self._current_task:
+            return self._delay_s
+        if len(self._tasks) >= (depth := self._get_pipeline_depth()):
+            return max(self._delay_s, self._get_stall_timeout_s())
+        spacing_s = min(self._commit_duration_s / depth, _MAX_PIPELINE_INTERVAL_S)
+        return max(self._delay_s, spacing_s, MIN_PIPELINE_INTERVAL_S)
 
     def _cancel_start_timer(self) -> None:
         if self._start_timer:
             self._start_timer.cancel()
-            self._start_timer = None
+            self._start_timer, self._due_at = None, math.inf
 
     def _start_batch(self) -> None:
+        self._cancel_start_timer()
         self._started_at = self._loop.time()
+        self._delay_s = 0.0  # The task also takes what is submitted before its first step.
         self._current_task = self._loop.create_task(self._run_batch())
         self._tasks.add(self._current_task)
 
-    def _release_turn(self, task: asyncio.Task[None] | None) -> None:
-        if self._current_task is task:
-            self._current_task = None
-            if self._queue:
-                self._schedule_batch()
-
     async def _run_batch(self) -> None:
-        task = asyncio.current_task()
+        task, started_at = asyncio.current_task(), self._started_at
         batch = self._take_batch()
-        timer = self._loop.call_later(self._get_stall_timeout_s(), self._release_turn, task)
+        self._schedule_batch()
         try:
             if batch:
                 results = await self._commit_batch([item.transaction for item in batch])
+                self._commit_duration_s = self._loop.time() - started_at
                 for submission, result in zip(batch, results, strict=True):
                     _resolve(submission, result)
         except Exception as error:
@@ -144,9 +161,10 @@ class CommitQueue:
             for submission in batch:
                 _resolve(submission, error)
         finally:
-            timer.cancel()
             self._tasks.discard(task)
-            self._release_turn(task)
+            if self._current_task is task:
+                self._current_task = None
+            self._schedule_batch()
             if self._handle_idle and not self._queue and not self._tasks:
                 self._handle_idle()
 

@@ -30,13 +30,21 @@ _MAX_TENANT_BATCH_TRANSACTIONS = 16
 
 
 class CommitScheduler:
-    def __init__(self, commit_batch: CommitBatch, get_stall_timeout_s: Callable[[], float]) -> None:
+    def __init__(
+        self,
+        commit_batch: CommitBatch,
+        get_stall_timeout_s: Callable[[], float],
+        get_pipeline_depth: Callable[[], int] = lambda: 1,
+    ) -> None:
+        """`get_pipeline_depth` is for the shared queue."""
         self._commit_batch = commit_batch
         self._timeout = AnswerTimeout()
         self.get_timeout_s = get_timeout_s = self._timeout.get_timeout_s
         """How long `commit_batch` should wait for its answer."""
         create_queue = functools.partial(CommitQueue, get_timeout_s=get_timeout_s)
-        self._shared_queue = create_queue(commit_batch, get_stall_timeout_s)
+        self._shared_queue = create_queue(
+            commit_batch, get_stall_timeout_s, get_pipeline_depth=get_pipeline_depth
+        )
         self._bulk_queue = create_queue(commit_batch, get_timeout_s)
         self._urgent_queue = create_queue(self._commit_heartbeat, get_timeout_s)
         self._tenant_queues: dict[str, CommitQueue] = {}

@@ -128,7 +128,7 @@ class Store(Protocol):
         Raises `StoreUnavailableError` after a second without an answer, or after more while
         heartbeats are slow (`AnswerTimeout`). The store retries within that time, so a transaction
         may run more than once: a caller makes its writes conditional, and recognizes its own write
-        in `conflict_reads`.
+        in `conflict_reads`. Calls that overlap may take effect in any order.
         """
 
     async def get_status(self) -> StoreStatus:

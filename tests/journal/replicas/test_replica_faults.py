@@ -177,3 +177,12 @@ async def test_random_faults_lose_nothing_and_end_in_recovery(tmp_path):
     settings = CampaignSettings(seed=16, replica_count=3, round_count=1)
     (result,) = [result async for result in run_campaign(tmp_path, settings)]
     assert result.bad_disk_count > 0
+
+
+async def test_client_follows_the_leader(start_group):
+    group, load = await start_group(3)
+    for _ in range(2):
+        leader_name = await group.wait_for_leader()
+        url = group.config.format_url(group.config.get_replica(leader_name).client_address)
+        await wait_for_result(lambda url=url: load.store._endpoints[0].url == url)
+        group.kill(leader_name)

@@ -5,6 +5,7 @@ import functools
 import math
 import ssl
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from hearthline.runtime import Runtime
 from hearthline.store.checksums import verify_result
@@ -28,6 +29,8 @@ from hearthline.store.witness.client import Witness
 MIN_TRY_TIMEOUT_S = 0.1
 MAX_TRY_TIMEOUT_S = 0.5
 STATUS_INTERVAL_S = 1.0
+PIPELINE_DEPTH = 4
+"""See journal/commit-path.md."""
 
 _STALL_SHARE = 0.5
 """Tries are this share of a stall's duration apart, so that a long stall draws few of them."""
@@ -44,11 +47,20 @@ _PendingResults = dict[int, asyncio.Future[Result | Exception]]
 """By the transaction's index in its batch."""
 
 
+class _Rank(NamedTuple):
+    """Of a member. The least is preferred."""
+
+    is_unavailable: bool = False
+    is_late: bool = False
+    has_slow_disk: bool = False
+    is_follower: bool = False
+
+
 class EtcdStore:
     """Sends each batch to the preferred member, and to the next ones while it has no answer.
 
     A try that times out stays open: if the cluster is merely slow, its answer comes first. The
-    preferred member is a healthy one, drawn again every second.
+    preferred member is chosen again every second, and is the leader unless that is unhealthy.
     """
 
     def __init__(
@@ -68,7 +80,9 @@ class EtcdStore:
         self._quota_bytes = quota_bytes
         self._loop = asyncio.get_running_loop()
         self._runtime = Runtime()
-        self._scheduler = CommitScheduler(self._commit_batch, self._get_try_timeout_s)
+        self._scheduler = CommitScheduler(
+            self._commit_batch, self._get_try_timeout_s, self._get_pipeline_depth
+        )
         self._answered_at = -math.inf
         self._latency_s = 0.0
         self._stalled_at = math.inf
@@ -106,6 +120,10 @@ class EtcdStore:
         await asyncio.gather(*self._confirmations)
         self._confirmer.close()
         await self.witness.close()
+
+    def _get_pipeline_depth(self) -> int:
+        """While tries time out, more batches would only add to the cluster's backlog."""
+        return PIPELINE_DEPTH if self._stalled_at == math.inf else 1
 
     def _get_try_timeout_s(self, *, is_urgent: bool = False) -> float:
         """A slow cluster gets one copy of one batch at a time. Only heartbeats probe it sooner."""
@@ -263,19 +281,26 @@ class EtcdStore:
             await asyncio.sleep(self._runtime.add_jitter(STATUS_INTERVAL_S))
 
     async def _choose_member(self, min_revision: int) -> None:
-        """Prefer a random member that follows a leader, is at `min_revision` and is not slow."""
-        endpoints = self._runtime.rng.sample(self._endpoints, len(self._endpoints))
-        for index, endpoint in enumerate(endpoints):
-            status = await self._fetch_voter_status(endpoint)
-            if (
-                status
-                and status.header.revision >= min_revision
-                and not self.witness.has_slow_disk(status.header.member_id)
-            ):
-                self._endpoints = endpoints[index:] + endpoints[:index]
-                for each in endpoints[index:]:
-                    each.prepare_connection()
-                return
+        """Prefer the leader, because a follower adds a round trip to each commit."""
+
+        async def rank_member(endpoint: Endpoint) -> _Rank:
+            started_at, status = self._loop.time(), await self._fetch_voter_status(endpoint)
+            if not status or status.header.revision < min_revision:
+                return _Rank(is_unavailable=True)
+            return _Rank(
+                is_late=self._loop.time() - started_at > self._get_try_timeout_s(),
+                has_slow_disk=self.witness.has_slow_disk(status.header.member_id),
+                is_follower=not status.is_leader,
+            )
+
+        endpoints = self._endpoints[:]
+        ranks = {each: await rank_member(each) for each in endpoints[:1]}
+        if any(map(any, ranks.values())):
+            other_ranks = await asyncio.gather(*map(rank_member, endpoints[1:]))
+            ranks.update(zip(endpoints[1:], other_ranks, strict=True))
+            self._endpoints.sort(key=ranks.__getitem__)
+        for endpoint in endpoints:
+            endpoint.prepare_connection()
 
     async def _refresh_status(self) -> maintenance.MemberStatus:
         for endpoint in self._endpoints[:]:
