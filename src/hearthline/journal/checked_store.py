@@ -20,12 +20,16 @@ class CheckedStore:
     The transaction has run by then, so a caller's writes must follow from its reads.
     """
 
-    def __init__(self, store: Store, state: JournalState) -> None:
+    def __init__(self, store: Store, state: JournalState, read_delay_s: float = 0.0) -> None:
+        """`read_delay_s` becomes the `max_delay_s` of small transactions that only read."""
+        self._read_delay_s = read_delay_s
         self._store = store
         self._state = state
         self._checked_cluster_id: int | None = None
 
     async def transact(self, transaction: Transaction) -> Result:
+        if self._read_delay_s and not (transaction.is_bulk or transaction.has_writes):
+            transaction = replace(transaction, max_delay_s=self._read_delay_s)
         if self._checked_cluster_id is None and not self._state.cluster_id:
             result = await self._transact_with_generation(transaction)
         else:

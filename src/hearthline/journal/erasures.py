@@ -17,7 +17,7 @@ class ErasureFinisher:
         self._seen_keys: set[bytes] = set()
 
     async def finish_interrupted_erasures(self) -> None:
-        read = Transaction(reads=[select_prefix(keys.ERASURE, PAGE_SIZE)], is_bulk=True)
+        read = Transaction(reads=[select_prefix(keys.ERASURE, PAGE_SIZE)])
         entries = (await self._store.transact(read)).entries
         overdue_entries = [each for each in entries if each.key in self._seen_keys]
         self._seen_keys = {each.key for each in entries}

@@ -37,7 +37,7 @@ from hearthline.store import keys
 from hearthline.store.corruption import decode_entry
 from hearthline.store.interface import (
     ABSENT,
-    BATCH_DELAY_S,
+    BACKGROUND_DELAY_S,
     PRESENT,
     Entry,
     Result,
@@ -201,7 +201,7 @@ class OutcomeStore:
         if unstored_ids:
             text_keys = [keys.TEXT + each.encode() for each in unstored_ids]
             puts.append(encode_expiry(text_keys, time_s + _MAX_TIME_LAG_S + TEXT_RETENTION_S, name))
-        write = Transaction(puts=puts, max_delay_s=BATCH_DELAY_S, is_quota_exempt=True)
+        write = Transaction(puts=puts, max_delay_s=BACKGROUND_DELAY_S, is_quota_exempt=True)
         await self._store.transact(write)
         for request_id, delivery in deliveries.items():
             if delivery.is_complete:

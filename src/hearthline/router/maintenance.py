@@ -20,7 +20,7 @@ from hearthline.journal.outcomes import OutcomeStore
 from hearthline.journal.sessions import Membership
 from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableError
 from hearthline.runtime import Runtime
-from hearthline.store.interface import Store, StoreUnavailableError
+from hearthline.store.interface import BACKGROUND_DELAY_S, Store, StoreUnavailableError
 
 _INTERVAL_S = 1.0
 _ARCHIVE_INTERVAL_S = 2.0
@@ -50,7 +50,7 @@ class JournalMaintenance:
     ) -> None:
         self._membership = membership
         self._outcomes = outcomes
-        self._store = store = CheckedStore(store, membership.journal_state)
+        self._store = store = CheckedStore(store, membership.journal_state, BACKGROUND_DELAY_S)
         self._objects = objects
         self._runtime = runtime
         self._clock = JournalClock(store, membership.journal_state, runtime)

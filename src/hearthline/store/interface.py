@@ -18,6 +18,8 @@ BATCH_DELAY_S = 0.025
 """The `max_delay_s` of a transaction that no first token waits for. See journal/store.md."""
 MAX_BATCH_DELAY_FACTOR = 3
 """Multiplies `BATCH_DELAY_S` for a write whose delay a long prefill or generation hides."""
+BACKGROUND_DELAY_S = 0.1
+"""The `max_delay_s` of a transaction that no client waits for. Under load it starts no batch."""
 
 ABSENT = 0
 """As a condition's revision: the key does not exist."""
@@ -84,6 +86,10 @@ class Transaction(msgspec.Struct, frozen=True):
     Reads and failed conditions are always confirmed. Only the two commits of a plain stream clear
     this, because their conditions fail only for a repeated write or a router that was fenced.
     """
+
+    @property
+    def has_writes(self) -> bool:
+        return bool(self.puts or self.deletes)
 
     @property
     def needs_quota(self) -> bool:

@@ -31,10 +31,6 @@ class Header(msgspec.Struct, gc=False):
     cluster_id: int = 0
 
 
-def has_writes(transaction: Transaction) -> bool:
-    return bool(transaction.puts or transaction.deletes)
-
-
 def encode_batch(batch: Sequence[Transaction]) -> bytes:
     """Nest `batch` in one transaction, which ends with an operation of the store's own.
 
@@ -48,7 +44,7 @@ def encode_batch(batch: Sequence[Transaction]) -> bytes:
     add_operation = request.success.add
     for transaction in batch:
         _fill_transaction(add_operation().transaction, transaction)
-    if any(map(has_writes, batch)):
+    if any(transaction.has_writes for transaction in batch):
         # Nested, so that etcd's quota does not refuse it in a batch of deletes.
         put = add_operation().transaction.success.add().put
         put.key, put.value = _REVISION_KEY, _REVISION_VALUE

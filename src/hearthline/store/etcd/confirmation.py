@@ -44,7 +44,7 @@ class BatchCheck:
         self.member_id = member_id
         """Of the member that gave `results`."""
         self._batch, self._results, self._damaged_entries = batch, results, damaged_entries
-        self._revision = results[0].revision - any(map(codec.has_writes, batch))
+        self._revision = results[0].revision - any(each.has_writes for each in batch)
         self._reads: list[bytes | KeyRange] = []
         for transaction, _, reads, writes in self._list_steps():
             self._reads += (key for key, _ in transaction.conditions)
