@@ -10,7 +10,7 @@ The file is a bbolt B+ tree, version 2. Its bucket `key` maps each revision to a
 | A missing entry       | The offset of its page's data, which follows a table |
 | A misplaced page      | The page's own ID, or the order of the revisions     |
 | An outdated page      | The sequence of the revisions since the compaction   |
-| The key of a deletion | The keys that exist before it                        |
+| The key of a deletion | The keys that exist before it, and `keys.REVISION`   |
 """
 
 import os
@@ -21,7 +21,8 @@ from dataclasses import dataclass, field
 from typing import BinaryIO
 
 from hearthline.replica.varint import VARINT_PATTERN, decode_varint, encode_varint
-from hearthline.store.checksums import remove_checksum
+from hearthline.store import keys
+from hearthline.store.checksums import compute_key_checksum, remove_checksum
 from hearthline.store.interface import Entry
 
 _PAGE_HEADER = struct.Struct("=QHHI")
@@ -82,6 +83,7 @@ def _check_entries(
     """`items` are oldest first, so a later version of a key replaces a damaged one."""
     damaged_entries, key_hashes = output_damage.entries, set[int]()
     previous_main, previous_sub, expected_varint = 0, 0, b""
+    deleted_keys: list[bytes] = []
     for revision, record in items:
         main, sub = _REVISION.unpack_from(revision)
         expected = (
@@ -91,7 +93,7 @@ def _check_entries(
         if main > compacted_revision and (main, sub) not in expected:
             raise _StructureError(f"the revision before {revision.hex()} is missing")
         if main != previous_main:
-            expected_varint = encode_varint(main)
+            expected_varint, deleted_keys = encode_varint(main), []
         previous_main, previous_sub = main, sub
         if not (header := _KEY_HEADER.match(record)):
             raise _StructureError(f"revision {revision.hex()} has no key")
@@ -105,6 +107,7 @@ def _check_entries(
             if is_orphan or key_end != len(record):
                 raise _StructureError(f"revision {revision.hex()} deletes no existing key")
             key_hashes.discard(hash(key))
+            deleted_keys.append(key)
             continue
         key_hashes.add(hash(key))
         if not (header := _VALUE_HEADER.match(record, key_end)):
@@ -118,6 +121,13 @@ def _check_entries(
             if output_damage.first_key is None:
                 output_damage.first_key = key
             damaged_entries[key] = Entry(key, value, decode_varint(header[1]))
+        elif key == keys.REVISION and not _are_listed(deleted_keys, value):
+            raise _StructureError(f"revision {main} deletes a key that its batch does not list")
+
+
+def _are_listed(deleted_keys: list[bytes], checksums: bytes) -> bool:
+    listed = {checksums[start : start + 4] for start in range(0, len(checksums), 4)}
+    return listed.issuperset(map(compute_key_checksum, deleted_keys))
 
 
 class _Tree:

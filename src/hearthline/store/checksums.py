@@ -27,6 +27,11 @@ def has_checksum(key: bytes, stored: bytes) -> bool:
     return remove_checksum(key, stored) is not None
 
 
+def compute_key_checksum(key: bytes) -> bytes:
+    """For a deletion, which has no value. See `keys.REVISION`."""
+    return _compute_checksum(key, b"")
+
+
 def verify_result(result: Result) -> tuple[Result, list[Entry]]:
     """Return `result` with its original values, and its damaged entries as they are stored."""
     if not result.entries:

@@ -100,3 +100,7 @@ CORRUPT = PREFIX + b"corrupt/"
 
 COMPACTION_DUE_TIME = b"\0compacted-at"
 """One key, only in etcd: the wall time before which no client starts a periodic compaction."""
+
+REVISION = b"\0revision"
+"""One key, only in etcd: the last put of each batch, with the checksum of each key that it may
+delete."""

@@ -16,8 +16,7 @@ from tests.support.journal import BLOCK_BYTES, corrupt_value
 from tests.support.replica_damage import store_value
 from tests.support.waiting import wait_for_result
 
-KEYS = [b"KEY/%03d-%03d" % (index, index) for index in range(200)]
-"""No flipped bit turns one into another. A separate test has that case."""
+KEYS = [b"KEY/%03d" % index for index in range(200)]
 
 
 async def write_random_history(group, store, rng):
@@ -82,15 +81,7 @@ async def test_flipped_bit_is_found_or_changes_no_entry(start_group, monkeypatch
         assert find_damage(file).structure_error
 
 
-@pytest.mark.parametrize(
-    "is_other_key_stored",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K762")
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_other_key_stored", [False, True])
 async def test_flipped_bit_in_the_key_of_a_deletion_is_found(start_group, is_other_key_stored):
     group, load = await start_group(1)
     puts = [(b"KEY/0", b"value"), *[(b"KEY/1", b"value")] * is_other_key_stored]

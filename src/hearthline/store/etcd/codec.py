@@ -6,7 +6,8 @@ from typing import Any
 import msgspec
 from google.protobuf.message import DecodeError
 
-from hearthline.store.checksums import add_checksum
+from hearthline.store import keys
+from hearthline.store.checksums import add_checksum, compute_key_checksum
 from hearthline.store.etcd.schema import GREATER, REVISION_TARGET, Method
 from hearthline.store.interface import (
     PRESENT,
@@ -20,8 +21,6 @@ from hearthline.store.interface import (
 TRANSACT_PATH = Method.TRANSACT.path
 
 _Request = Method.TRANSACT.request_type
-_REVISION_KEY = b"\0revision"
-_REVISION_VALUE = add_checksum(_REVISION_KEY, b"")
 _ABSENT_KEY = b"\0"
 
 
@@ -47,7 +46,8 @@ def encode_batch(batch: Sequence[Transaction]) -> bytes:
     if any(transaction.has_writes for transaction in batch):
         # Nested, so that etcd's quota does not refuse it in a batch of deletes.
         put = add_operation().transaction.success.add().put
-        put.key, put.value = _REVISION_KEY, _REVISION_VALUE
+        checksums = [compute_key_checksum(key) for each in batch for key in each.deletes]
+        put.key, put.value = keys.REVISION, add_checksum(keys.REVISION, b"".join(checksums))
     else:
         add_operation().delete.key = _ABSENT_KEY
     if any(transaction.puts for transaction in batch):
