@@ -7,6 +7,7 @@ import random
 import pytest
 from grpclib import GRPCError, Status
 
+from hearthline.protocol.pki.authority import read_certificate
 from hearthline.protocol.pki.credentials import create_server_context
 from hearthline.replica.credentials import issue_journal_credentials
 from hearthline.store.etcd import grpc
@@ -128,7 +129,8 @@ async def test_revoked_member_gets_no_request_and_its_response_is_discarded(
 
     async def revoke_during_call(call):
         messages.append(call.message)
-        trust.is_revoked = lambda _: call.message == b"second"
+        if call.message == b"second":
+            trust.revoked_serial_numbers = {read_certificate(tmp_path / "replica").serial_number}
         return call.message
 
     server_context = create_server_context(tmp_path / "replica")

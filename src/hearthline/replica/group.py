@@ -22,6 +22,7 @@ from hearthline.store.etcd.security import (
 )
 from hearthline.store.etcd.trust import load_trust_store
 from hearthline.store.interface import StoreUnavailableError
+from hearthline.store.witness.endpoint import SupervisorEndpoint
 from hearthline.store.witness.messages import SupervisorStatus
 
 REQUEST_TIMEOUT_S = 2.0
@@ -45,10 +46,13 @@ class _Connector(aiohttp.TCPConnector):
 
     admit_peer: Callable[[Identity], bool] | None = None
 
+    def is_refused(self, peer: Identity) -> bool:
+        return bool(self.admit_peer and not self.admit_peer(peer))
+
     async def connect(self, *arguments: Any, **options: Any) -> aiohttp.connector.Connection:
         connection = await super().connect(*arguments, **options)
         certificate = connection.transport and connection.transport.get_extra_info("peercert")
-        if certificate and self.admit_peer and not self.admit_peer(parse_identity(certificate)):
+        if certificate and self.is_refused(parse_identity(certificate)):
             connection.close()
             raise aiohttp.ClientConnectionError("the server's journal credential is revoked")
         return connection
@@ -71,6 +75,15 @@ class Group:
         }
         self.connector = _Connector(ssl=self._ssl_context or True)
         self.connector.admit_peer = lambda peer: not (trust and trust.is_revoked(peer))
+        self._exchange_endpoints = {
+            replica.name: SupervisorEndpoint(
+                config.format_url(replica.supervisor_address),
+                "/exchange",
+                self._ssl_context,
+                self.connector.is_refused,
+            )
+            for replica in config.replicas
+        }
         self._session = aiohttp.ClientSession(
             connector=self.connector, timeout=aiohttp.ClientTimeout(total=REQUEST_TIMEOUT_S)
         )
@@ -81,6 +94,8 @@ class Group:
     async def __aexit__(self, *_: object) -> None:
         for endpoint in self._endpoints.values():
             endpoint.close()
+        for exchange_endpoint in self._exchange_endpoints.values():
+            exchange_endpoint.close()
         await self._session.close()
 
     def get_endpoint(self, name: str) -> Endpoint:
@@ -168,11 +183,11 @@ class Group:
             return None
 
     async def exchange_reports(self, replica: ReplicaConfig, own: PeerReport) -> PeerReport | None:
-        url, body = self._format_url(replica, "exchange"), msgspec.json.encode(own)
+        endpoint, body = self._exchange_endpoints[replica.name], msgspec.json.encode(own)
         try:
-            async with self._session.post(url, data=body, headers=_JSON_HEADERS) as response:
-                return msgspec.json.decode(await response.read(), type=PeerReport)
-        except _REQUEST_ERRORS:
+            response = await endpoint.post_json(body, REQUEST_TIMEOUT_S)
+            return msgspec.json.decode(response, type=PeerReport)
+        except (StoreUnavailableError, msgspec.DecodeError):
             return None
 
     async def send_command(self, replica: ReplicaConfig, path: str, body: bytes | BinaryIO) -> str:

@@ -97,11 +97,11 @@ class _Endpoints:
     async def check_credential(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         if revocations := self._replica.revocations:
             certificate = request.get_extra_info("peercert")
-            if not certificate or revocations.trust.is_revoked(parse_identity(certificate)):
+            if not certificate or revocations.trust.is_revoked(peer := parse_identity(certificate)):
                 raise web.HTTPForbidden(text="the journal credential is revoked")
             has_host = len(certificate.get("subjectAltName", ())) > 1
             if request.path not in _ROUTER_PATHS and not (
-                has_host and self._replica.admit_peer(parse_identity(certificate))
+                has_host and self._replica.admit_peer(peer)
             ):
                 raise web.HTTPForbidden(text="expected a replica's credential, got a router's")
         return await handler(request)

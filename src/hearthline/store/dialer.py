@@ -3,11 +3,11 @@
 import asyncio
 import ssl
 from collections.abc import Callable
-from typing import Generic, TypeVar, cast
+from typing import Generic, TypeAlias, TypeVar, cast
 from urllib.parse import urlsplit
 
+from hearthline.protocol.link import Identity
 from hearthline.protocol.pki.credentials import parse_identity
-from hearthline.protocol.pki.trust import TrustStore
 from hearthline.store.interface import StoreUnavailableError
 
 MAX_RESPONSE_BYTES = 256 << 20
@@ -15,27 +15,32 @@ REVOKED_MESSAGE = "the server's journal credential is revoked"
 
 _DIAL_TIMEOUT_S = 2.0
 
+RevocationCheck: TypeAlias = Callable[[Identity], bool] | None
+"""Returns whether a server is revoked. It is None without TLS."""
+
 
 class Connection(asyncio.Protocol):
-    """A server that `trust` has revoked gets no request, and its responses are discarded."""
+    """A revoked server gets no request, and its responses are discarded."""
 
-    def __init__(self, url: str, trust: TrustStore | None) -> None:
+    def __init__(self, url: str, check_revocation: RevocationCheck) -> None:
         self.url = url
         self.is_retired = False
         """Whether it takes no further request."""
-        self._trust = trust
+        self._check_revocation = check_revocation
         self._loop = asyncio.get_running_loop()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        certificate = self._trust and transport.get_extra_info("peercert")
+        certificate = transport.get_extra_info("peercert")
         self._server = parse_identity(certificate) if certificate else None
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.is_retired = True
 
     def is_revoked(self) -> bool:
-        return bool(self._trust and self._server and self._trust.is_revoked(self._server))
+        return bool(
+            self._server and self._check_revocation and self._check_revocation(self._server)
+        )
 
     def is_usable(self) -> bool:
         if self.is_revoked():

@@ -25,7 +25,9 @@ class Endpoint:
         self.url = url
         self.member_id = 0
         """Of the member that has last answered a batch here."""
-        create_connection = functools.partial(GrpcConnection, url, trust)
+        create_connection = functools.partial(
+            GrpcConnection, url, trust.is_revoked if trust else None
+        )
         self._dialer = Dialer(url, ssl_context, create_connection)
         self._bulk_dialer = Dialer(url, ssl_context, create_connection)
 

@@ -11,8 +11,7 @@ from urllib.parse import unquote
 import hpack
 import msgspec
 
-from hearthline.protocol.pki.trust import TrustStore
-from hearthline.store.dialer import MAX_RESPONSE_BYTES, REVOKED_MESSAGE, Connection
+from hearthline.store.dialer import MAX_RESPONSE_BYTES, REVOKED_MESSAGE, Connection, RevocationCheck
 from hearthline.store.interface import StoreFullError, StoreUnavailableError
 
 PROBE_TIMEOUT_S = 1.0
@@ -60,8 +59,8 @@ class _Call(msgspec.Struct):
 
 
 class GrpcConnection(Connection):
-    def __init__(self, url: str, trust: TrustStore | None) -> None:
-        super().__init__(url, trust)
+    def __init__(self, url: str, check_revocation: RevocationCheck) -> None:
+        super().__init__(url, check_revocation)
         self._calls: dict[int, _Call] = {}
         """By stream ID."""
         self._stream_id = -1

@@ -191,7 +191,8 @@ class Witness:
         )
         try:
             if not (endpoint := self._endpoints.get(url)):
-                endpoint = SupervisorEndpoint(url, WITNESS_PATH, self._ssl_context, self.trust)
+                is_revoked = self.trust.is_revoked if self.trust else None
+                endpoint = SupervisorEndpoint(url, WITNESS_PATH, self._ssl_context, is_revoked)
                 self._endpoints[url] = endpoint
             body = await endpoint.post_json(msgspec.json.encode(request), _EXCHANGE_TIMEOUT_S)
             response = msgspec.json.decode(body, type=WitnessResponse)

@@ -9,8 +9,13 @@ from urllib.parse import urlsplit
 
 import httptools
 
-from hearthline.protocol.pki.trust import TrustStore
-from hearthline.store.dialer import MAX_RESPONSE_BYTES, REVOKED_MESSAGE, Connection, Dialer
+from hearthline.store.dialer import (
+    MAX_RESPONSE_BYTES,
+    REVOKED_MESSAGE,
+    Connection,
+    Dialer,
+    RevocationCheck,
+)
 from hearthline.store.interface import StoreUnavailableError
 
 
@@ -70,10 +75,14 @@ class SupervisorEndpoint:
     """Every failure is a `StoreUnavailableError`."""
 
     def __init__(
-        self, url: str, path: str, ssl_context: ssl.SSLContext | None, trust: TrustStore | None
+        self,
+        url: str,
+        path: str,
+        ssl_context: ssl.SSLContext | None,
+        check_revocation: RevocationCheck,
     ) -> None:
         self._url = url
-        self._dialer = Dialer(url, ssl_context, lambda: _HttpConnection(url, trust))
+        self._dialer = Dialer(url, ssl_context, lambda: _HttpConnection(url, check_revocation))
         self._lock = asyncio.Lock()
         self._header = (
             f"POST {path} HTTP/1.1\r\nHost: {urlsplit(url).netloc}\r\n"
