@@ -72,17 +72,17 @@ def decode_batch(url: str, message: bytes, transaction_count: int) -> tuple[Head
 
 
 def encode_local_reads(
-    reads: Sequence[bytes | KeyRange], revision: int, *, has_values: bool, should_wait: bool
+    reads: Sequence[bytes | KeyRange], revision: int, *, has_values: bool
 ) -> bytes:
     """Read the member's own database as it was at `revision`, without a Raft entry.
 
-    With `should_wait` the member first catches up with the leader. Otherwise it may refuse.
+    A member that has not reached `revision` refuses.
     """
     request = _Request()
     for read in reads:
         _fill_read(operation := request.success.add().read, read)
         operation.revision = revision
-        operation.omits_values, operation.is_serializable = not has_values, not should_wait
+        operation.omits_values, operation.is_serializable = not has_values, True
     message: bytes = request.SerializeToString()
     return message
 

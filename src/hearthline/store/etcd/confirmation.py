@@ -23,6 +23,11 @@ from hearthline.store.interface import (
     check_condition,
 )
 
+_MIN_POLL_DELAY_S = 0.004
+_POLL_BACKOFF_FACTOR = 1.5
+_RACE_INTERVAL_S = 2.0
+"""This often, all members are asked at once, so that the nearest becomes the preferred one."""
+
 
 def needs_confirmation(transaction: Transaction, result: Result) -> bool:
     if transaction.reads or not result.is_applied:
@@ -44,6 +49,7 @@ class BatchCheck:
         self.member_id = member_id
         """Of the member that gave `results`."""
         self._batch, self._results, self._damaged_entries = batch, results, damaged_entries
+        self._is_bulk = batch[0].is_bulk
         self._revision = results[0].revision - any(each.has_writes for each in batch)
         self._reads: list[bytes | KeyRange] = []
         for transaction, _, reads, writes in self._list_steps():
@@ -59,24 +65,27 @@ class BatchCheck:
         stored: list[list[Entry]] = []
         for start in range(0, len(self._reads), MAX_TRANSACTION_OPERATIONS):
             reads = self._reads[start : start + MAX_TRANSACTION_OPERATIONS]
-            try:
-                stored += await self._fetch_entries(endpoint, reads, should_wait=False)
-            except StoreUnavailableError as error:
-                if "future revision" not in str(error):
-                    raise
-                stored += await self._fetch_entries(endpoint, reads, should_wait=True)
+            stored += await self._fetch_entries(endpoint, reads)
         has_damage = not self._damaged_entries or self._damaged_entries.issubset(
             itertools.chain.from_iterable(stored)
         )
         return has_damage and self._has_same_results(iter(stored))
 
     async def _fetch_entries(
-        self, endpoint: Endpoint, reads: Sequence[bytes | KeyRange], *, should_wait: bool
+        self, endpoint: Endpoint, reads: Sequence[bytes | KeyRange]
     ) -> list[list[Entry]]:
-        body = codec.encode_local_reads(
-            reads, self._revision, has_values=bool(self._damaged_entries), should_wait=should_wait
-        )
-        message = await endpoint.send(codec.TRANSACT_PATH, body, is_bulk=self._batch[0].is_bulk)
+        """Poll a member that lags. A linearizable read would wait for up to four of its fsyncs."""
+        has_values, delay_s = bool(self._damaged_entries), _MIN_POLL_DELAY_S
+        body = codec.encode_local_reads(reads, self._revision, has_values=has_values)
+        while True:
+            try:
+                message = await endpoint.send(codec.TRANSACT_PATH, body, is_bulk=self._is_bulk)
+                break
+            except StoreUnavailableError as error:
+                if "future revision" not in str(error):
+                    raise
+            await asyncio.sleep(delay_s)
+            delay_s *= _POLL_BACKOFF_FACTOR
         header, entries = codec.decode_local_reads(endpoint.url, message, len(reads))
         if header.cluster_id != self._results[0].cluster_id or header.member_id == self.member_id:
             raise StoreUnavailableError(f"{endpoint.url}: not another member of the etcd cluster")
@@ -129,6 +138,7 @@ class Confirmer:
         self._configured_urls = {endpoint.url for endpoint in endpoints}
         self._create_endpoint = create_endpoint
         self._had_sole_voter = False
+        self._race_due_at = 0.0
 
     async def confirm_batch(
         self, check: BatchCheck, responder: Endpoint, try_timeout_s: float, timeout_s: float
@@ -138,6 +148,8 @@ class Confirmer:
         asked: set[Endpoint] = set()
         loop = asyncio.get_running_loop()
         deadline = loop.time() + timeout_s
+        if is_race := loop.time() >= self._race_due_at and not self._had_sole_voter:
+            self._race_due_at = loop.time() + _RACE_INTERVAL_S
 
         async def ask_member(endpoint: Endpoint) -> bool:
             with contextlib.suppress(StoreUnavailableError):
@@ -156,6 +168,8 @@ class Confirmer:
                     )
                     asked.add(endpoint)
                     tries[loop.create_task(ask_member(endpoint))] = endpoint
+                    if is_race and any(each is not responder for each in set(candidates) - asked):
+                        continue
                 elif not tries:
                     break
                 wait_s = min(try_timeout_s, remaining_s)
