@@ -156,6 +156,8 @@ def _prepare_flags(
         "heartbeat-interval": config.heartbeat_interval_ms,
         "election-timeout": config.election_timeout_ms,
         "pre-vote": "true",
+        # A commit of the database stops all writes for two fsyncs. The log has them meanwhile.
+        "backend-batch-interval": "1s",
         # Each start reads every log file, and decodes the entries since the last snapshot.
         "snapshot-count": 2000,
         "max-wals": 1,

@@ -34,7 +34,7 @@ async def restart_a_as_leader(group):
     """After a restart, etcd has no entries from before its last snapshot."""
     group.kill("a")
     group.start("a")
-    await group.wait_for_phase("a", Phase.VOTER)
+    await group.wait_for_voters()
     await move_leader(group, "a")
 
 

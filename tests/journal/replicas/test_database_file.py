@@ -110,7 +110,8 @@ async def test_damage_to_a_replaced_version_is_found(start_group):
 
 
 async def test_missing_revision_is_found(start_group, monkeypatch):
-    group, _ = await start_group(1)
+    group, load = await start_group(1)
+    await store_value(group, load, "a")
     group.kill("a")
     list_bucket = database_file._Tree.list_bucket
     monkeypatch.setattr(

@@ -20,7 +20,7 @@ from hearthline.store.interface import (
     Transaction,
 )
 
-MIN_INTERVAL_S = 5.0
+MIN_INTERVAL_S = 30.0
 MAX_INTERVAL_S = 120.0
 
 _INTERVAL_FACTOR = 4
