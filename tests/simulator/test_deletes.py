@@ -75,7 +75,9 @@ def test_delete_whose_commit_is_unconfirmed_is_completed(monkeypatch, is_committ
 
 @pytest.mark.parametrize("has_marker", [True, False])
 @pytest.mark.parametrize("router_index", range(3))
-def test_delete_whose_router_dies_is_completed(monkeypatch, has_marker, router_index):
+def test_delete_whose_router_dies_is_completed_or_has_no_effect(
+    monkeypatch, has_marker, router_index
+):
     cluster = create_cluster()
     database, other_ids = cluster.journals[METRO].database, list(cluster.routers)
     deleter = cluster.routers[other_ids.pop(router_index)]
@@ -94,10 +96,12 @@ def test_delete_whose_router_dies_is_completed(monkeypatch, has_marker, router_i
         await asyncio.sleep(0.5)
         deleter.kill()
         await asyncio.sleep(5)
-        assert await fetch_result(cluster, other_ids[0], request_id) == "request_deleted"
+        expected = "request_deleted" if has_marker else "completed"
+        assert await fetch_result(cluster, other_ids[0], request_id) == expected
+        await asyncio.sleep(0 if has_marker else 65)
         assert not any(key.startswith(keys.ERASURE) for key in database.entries)
         restore_database(database, backup)
         await asyncio.sleep(8)
-        assert await fetch_result(cluster, other_ids[0], request_id) == "request_deleted"
+        assert await fetch_result(cluster, other_ids[0], request_id) == expected
 
     run_script(cluster, run_steps)

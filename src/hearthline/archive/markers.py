@@ -33,6 +33,12 @@ async def has_marker(objects: ObjectStore, request_id: str) -> bool:
     return await objects.get_object(_get_path(_MARKERS, request_id)) is not None
 
 
+async def is_erasure_requested(objects: ObjectStore, request_id: str) -> bool:
+    """Return whether the request has a marker, or will get one from the janitor."""
+    pending = await objects.get_object(_get_path(_PENDING_ERASURES, request_id))
+    return pending is not None or await has_marker(objects, request_id)
+
+
 async def list_pending_erasures(
     objects: ObjectStore, metro: str, after_id: str
 ) -> dict[str, ObjectInfo]:

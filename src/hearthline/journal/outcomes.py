@@ -46,7 +46,7 @@ from hearthline.store.interface import (
     StoreUnavailableError,
     Transaction,
 )
-from hearthline.store.values import encode_value
+from hearthline.store.values import Stored, encode_value
 
 UNDELIVERED_RETENTION_S = 3600.0
 """Of a `store: false` text that nobody receives, and of the open bill of a failure."""
@@ -59,6 +59,11 @@ LOST = Failure(
 _MAX_TIME_LAG_S = MAX_STEP_S + SESSION_TIMEOUT_S
 """How far `JournalState.time_s` can be behind during a session."""
 _MAX_CLOCK_SKEW_S = 60.0
+
+
+class ErasureIntent(Stored, frozen=True):
+    tenant: str
+    journal_s: float
 
 
 def build_unknown_info(request_id: str, tenant: str) -> RequestInfo:
@@ -158,12 +163,17 @@ class OutcomeStore:
     async def erase_request(self, request_id: str, outcome: Outcome) -> None:
         """Hide a finished request's text at once, and have every copy of it erased.
 
-        If this call stops after its first commit, `ErasureFinisher` completes it.
+        If this call stops after it has created an object, `finish_erasures` completes it.
         """
         name = request_id.encode()
         intent = Transaction(
             [(keys.OUTCOME + name, PRESENT)],
-            [(keys.ERASURE + name, encode_value(outcome.info.tenant))],
+            [
+                (
+                    keys.ERASURE + name,
+                    encode_value(ErasureIntent(outcome.info.tenant, self.state.time_s)),
+                )
+            ],
             is_quota_exempt=True,
         )
         if not outcome.is_deleted:

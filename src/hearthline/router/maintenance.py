@@ -14,7 +14,7 @@ from hearthline.journal.archiver import Archiver, FencedError
 from hearthline.journal.checked_store import CheckedStore
 from hearthline.journal.clock import MAX_STEP_S, JournalClock
 from hearthline.journal.conversations import expire_copies
-from hearthline.journal.erasures import ErasureFinisher
+from hearthline.journal.erasures import finish_erasures
 from hearthline.journal.expiry import drop_restored_texts, expire_texts, remove_archived_outcomes
 from hearthline.journal.outcomes import OutcomeStore
 from hearthline.journal.sessions import Membership
@@ -56,7 +56,6 @@ class JournalMaintenance:
         self._clock = JournalClock(store, membership.journal_state, runtime)
         metro = membership.journal_state.metro
         self._archiver = Archiver(metro, runtime, store, objects, outcomes.retention)
-        self._erasures = ErasureFinisher(store, outcomes)
         self._archive_error: str | None = None
         """Empty after a successful pass, and None before the first pass."""
         self._position_seen = 0, runtime.get_time()
@@ -170,7 +169,7 @@ class JournalMaintenance:
 
     async def _finish_erasures(self) -> None:
         if self._membership.is_first_member:
-            await self._erasures.finish_interrupted_erasures()
+            await finish_erasures(self._store, self._objects, self._outcomes)
 
     async def _reclaim_space(self) -> None:
         if self._should_free_space:

@@ -47,7 +47,7 @@ TEXT_EXPIRY = PREFIX + b"text-expiry/"
 """By journal time: the `TEXT` keys to delete."""
 
 ERASURE = PREFIX + b"erasure/"
-"""By request ID: the tenant of a delete that has not yet committed its tombstone."""
+"""By request ID: the `ErasureIntent` of a delete that has not yet committed its tombstone."""
 
 CLAIM = PREFIX + b"claim/"
 """By the digest of an idempotency key: a `StoredClaim` that has not been archived."""
