@@ -51,6 +51,8 @@ from hearthline.store.values import encode_value
 
 _SHORT_REQUEST_S = 0.25
 """The outcome of a longer request may wait proportionally longer for its batch."""
+_KEY_OVERHEAD_BYTES = 50
+"""What etcd stores beside a key and its value. An outcome replaces two keys with one."""
 _CORRUPT_RECORD = Record(owner="", attempt=1, node_id=None)
 """Stands for a record that cannot be decoded. It has no owner, so a sweep claims it."""
 
@@ -256,7 +258,9 @@ class RequestJournal(OutcomeStore):
         if info.is_flex:
             record = keys.RECORD + _encode_id(current.request_id) + encode_value(current.record)
             self.space.record_flex_outcome(
-                info.tenant, len(value) + text_bytes, current.work_bytes + len(record)
+                info.tenant,
+                len(value) + text_bytes,
+                current.work_bytes + len(record) + _KEY_OVERHEAD_BYTES,
             )
         return revision
 
