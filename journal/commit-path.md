@@ -1,0 +1,37 @@
+# The commit path with slow disks
+
+## Problem
+
+When every replica's fsync took 100 ms for 10 s, three quarters of the traffic were lost. A commit needs only one fsync, but a creation took 550 ms at the median.
+
+| Cause | Change |
+|---|---|
+| A router had one batch in flight, so a write first waited for the previous batch | Up to four overlap, spread over a commit's duration |
+| Two of three batches went through a follower, whose Raft loop forwards nothing during its own fsync | Batches go to the leader |
+| A second replica confirms results. If it lagged, a linearizable read waited for it, which passes through the Raft loops four times | The router polls it with local reads, from 4 ms apart |
+| etcd committed its database every 100 ms, and applies nothing during those two fsyncs | Every second |
+| A compaction forces several such commits, every 5 s | Every 30 s |
+
+## Each change's gain
+
+Three clients sent 100 conditional writes a second to three replicas of 3.4.23, for 12 s. The five variants ran side by side, twice. A plain write may wait 75 ms for its batch, like the creation of an unkeyed request.
+A confirmed write is sent at once, and checked on a second replica, like the claim of a key. The table has p50 / p99 in ms.
+
+| Each row adds to the previous | 30 ms: plain | Confirmed | 100 ms: plain | Confirmed |
+|---|---|---|---|---|
+| Before | 146 / 311; 151 / 296 | 174 / 348; 178 / 399 | 555 / 1,081; 534 / 1,019 | 660 / 1,189; 698 / 1,277 |
+| Pipeline, and the leader | 124 / 247; 120 / 223 | 157 / 498; 181 / 472 | 400 / 870; 405 / failed | 1,097 / failed; 947 / failed |
+| Polled confirmation | 124 / 244; 115 / 348 | 114 / 240; 104 / 331 | 376 / 993; 431 / failed | 465 / 1,091; 528 / failed |
+| Database commit each second | 109 / 202; 111 / 220 | 95 / 187; 97 / 228 | 336 / 589; 345 / 846 | 395 / 714; 383 / 878 |
+| Compaction every 30 s (none in the run) | 111 / 218; 108 / 191 | 95 / 216; 96 / 181 | 325 / 608; 335 / 602 | 372 / 654; 355 / 608 |
+
+The second row alone is worse than none: over a tenth of the confirmed writes failed. A follower is behind the leader more often than the leader is behind a follower, and overlapping batches widen that gap.
+
+What remains is etcd's. Its Raft loop handles no message during an fsync, so an entry waits for half of the current one, takes its own, and its acknowledgement waits for the next: 2.5 fsyncs.
+
+## Safety
+
+- **Order.** Overlapping batches can commit in any order. Callers never had an order among overlapping calls, because retries and the other queues overtake too. Each transition waits for the previous one's result, and is conditional on its revision.
+- **Fencing.** The condition on the session is in each transaction, and etcd evaluates it at the commit.
+- **A stall.** While tries time out, the depth is one. With four, a stalled cluster drew 16 tries where a test allows 15.
+- **The database's interval.** A commit is durable in the log, which a restart replays. The supervisor's `durable_index` follows the log too.
