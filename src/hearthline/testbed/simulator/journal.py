@@ -169,15 +169,17 @@ class SimulatedStore:
         self._host = host
         self._process = process
         self._rng = journal.process.runtime.rng
-        self._batch_at = 0.0
+        self._previous_batch_at = self._batch_at = 0.0
         self._timeout = AnswerTimeout()
 
     async def transact(self, transaction: Transaction) -> Result:
         # As in `CommitQueue`, a transaction that may wait joins the next batch.
         now = self._process.time()
         if self._batch_at <= now:
-            self._batch_at = max(now, self._batch_at + transaction.max_delay_s)
-        if delay_s := min(self._batch_at - now, transaction.max_delay_s):
+            self._previous_batch_at, self._batch_at = self._batch_at, math.inf
+        due_at = max(now, self._previous_batch_at + transaction.max_delay_s)
+        self._batch_at = min(self._batch_at, due_at)
+        if delay_s := self._batch_at - now:
             await asyncio.sleep(delay_s)
         is_urgent, apply = transaction.is_urgent, partial(self._apply_transaction, transaction)
         measurement = self._timeout.measure_heartbeat(self._process.time)
