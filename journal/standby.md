@@ -5,6 +5,25 @@
 A router's crash cut every stream that it served: 0.67 s of traffic with five routers. The homes kept generating, and another router adopted each request,
 but a stock SDK cannot resume by ID. Something that outlives the router has to keep the client's connection.
 
+## Options
+
+Lost traffic is for one router of five, killed. CPU time is for each stream.
+
+| Option | Lost | CPU time | When the added process dies |
+|---|---|---|---|
+| None | 0.67 s | | |
+| An entry tier in front | 0.03 s | 3.35 ms in 0.8.0, and a journal of its own | An entry is a router: 0.67 s again, unless it has a standby |
+| A relay in the data path that resumes by ID | Not built beyond the relay | At least 0.26 to 0.40 ms with chunks 250 ms apart, and 0.55 to 0.71 ms with 100 ms | Its streams are cut, and its restart needs a drain of up to an hour |
+| **The standby** | 0.03 s | 0.03 ms, and about 1 µs for each chunk in the router | Nothing is cut |
+| The standby, with a new connection for each stream | | 0.17 ms, and 0.16 ms in the router | |
+
+The relay's figures are a floor: a uvloop protocol that copies bytes on open connections and parses nothing, at 300 and 60 streams/s. That is 5 to 13% of the
+5.3 ms that all servers together should take, and it only moves the single point of failure to a smaller program. Its one advantage is that it could resume a silent
+machine's streams for a balancer on another machine. The generated balancer reaches only its own machine, so that case needs an entry anyway.
+
+The last row is what a stock SDK would have caused: it opens a connection for each stream, and HAProxy did the same towards the router (20 connections for 20 streams).
+The benchmark's client reuses its connections, and hid that. With `http-reuse always` the 20 streams use one.
+
 ## Design
 
 The standby holds a duplicate of each streaming socket, so the kernel keeps the connection open when the router dies. The router records each write in shared memory:
@@ -16,5 +35,6 @@ It asks another router for a replay of the same attempt, checks the replay's beg
 - **A replay from the first byte,** instead of `starting_after`, needs no knowledge of either API, and keeps the Node helpers' last chunk, which depends on all earlier ones.
 - **Eight checkpoints,** because uvloop sends an iteration's writes at its end. A stream whose client has stopped reading matches none, and is cut as before.
 - **An immediate adoption.** A router that is asked for a stream, and whose dial to the owner is refused, takes the request over at once. It used to wait 2 s for the home's report, which made every stream late that had no token yet.
+- **A stop counts as a crash.** A router that exits with open streams, as after an internal error, leaves them to the standby instead of ending them with `router_draining`.
 
 A first version called `shutdown` on uvloop's socket object, which raises. Every resume test passed, and each closed connection leaked a descriptor. A test now counts the standby's sockets.

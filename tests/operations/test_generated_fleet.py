@@ -239,6 +239,20 @@ def test_entry_forwards_and_prometheus_can_verify_every_router(fleet):
         urllib.request.urlopen(f"http://{targets[0]}/metrics")
 
 
+def test_streams_outlast_a_routers_crash(fleet):
+    fleet.wait_for_log("denver/r2/router@1", "standby connected")
+    request = build_chat_request(200)
+    streams = [fleet.client.chat.completions.create(**request, stream=True) for _ in range(4)]
+    first_chunks = [next(stream) for stream in streams]
+    fleet.processes["denver/r2/router@1"].kill()
+    for chunk, stream in zip(first_chunks, streams, strict=True):
+        assert_single_run(join_text([chunk, *stream]), 200)
+    assert re.search(r'"streams": [1-4]', fleet.get_log_path("denver/r2/standby").read_text())
+    fleet.start_units("denver/r2", "router@1")
+    fleet.wait_for_log("denver/r2/router@1", "router started", count=2)
+    wait_until(lambda: are_routers_ready(fleet))
+
+
 def test_token_is_limited_to_its_scope_and_named_in_the_log(fleet, tmp_path):
     export = "usage", "export", tmp_path / "usage.jsonl"
     assert "acme" in fleet.run_admin_command("tenant", "list", token_name="support").stdout

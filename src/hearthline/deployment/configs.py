@@ -53,6 +53,8 @@ defaults
   timeout server 65m
   timeout check 300ms
   balance leastconn
+  # The SDKs reconnect for each stream, which would otherwise cost the router a connection too.
+  http-reuse always
   # Only a failed connection is retried, because a repeated request could run twice.
   retries 3
   option redispatch 1

@@ -92,6 +92,7 @@ class Resumption:
                 await asyncio.wait_for(writer.drain(), _WRITE_TIMEOUT_S)
             writer.write(b"0\r\n\r\n")
             writer.close()
+            await asyncio.wait_for(writer.wait_closed(), _WRITE_TIMEOUT_S)
 
     async def _open_replay(
         self, stack: contextlib.AsyncExitStack
