@@ -8,7 +8,7 @@
 
 **Cause:** Nearly all misses were refusals at admission. The slots of a tenant just below the fair level vary by their square root, and each peak was refused.
 
-**Fix:** A tenant that is often refused counts with a margin of 2.5 standard deviations, and a lowered slot limit recovers in seconds ([spikes.md](../spikes.md)). Six seeds have 99.2 to 100% in both phases.
+**Fix:** A tenant that is often refused counts with a margin of up to 3.5 standard deviations, and a lowered slot limit recovers in seconds ([spikes.md](../spikes.md)). Six seeds have 99.2 to 100% in both phases.
 
 **Test:** `tests/simulator/test_overload.py::test_overload_serves_99_percent_of_the_requests_within_a_share` requires 99% of three seeds together, and 97% of each.
 The interim limit of 96% was a weaker check than the 99% before it: it allowed four times the misses. It described the product truthfully, and the goal stayed as an expected failure.

@@ -94,6 +94,28 @@ async def test_prefill_is_overtaken_only_if_its_resubmission_is_on_time(
     assert type(home.router.reserve()) is reply_type
 
 
+@pytest.mark.parametrize("has_slot_caches", [False, True])
+@with_home()
+async def test_request_follows_and_reuses_a_long_prefill_of_its_prefix(home, has_slot_caches):
+    home.agent.ledger.gpus[0].calls.has_slot_caches = lambda: has_slot_caches
+    home.router.start_attempt(prefixes=[Prefix(7, 4000)], **LONG)
+    await sleep(1)
+    reply = home.router.reserve(
+        4100, prefixes=[Prefix(7, 4000), Prefix(8, 4100)], time_left_ms=12_000
+    )
+    if has_slot_caches:
+        assert isinstance(reply, Decline)
+        return
+    assert reply.cached_tokens == 4000 and 3000 < reply.first_token_ms < 4000
+    home.router.grant(reply.handle)
+    await sleep(3)
+    (first_call,) = home.engine.calls
+    assert not first_call.is_cancelled
+    first_call.finish()
+    await sleep(0.1)
+    assert len(home.engine.calls) == 2
+
+
 @with_home()
 async def test_unexpected_cache_miss_does_not_delay_the_next_prefill(home):
     prefixes = [Prefix(7, 4000)]

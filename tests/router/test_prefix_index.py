@@ -16,7 +16,7 @@ def test_index_lists_exactly_the_recorded_holders(seed):
     for _ in range(1000):
         gpu, fingerprints = rng.choice("abcdef"), rng.choices(range(8), k=3)
         if (draw := rng.random()) < 0.5:
-            index.record_prefixes(gpu, fingerprints)
+            index.record_prefixes(gpu, fingerprints, 0.0)
             expected |= {(gpu, each) for each in fingerprints}
         elif draw < 0.9:
             index.remove_prefixes(gpu, fingerprints)
@@ -32,9 +32,9 @@ def test_index_lists_exactly_the_recorded_holders(seed):
 
 def test_gpu_evicts_only_its_own_least_recent_prefixes():
     index = PrefixIndex()
-    index.record_prefixes("quiet", [-1])
+    index.record_prefixes("quiet", [-1], 0.0)
     for fingerprint in range(5 * MAX_PREFIXES_PER_GPU):
-        index.record_prefixes("busy", [-2, fingerprint])
+        index.record_prefixes("busy", [-2, fingerprint], 0.0)
     assert {-1, -2, fingerprint} <= index.holders.keys() and 0 not in index.holders
     assert MAX_PREFIXES_PER_GPU <= len(index.holders) < 1.1 * MAX_PREFIXES_PER_GPU
 
@@ -42,9 +42,19 @@ def test_gpu_evicts_only_its_own_least_recent_prefixes():
 def test_conversation_is_found_among_the_holders_of_its_system_prompt():
     index = PrefixIndex()
     for number in range(100):
-        index.record_prefixes(number, [SYSTEM.fingerprint])
-    index.record_prefixes(7, [SYSTEM.fingerprint, FIRST_TURN.fingerprint])
+        index.record_prefixes(number, [SYSTEM.fingerprint], 0.0)
+    index.record_prefixes(7, [SYSTEM.fingerprint, FIRST_TURN.fingerprint], 0.0)
     match = PrefixMatch(index, [SYSTEM, FIRST_TURN, SECOND_TURN])
     longest, shorter = match.sample_holders(4, random.Random(1))
     assert (longest, len(shorter), match.max_tokens) == ([7], 4, 2500)
+    assert (match.rare_tokens, match.follow_up_rates) == (500, {})
     assert [match.get_cached_tokens(gpu) for gpu in (7, 8, 100)] == [2500, 2000, 0]
+
+
+def test_follow_up_rate_counts_only_the_reuse_of_a_rare_prefix():
+    index = PrefixIndex()
+    for step in range(100):
+        index.record_prefixes(step % 5, [SYSTEM.fingerprint, 1000 + step], step)
+        index.record_prefixes("loop", [SYSTEM.fingerprint, -1 - step, -2 - step], step)
+    assert list(index.follow_up_rates) == ["loop"]
+    assert index.follow_up_rates["loop"].get_value(99.5) == pytest.approx(1, rel=0.02)

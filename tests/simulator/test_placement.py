@@ -6,9 +6,11 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from hearthline.node.scheduling.prediction import PrefillModel
 from hearthline.protocol.messages import Decline, Pull, Reserve
-from hearthline.testbed.outcomes import get_status, get_ttft_ms
+from hearthline.testbed.outcomes import get_status, get_ttft_ms, is_clean_800
 from hearthline.testbed.report.stages import summarize_slowest
+from hearthline.testbed.report.usage import compute_joules
 from hearthline.testbed.scenario import Event, GpuClass, Metro
 from hearthline.testbed.workload.bodies import Request, plan_requests
 from hearthline.testbed.workload.trace import TraceRow
@@ -69,12 +71,12 @@ def test_long_prompts_find_the_few_fast_gpus():
     assert 0 < slowest["placement_ms"] < slowest["ttft_ms"] - 500
 
 
-def test_short_prompt_on_an_idle_fleet_reserves_on_two_gpus():
+def test_short_prompt_on_an_idle_fleet_reserves_on_one_gpu():
     cluster = create_metro(40)
     messages = []
     cluster.fabric.observers.append(lambda link, message: messages.append(message))
     run_requests(cluster, [create_request(i, 500 * i, prompt_tokens=100) for i in range(10)])
-    assert sum(isinstance(message, Reserve) for message in messages) == 20
+    assert sum(isinstance(message, Reserve) for message in messages) == 10
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -224,6 +226,43 @@ def test_conversations_find_their_caches_over_new_links(event):
     ]
     run = run_requests(cluster, plan_requests(rows, seed=1))
     assert sum(engine_run.cached_tokens > 900 for engine_run in run.history.engine_runs) == 5
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_long_prompts_leave_the_gpus_of_quick_conversations_alone(seed, monkeypatch):
+    """Those GPUs are the fastest, and a prompt of 12,000 tokens would block a turn for a second."""
+    gpu_classes = (
+        GpuClass("fast", 0.25, 8, 10_000, 100, 0.05, 50, 40),
+        GpuClass("other", 0.75, 8, 7000, 100, 0.05, 50, 40),
+    )
+    rows = [
+        TraceRow(1000 * turn + 300 * i, METRO, f"t{i}", f"c{i}", 6000 + 400 * turn, 20, True)
+        for turn in range(40)
+        for i in range(2)
+    ]
+    rows += [TraceRow(15_000 + 1500 * i, METRO, "long", "", 12_000, 20, True) for i in range(15)]
+    rows.sort(key=lambda row: row.arrival_ms)
+    monkeypatch.setattr(PrefillModel, "add_sample", lambda *arguments: None)  # See K860.
+    cluster = create_metro(8, gpu_classes, seed=seed)
+    run = run_requests(cluster, plan_requests(rows, seed))
+    long_labels = {record.label for record in run.history.requests if record.tenant == "long"}
+    later_runs = [r for r in run.history.engine_runs if r.started_at > run.history.started_at + 10]
+    long_node_ids = {each.node_id for each in later_runs if each.label in long_labels}
+    turn_runs = [each for each in later_runs if each.label not in long_labels]
+    assert all(each.cached_tokens > 5900 for each in turn_runs)
+    assert long_node_ids.isdisjoint(each.node_id for each in turn_runs)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_save_energy_halves_the_energy_of_a_light_load_and_delays_no_stream(seed):
+    def measure_joules(save_energy):
+        gpu_classes = (GpuClass("gpu", 1.0, 8, 7500, 100, 0.05, 50, 50),)
+        cluster = create_metro(20, gpu_classes, seed=seed, save_energy=save_energy)
+        run = run_requests(cluster, [create_request(i, 150 * i, 200) for i in range(150)])
+        assert all(map(is_clean_800, run.history.requests))
+        return compute_joules(cluster.plan, run.history)
+
+    assert measure_joules(True) < 0.5 * measure_joules(False)
 
 
 def test_document_with_a_changing_question_in_one_message_finds_its_cache():

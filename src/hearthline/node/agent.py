@@ -15,7 +15,7 @@ from hearthline.node.config import NodeConfig
 from hearthline.node.holder_leases import HolderLeases
 from hearthline.node.interfaces import Announcement, Panel
 from hearthline.node.links import LinkManager
-from hearthline.node.power import PowerLease
+from hearthline.node.power import PowerLease, compute_work_watts
 from hearthline.node.prefix_announcer import PrefixAnnouncer
 from hearthline.node.scheduling.gpu import Gpu
 from hearthline.node.scheduling.ledger import GrantRejectedError, SlotLedger
@@ -32,6 +32,7 @@ from hearthline.protocol.grants import read_grant_body
 from hearthline.protocol.link import Link, Message, Network
 from hearthline.protocol.messages import (
     LEASE_EXPIRED_MESSAGE,
+    MAX_COUNT,
     MAX_UNCLAIMED_COUNT,
     PROTOCOL_VERSION,
     Adopt,
@@ -159,7 +160,10 @@ class Agent:
         return self.ledger.count_resources() | self._attempts.count_resources()
 
     def handle_link_open(self, link: Link) -> None:
-        gpus = [GpuInfo(e.model, e.context_tokens, e.slots) for e in self.config.engines]
+        gpus = []
+        for engine in self.config.engines:
+            watts = round(min(compute_work_watts(engine, engine.slots), MAX_COUNT))
+            gpus.append(GpuInfo(engine.model, engine.context_tokens, engine.slots, watts))
         states = self.ledger.get_states(self._runtime.get_time())
         link.send(
             Hello(

@@ -101,6 +101,7 @@ class CallTable:
         self.can_cancel_prefill: Callable[[], bool] = lambda: True
         self.is_ollama: Callable[[], bool] = lambda: False
         """Returns whether the agent has detected Ollama."""
+        self.has_slot_caches: Callable[[], bool] = lambda: False
         self.get_kv_cache_tokens: Callable[[], int] = lambda: 0
         self._engine = engine
         self._record = record

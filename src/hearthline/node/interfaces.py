@@ -78,6 +78,8 @@ class ChargedCalls(Protocol):
     stop_time_s: float
     can_cancel_prefill: Callable[[], bool]
     is_ollama: Callable[[], bool]
+    has_slot_caches: Callable[[], bool]
+    """Whether a prefix is cached only in its own slot, which no concurrent request can use."""
     get_kv_cache_tokens: Callable[[], int]
 
     def start_call(self, body: bytes, listener: EngineListener) -> EngineCall: ...

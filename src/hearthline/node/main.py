@@ -13,6 +13,7 @@ from hearthline.node.config import NodeConfig
 from hearthline.node.directory_file import load_directories, save_directories
 from hearthline.node.engine_record import AgentPhase, EngineRecord
 from hearthline.node.engines.client import HttpEngine
+from hearthline.node.engines.llama.server import LlamaServerAdapter
 from hearthline.node.engines.ollama.adapter import OllamaAdapter
 from hearthline.node.interfaces import Panel
 from hearthline.node.lease_relay import RelayedPanel
@@ -149,6 +150,9 @@ def _create_agent(
     def is_ollama(client: HttpEngine) -> bool:
         return isinstance(client.health.adapter, OllamaAdapter)
 
+    def has_slot_caches(client: HttpEngine) -> bool:
+        return isinstance(client.health.adapter, LlamaServerAdapter | OllamaAdapter)
+
     def get_kv_cache_tokens(client: HttpEngine) -> int:
         return client.health.adapter.kv_cache_tokens
 
@@ -176,6 +180,7 @@ def _create_agent(
         )
         tracked_engine.calls.can_cancel_prefill = functools.partial(can_cancel_prefill, client)
         tracked_engine.calls.is_ollama = functools.partial(is_ollama, client)
+        tracked_engine.calls.has_slot_caches = functools.partial(has_slot_caches, client)
         tracked_engine.calls.get_kv_cache_tokens = functools.partial(get_kv_cache_tokens, client)
         engines.append(tracked_engine)
     panel: Panel = RelayedPanel(config.state_directory)

@@ -64,6 +64,8 @@ class GpuInfo(Fields, frozen=True):
     model: Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
     context_tokens: _Count
     slots: _SlotCount
+    active_watts: _Count = 0
+    """What it draws above idle with every slot in use. 0 from release 0.8.0."""
 
 
 class SlotLimit(enum.IntEnum):

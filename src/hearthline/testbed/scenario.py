@@ -276,6 +276,7 @@ class Scenario(Config, frozen=True, kw_only=True):
     engines: Engines = msgspec.field(default_factory=Engines)
     journal: Journal = msgspec.field(default_factory=Journal)
     prefix_affinity: bool = True
+    save_energy: bool = False
     chunk_interval_ms: Annotated[int, msgspec.Meta(ge=100, le=1000)] = 100
     audits: bool = False
     """Gives the fake model a canary that checks the form of its random text."""

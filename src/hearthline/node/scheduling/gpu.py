@@ -132,6 +132,21 @@ class Gpu:
         job.done_tokens = job.match.cached_tokens
         job.prefill_s = self.scheduler.predict_prefill_s(job, job.done_tokens)
 
+    def follow_long_prefill(self, job: Job) -> None:
+        """Let the estimated `job` run after a granted long prefill of its prefix, and reuse that.
+
+        Each GPU would otherwise compute the prefix again, for every request that arrives meanwhile.
+        """
+        for other in self.scheduler.queue:
+            if not (other.is_granted and other.is_long() and other.due_at <= job.deadline_at):
+                continue
+            shared = (prefix.token_count for prefix in job.prefixes if prefix in other.prefixes)
+            shared_tokens = min(max(shared, default=0), job.prompt_tokens)
+            saves_half = 2 * shared_tokens > job.prompt_tokens + job.done_tokens
+            if saves_half and not self.calls.has_slot_caches():
+                job.done_tokens, job.target_at = shared_tokens, job.deadline_at
+                job.prefill_s = self.scheduler.predict_prefill_s(job, shared_tokens)
+
     def record_output(self, job: Job, token_count: int, now: float) -> None:
         new_tokens = token_count
         if job.first_output is None:

@@ -120,6 +120,7 @@ class SlotLedger:
             raise ProtocolError(f"handle {message.handle} is already reserved")
         gpu, job = self.gpus[message.gpu_index], _create_job(message, now)
         gpu.estimate_job(job)
+        gpu.follow_long_prefill(job)
         reservation = Reservation(route, gpu, message, job, now + message.queue_ms / 1000)
         self._expire_holds(now)
         if pull := self._try_pull(reservation, now):

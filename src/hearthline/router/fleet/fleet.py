@@ -21,6 +21,7 @@ GRAY_LOG_MESSAGE = "link turned gray"
 HEALED_LOG_MESSAGE = "link healed"
 
 _CHECKED_LINK_COUNT = 8
+_LINK_CHANGE_TIME_CONSTANT_S = 2.0
 _REDIAL_TIMEOUT_S = 30.0
 """For this long after its link has closed, a node may be merely restarting."""
 _ABSENCE_TIMEOUT_S = 3600.0
@@ -54,6 +55,8 @@ class Fleet:
         """The router's own delay, which no link must be blamed for."""
         self.recent_cuts = DecayingSum(parameters.CUT_TIME_CONSTANT_S)
         """Power cuts of this metro's homes."""
+        self.recent_link_changes = DecayingSum(_LINK_CHANGE_TIME_CONSTANT_S)
+        """Links that have turned gray or healed."""
         self.list_enrolled_ids: Callable[[], Iterable[str]] = tuple
         """Returns the unrevoked homes that have ever linked to a router of this metro."""
         self._started_at = runtime.get_time()
@@ -130,13 +133,14 @@ class Fleet:
     def handle_link_change(self, node: NodeLink, now: float) -> None:
         message = GRAY_LOG_MESSAGE if node.health.is_gray else HEALED_LOG_MESSAGE
         _logger.info(message, extra={"node": node.node_id})
+        self.recent_link_changes.add_amount(1, now)
         # Idle links are seldom pinged. If the cause is shared, these checks spread to all of them.
         for other in self._runtime.rng.choices(list(self._links), k=_CHECKED_LINK_COUNT):
             other.send_ping(now)
 
     def record_prefixes(self, gpu: Gpu, fingerprints: list[int]) -> None:
         if self._has_prefix_affinity:
-            self.prefixes.record_prefixes(gpu, fingerprints)
+            self.prefixes.record_prefixes(gpu, fingerprints, self._runtime.get_time())
 
     def report_unclaimed(self, node: NodeLink, request_ids: Sequence[str]) -> None:
         for listener in self.unclaimed_listeners:

@@ -6,6 +6,7 @@ import math
 import operator
 import random
 import statistics
+from array import array
 from collections.abc import Iterator, Sequence
 
 from hearthline.protocol.capabilities import Capability
@@ -42,7 +43,7 @@ class GpuSet:
         self.refresh_at = -math.inf
         self._change_count = 0
         self._sampled_gpus: list[Gpu] = []
-        self._cumulative_weights: list[float] = []
+        self._cumulative_weights: Sequence[float] = ()
         self._gpus_by_kinds: dict[frozenset[GpuKind], list[Gpu]] = {}
 
     def set_slots(self, gpu: Gpu, slot_count: int) -> None:
@@ -67,7 +68,7 @@ class GpuSet:
         self.fastest_state = states[int(_BEST_RATE_QUANTILE * len(states))]
         best_rate = self.fastest_state.prefill_tokens_per_s
         rates = [min(gpu.state.prefill_tokens_per_s, best_rate) for gpu in gpus]
-        self._cumulative_weights = list(itertools.accumulate(rates))
+        self._cumulative_weights = array("d", itertools.accumulate(rates))
         self.mean_prefill_rate = self._cumulative_weights[-1] / len(gpus)
         _assign_reserve_ranks(gpus, self.mean_prefill_rate)
         self.typical_output_rate = statistics.median(map(_compute_output_rate, states))

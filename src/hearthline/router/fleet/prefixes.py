@@ -5,11 +5,16 @@ import random
 from collections.abc import Container, Iterable, Sequence
 
 from hearthline.protocol.messages import Prefix
+from hearthline.router.decay import DecayingSum
 from hearthline.router.fleet.node_link import Gpu
 
 MAX_PREFIXES_PER_GPU = 1024
 """A cache of a million tokens holds about 140 conversations, with several prefixes each."""
 
+MAX_RARE_HOLDER_COUNT = 2
+"""A prefix with so few holders is a conversation's. Its next turn depends on one of them."""
+
+_FOLLOW_UP_TIME_CONSTANT_S = 10.0
 _EVICTION_BATCH_SIZE = 64
 """Finding the oldest key of a dict scans its deleted entries, so one scan evicts this many."""
 
@@ -17,21 +22,32 @@ _EVICTION_BATCH_SIZE = 64
 class PrefixMatch:
     """The holders of one prompt's prefixes."""
 
-    __slots__ = ("_holders", "_levels", "_positions_by_gpu", "max_tokens")
+    __slots__ = (
+        "_holders",
+        "_levels",
+        "_positions_by_gpu",
+        "follow_up_rates",
+        "max_tokens",
+        "rare_tokens",
+    )
 
     def __init__(self, index: "PrefixIndex", prefixes: Sequence[Prefix]) -> None:
         self._holders, self._positions_by_gpu = index.holders, index.positions_by_gpu
+        self.follow_up_rates = index.follow_up_rates
         self._levels: list[Prefix] = []
         """Longest first. Each has more holders than the one before."""
-        holder_count = 0
+        holder_count = common_tokens = 0
         for prefix in reversed(prefixes):
-            if holders := self._holders.get(prefix.fingerprint):
-                count = len(holders) if isinstance(holders, list) else 1
-                if count > holder_count:
-                    self._levels.append(prefix)
-                    holder_count = count
+            holders = self._holders.get(prefix.fingerprint)
+            if holders and (count := _count_holders(holders)) > holder_count:
+                self._levels.append(prefix)
+                holder_count = count
+                if count > MAX_RARE_HOLDER_COUNT:
+                    common_tokens = common_tokens or prefix.token_count
         self.max_tokens = self._levels[0].token_count if self._levels else 0
         """The longest prefix that any GPU holds."""
+        self.rare_tokens = self.max_tokens - common_tokens
+        """The part of it that has at most `MAX_RARE_HOLDER_COUNT` holders."""
 
     def get_cached_tokens(self, gpu: Gpu) -> int:
         fingerprints: Container[int] = self._positions_by_gpu.get(gpu, ())
@@ -62,13 +78,17 @@ class PrefixIndex:
         """By fingerprint. Most prefixes have one holder, and a list would double their memory."""
         self.positions_by_gpu: dict[Gpu, dict[int, int]] = {}
         """The GPU's index among the holders of each of its fingerprints, oldest first."""
+        self.follow_up_rates: dict[Gpu, DecayingSum] = {}
+        """Requests per second that reused a rare prefix, through all routers of the metro."""
 
-    def record_prefixes(self, gpu: Gpu, fingerprints: Iterable[int]) -> None:
+    def record_prefixes(self, gpu: Gpu, fingerprints: Iterable[int], now: float) -> None:
         if (positions := self.positions_by_gpu.get(gpu)) is None:
             positions = self.positions_by_gpu[gpu] = {}
+        is_follow_up = False
         for fingerprint in fingerprints:
             if fingerprint in positions:
                 positions[fingerprint] = positions.pop(fingerprint)
+                is_follow_up |= _count_holders(self.holders[fingerprint]) <= MAX_RARE_HOLDER_COUNT
             elif (holders := self.holders.setdefault(fingerprint, gpu)) is gpu:
                 positions[fingerprint] = 0
             else:
@@ -76,6 +96,9 @@ class PrefixIndex:
                     holders = self.holders[fingerprint] = [holders]
                 positions[fingerprint] = len(holders)
                 holders.append(gpu)
+        if is_follow_up:
+            rate = self.follow_up_rates.setdefault(gpu, DecayingSum(_FOLLOW_UP_TIME_CONSTANT_S))
+            rate.add_amount(1 / _FOLLOW_UP_TIME_CONSTANT_S, now)
         if (excess_count := len(positions) - MAX_PREFIXES_PER_GPU) > _EVICTION_BATCH_SIZE:
             self.remove_prefixes(gpu, list(itertools.islice(positions, excess_count)))
 
@@ -95,3 +118,8 @@ class PrefixIndex:
         """Call this when its link has closed. An agent lists its caches on each new link."""
         self.remove_prefixes(gpu, list(self.positions_by_gpu.get(gpu, ())))
         self.positions_by_gpu.pop(gpu, None)
+        self.follow_up_rates.pop(gpu, None)
+
+
+def _count_holders(holders: Gpu | list[Gpu]) -> int:
+    return len(holders) if isinstance(holders, list) else 1

@@ -12,17 +12,21 @@ from hearthline.protocol import parameters
 from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.router.fleet.link_health import GRAY_RTT_S
 from hearthline.router.fleet.node_link import Gpu
-from hearthline.router.fleet.pools import GpuSet, Pool, predict_prefill_s
+from hearthline.router.fleet.pools import Pool, predict_prefill_s
 from hearthline.router.fleet.prefixes import PrefixMatch
 from hearthline.router.placement.demand import Demand
-from hearthline.router.placement.shares import compute_headroom_scale
+from hearthline.router.placement.external_costs import estimate_kilojoules, price_blocked_turns
+from hearthline.router.placement.sampling import GpuSampler
 
 SPILL_RESERVE_FACTOR = 2
 """Work leaves this multiple of the largest reserves in another metro, whose tenants come first."""
 
-_SAMPLED_HOLDER_COUNT = 16
-_MAX_PREFERRED_HOLDER_COUNT = 2
-"""So few holders of the longest prefix are always asked. More are ranked by their costs."""
+_MAX_EXEMPT_TENANT_FRACTION = 0.25
+_MAX_EXEMPT_OCCUPANCY = 0.6
+_SINGLE_PROBE_FAILURE_PROBABILITY = 0.15
+"""A first round asks only one GPU that is this safe. A request that it suits has time for more."""
+_ENERGY_DIFFICULTY = 0.25
+"""The busy and efficient GPUs are a minority, which a larger sample must find."""
 _FULL_OCCUPANCY = 0.8
 _MAX_EXPONENT = 50.0
 _get_rank = operator.itemgetter(0)
@@ -34,13 +38,17 @@ class CostModel:
     __slots__ = (
         "_asked_gpus",
         "_duration_weight",
+        "_energy_weight",
         "_flex_weight",
+        "_follow_up_rates",
         "_inflow_weight",
-        "_match",
+        "_may_ask_one",
+        "_may_use_holders_reserve",
         "_metro_risk",
         "_occupancy",
-        "_preferred_gpus",
+        "_output_tokens",
         "_reserve_fraction",
+        "_sampler",
         "_short_tokens",
         "_slot_reserve_fraction",
         "cached_tokens",
@@ -55,12 +63,18 @@ class CostModel:
         pool: Pool,
         demand: Demand,
         match: PrefixMatch,
+        *,
         reserve_fraction: float,
+        slot_reserve_fraction: float,
+        tenant_fraction: float,
         occupancy: float,
+        energy_weight: float,
         metro_risk: float,
+        are_links_steady: bool,
         lag_s: float,
     ) -> None:
-        """`occupancy` is the fraction of the metro's slots that all tenants hold.
+        """`occupancy` is the fraction of the metro's slots that all tenants hold, and
+        `tenant_fraction` that of its slots or prefill time that this tenant uses.
 
         `metro_risk` is the risk of a cut that all local homes share, from 0 to 1.
         """
@@ -68,10 +82,16 @@ class CostModel:
         """The router's own delay of a node's reply."""
         self.pool = pool
         self.demand = demand
-        self.cached_tokens: dict[Gpu, int] = {}
-        """Of the sampled GPUs that hold a prefix."""
-        self._match = match
-        self._preferred_gpus: Container[Gpu] = ()
+        extra_difficulty = metro_risk + _ENERGY_DIFFICULTY * (energy_weight > 0)
+        self._sampler = GpuSampler(pool, demand, match, extra_difficulty)
+        self.cached_tokens = self._sampler.cached_tokens
+        self._follow_up_rates = match.follow_up_rates
+        # A turn that is kept from its cache costs other tenants more than the reserve saves.
+        self._may_use_holders_reserve = (
+            2 * match.max_tokens > demand.prompt.token_count
+            and tenant_fraction < _MAX_EXEMPT_TENANT_FRACTION
+            and occupancy < _MAX_EXEMPT_OCCUPANCY
+        )
         arrived_at = demand.started_at - demand.waited_s
         margin_s = parameters.DELIVERY_MARGIN_S + lag_s
         self.target_at = arrived_at + TARGET_FIRST_TOKEN_S - margin_s
@@ -79,17 +99,16 @@ class CostModel:
         # If every link is slow, all requests would otherwise compete for the few fastest GPUs.
         self.target_at += 2 * max(0.0, pool.reference.typical_rtt_s - GRAY_RTT_S)
         self._reserve_fraction = reserve_fraction
-        scale = compute_headroom_scale(pool.local.slot_count)
-        self._slot_reserve_fraction = min(
-            reserve_fraction, scale * parameters.MAX_SLOT_RESERVE_FRACTION
-        )
+        self._slot_reserve_fraction = slot_reserve_fraction
+        self._may_ask_one = are_links_steady and not (energy_weight or demand.is_tenant_overloaded)
         self._occupancy = occupancy
         self._metro_risk = metro_risk
         self._flex_weight = 0.0
         self._asked_gpus: set[Gpu] = set()
         self._inflow_weight = parameters.INFLOW_WEIGHT / pool.reference.mean_prefill_rate**2
-        self._short_tokens = TARGET_FIRST_TOKEN_S * pool.reference.mean_prefill_rate
+        self._short_tokens = self._sampler.short_tokens
         output_tokens = pool.estimate_output_tokens(demand.prompt.token_count)
+        self._output_tokens, self._energy_weight = output_tokens, energy_weight
         self._duration_weight = parameters.DURATION_WEIGHT * output_tokens
 
     def compute_cost(
@@ -112,6 +131,13 @@ class CostModel:
             cost += (
                 self._inflow_weight * min(new_tokens, self._short_tokens) * (min_inflow - inflow)
             )
+        if rate := self._follow_up_rates.get(gpu):
+            prefill_s = new_tokens / state.prefill_tokens_per_s
+            cost += price_blocked_turns(rate.get_value(granted_at), prefill_s, occupancy)
+        if self._energy_weight:
+            cost += self._energy_weight * estimate_kilojoules(
+                gpu, new_tokens, self._output_tokens, used_slots, occupancy
+            )
         if self._flex_weight:
             # Flex work gets a GPU only when its last interactive request has ended.
             cost += self._flex_weight / (1 + used_slots) ** 2
@@ -130,6 +156,12 @@ class CostModel:
 
     def compute_reserve(self, gpu: Gpu) -> tuple[int, bool]:
         """Return the slots to leave free on `gpu`, and whether its prefill time is reserved."""
+        if (
+            self._may_use_holders_reserve
+            and gpu in self._sampler.rare_holders
+            and gpu.node.is_local
+        ):
+            return 0, False
         gpu_fraction = self._reserve_fraction
         slot_fraction = self._slot_reserve_fraction
         if not gpu.node.is_local:
@@ -172,14 +204,15 @@ class CostModel:
         """
         # A failed round suggests that the cheapest GPUs are contended, so the noise grows.
         candidates, noise = [], round_number * parameters.RANK_NOISE
-        sample = self._sample_gpus(round_number, now, rng)
+        sample = self._sampler.sample_gpus(round_number, now, rng)
+        rare_holders = self._sampler.rare_holders
         if round_number == 1 and (flex_gpus := [gpu for gpu in sample if gpu.state.flex_slots]):
             self._flex_weight = 2 * parameters.PREEMPTION_WEIGHT * len(flex_gpus) / len(sample)
         for gpu in sample:
             if gpu not in excluded and (estimate := self._estimate_offer(gpu, now)):
                 cost, full_probability, failure_probability = estimate
                 rank = cost * (1 + noise * rng.random()) + full_probability
-                if gpu in self._preferred_gpus:
+                if gpu in rare_holders:
                     rank = 0.0
                 elif gpu in self._asked_gpus:
                     # Reports omit the holds that spoiled its answer, and half of those are granted.
@@ -189,68 +222,18 @@ class CostModel:
         costs: dict[Gpu, float] = {}
         probability, max_probability = 1.0, parameters.ROUND_FAILURE_PROBABILITY**round_number
         hold_budget_s = round_number**2 * parameters.PROBE_COUNT * parameters.HEALTHY_RTT_S
+        may_ask_one = round_number == 1 and self._may_ask_one and not self._flex_weight
         for _, gpu, cost, failure_probability in candidates[: parameters.PROBE_COUNT]:
             costs[gpu] = cost
             probability *= failure_probability
             hold_budget_s -= gpu.node.health.rtt_s  # A losing pull holds for a round trip.
-            if len(costs) > 1 and (probability < max_probability or hold_budget_s < 0):
+            if len(costs) > 1:
+                if probability < max_probability or hold_budget_s < 0:
+                    break
+            elif probability < _SINGLE_PROBE_FAILURE_PROBABILITY and may_ask_one:
                 break
         self._asked_gpus.update(costs)
         return costs
-
-    def _sample_gpus(self, round_number: int, now: float, rng: random.Random) -> list[Gpu]:
-        demand, pool, is_first_round = self.demand, self.pool, round_number == 1
-        if gpu := demand.required_gpu:
-            return [gpu] if gpu.node.is_open else []
-        gpu_sets = [] if demand.is_above_share or not pool.local.slot_count else [pool.local]
-        if pool.neighbours.slot_count and demand.may_spill and not (is_first_round and gpu_sets):
-            gpu_sets.append(pool.neighbours)
-        context_tokens = demand.get_context_tokens(pool)
-        sample: dict[Gpu, None] = {}
-        match, holders, new_tokens = self._match, [], demand.prompt.token_count
-        if match.max_tokens:
-            longest, shorter = match.sample_holders(_SAMPLED_HOLDER_COUNT, rng)
-            holders = longest + shorter
-            if len(longest) <= _MAX_PREFERRED_HOLDER_COUNT:
-                self._preferred_gpus = tuple(longest)
-            elif len(longest) == _SAMPLED_HOLDER_COUNT:
-                new_tokens -= match.max_tokens
-        for gpus in gpu_sets:
-            # A tenant's first long prompt has no reserve yet, and must not block a small fleet's.
-            min_rank = _compute_prompt_reserve(gpus, demand)
-            fills_reserve = min_rank == parameters.MAX_RESERVE_FRACTION
-            if not (is_first_round or (fills_reserve and round_number < parameters.ROUND_COUNT)):
-                min_rank = 0.0
-            sample_size = parameters.SAMPLE_SIZE
-            if is_first_round:
-                # Ranking is a search's main CPU cost, and most idle GPUs suit a short prompt.
-                difficulty = gpus.occupancy**2 + new_tokens / self._short_tokens + self._metro_risk
-                sample_size = max(parameters.PROBE_COUNT, int(sample_size * min(1.0, difficulty)))
-            if required := demand.prompt.features.capabilities:
-                drawn = gpus.sample_kinds(
-                    pool.select_capable_kinds(required), sample_size, now, rng
-                )
-            else:
-                drawn = gpus.sample_gpus(sample_size, now, rng)
-            for gpu in (*holders, *drawn):
-                if holders and (cached_tokens := match.get_cached_tokens(gpu)):
-                    self.cached_tokens[gpu] = cached_tokens
-                if (
-                    gpu in gpus.slots_by_gpu
-                    and demand.is_eligible(gpu, pool, context_tokens)
-                    and not (gpu.reserve_rank < min_rank and self._is_long(gpu))
-                ):
-                    sample[gpu] = None
-        return list(sample)
-
-    def _is_long(self, gpu: Gpu) -> bool:
-        """Return whether the prefill on `gpu` takes longer than `TARGET_FIRST_TOKEN_S`."""
-        prompt_tokens, cached_tokens = (
-            self.demand.prompt.token_count,
-            self.cached_tokens.get(gpu, 0),
-        )
-        state = self.demand.get_gpu_state(gpu)
-        return predict_prefill_s(state, prompt_tokens, cached_tokens) > TARGET_FIRST_TOKEN_S
 
     def _estimate_offer(self, gpu: Gpu, now: float) -> tuple[float, float, float] | None:
         """Return the cost, and the probabilities of no free slot and of no offer at that cost.
@@ -299,9 +282,3 @@ class CostModel:
             full_probability,
             min(1.0, max((used_slots / open_slots) ** 2, full_probability, late_probability)),
         )
-
-
-def _compute_prompt_reserve(gpus: GpuSet, demand: Demand) -> float:
-    """Return the reserve fraction that this prompt alone would give its tenant, if uncached."""
-    prefill_rate = gpus.mean_prefill_rate * len(gpus.slots_by_gpu)
-    return min(parameters.MAX_RESERVE_FRACTION, demand.prompt.token_count / prefill_rate)

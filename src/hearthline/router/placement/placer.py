@@ -14,11 +14,12 @@ from hearthline.router.fleet.pools import Pool
 from hearthline.router.fleet.prefixes import PrefixMatch
 from hearthline.router.placement.cost import CostModel
 from hearthline.router.placement.demand import Demand, compute_deadline_s
+from hearthline.router.placement.external_costs import compute_energy_weight
 from hearthline.router.placement.fair_queue import FairQueue, Waiter
 from hearthline.router.placement.flex import FlexQueue
 from hearthline.router.placement.reservations import Reservation
 from hearthline.router.placement.search import Cancellable, ResultHandler, Search
-from hearthline.router.placement.shares import SlotShares
+from hearthline.router.placement.shares import SlotShares, compute_headroom_scale
 from hearthline.router.policy import STREAMING
 from hearthline.runtime import Runtime
 
@@ -29,6 +30,8 @@ _MOVE_QUEUE_S = 0.5
 """How long a moved request's reservation waits at a node for a slot."""
 _MAX_MOVE_DEADLINE_FACTOR = 16
 _MOVE_TIME_CONSTANT_S = 3.0
+_MOVE_RESERVE_FACTOR = 3
+"""Recent moves leave this multiple of their own slots free, since more of them will follow."""
 
 
 class Placer:
@@ -43,6 +46,8 @@ class Placer:
         self.rng = runtime.rng
         self.is_tenant_blocked: Callable[[str, float], bool] = lambda tenant, now: False
         """Whether the tenant's queued flex work must wait, for crashes or journal space."""
+        self.saves_energy = False
+        """See `RouterConfig.save_energy`."""
         self._fleet = fleet
         self._get_weight = get_weight
         self._moves = FairQueue(lambda demand: 1 / get_weight(demand.tenant))
@@ -104,23 +109,33 @@ class Placer:
         used_fraction = max(held_fraction, 0.0 if queue_s else token_rate / prefill_rate)
         relative_size = shares.compare_with_largest(demand.tenant, self._get_weight, now)
         reserve_fraction = min(parameters.MAX_RESERVE_FRACTION * relative_size, used_fraction)
+        max_slot_fraction = parameters.MAX_SLOT_RESERVE_FRACTION
+        slot_fraction = min(
+            reserve_fraction, compute_headroom_scale(slot_count) * max_slot_fraction
+        )
         if queue_s and not demand.is_starved:
-            # The moves after an outage would together take every slot, so they count as one tenant.
+            # The moves after an outage would take every slot that becomes free, ahead of new work.
             moved_fraction = (self._recent_moves.get_value(now) - 1) / max(1, shares.local_total)
-            moved_fraction = min(
-                parameters.MAX_RESERVE_FRACTION, moved_fraction * (1 - free_fraction)
-            )
-            reserve_fraction = max(reserve_fraction, moved_fraction)
+            moved_fraction *= _MOVE_RESERVE_FACTOR * (1 - free_fraction)
+            slot_fraction = max(slot_fraction, min(max_slot_fraction, moved_fraction))
+            reserve_fraction = max(reserve_fraction, slot_fraction)
         # Crowding streams on the fastest decoders costs capacity, which a full fleet needs.
         cut_count = round(fleet.recent_cuts.get_value(now), 1)
+        energy_weight = 0.0
+        if self.saves_energy:
+            energy_weight = compute_energy_weight(demand.prompt.token_count, free_fraction)
         costs = CostModel(
             pool,
             demand,
             match,
-            reserve_fraction,
-            1 - free_fraction,
-            min(1.0, cut_count) * free_fraction**2,
-            fleet.loop_lag.standing_lag_s,
+            reserve_fraction=reserve_fraction,
+            slot_reserve_fraction=slot_fraction,
+            tenant_fraction=used_fraction,
+            occupancy=1 - free_fraction,
+            energy_weight=energy_weight,
+            metro_risk=min(1.0, cut_count) * free_fraction**2,
+            are_links_steady=fleet.recent_link_changes.get_value(now) < 1 + 0.01 * len(fleet.nodes),
+            lag_s=fleet.loop_lag.standing_lag_s,
         )
         return Search(self, costs, handle_result, queue_s)
 

@@ -25,9 +25,6 @@ from hearthline.router.placement.reservations import HOLD_S, Reservation
 _SCHEDULING_DELAY_S = 0.01
 """A few time slices of the operating system, for which any reply may wait."""
 _GRAY_JITTER_S = 0.04
-_MAX_PROBE_COUNT = 7 * parameters.PROBE_COUNT
-_MAX_PROBED_FRACTION = 0.25
-"""Of the metro's GPUs. Both limit the rounds that follow `ROUND_COUNT` rounds without an offer."""
 
 ResultHandler: TypeAlias = Callable[[Reservation | None], None]
 """Gets an offer that it must grant or release, or None if no GPU meets the deadline."""
@@ -71,7 +68,7 @@ class Search:
         self._busy_at = self._demand.started_at + TARGET_BUSY_REPLY_S - _SCHEDULING_DELAY_S
         """When a refusal is due if an overload is already known."""
         self._refuse_at = self._compute_refusal_time() + queue_s
-        self._round_count = self._round_size = self._probe_count = 0
+        self._round_count = self._round_size = 0
         self._is_advance_scheduled = self._has_waited_for_queued = self._is_round_extended = False
         self._has_reply = self._has_asked_fast_link = False
         self._lowest_cost = math.inf
@@ -246,10 +243,6 @@ class Search:
         """Reserve on GPUs that may cost less than `max_cost`, and return whether there are any."""
         has_time = now + self._rtt_s < self._refuse_at
         has_round = self._round_count < parameters.ROUND_COUNT or self._contention > 0
-        if not (has_round or self._offer or self._queue_s) and self._pending:
-            # A large metro frees slots all the time, and three rounds see too few of its GPUs.
-            gpu_count = len(self._costs.pool.local.slots_by_gpu)
-            has_round = self._probe_count < min(_MAX_PROBE_COUNT, _MAX_PROBED_FRACTION * gpu_count)
         if not has_round or max_cost <= 0 or not has_time:
             return False
         excluded = {*self._pending, self._offer.gpu} if self._offer else self._pending
@@ -261,10 +254,8 @@ class Search:
             if cost < max_cost:
                 self._reserve_gpu(gpu, cost, now)
         if len(self._pending) == pending_count:
-            is_last = self._offer or self._round_count == parameters.ROUND_COUNT
-            return not is_last and self._start_round(max_cost, now)
+            return not self._offer and self._start_round(max_cost, now)
         self._round_size, self._is_round_extended = len(self._pending) - pending_count, False
-        self._probe_count += self._round_size
         timeout_at = min(now + self._round_s, self._refuse_at)
         # On gray links, a round of the usual length would leave no time for a second one.
         last_round_at = self._refuse_at - self._rtt_s - _GRAY_JITTER_S

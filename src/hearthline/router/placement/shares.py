@@ -19,11 +19,14 @@ _OVERLOAD_LEVELS_LIFETIME_S = 0.02
 _LEVELS_LIFETIME_PER_TENANT_S = 0.0003
 """Keeps the updates of the levels within about 1% of a core."""
 _WITHHOLDING_TIME_CONSTANT_S = 5.0
+_RISE_TIME_CONSTANT_S = 1.0
+_MAX_RISE_FRACTION = 0.3
 _REFUSAL_TIME_CONSTANT_S = 10.0
-_MARGIN_DEVIATIONS = 2.5
+_MARGIN_DEVIATIONS = 3.5
 """With Poisson arrivals, the standard deviation of a tenant's slots is their square root."""
-_HALF_MARGIN_REFUSAL_COUNT = 3.0
-_MAX_REQUIRED_EXCESS_FRACTION = 0.5
+_HALF_MARGIN_REFUSAL_COUNT = 8.0
+_MIN_LISTED_REFUSAL_COUNT = 4.0
+_MAX_REQUIRED_EXCESS_FRACTION = 0.8
 """Even in a full metro, a tenant is admitted if this part of `_excess_total` is above it."""
 
 
@@ -57,7 +60,8 @@ class SlotShares:
         """The slots and margins in `_levels`, beyond one for each tenant."""
         self._largest = 0.0, ""
         """The most slots that a tenant holds per unit of weight, and its name."""
-        self._levels_expire_at = -math.inf
+        self._levels_expire_at = self._averaged_at = -math.inf
+        self._mean_total = 0.0
         self._withheld_fraction = DecayingSum(_WITHHOLDING_TIME_CONSTANT_S)
         self._refusal_counts = DecayingSums(_REFUSAL_TIME_CONSTANT_S)
         self._refused_tenants: dict[str, int] = {}
@@ -75,7 +79,7 @@ class SlotShares:
 
     def record_refusal(self, tenant: str, now: float) -> None:
         """Note that `is_above_share` has denied a request."""
-        if self._refusal_counts.add_amount(tenant, 1, now) > _HALF_MARGIN_REFUSAL_COUNT:
+        if self._refusal_counts.add_amount(tenant, 1, now) > _MIN_LISTED_REFUSAL_COUNT:
             self._refused_tenants[tenant] = 0
 
     def get_total(self) -> float:
@@ -122,13 +126,16 @@ class SlotShares:
         """
         total, withheld_fraction = self.get_total(), self._withheld_fraction.get_value(now)
         slot_limit = limit_factor * compute_slot_limit(slot_count) * (1 - withheld_fraction)
+        # A large metro's small headroom suits a steady load, but a spike would overrun it.
+        rise_count = min(self._measure_rise(total, now), _MAX_RISE_FRACTION * slot_count)
+        slot_limit -= rise_count * (1 - compute_headroom_scale(slot_count))
         if total < slot_limit:
             return False
         if now >= self._levels_expire_at:
             self._update_levels(get_weight, now)
         running_count = total * (1 - self.local_moving_count / max(1, self.local_total))
         filled_fraction = max(0.0, running_count - slot_limit) / max(1.0, slot_count - slot_limit)
-        required_fraction = min(filled_fraction**2, _MAX_REQUIRED_EXCESS_FRACTION)
+        required_fraction = min(filled_fraction**4, _MAX_REQUIRED_EXCESS_FRACTION)
         overrun = max(total - slot_limit, required_fraction * self._excess_total)
         count = self.get_count(tenant)
         own_level = (count + 1 + self._compute_margin(tenant, count, now)) / get_weight(tenant)
@@ -138,6 +145,12 @@ class SlotShares:
             if name != tenant:
                 overrun -= (level - own_level) * weight
         return overrun >= 0
+
+    def _measure_rise(self, total: float, now: float) -> float:
+        """Return by how much `total` exceeds its moving average, or 0."""
+        decay = math.exp((self._averaged_at - now) / _RISE_TIME_CONSTANT_S)
+        self._mean_total, self._averaged_at = total + decay * (self._mean_total - total), now
+        return max(0.0, total - self._mean_total)
 
     def compare_with_largest(
         self, tenant: str, get_weight: Callable[[str], float], now: float

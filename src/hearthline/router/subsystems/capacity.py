@@ -29,6 +29,7 @@ class Capacity:
         self.fleet = fleet = Fleet(metro, runtime, prefix_affinity=config.prefix_affinity)
         self.homes = Homes(metro, fleet)
         self.placer = create_placer(fleet, runtime, tenants.get_weight)
+        self.placer.saves_energy = config.save_energy
         self.rate_limits = RateLimits(tenants.get_rate_limit)
         self.counters = MetroCounters(
             fleet, self.placer.shares_by_model, self.rate_limits, storage.journal.space

@@ -84,6 +84,7 @@ class ConfigBuilder:
             models=build_catalogue(self.layout.plan.scenario),
             forwarding_weights=self.layout.plan.forwarding_weights,
             prefix_affinity=self.layout.plan.scenario.prefix_affinity,
+            save_energy=self.layout.plan.scenario.save_energy,
             chunk_interval_ms=self.layout.plan.scenario.chunk_interval_ms,
         )
         return self._adjust_config(router.router_id, config)

@@ -54,6 +54,7 @@ def build_router_config(
         models=build_catalogue(plan.scenario),
         forwarding_weights=plan.forwarding_weights,
         prefix_affinity=plan.scenario.prefix_affinity,
+        save_energy=plan.scenario.save_energy,
         chunk_interval_ms=plan.scenario.chunk_interval_ms,
     )
 

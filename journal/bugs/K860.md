@@ -1,0 +1,20 @@
+# K860: A GPU that serves only cached turns underestimates whole prompts
+
+**Severity:** availability
+
+**Issue:** After many turns of long conversations, a home can offer a long prompt in half of its true time, so that its first token is late
+
+**Status:** open
+
+**Found by:** a simulator test with two quick conversations on otherwise idle GPUs.
+
+**Symptom:** A prompt of 12,000 tokens was offered in 0.5 to 1.1 s and took 1.2 to 2.2 s. Routers then prefer that GPU, and the prompt blocks its conversations.
+
+**Cause:** The prior of `PrefillModel` is pessimistic about deep positions. Turns measure only those, and the filter corrects the error through the common factor, which also lowers the cost of the first positions.
+It was seen on engines whose prefill slows less with depth than that prior. In a test of the model alone, an uncached prompt of 6,400 to 22,000 tokens at every fourth request did not prevent it.
+
+**Fix:** None.
+
+**Test:** `tests/known_issues/test_slow_prefills.py::test_turns_of_a_long_conversation_keep_the_estimate_of_a_whole_prompt` is an expected failure.
+
+**Failed attempts:** None.
