@@ -10,7 +10,7 @@
 
 **Fix:** The agent sends the native field `n_probs`, which has the same effect.
 
-**Test:** `tests/node/test_engine_fields.py`, `test_llama_server_streams_logprobs_with_tools`, on a recorded reply
+**Test:** `test_logprobs_have_the_tokens_of_a_call` in `tests/engines/test_adapters.py`
 
 **Cost:** A token that the server's tool parser withholds has no entry.
 

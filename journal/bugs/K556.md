@@ -2,7 +2,7 @@
 
 **Severity:** availability
 
-**Issue:** A tool call that an engine buffers after at most 32 tokens of text fails with `engine_crashed` at two unrelated crashes, not three. After one crash, its GPU takes no new work until the call ends
+**Issue:** A tool call that a server other than vLLM and llama-server buffers after at most 32 tokens of text fails with `engine_crashed` at two unrelated crashes, not three. After one crash, its GPU takes no new work until the call ends
 
 **Workaround:** Submit it again, and keep a second home
 

@@ -2,7 +2,7 @@
 
 **Severity:** checks
 
-**Issue:** Nothing has run on vLLM, a GPU or etcd 3.6, or through real SSH, systemd and `install-server`. This release has [not run on a current etcd 3.5](../../journal/bugs/K66.md), and the simulator and the Raft model [omit some faults](../../journal/bugs/K70.md). No test shows these gaps
+**Issue:** Nothing has run on a GPU or etcd 3.6, or through real SSH, systemd and `install-server`. This release has [not run on a current etcd 3.5](../../journal/bugs/K66.md), and the simulator and the Raft model [omit some faults](../../journal/bugs/K70.md). No test shows these gaps
 
 **Workaround:** Try your setup on spare machines first
 
@@ -14,9 +14,9 @@
 
 **Cause:** No GPU was available, and vLLM ran only as a mock.
 
-**Fix:** docs/engines.md says that vLLM ran only as a mock.
+**Fix:** `scripts/test-engines` runs vLLM on a CPU. docs/engines.md says that no setting has been tested on a GPU.
 
-**Test:** None: it is a statement in the manual.
+**Test:** `tests/engines/test_real_homes.py` and `tests/engines/test_real_caches.py`, without a GPU
 
 **Cost:** None.
 
