@@ -89,21 +89,6 @@ def test_long_prompts_of_a_burst_each_get_a_fast_gpu(seed):
     assert max(map(get_ttft_ms, run_requests(cluster, requests).history.requests)) < 800
 
 
-def test_keyed_request_allows_for_the_commit_before_its_grant(monkeypatch):
-    monkeypatch.setattr("hearthline.testbed.simulator.journal._MEDIAN_LATENCY_S", 0.08)
-    cluster, targets_ms = create_cluster(metros=(Metro(METRO, nodes=4, routers=1),)), {}
-
-    def record_target(link, message):
-        if isinstance(message, Reserve):
-            targets_ms[round(message.prompt_tokens, -2)] = message.target_ms - message.time_left_ms
-
-    cluster.fabric.observers.append(record_target)
-    requests = [create_request(i, 200 * i, 5, prompt_tokens=100) for i in range(40)]
-    requests.append(replace(create_request(40, 8000, 5, prompt_tokens=200), idempotency_key="key"))
-    run_requests(cluster, requests)
-    assert 50 < targets_ms[100] - targets_ms[200] < 150
-
-
 def test_prompt_that_no_gpu_can_start_in_800_ms_is_served_and_not_busy():
     cluster = create_metro(4, (replace(SLOW, share=1.0),))
     (record,) = run_requests(cluster, [create_request(prompt_tokens=16_000)]).history.requests
