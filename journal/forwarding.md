@@ -135,3 +135,19 @@ The entering router keeps a trie of message checksums, to which each request add
 A prefix below 0.25% of a router's requests is not spread, so that a small customer's long document is computed in one metro.
 
 The first version took the end of the 256 checksums for the end of the request, and scattered every longer conversation. A test of an agent loop found that.
+
+On real processes with 12 metros of two homes, 36 requests/s through one entry were 100% clean with distinct first messages, 98.97% with an example, and then 100% with the example and keys.
+The six refusals probably fell into the first 16 requests, which the router then needed to learn the opening. It now needs 8.
+
+## Batched relays
+
+An owner wrote each relayed chunk alone. Now all but a stream's first wait up to 10 ms, for the chunks of other streams. Homes send in groups, so at 50 requests/s an owner's writes fell from 38 to 15 a stream.
+
+`scripts/forwarding-benchmark --metros 1 --requests-per-s 150`, three alternating runs on two shared cores, in ms of CPU a stream:
+
+| | Entry | Owner | Its journal and the entry's, one replica each |
+|---|---|---|---|
+| Before | 1.97, 2.03, 2.10 | 3.06, 3.12, 3.24 | 1.19, 1.20, 1.26 |
+| After | 1.94, 1.83, 1.94 | 3.12, 2.98, 3.15 | 1.25, 1.19, 1.29 |
+
+The gain is small, because loopback writes are cheap. The entry's profile is flat: 62% is the interpreter, and its largest parts are the writes to clients (13%), the relay (10%) and parsing (10%).

@@ -70,6 +70,26 @@ async def test_items_precede_the_response(routers):
     assert items == [0, 1, 2]
 
 
+async def test_batched_items_keep_their_order_and_need_no_later_message(routers):
+    (caller, callee, address), items, has_all_items = routers, [], asyncio.Event()
+
+    async def count_items(item_count, call):
+        for index in range(item_count):
+            (call.batch_item if index % 3 else call.send_item)(index)
+        await has_all_items.wait()
+        call.batch_item(item_count)
+        return "end"
+
+    def add_item(item):
+        items.append(item)
+        if len(items) == 6:
+            has_all_items.set()
+
+    callee.register_stream_handler(COUNT, count_items)
+    assert await asyncio.wait_for(caller.call_stream(address, COUNT, 6, add_item), 10) == "end"
+    assert items == list(range(7))
+
+
 async def test_delivery_of_an_item_ends_once_the_caller_has_it(routers):
     (caller, callee, address), items = routers, []
 

@@ -92,7 +92,7 @@ class Owner:
 
         async def query_request(operation: Operation, cursor: Cursor | None) -> Outcome | None:
             query = Query(operation, info.tenant, info.request_id, cursor, is_from_submitter=True)
-            sink = RelaySink(call.send_item, cursor)
+            sink = RelaySink(call, cursor)
             try:
                 return (await self._reader.answer_submitter(query, sink, call.caller_metro)).outcome
             except OwnershipLostError:

@@ -75,5 +75,7 @@ class IncomingCall(Generic[Item]):
 
     caller_metro: str
     send_item: Callable[[Item], None]
+    batch_item: Callable[[Item], None]
+    """Sends an item up to 10 ms later, in one write with those of other calls."""
     deliver_item: Callable[[Item], Awaitable[None]]
     """Sends an item, and waits until the caller has it. A call has one such wait at a time."""

@@ -24,6 +24,7 @@ from hearthline.protocol.peer_messages import (
     StreamItem,
 )
 from hearthline.router.fleet.node_link import TICK_INTERVAL_S
+from hearthline.router.rpc.batching import WriteBatcher
 from hearthline.router.rpc.methods import (
     IncomingCall,
     Item,
@@ -174,6 +175,7 @@ class _CalleeLink:
         self.is_open = True
         self._runtime = runtime
         self._pacer = Pacer(link)
+        self._batcher = WriteBatcher(link)
         self._record_counts = record_counts
         self._handlers = handlers
         self._tasks: dict[int, asyncio.Task[None]] = {}
@@ -210,15 +212,18 @@ class _CalleeLink:
             self._tasks.popitem()[1].cancel()
 
     async def _serve_call(self, call: Call) -> None:
-        link, handle = self.link, call.handle
+        batcher, handle = self._batcher, call.handle
         reply = Reply(handle)
 
         def send_item(item: object) -> None:
-            link.send(StreamItem(handle, _encode_payload(item)))
+            batcher.send_message(StreamItem(handle, _encode_payload(item)))
+
+        def batch_item(item: object) -> None:
+            batcher.batch_message(StreamItem(handle, _encode_payload(item)))
 
         async def deliver_item(item: object) -> None:
             self._receipts[handle] = receipt = asyncio.get_running_loop().create_future()
-            link.send(StreamItem(handle, _encode_payload(item), needs_receipt=True))
+            batcher.send_message(StreamItem(handle, _encode_payload(item), needs_receipt=True))
             try:
                 await receipt
             finally:
@@ -227,7 +232,7 @@ class _CalleeLink:
         try:
             if handler := self._handlers.get(call.method):
                 request = decompress_payload(call.payload) if call.is_compressed else call.payload
-                incoming = IncomingCall(link.peer.metro, send_item, deliver_item)
+                incoming = IncomingCall(self.link.peer.metro, send_item, batch_item, deliver_item)
                 payload = _encode_payload(await handler(request, incoming))
                 await self._pacer.wait_for_buffer(len(payload))
                 reply = Reply(handle, payload)
@@ -237,7 +242,7 @@ class _CalleeLink:
             pass
         finally:
             if self._tasks.pop(handle, None):
-                link.send(reply)
+                batcher.send_message(reply)
 
 
 class Peers:

@@ -3,6 +3,7 @@
 import enum
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
+from typing import Any
 
 import msgspec
 
@@ -78,16 +79,20 @@ class RelayedEvents(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=
         sink.write_events(self.attempt, self.sequence, self.events)
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class RelaySink:
     """A `Sink` that passes the events at `cursor` to the calling router."""
 
-    send_item: Callable[[RelayedEvents], None]
+    call: IncomingCall[Any]
     cursor: Cursor | None
+    has_sent_token: bool = False
+    """The first token is never delayed."""
 
     def write_events(self, attempt: int, sequence: int, events: Sequence[Event]) -> None:
         token_count = self.cursor.token_count if self.cursor else 0
-        self.send_item(RelayedEvents(attempt, sequence, list(events), token_count))
+        send_item = self.call.batch_item if self.has_sent_token else self.call.send_item
+        self.has_sent_token = token_count > 0
+        send_item(RelayedEvents(attempt, sequence, list(events), token_count))
 
 
 QUERY = StreamMethod[Query, RelayedEvents, Answer](
@@ -124,7 +129,7 @@ def serve_queries(
     """Register `answer_query`, whose last argument is the caller's metro."""
 
     async def handle_query(query: Query, call: IncomingCall[RelayedEvents]) -> Answer:
-        sink = RelaySink(call.send_item, query.cursor)
+        sink = RelaySink(call, query.cursor)
         try:
             return await answer_query(query, sink, call.caller_metro)
         except OwnershipLostError:
