@@ -11,7 +11,7 @@ Each step can be repeated, so an archiver may die anywhere, and several may run 
 import asyncio
 import functools
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -129,11 +129,11 @@ class _Pass:
         return result
 
     async def archive_queue(self) -> None:
-        log, time_s = self._archive.log, self._view.time_s
-        position_s = self._position.archived_journal_s
+        position_s, time_s = self._position.archived_journal_s, self._view.time_s
         async for page in read_queue_pages(self, position_s, time_s, MAX_ENTRY_REQUESTS):
             entry = await self._plan_entry(page)
-            await self._apply_entry(stored := await log.create_entry(self._number, entry))
+            stored = await self._create_entry(entry)
+            await self._apply_entry(stored, should_upload=stored is not entry)
             if stored is not entry:
                 return
             await self._index_due_entries()
@@ -266,6 +266,20 @@ class _Pass:
             or (parse_creation_time(request_id) or math.inf) < indexed_since
         ]
 
+    async def _create_entry(self, entry: LogEntry) -> LogEntry:
+        """Return the stored entry. If that is `entry`, its segments are uploaded too."""
+        creation = asyncio.ensure_future(self._archive.log.create_entry(self._number, entry))
+
+        async def is_created() -> bool:
+            return await creation is entry
+
+        try:
+            await self._upload_segments(entry.segments, is_created)
+            return await creation
+        finally:
+            if not creation.cancel() and not creation.cancelled():
+                creation.exception()  # Marks a failure as retrieved.
+
     async def _apply_entry(self, entry: LogEntry, *, should_upload: bool = True) -> None:
         cluster_id, number = self._position.cluster_id, self._number
         if cluster_id == self._view.cluster_id != entry.cluster_id:
@@ -302,8 +316,13 @@ class _Pass:
             index_due_s=index_due_s,
         )
 
-    async def _upload_segments(self, segments: Sequence[Segment]) -> None:
-        """Only one reads the journal at a time, because large reads delay its commits."""
+    async def _upload_segments(
+        self, segments: Sequence[Segment], is_logged: Callable[[], Awaitable[bool]] | None = None
+    ) -> None:
+        """Only one reads the journal at a time, because large reads delay its commits.
+
+        The reads overlap `is_logged`, which tells whether the log has the segments' entry.
+        """
         lock = asyncio.Lock()
 
         async def upload_segment(segment: Segment) -> None:
@@ -313,7 +332,8 @@ class _Pass:
                     read = Transaction(reads=outcome_keys, is_bulk=True)
                     for entry in (await self.transact(read)).entries:
                         values[entry.key.removeprefix(keys.OUTCOME).decode()] = entry.value
-            await self._archive.segments.create_segment(segment, values)
+            if not is_logged or await is_logged():
+                await self._archive.segments.create_segment(segment, values)
 
         await map_concurrently(upload_segment, segments)
 
