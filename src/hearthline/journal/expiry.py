@@ -10,13 +10,19 @@ from hearthline.journal.generation import predates_restore
 from hearthline.journal.queue import BULK_KEY_COUNT, Put, format_time_key, parse_time_s
 from hearthline.store import keys
 from hearthline.store.corruption import decode_entry
-from hearthline.store.interface import Entry, KeyRange, Store, Transaction, select_prefix
+from hearthline.store.interface import (
+    TARGET_JOURNAL_BYTES,
+    Entry,
+    KeyRange,
+    Store,
+    Transaction,
+    select_prefix,
+)
 from hearthline.store.scans import PAGE_SIZE, read_pages
 from hearthline.store.values import Stored, encode_value
 
-TARGET_JOURNAL_BYTES = 250_000_000
-"""Above this size, archived outcomes leave the journal `EARLY_REMOVAL_S` sooner."""
 EARLY_REMOVAL_S = 90.0
+"""Above `TARGET_JOURNAL_BYTES`, archived outcomes leave the journal this much sooner."""
 
 _LARGE_PAGE_SIZE = 16
 """For values of up to megabytes."""

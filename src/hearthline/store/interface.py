@@ -14,6 +14,9 @@ MAX_TRANSACTION_OPERATIONS = 2048
 
 MAX_TRANSACTION_BYTES = 8 << 20
 
+TARGET_JOURNAL_BYTES = 250_000_000
+"""Above this size, space is freed sooner, because a restart takes time in proportion to it."""
+
 BATCH_DELAY_S = 0.025
 """The `max_delay_s` of a transaction that no first token waits for. See journal/store.md."""
 MAX_BATCH_DELAY_FACTOR = 3

@@ -135,3 +135,24 @@ async def test_routers_share_a_compaction_whose_duration_sets_the_interval(
     await stores[2].reclaim_space()
     await asyncio.gather(*(each.close() for each in stores))
     assert len(revisions) == expected_count
+
+
+@pytest.mark.parametrize(("target_bytes", "expected_count"), [(1 << 30, 0), (1, 2)])
+async def test_journal_above_its_target_is_compacted_sooner(
+    group, store, monkeypatch, target_bytes, expected_count
+):
+    revisions = []
+
+    async def record_compaction(endpoint, revision, timeout_s):
+        revisions.append(revision)
+
+    monkeypatch.setattr(compaction, "compact_history", record_compaction)
+    monkeypatch.setattr(compaction, "MIN_INTERVAL_ABOVE_TARGET_S", 0.1)
+    monkeypatch.setattr(compaction, "TARGET_JOURNAL_BYTES", target_bytes)
+    await store.transact(Transaction(deletes=[b"\0compacted-at"]))
+    client = await group.open_store()
+    for _ in range(2):
+        await asyncio.sleep(0.2)
+        await client.reclaim_space()
+    await client.close()
+    assert len(revisions) == expected_count

@@ -14,6 +14,7 @@ from hearthline.store.etcd.endpoint import Endpoint
 from hearthline.store.etcd.maintenance import REWRITE_TIMEOUT_S, MemberStatus, compact_history
 from hearthline.store.interface import (
     ABSENT,
+    TARGET_JOURNAL_BYTES,
     Store,
     StoreFullError,
     StoreUnavailableError,
@@ -21,6 +22,8 @@ from hearthline.store.interface import (
 )
 
 MIN_INTERVAL_S = 30.0
+MIN_INTERVAL_ABOVE_TARGET_S = 8.0
+"""Above `TARGET_JOURNAL_BYTES`. History of 30 s takes 80 MB at 300 stored responses/s."""
 MAX_INTERVAL_S = 120.0
 
 _INTERVAL_FACTOR = 4
@@ -36,15 +39,18 @@ class Compactor:
         self._loop = asyncio.get_running_loop()
         self._compacted_at = self._loop.time()
         self._duration_s = 0.0
+        self._own_turn = b""
+        """The value of `COMPACTION_DUE_TIME` after this client's last compaction."""
 
-    @property
-    def _interval_s(self) -> float:
-        return min(max(MIN_INTERVAL_S, _INTERVAL_FACTOR * self._duration_s), MAX_INTERVAL_S)
+    def _compute_interval_s(self, min_interval_s: float = MIN_INTERVAL_S) -> float:
+        return min(max(min_interval_s, _INTERVAL_FACTOR * self._duration_s), MAX_INTERVAL_S)
 
     async def compact_if_due(self, endpoint: Endpoint, status: MemberStatus) -> None:
         used_share = status.db_size_in_use / self._quota_bytes
         idle_s = self._loop.time() - self._compacted_at
         revision = status.header.revision
+        is_large = status.db_size_in_use > TARGET_JOURNAL_BYTES
+        min_interval_s = MIN_INTERVAL_ABOVE_TARGET_S if is_large else MIN_INTERVAL_S
         if (
             status.has_space_alarm
             or used_share >= 1
@@ -54,11 +60,12 @@ class Compactor:
             # etcd counts compacted pages as free only after later writes, which a full store lacks.
             with contextlib.suppress(StoreFullError):
                 await self._put(_RECLAIM_KEY, b"")
-        elif idle_s > self._interval_s and await self._claim_turn():
+        elif idle_s > self._compute_interval_s(min_interval_s) and await self._claim_turn():
             # A timeout leaves the compaction running, and lengthens the next interval and timeout.
             with contextlib.suppress(StoreUnavailableError):
-                await self._compact(endpoint, revision, self._interval_s)
-            await self._put(keys.COMPACTION_DUE_TIME, b"%f" % (time.time() + self._interval_s))
+                await self._compact(endpoint, revision, self._compute_interval_s())
+            self._own_turn = b"%f" % (time.time() + self._compute_interval_s())
+            await self._put(keys.COMPACTION_DUE_TIME, self._own_turn)
 
     async def _claim_turn(self) -> bool:
         """Return whether no other client's turn is in force. etcd would queue each compaction."""
@@ -67,11 +74,12 @@ class Compactor:
         ).entries
         now = time.time()
         with contextlib.suppress(ValueError):  # The claim replaces a damaged value.
-            if entries and now < float(entries[0].value) <= now + 2 * MAX_INTERVAL_S:
+            is_foreign = entries and entries[0].value != self._own_turn
+            if is_foreign and now < float(entries[0].value) <= now + 2 * MAX_INTERVAL_S:
                 return False
         claim = Transaction(
             [(keys.COMPACTION_DUE_TIME, entries[0].revision if entries else ABSENT)],
-            [(keys.COMPACTION_DUE_TIME, b"%f" % (now + 2 * self._interval_s))],
+            [(keys.COMPACTION_DUE_TIME, b"%f" % (now + 2 * self._compute_interval_s()))],
         )
         return (await self._store.transact(claim)).is_applied
 
