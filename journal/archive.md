@@ -29,7 +29,7 @@ The plan was to upload the texts under a unique name, and then create the log en
 so a sweep for orphans would never be finished. Now the entry fixes the names and offsets first, from sizes that the bills carry. Any archiver can upload a segment, only one upload
 succeeds, and there are no orphans. A record that was deleted meanwhile has another size, and is written as zeros. The price: a journal that is lost between the two writes has billed an outcome that reads as lost.
 
-The index is by the ID's creation minute, so a lookup needs no state in a router: the manifest and the marker, one block of each run, and the record.
+The index is by the ID's creation minute, so a lookup needs no state in a router beyond [a cache](stored-conversations.md#turns-at-300-a-second): the manifest and the marker, one block of each run, and the record.
 It is written at most every 30 s, because each write adds a run.
 
 ## Time
@@ -52,19 +52,39 @@ the closing of old bills or the check of restored outcomes each fails that test.
 A delete of a lost request first left a note for the janitor, in case a later restore returned the text. Anyone can make up such IDs, and each note was looked up every 15 s for a month.
 Now the archiver looks up the markers of the outcomes that a recovered journal holds.
 
-## Measurements
+## Catching up
 
-`scripts/archive-benchmark` runs one router's journal code against three etcd replicas with TLS, at 300 stored responses/s of 3.1 KB. Its object store is in memory, with 20 to 150 ms for each call.
-All processes shared three cores of a machine with a load average of 35 to 80. No run lasted an hour; the size is level from 150 s on.
+After the first outage that we measured, the archiver gained only a second each second, and commits took up to 4.6 s. There were three causes.
 
-| | Before | Run 1, 330 s | Run 2, 210 s |
-|---|---|---|---|
-| Journal, at most | 3.4 GB after an hour | 183 MB | 184 MB |
-| Creation of a record, p99 of each 30 s | | 49 to 102 ms | 68 to 191 ms |
-| The client's CPU time for a request, with the archiver | | 0.7 ms | 0.8 ms |
-| First commit after a kill of all replicas | 210 s | 22 s, with 339 MB | 6.2 s |
+| Cause | Change | Gain |
+|---|---|---|
+| Each pass looked for the queue's start with one range over the whole backlog, and etcd visits every key of a range while it commits nothing. At 2 µs a key, a backlog of 30 minutes would exceed the timeout | Each read spans 8 s from the position, and doubles only across gaps | Found by reading. A test counts the visited keys |
+| etcd's JSON gateway, for about ten operations a request | [gRPC](grpc.md) | 730 requests/s beside the load before, and 2,600 to 2,700 alone after |
+| 43 transactions and two calls to the store in a row, for each 2,000 requests | 1,000 keys in a transaction instead of 250 | None on idle cores: 2,700 to 3,100/s. etcd's CPU time fell from 0.42 to 0.33 ms a request, and the p99 of other commits rose from 12-17 to 21-28 ms |
+| | The outcomes are read while the log entry is written | One of the two waits, about 80 of 590 ms. Not timed alone |
 
-Run 1 went on with an outage of the store of 150 s, in which the journal grew to 273 MB. The archiver then gained only about a second each second, and the restart came before it had caught up.
-In four of those seven intervals, p99 was 0.2 to 4.6 s. The machine's load was then near 80, and whether that or the backlog caused it was not determined.
+An archived request costs 0.12 ms in its router and 0.33 ms in the three replicas together. No function has over 6% of the router's part. Half of it is the encoding and confirmation of four reads and three deletes.
+A bill inside its queue entry would save one read, one put and one delete.
 
-In the simulator, 7,200 unkeyed streams during an outage of 30 minutes all started within 800 ms, and each was billed once afterwards. 500 seeds of random faults, with those of the object store, had no violation.
+## The journal's size
+
+Stored responses of 3.1 KB take 190 MB: 112 MB of values, the rounding to pages, and history. A full filter of claims adds 130 MB, and longer inputs would exceed 300 MB alone.
+
+| Option | Result |
+|---|---|
+| One minute in the journal, always | Chat, which takes a third of the space, would need the store sooner for no gain |
+| A budget for archived outcomes | Cannot see the filter, the copies of conversations or queued prompts |
+| **Above 250 MB in use, 30 s instead of 120 s** | At most 286 MB with the filter, while compactions were 5 s apart. 325 MB once they were 30 s apart |
+| **And compactions 8 s apart above that size** | 269 MB |
+
+An hour of stored responses stayed level from its third minute, and none of its 1,149,125 completions was lost or billed twice. While other work starved its cores, the archiver of that time fell 44 s behind, and the journal reached 345 MB.
+
+## Faults
+
+The black-box check has five scenarios on SeaweedFS behind faulty proxies, and none has shown a lost or wrong answer. A recovery during an outage of the store took 9 s after the store's return, so the replay now reads 16 entries at once.
+
+A third of the simulator's seeds end with the loss of every disk. The first run reported answers that changed to `request_deleted`. Each had a delete without a confirmation, which may take effect later.
+
+The random histories with two archivers found [K820](bugs/K820.md) only when another change shifted their order of calls. After its fix, 1,200 of them passed.
+
+Only the first router archived, so a fault of its own route to the store stopped a metro's archive. Any router now runs a pass when the position has not changed for 20 s.

@@ -23,6 +23,14 @@ and otherwise not until another replica returns or the operator acts. With three
 
 The default breaks "a majority and a router suffice" in this one case, and we accept that: the alternative is a silent loss of confirmed writes. `trust_disks_after_power_loss` restores the old behaviour.
 
+## The time of a start
+
+With 200 MB, a supervisor starts etcd three times: alone to check its log, in private to compare the data, and to serve. We expected the database's load to dominate. Of one start's 1.4 s, it took 0.6 s.
+etcd also read all five files of its log (0.6 s), and decoded up to 10,000 entries since its last snapshot, which then were 160 MB. It now takes a snapshot every 2,000 entries, and keeps only the files since then. It still holds 5,000 entries for a slow follower.
+
+After an hour of stored responses, the first token came 14.4 to 15.6 s after a kill of all replicas, on shared cores. With these settings and with gRPC, it came after 4.8 to 5.3 s, on seven cores of its own. Neither change was timed alone.
+So no start was removed. Saving the third would need a proxy in front of etcd.
+
 ## More replicas help only if the longest log wins
 
 Raft lets any majority elect, so of three present replicas, the two without the writes can overwrite the third. Only the most advanced majority therefore starts.

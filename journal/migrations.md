@@ -56,4 +56,20 @@ The migration writes the archiver's position. Without one, the archiver would ta
 
 The wrapper costs one future and two callbacks for each transaction. The package has 1,800 lines, against an estimate of 300, which covered only 0.8.0 and a drained metro.
 
-45,000 outcomes took 38 s on etcd, and 30,000 took 7.3 s on SQLite. On etcd the router used 23% of a core, so the serial round trips bind. Converting several pages at once was not tried.
+## Serving during the migration
+
+The first version converted everything before any router served. It did 1,200 outcomes a second, so an hour at 300 requests/s meant 15 minutes without the metro.
+
+| Option | Result |
+|---|---|
+| Convert several pages at once | Not built. Each outcome is three puts on three replicas, so it would still be minutes |
+| Write the outcomes straight into the archive | Not built. It repeats the archiver, and decoding a million outcomes takes over a minute by itself |
+| Serve, and give 503 for an old ID until its turn | Every running conversation would stop for minutes |
+| **Serve, and convert an outcome when it is read** | 41 s, of which 36 s are 540,000 claims. The rest took 607 s in the background |
+
+The wrapper around the store sees each read of an outcome, so still no other code knows the old format. The archiver waits for the end. That keeps three things as they were:
+a bill marks an outcome as converted, the old usage batches precede the log's fence, and a backup from the middle is not yet superseded. Such a backup is migrated without serving, like any other.
+
+Claims cannot be converted on demand, because a new claim's key is a salted hash of the old one's. They are the next thing to shorten.
+
+The large run also showed that all converted outcomes had one second in the archiver's queue. etcd would have visited a million keys for each page, and timed out. They are now spread over an hour of past journal time.

@@ -32,3 +32,14 @@ Without a copy, a turn's stored IDs of up to 28 ancestors, at distances with one
 A conversation no longer outlives its first turn, nor the metro of any turn. Each follow-up writes the conversation to etcd a second time, beside its prompt.
 Snapshots that release 0.8.0 stored do not name their origins, so a delete cannot erase them. They keep their old retention.
 An expired turn is not served, but its bytes stay in the last copy for up to ten minutes.
+
+## Turns at 300 a second
+
+`scripts/archive-benchmark` compares conversations of six turns that are stored with the same ones resent.
+
+With 3 s between turns, stored ones were at first 99.67% clean against 100%, with a first token of 356/674 ms (median, p99) against 306/461 ms. The copy's write had a transaction of its own in its tenant's queue. It now joins the shared batch.
+
+Real pauses are about two minutes, so half of all parents have left the journal. Three round trips to the store take about 320 ms, before the prefill. Follow-ups concern the last minutes, which have few blocks in the index,
+so each router caches 8 MiB of blocks and manifests. A row never changes, so the cache needs no invalidation, and the marker is still read for each call. With every parent in the archive, 99.97% of 19,368 turns were clean, at 443/696 ms.
+
+The first such run had no clean turn at all. That was the fake S3 server, which read a whole segment for each range. No valid run without the cache exists.

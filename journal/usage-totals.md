@@ -15,13 +15,13 @@ Each metro's router sums its own month, and the command adds the results. So the
 |---|---|---|
 | Where a range ends | Fixed counts of entries: an idle metro's last range never ends. The first entry of the next hour: the same. A small create-only object | The object |
 | A row's names | Tenant, key, home and model together: 2,000 tenants on 400 homes give about as many rows as an hour has records | Two tables, of about 4,400 rows together |
-| Daily totals too | They would cut 720 objects to 30 | Not built: a metro's month takes 4.3 s |
+| Daily totals too | By calendar day: a late record would change a finished day. By 24 consecutive ranges, with rows for each day: a pure function again. A period that does not end at midnight UTC reads the hourly totals at its ends | By 24 ranges. A fleet's invoice took 58 to 67 s on three cores without them, and takes 4 s on seven |
 | The Parquet library | pyarrow installs 190 MB on every home; arro3 34 MB | arro3 |
 
 arro3 holds the interpreter's lock while it writes: 240,000 records in a thread stopped the event loop for 212 ms. With row groups of 8,192 and a file object whose `write` is Python code, the longest stop was 29 ms.
 
 An hour at 300 requests/s (1.08 million records) takes 10.7 s of CPU time, and gives 38 MB of Parquet and 51 KB of totals. Unpaced, that would saturate the first router for those
-seconds every hour, so it pauses for ten times as long. Reading a month is not paced, and keeps one router of each metro busy for about 4 s.
+seconds every hour, so it pauses for ten times as long. In a real run, that hour raised the router's memory from 216 to 341 MB, where it stayed. Reading a month is not paced.
 
 ## Left open
 

@@ -42,7 +42,8 @@ class Compactor:
         self._own_turn = b""
         """The value of `COMPACTION_DUE_TIME` after this client's last compaction."""
 
-    def _compute_interval_s(self, min_interval_s: float = MIN_INTERVAL_S) -> float:
+    def _compute_interval_s(self, *, is_large: bool = False) -> float:
+        min_interval_s = MIN_INTERVAL_ABOVE_TARGET_S if is_large else MIN_INTERVAL_S
         return min(max(min_interval_s, _INTERVAL_FACTOR * self._duration_s), MAX_INTERVAL_S)
 
     async def compact_if_due(self, endpoint: Endpoint, status: MemberStatus) -> None:
@@ -50,7 +51,6 @@ class Compactor:
         idle_s = self._loop.time() - self._compacted_at
         revision = status.header.revision
         is_large = status.db_size_in_use > TARGET_JOURNAL_BYTES
-        min_interval_s = MIN_INTERVAL_ABOVE_TARGET_S if is_large else MIN_INTERVAL_S
         if (
             status.has_space_alarm
             or used_share >= 1
@@ -60,7 +60,7 @@ class Compactor:
             # etcd counts compacted pages as free only after later writes, which a full store lacks.
             with contextlib.suppress(StoreFullError):
                 await self._put(_RECLAIM_KEY, b"")
-        elif idle_s > self._compute_interval_s(min_interval_s) and await self._claim_turn():
+        elif idle_s > self._compute_interval_s(is_large=is_large) and await self._claim_turn():
             # A timeout leaves the compaction running, and lengthens the next interval and timeout.
             with contextlib.suppress(StoreUnavailableError):
                 await self._compact(endpoint, revision, self._compute_interval_s())
