@@ -33,8 +33,13 @@ It asks another router for a replay of the same attempt, checks the replay's beg
 - **No splice.** The call names the attempt, so a moved request gets 409. The CRC is a second guard. Only a client without output follows `next_attempt`.
 - **One bill.** The dead router's receipt dies with it. The replay's router reports the whole delivery, as for any resume.
 - **A replay from the first byte,** instead of `starting_after`, needs no knowledge of either API, and keeps the Node helpers' last chunk, which depends on all earlier ones.
-- **Eight checkpoints,** because uvloop sends an iteration's writes at its end. A stream whose client has stopped reading matches none, and is cut as before.
+- **Eight checkpoints,** because the latest writes may not have reached the kernel. A stream whose client has stopped reading matches none, and is cut as before.
 - **An immediate adoption.** A router that is asked for a stream, and whose dial to the owner is refused, takes the request over at once. It used to wait 2 s for the home's report, which made every stream late that had no token yet.
 - **A stop counts as a crash.** A router that exits with open streams, as after an internal error, leaves them to the standby instead of ending them with `router_draining`.
 
 A first version called `shutdown` on uvloop's socket object, which raises. Every resume test passed, and each closed connection leaked a descriptor. A test now counts the standby's sockets.
+
+It also recorded each checkpoint after its write, in the belief that uvloop defers writes to the iteration's end. It does not, so a kill between the two cut that stream.
+A test that kills the router as soon as its client has read a chunk failed in about one run of ten. The checkpoint now comes first.
+
+And it registered a socket only when its stream began, so a restart of the standby left every open stream unprotected. The router now keeps its table, and sends a new standby all of its sockets.

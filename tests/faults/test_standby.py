@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import json
 import signal
+from pathlib import Path
 
 import httpx2
 import openai
@@ -45,11 +46,13 @@ def cluster(shared_cluster):
 
 
 def wait_for_standby(cluster):
-    def is_connected():
-        maps = (psutil.Process(each.pid).memory_maps() for each in cluster.description.routers)
-        return all(any("standby-table" in region.path for region in each) for each in maps)
+    descriptors = Path(f"/proc/{cluster.find_standby_process(STANDBY_ID).pid}/fd")
 
-    wait_until(is_connected)
+    def count_tables():
+        with contextlib.suppress(FileNotFoundError):
+            return sum("standby-table" in str(each.readlink()) for each in descriptors.iterdir())
+
+    wait_until(lambda: count_tables() == len(cluster.description.routers))
 
 
 def kill_router(cluster, index=0):
@@ -137,13 +140,18 @@ def test_paused_or_dead_standby_delays_and_cuts_nothing(cluster):
         assert_single_run(join_text([*new_chunks, *new_stream]), 20)
         cluster.kill_member("standby", STANDBY_ID)
         assert_single_run(join_text([*chunks, *stream]), TOKEN_COUNT)
-        log_path = cluster.state_directory / cluster.description.routers[0].id / "router.log"
-        connection_count = log_path.read_text().count("standby connected")
+    cluster.restart_member("standby", STANDBY_ID)
+
+
+def test_new_standby_protects_the_streams_that_are_open(cluster):
+    with cluster.create_client() as client:
+        cluster.kill_member("standby", STANDBY_ID)
+        chunks, stream = start_chat(client, 3 * TOKEN_COUNT)
         cluster.restart_member("standby", STANDBY_ID)
-        wait_until(lambda: log_path.read_text().count("standby connected") > connection_count)
-        chunks, stream = start_chat(client)
+        process = psutil.Process(cluster.find_standby_process(STANDBY_ID).pid)
+        wait_until(lambda: process.net_connections("tcp"))
         kill_router(cluster)
-        assert_single_run(join_text([*chunks, *stream]), TOKEN_COUNT)
+        assert_single_run(join_text([*chunks, *stream]), 3 * TOKEN_COUNT)
 
 
 def test_standby_holds_no_socket_of_a_client_that_has_left(cluster):

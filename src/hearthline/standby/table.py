@@ -22,7 +22,7 @@ SLOT_BYTES = 1024
 
 _CHECKPOINT = struct.Struct("QQII")
 _CHECKPOINT_COUNT = 8
-"""The event loop sends the writes of one iteration together, so the latest may still be unsent."""
+"""The latest writes may be unsent, or wait in the router's memory for a slow client."""
 _CHECKPOINTS_BYTES = _CHECKPOINT_COUNT * _CHECKPOINT.size
 _CALL = struct.Struct(f"{SLOT_BYTES - _CHECKPOINTS_BYTES}s")
 _EMPTY_SLOT = bytes(SLOT_BYTES)
@@ -52,9 +52,10 @@ class Checkpoint(NamedTuple):
 class SlotWriter:
     """A router's record of the stream on one connection."""
 
-    __slots__ = ("_frame_bytes", "_frame_crc", "_start", "_table", "_write_count")
+    __slots__ = ("_frame_bytes", "_frame_crc", "_start", "_table", "_write_count", "index")
 
     def __init__(self, table: mmap.mmap, index: int) -> None:
+        self.index = index
         self._table, self._start = table, index * SLOT_BYTES
         self._frame_bytes = self._frame_crc = self._write_count = 0
 
@@ -66,7 +67,10 @@ class SlotWriter:
         _CALL.pack_into(self._table, self._start + _CHECKPOINTS_BYTES, encoded)
 
     def record_write(self, socket_offset: int, frames: bytes, attempt: int) -> None:
-        """Note a write that ended at `socket_offset`. For a comment, `frames` is empty."""
+        """Note a write that will end at `socket_offset`. For a comment, `frames` is empty.
+
+        Call this before the write, because the router may die as soon as that has happened.
+        """
         self._frame_bytes += len(frames)
         self._frame_crc = zlib.crc32(frames, self._frame_crc)
         self._write_count += 1

@@ -101,7 +101,7 @@ class EventStream:
         standby_slot: SlotWriter | None = None,
     ) -> None:
         """Send the head. The caller must call `close` afterwards."""
-        writer.start_stream(_STREAM_HEADERS | headers)
+        writer.start_stream(_STREAM_HEADERS | headers, standby_slot)
         self._channel = writer.channel
         self._renderer = renderer
         self._cursor = cursor
@@ -112,7 +112,6 @@ class EventStream:
         self.has_output = False
         """Whether an event has rendered a frame. A renderer may hold events back."""
         self.token_offsets = TokenOffsets()
-        self._record_checkpoint(b"")
         self._write(renderer.render_start())
         self._schedule_keep_alive()
 
@@ -187,14 +186,13 @@ class EventStream:
         self._is_idle = False
         if not frames.isascii():
             frames = _escape_line_breaks(frames)
-        self._channel.write(b"%x\r\n%b\r\n" % (len(frames), frames))
-        self._record_checkpoint(b"" if is_comment else frames)
-
-    def _record_checkpoint(self, frames: bytes) -> None:
+        chunk = b"%x\r\n%b\r\n" % (len(frames), frames)
         # The slot of a connection that has ended may be another's by now.
         if self._standby_slot and not self._channel.is_closing:
             attempt = (self._cursor.attempt or 0) if self.has_output else 0
-            self._standby_slot.record_write(self._channel.written_bytes, frames, attempt)
+            end_offset = self._channel.written_bytes + len(chunk)
+            self._standby_slot.record_write(end_offset, b"" if is_comment else frames, attempt)
+        self._channel.write(chunk)
 
     async def _write_backlog(self) -> None:
         try:

@@ -14,6 +14,7 @@ from hearthline.router.api.channel import Channel
 from hearthline.router.api.errors import build_error_headers, render_error
 from hearthline.router.api.gate import Gate
 from hearthline.router.api.inputs import get_api_key
+from hearthline.standby.table import SlotWriter
 
 _format_date = functools.lru_cache(maxsize=1)(functools.partial(formatdate, usegmt=True))
 
@@ -54,10 +55,13 @@ class ResponseWriter:
         self.watch_delivery(delivery)
         await self.channel.wait_until_writable()
 
-    def start_stream(self, headers: dict[str, str]) -> None:
+    def start_stream(self, headers: dict[str, str], standby_slot: SlotWriter | None) -> None:
         """Send the head of a 200 of unknown length. The caller frames the body in chunks."""
         headers["Transfer-Encoding"] = "chunked"
-        self._write(self._encode_response(200, headers, b""))
+        head = self._encode_response(200, headers, b"")
+        if standby_slot:
+            standby_slot.record_write(self.channel.written_bytes + len(head), b"", 0)
+        self._write(head)
 
     def watch_delivery(self, delivery: tuple[RequestInfo, Receipt] | None) -> None:
         """Report `delivery` if the client acknowledges everything that is written so far."""

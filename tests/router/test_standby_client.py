@@ -1,0 +1,112 @@
+"""What a router tells a standby that reads late, or restarts."""
+
+import contextlib
+import mmap
+import os
+import random
+import socket
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+
+from hearthline.router.api.event_stream import EventStream
+from hearthline.router.api.response import ResponseWriter
+from hearthline.router.api.standby import StandbyClient
+from hearthline.router.requests.interfaces import Cursor
+from hearthline.runtime import Runtime
+from hearthline.standby.table import (
+    SLOT_BYTES,
+    SLOT_INDEX,
+    ResumeCall,
+    SlotWriter,
+    decode_slot,
+    open_socket_address,
+)
+
+
+class FakeChannel:
+    is_closing = False
+
+    def __init__(self):
+        self.socket = socket.socket()
+        self.name = str(os.fstat(self.socket.fileno()).st_ino)
+
+
+class FakeStandby:
+    def __init__(self, listener):
+        self.connection = listener.accept()[0]
+        self.table = socket.recv_fds(self.connection, 100, 1)[1][0]
+        self.connection.setblocking(False)
+        self.names = {}
+
+    def read_packets(self):
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                packet, descriptors, _, _ = socket.recv_fds(self.connection, 100, 1)
+                self.names.pop(index := SLOT_INDEX.unpack(packet)[0], None)
+                for descriptor in descriptors:
+                    self.names[index] = str(os.fstat(descriptor).st_ino)
+                    os.close(descriptor)
+
+    def list_streams(self):
+        """Return the name of each socket that it would resume, with the stream's path."""
+        slots = {i: os.pread(self.table, SLOT_BYTES, i * SLOT_BYTES) for i in self.names}
+        streams = {self.names[index]: decode_slot(slot, 1) for index, slot in slots.items()}
+        return {name: stream[0].path for name, stream in streams.items() if stream}
+
+    def close(self):
+        self.connection.close()
+        os.close(self.table)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_socket_is_never_paired_with_another_connections_stream(tmp_path, seed):
+    rng, path, channels = random.Random(seed), tmp_path / "standby.sock", []
+    with socket.socket(type=socket.SOCK_SEQPACKET, family=socket.AF_UNIX) as listener:
+        with open_socket_address(path) as address:
+            listener.bind(address)
+        listener.listen()
+        client = StandbyClient(path, "127.0.0.1:1", 1000)
+        for _ in range(3):
+            client.maintain_connection()
+            with contextlib.closing(FakeStandby(listener)) as standby:
+                # Without reads, the socket's buffer fills after a few hundred packets.
+                for _ in range(rng.choice([20, 700])):
+                    if channels and rng.random() < 0.48:
+                        client.release_channel(
+                            channel := channels.pop(rng.randrange(len(channels)))
+                        )
+                        channel.socket.close()
+                    else:
+                        channels.append(channel := FakeChannel())
+                        call = ResumeCall(channel.name, {}, -1, None, True)
+                        client.protect_stream(channel, call).record_write(1, b"", 0)
+                for _ in range(5):
+                    standby.read_packets()
+                    assert all(name == path for name, path in standby.list_streams().items())
+                    client.maintain_connection()
+                assert set(standby.names.values()) == {channel.name for channel in channels}
+    client.maintain_connection()
+    for channel in channels:
+        channel.socket.close()
+
+
+async def test_each_checkpoint_precedes_its_write():
+    table, offsets = mmap.mmap(-1, SLOT_BYTES), []
+    (slot := SlotWriter(table, 0)).start_stream(ResumeCall("/", {}, -1, None, True))
+    channel = SimpleNamespace(written_bytes=0, is_closing=False, is_congested=False)
+
+    def write(data):
+        channel.written_bytes += len(data)
+        offsets.append(decode_slot(table[:], channel.written_bytes)[1].frame_bytes)
+
+    channel.write = write
+    gate = Mock(encode_response=lambda call, head, *_: head, service=Mock(is_draining=False))
+    writer = ResponseWriter(channel, gate, Mock(head=Mock(is_keep_alive=True)))
+    renderer = Mock(render_start=lambda: b"a\n\n", render_events=lambda *_: b"bc\n\n")
+    renderer.partial_token_count = None
+    stream = EventStream(writer, {}, renderer, Cursor(attempt=1), Runtime(), slot)
+    stream.write_events(1, 0, ["token"])
+    stream.close()
+    assert offsets == [0, 3, 7]
