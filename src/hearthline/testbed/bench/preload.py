@@ -19,7 +19,7 @@ from hearthline.testbed.workload.bodies import Request
 _PREFIX = keys.PREFIX + b"testbed-filler/"
 _OUTCOME_AGE_S = 150
 _OUTCOME_BYTES = 4000
-"""With the history of its record and prompt. journal/archive.md measured 183 MB at 300/s."""
+"""With the history of its record and prompt. docs/storage.md has the size at 300/s."""
 _CLAIM_AGE_S = 330
 _CLAIM_BYTES = 100
 _VALUES_PER_TRANSACTION = 250
