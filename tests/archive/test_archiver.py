@@ -20,6 +20,7 @@ from hearthline.journal.archiver import JOURNAL_RETENTION_S, Archiver, FencedErr
 from hearthline.journal.clock import ClockReading, ExpiryTime
 from hearthline.journal.expiry import expire_texts, remove_archived_outcomes
 from hearthline.journal.generation import encode_generation
+from hearthline.journal.queue import format_time_key
 from hearthline.journal.records import Mode, Outcome
 from hearthline.journal.requests import OwnershipLostError, RequestJournal
 from hearthline.journal.state import JournalState
@@ -521,3 +522,26 @@ async def test_outcome_leaves_a_large_journal_sooner(monkeypatch, target_bytes, 
     await metro.run_maintenance(1)
     assert key not in metro.database.entries
     assert await metro.read_result(request_id) == "completed"
+
+
+async def test_pass_visits_few_deleted_keys_and_still_finds_a_late_entry():
+    metro, starts = Metro(), []
+    archiver, read_entries = metro.create_archiver(), metro.database.read_entries
+
+    async def run_passes(count):
+        for _ in range(count):
+            metro.advance_time(10)
+            await archiver.archive_outcomes()
+
+    def record_ranges(reads):
+        starts.extend(read.start for read in reads if isinstance(read, KeyRange))
+        return read_entries(reads)
+
+    await run_passes(2)
+    metro.database.read_entries = record_ranges
+    await run_passes(10)
+    assert min(starts) > format_time_key(keys.QUEUE, 0)
+    metro.journal.state.time_s = 50.0
+    await metro.deliver_tokens(request_id := await metro.add_outcome(), TOKEN_COUNT)
+    await run_passes(15)
+    assert [each.request_id for each in await metro.read_usage()] == [request_id]

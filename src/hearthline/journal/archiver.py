@@ -9,6 +9,7 @@ Each step can be repeated, so an archiver may die anywhere, and several may run 
 """
 
 import asyncio
+import collections
 import functools
 import math
 from collections.abc import Awaitable, Callable, Mapping, Sequence
@@ -52,6 +53,8 @@ MAX_REPLAYED_ENTRIES = 150
 
 _MAX_READ_BYTES = 1 << 20
 _MAX_INDEXED_ENTRIES = 32
+_COMPACTION_S = 180.0
+"""A deleted key has left etcd's index by then."""
 _IDLE_INTERVAL_S = 5.0
 _ALL_REVISIONS = 1 << 62
 
@@ -85,6 +88,8 @@ class Archiver:
         self._retention = retention
         self._is_interrupted = True
         """Whether the last pass has failed, which may have left an entry to apply."""
+        self._positions = collections.deque[tuple[float, float]]()
+        """The journal time and `archived_journal_s` of the passes of the last `_COMPACTION_S`."""
 
     async def archive_outcomes(self) -> None:
         """Archive everything that is due. Any error leaves the rest for the next call."""
@@ -95,12 +100,28 @@ class Archiver:
         run = _Pass(self._runtime, self._store, Archive(self._objects, name), self._retention, view)
         was_interrupted, self._is_interrupted = self._is_interrupted, True
         if not view.is_current:
+            self._positions.clear()
             await run.recover_journal()
         elif was_interrupted:
             # This also keeps an outage of the object store from repeating the reads of a backlog.
             await run.replay_entries()
-        await run.archive_queue()
+        await run.archive_queue(self._find_compacted_time(view))
         self._is_interrupted = False
+
+    def _find_compacted_time(self, view: JournalView) -> float:
+        """Return the journal time before which the queue's deleted keys have been compacted.
+
+        The first pass cannot know that, and searches the whole queue for late entries.
+        """
+        positions, compacted_s = self._positions, view.time_s - _COMPACTION_S
+        is_first_pass = not positions
+        if view.position and view.is_current and (is_first_pass or positions[-1][0] < view.time_s):
+            positions.append((view.time_s, view.position.archived_journal_s))
+        while len(positions) > 1 and positions[1][0] <= compacted_s:
+            positions.popleft()
+        if is_first_pass:
+            return view.time_s
+        return positions[0][1] if positions[0][0] <= compacted_s else 0.0
 
 
 class _Pass:
@@ -128,9 +149,11 @@ class _Pass:
             raise StoreUnavailableError("the journal was restored during its archiving")
         return result
 
-    async def archive_queue(self) -> None:
+    async def archive_queue(self, late_end_s: float) -> None:
         position_s, time_s = self._position.archived_journal_s, self._view.time_s
-        async for page in read_queue_pages(self, position_s, time_s, MAX_ENTRY_REQUESTS):
+        async for page in read_queue_pages(
+            self, position_s, late_end_s, time_s, MAX_ENTRY_REQUESTS
+        ):
             entry = await self._plan_entry(page)
             stored = await self._create_entry(entry)
             await self._apply_entry(stored, should_upload=stored is not entry)

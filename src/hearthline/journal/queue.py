@@ -27,7 +27,8 @@ _NO_DELIVERY = Delivery()
 _SPARSE_SHARE = 1 / 16
 """After a read that fills no more of a page, the next one spans twice the time."""
 _FIRST_READ_S = 8
-"""Of journal time. It exceeds the interval at which an idle archiver advances its position."""
+"""Of journal time. It exceeds the interval at which an idle archiver advances its position, and
+the lag of a router's journal time."""
 
 
 class Transactor(Protocol):
@@ -109,15 +110,20 @@ def encode_deliveries(deliveries: Mapping[str, Delivery], time_s: float, name: s
 
 
 async def read_queue_pages(
-    store: Transactor, position_s: float, time_s: float, max_count: int
+    store: Transactor, position_s: float, late_end_s: float, time_s: float, max_count: int
 ) -> AsyncIterator[QueuePage]:
     """Yield the entries that are due at `time_s`. The caller deletes each page's before the next.
 
-    etcd visits every key of a range whatever the limit, and commits nothing meanwhile. So each read
-    spans only the time that about fills a page. Few entries precede `position_s`: the late ones.
+    etcd visits every key of a range whatever the limit, deleted keys too until a compaction, and
+    commits nothing meanwhile. So each read spans only the time that about fills a page. An entry
+    that was committed long after `position_s` had passed it is found once it precedes `late_end_s`.
     """
-    start_s, duration_s, due_end_s = 0, _FIRST_READ_S, math.floor(time_s) + 1
-    end_s = math.floor(position_s) + duration_s
+    start_s, duration_s = max(0, math.floor(position_s) - _FIRST_READ_S), _FIRST_READ_S
+    end_s, due_end_s = math.floor(position_s) + duration_s, math.floor(time_s) + 1
+    late_end_s = min(start_s, math.floor(late_end_s))
+    if late_end_s > 0 and (late_entries := await _read_entries(store, 0, late_end_s, limit=1)):
+        start_s = parse_time_s(late_entries[0])
+        end_s = start_s + duration_s
     while start_s < due_end_s:
         entries = await _read_entries(store, start_s, min(end_s, due_end_s), max_count)
         if entries:
