@@ -16,6 +16,8 @@ from hearthline.replica import operations
 from hearthline.replica.credentials import issue_journal_credentials
 from hearthline.replica.server import serve_replica
 from hearthline.store.etcd import compaction
+from hearthline.store.etcd.codec import Header
+from hearthline.store.etcd.maintenance import MemberStatus
 from hearthline.store.interface import StoreFullError, Transaction
 from hearthline.store.witness.messages import Phase
 from tests.support.journal import WITNESS_DELAY_S, run_replica_group
@@ -137,9 +139,9 @@ async def test_routers_share_a_compaction_whose_duration_sets_the_interval(
     assert len(revisions) == expected_count
 
 
-@pytest.mark.parametrize(("target_bytes", "expected_count"), [(1 << 30, 0), (1, 2)])
-async def test_journal_above_its_target_is_compacted_sooner(
-    group, store, monkeypatch, target_bytes, expected_count
+@pytest.mark.parametrize(("target_multiple", "expected_count"), [(0.5, 0), (1.2, 2), (3, 0)])
+async def test_only_a_journal_just_above_its_target_is_compacted_sooner(
+    store, monkeypatch, target_multiple, expected_count
 ):
     revisions = []
 
@@ -148,11 +150,10 @@ async def test_journal_above_its_target_is_compacted_sooner(
 
     monkeypatch.setattr(compaction, "compact_history", record_compaction)
     monkeypatch.setattr(compaction, "MIN_INTERVAL_ABOVE_TARGET_S", 0.1)
-    monkeypatch.setattr(compaction, "TARGET_JOURNAL_BYTES", target_bytes)
     await store.transact(Transaction(deletes=[b"\0compacted-at"]))
-    client = await group.open_store()
+    compactor = compaction.Compactor(store, quota_bytes=12 << 30)
+    used_bytes = int(target_multiple * compaction.TARGET_JOURNAL_BYTES)
     for _ in range(2):
         await asyncio.sleep(0.2)
-        await client.reclaim_space()
-    await client.close()
+        await compactor.compact_if_due(None, MemberStatus(Header(), db_size_in_use=used_bytes))
     assert len(revisions) == expected_count

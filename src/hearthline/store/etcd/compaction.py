@@ -7,6 +7,7 @@ See journal/compaction.md.
 
 import asyncio
 import contextlib
+import math
 import time
 
 from hearthline.store import keys
@@ -28,6 +29,8 @@ MAX_INTERVAL_S = 120.0
 
 _INTERVAL_FACTOR = 4
 """The pause after a compaction, as a multiple of its duration."""
+_BACKLOG_FACTOR = 1.5
+_GROWTH_FACTOR = 1.5
 _NEAR_QUOTA_SHARE = 0.7
 _RECLAIM_KEY = b"\0reclaim"
 
@@ -39,18 +42,26 @@ class Compactor:
         self._loop = asyncio.get_running_loop()
         self._compacted_at = self._loop.time()
         self._duration_s = 0.0
+        self._min_used_bytes = math.inf
+        """Since this client's last compaction."""
         self._own_turn = b""
         """The value of `COMPACTION_DUE_TIME` after this client's last compaction."""
 
-    def _compute_interval_s(self, *, is_large: bool = False) -> float:
-        min_interval_s = MIN_INTERVAL_ABOVE_TARGET_S if is_large else MIN_INTERVAL_S
+    def _compute_interval_s(self, used_bytes: int = 0) -> float:
+        """Far above its target the store has a backlog, and mostly live keys until it has grown."""
+        min_interval_s = MIN_INTERVAL_S
+        if used_bytes > _BACKLOG_FACTOR * TARGET_JOURNAL_BYTES:
+            has_grown = used_bytes >= _GROWTH_FACTOR * self._min_used_bytes
+            min_interval_s = MIN_INTERVAL_S if has_grown else MAX_INTERVAL_S
+        elif used_bytes > TARGET_JOURNAL_BYTES:
+            min_interval_s = MIN_INTERVAL_ABOVE_TARGET_S
         return min(max(min_interval_s, _INTERVAL_FACTOR * self._duration_s), MAX_INTERVAL_S)
 
     async def compact_if_due(self, endpoint: Endpoint, status: MemberStatus) -> None:
         used_share = status.db_size_in_use / self._quota_bytes
         idle_s = self._loop.time() - self._compacted_at
         revision = status.header.revision
-        is_large = status.db_size_in_use > TARGET_JOURNAL_BYTES
+        self._min_used_bytes = min(self._min_used_bytes, status.db_size_in_use)
         if (
             status.has_space_alarm
             or used_share >= 1
@@ -60,7 +71,7 @@ class Compactor:
             # etcd counts compacted pages as free only after later writes, which a full store lacks.
             with contextlib.suppress(StoreFullError):
                 await self._put(_RECLAIM_KEY, b"")
-        elif idle_s > self._compute_interval_s(is_large=is_large) and await self._claim_turn():
+        elif idle_s > self._compute_interval_s(status.db_size_in_use) and await self._claim_turn():
             # A timeout leaves the compaction running, and lengthens the next interval and timeout.
             with contextlib.suppress(StoreUnavailableError):
                 await self._compact(endpoint, revision, self._compute_interval_s())
@@ -89,7 +100,7 @@ class Compactor:
             await compact_history(endpoint, revision, timeout_s)
         finally:
             self._compacted_at = self._loop.time()
-            self._duration_s = self._compacted_at - started_at
+            self._duration_s, self._min_used_bytes = self._compacted_at - started_at, math.inf
 
     async def _put(self, key: bytes, value: bytes) -> None:
         await self._store.transact(Transaction(puts=[(key, value)], is_quota_exempt=True))
