@@ -23,15 +23,17 @@ These are the clean shares of unkeyed and keyed streams in each phase, simulated
 
 The errors that remain are streams that were running in the failed metro.
 
-On real processes, the same scenario ran with a quarter of the homes and load, on three cores, alternating. All six runs are invalid by the testbed's rule: the restarts saturated the cores.
-The third run with votes was saturated for 42% of its time, and the others for about 15%.
+The same scenario ran on real processes, on 14 cores, without saturation. One home is commit 1aad4485, and votes are the later code with [one write](#the-claim-and-the-prefill).
+These are the unclean unkeyed and keyed streams, in one run each with seed 11. A phase has 700 to 1,200 of each kind.
 
-| Errors after retries while the metro was killed or silent, of about 550 each | Run 1 | Run 2 | Run 3 |
-|---|---|---|---|
-| One home: unkeyed, keyed | 16, 91 | 21, 115 | 10, 109 |
-| Votes: unkeyed, keyed | 15, 18 | 19, 19 | 83, 170 |
+| | No fault | A third of a metro | Metro killed | Metro silent |
+|---|---|---|---|---|
+| One home | 0, 2 | 1, 4 | 42, 200 | 41, 190 |
+| Votes | 1, 2 | 0, 4 | 40, 34 | 41, 45 |
 
-The cost was measured without faults: one router and one replica in each of the four metros, 22 requests/s on three cores, three runs of 30 s each, of which two were invalid. The CPU times include idle work.
+Six earlier runs on three cores were saturated, and so invalid. Commit c7aa3383 still has the model of one home.
+
+The first version's cost was measured without faults: one router and one replica in each of the four metros, 22 requests/s on three cores, three runs of 30 s each, of which two were invalid. The CPU times include idle work.
 
 | | Clean | Median first token, ms | Routers' CPU per request, ms | Journals' CPU per request, ms |
 |---|---|---|---|---|

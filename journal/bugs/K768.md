@@ -10,4 +10,5 @@
 
 **Cause:** Unknown. The third may have been a port collision: generated fleets could take ports that another test had reserved, which is fixed.
 
-**Failed attempts:** None.
+**Failed attempts:** The second did not repeat in nine runs, three at a time on two cores, nor in one without the SDK's retries. The old fleet had settled before its first key, so that is not the cause.
+One candidate remains untested: after a dial has timed out, a voter counts as down for 2 s, which outlasts the SDK's retries.

@@ -226,6 +226,8 @@ class Voting:
         return _RequestStatus(has_ended=False)
 
     async def _read_status(self, request_id: str) -> _RequestStatus:
+        if parse_metro(request_id) != self._metro:
+            raise RequestError(failures.NOT_FOUND)
         try:
             found = await self._journal.read_request(request_id, "")
         except (StoreUnavailableError, ObjectStoreUnavailableError):
