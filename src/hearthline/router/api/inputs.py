@@ -79,8 +79,6 @@ def parse_query(query: bytes, query_type: type[_T]) -> _T:
 def decode_body(body: bytes) -> dict[str, Any]:
     """Decode a JSON object that is within `MAX_NESTING_DEPTH`."""
     fields = decode_object(body)
-    if body.count(b"{") + body.count(b"[") <= MAX_NESTING_DEPTH:
-        return fields
     containers: list[Any] = [fields]
     for _ in range(MAX_NESTING_DEPTH):
         containers = [
