@@ -15,6 +15,7 @@ A template that ignores `tool_calls` counts too few tokens, because the agent th
 A binary search over those indexes needs at most about four counts, since a candidate above three times the limit is not counted, nor one with fewer bytes than the limit has tokens.
 
 **Isolation.** Counts and truncations each have a child process, started at its first use, apart from the one for bills. With one queue, a tenant's 1 MiB count would delay others' streams, and push their bills to the estimate.
+Within a process the tenants take turns, and a prompt's expansion is bounded ([K870](bugs/K870.md)).
 
 Milliseconds through the stock SDK on loopback, with SmolLM2's tokenizer, a context of 16,384 tokens and a mock behind the API. Five calls each, on busy cores:
 

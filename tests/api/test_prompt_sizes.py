@@ -1,5 +1,6 @@
 """Token counts and truncation, with a tokenizer that has one token for each word."""
 
+import asyncio
 import json
 import random
 
@@ -8,6 +9,7 @@ from tokenizers import Tokenizer, models, pre_tokenizers
 
 from hearthline.registry.models import Model
 from hearthline.router.api.responses.prompt_sizes import list_start_indexes, select_messages
+from hearthline.router.requests.token_counter import TokenCounter
 from tests.support.api import MODEL
 from tests.support.sdk import expect_error
 
@@ -71,6 +73,44 @@ async def test_input_without_an_exact_count_is_refused(sdk, model_directory, ite
         await count_tokens(sdk, items)
     assert cause in error.value.message
     assert await count_tokens(sdk) == 6
+
+
+async def test_prompt_that_the_template_expands_is_refused(sdk, model_directory):
+    (model_directory / "chat_template.jinja").write_text("{{ tools | tojson(indent=4) }}")
+    value = [0] * 5000
+    assert await count_tokens(sdk, tools=[TOOL | {"parameters": {"examples": value}}]) > 5000
+    for _ in range(110):
+        value = [value]
+    with expect_error(400, "unsupported_parameter") as error:
+        await count_tokens(sdk, tools=[TOOL | {"parameters": {"examples": value}}])
+    assert "expands it beyond" in error.value.message
+
+
+async def test_arguments_with_an_overlong_integer_are_refused(sdk, model_directory):
+    call = {"type": "function_call", "call_id": "c", "name": "f"}
+    output = {"type": "function_call_output", "call_id": "c", "output": "ok"}
+    with expect_error(400, "unsupported_parameter"):
+        await count_tokens(sdk, [call | {"arguments": f'{{"a":{"1" * 5000}}}'}, output])
+
+
+async def test_tenants_take_turns_and_pay_for_each_started_count(model_directory):
+    counter, path, charges = TokenCounter(), str(model_directory / "tokenizer.json"), []
+    request = json.dumps({"messages": [{"role": "user", "content": "one two"}]}).encode()
+
+    def start_count(tenant):
+        def charge_time(cpu_s):
+            charges.append((tenant, cpu_s > 0))
+
+        return asyncio.create_task(counter.count_prompt(path, request, tenant, charge_time))
+
+    abandoned = [start_count("gone") for _ in range(5)]
+    tasks = [start_count(tenant) for tenant in ["large"] * 3 + ["small"]]
+    await asyncio.sleep(0)
+    for task in abandoned:
+        task.cancel()
+    assert await asyncio.gather(*tasks) == [6] * 4
+    counter.close()
+    assert charges == [(name, True) for name in ("gone", "large", "small", "large", "large")]
 
 
 async def test_count_names_what_the_catalogue_lacks(sdk, catalogue, model_directory):

@@ -1,6 +1,8 @@
 """A model's chat template, as Hugging Face stores it beside `tokenizer.json`."""
 
+import io
 import json
+from collections.abc import Iterable
 from datetime import datetime
 from pathlib import Path
 from typing import Any, NoReturn
@@ -23,7 +25,8 @@ class ChatTemplate:
         environment = jinja2.sandbox.ImmutableSandboxedEnvironment(
             trim_blocks=True, lstrip_blocks=True, extensions=[jinja2.ext.loopcontrols]
         )
-        environment.filters["tojson"] = _encode_json
+        environment.filters["tojson"] = self._encode_json
+        self._max_length = 0
         environment.globals |= {"raise_exception": _raise_error, "strftime_now": _format_time}
         try:
             config = json.loads((directory / "tokenizer_config.json").read_bytes())
@@ -40,13 +43,14 @@ class ChatTemplate:
             if name.endswith("_token") and isinstance(value, str | dict)
         }
 
-    def render_prompt(self, request: _JsonObject) -> str:
+    def render_prompt(self, request: _JsonObject, max_length: int) -> str:
         """Return the prompt of a normalized request without media. It changes `request`."""
+        self._max_length = max_length
         messages, is_prefill = request["messages"], request.get("continue_final_message", False)
         for message in messages:
             message["content"] = message["content"] or ""
             for call in message.get("tool_calls", ()):
-                call["function"]["arguments"] = json.loads(call["function"]["arguments"])
+                call["function"]["arguments"] = _decode_arguments(call["function"]["arguments"])
         if is_prefill:
             messages[-1]["content"] += _PREFILL_END
         variables = self._special_tokens | request.get("chat_template_kwargs", {})
@@ -54,15 +58,42 @@ class ChatTemplate:
         tools = [_complete_tool(each["function"]) for each in request.get("tools", ())]
         template = self._templates.get("tool_use" if tools else "", self._templates["default"])
         try:
-            text = template.render(
+            parts = template.generate(
                 variables,
                 messages=messages,
                 tools=tools or None,
                 add_generation_prompt=not is_prefill,
             )
+            text = self._join_parts(parts)
+        except ChatTemplateError:
+            raise
         except Exception as error:  # A template's expressions can raise any error.
             raise ChatTemplateError(f"the chat template refuses it: {error!s:.200}") from error
         return text.rpartition(_PREFILL_END)[0] if is_prefill else text
+
+    def _encode_json(self, value: object, ensure_ascii: bool = False, **options: Any) -> str:
+        """Jinja's own filter escapes HTML and sorts keys. An indent multiplies a nested value."""
+        encoder = json.JSONEncoder(ensure_ascii=ensure_ascii, **options)
+        if encoder.indent is None:
+            return encoder.encode(value)
+        return self._join_parts(encoder.iterencode(value))
+
+    def _join_parts(self, parts: Iterable[str]) -> str:
+        text = io.StringIO()
+        for part in parts:
+            text.write(part)
+            if text.tell() > self._max_length:
+                raise ChatTemplateError(
+                    f"the chat template expands it beyond {self._max_length} characters"
+                )
+        return text.getvalue()
+
+
+def _decode_arguments(arguments: str) -> object:
+    try:
+        return json.loads(arguments)
+    except (ValueError, RecursionError) as error:
+        raise ChatTemplateError(f"a call's arguments cannot be decoded: {error!s:.200}") from error
 
 
 def _read_sources(directory: Path, config: _JsonObject) -> dict[str, str]:
@@ -78,11 +109,6 @@ def _read_sources(directory: Path, config: _JsonObject) -> dict[str, str]:
 def _complete_tool(function: _JsonObject) -> _JsonObject:
     fields = {name: function.get(name, default) for name, default in _FUNCTION_DEFAULTS.items()}
     return {"type": "function", "function": fields}
-
-
-def _encode_json(value: object, ensure_ascii: bool = False, **options: Any) -> str:
-    """Jinja's own filter escapes HTML and sorts keys."""
-    return json.dumps(value, ensure_ascii=ensure_ascii, **options)
 
 
 def _raise_error(message: str) -> NoReturn:

@@ -5,7 +5,8 @@ import collections
 import contextlib
 import logging
 import sys
-from collections.abc import Sequence
+import weakref
+from collections.abc import Callable, Sequence
 from typing import cast
 
 import msgspec
@@ -16,7 +17,7 @@ MAX_QUEUED_BYTES = 16 << 20
 _MAX_REPLY_BYTES = 1 << 20
 _WORKER_MODULE = "hearthline.router.requests.tokenizer_worker"
 
-_decode_reply = msgspec.json.Decoder(list[int | str] | str).decode
+_decode_reply = msgspec.json.Decoder(tuple[list[int | str] | str, float]).decode
 _logger = logging.getLogger(__name__)
 
 
@@ -24,6 +25,7 @@ class _Job(msgspec.Struct):
     tokenizer_path: str
     line: bytes
     counts: asyncio.Future[list[int | str] | None]
+    cpu_s: float = 0.0
 
 
 class TokenCounter:
@@ -37,31 +39,44 @@ class TokenCounter:
         self._queued_bytes = 0
         self._worker_task: asyncio.Task[None] | None = None
         self._worker_input: asyncio.StreamWriter | None = None
+        self._prompt_lock = asyncio.Lock()
+        """Held while the worker has a prompt, even if its caller has left."""
+        self._tenant_locks = weakref.WeakValueDictionary[str, asyncio.Lock]()
+        """Only their holders wait for `_prompt_lock`, so the tenants take turns."""
 
     async def count_texts(
         self, tokenizer_path: str, texts: Sequence[str], timeout_s: float
     ) -> list[int] | None:
         """Return the tokens of each text, or None if the tokenizer fails or is too busy."""
-        return cast(list[int] | None, await self._run_job(tokenizer_path, texts, timeout_s))
+        if not (job := self._start_job(tokenizer_path, texts)):
+            return None
+        await asyncio.wait([job.counts], timeout=timeout_s)
+        return cast(list[int] | None, job.counts.result()) if job.counts.done() else None
 
     async def count_prompt(
-        self, tokenizer_path: str, request: bytes, timeout_s: float
+        self, tokenizer_path: str, request: bytes, tenant: str, charge_time: Callable[[float], None]
     ) -> int | str | None:
         """Return the tokens of a rendered chat request, or why its template cannot render it.
 
-        As for `count_texts` the result can be None, but a failed tokenizer is tried again.
+        The result is None if the tokenizer fails, which the next call tries again.
+        `charge_time` gets the worker's CPU time. A cancelled call that had not started costs none.
         """
-        self.failed_paths.discard(tokenizer_path)
-        counts = await self._run_job(tokenizer_path, [msgspec.Raw(request)], timeout_s)
+        async with self._tenant_locks.setdefault(tenant, asyncio.Lock()):
+            await self._prompt_lock.acquire()
+            self.failed_paths.discard(tokenizer_path)
+            if not (job := self._start_job(tokenizer_path, [msgspec.Raw(request)])):
+                self._prompt_lock.release()
+                return None
+            job.counts.add_done_callback(lambda _: charge_time(job.cpu_s))
+            job.counts.add_done_callback(lambda _: self._prompt_lock.release())
+            counts = await asyncio.shield(job.counts)
         return counts[0] if counts else None
 
     def close(self) -> None:
         if self._worker_task:
             self._worker_task.cancel()
 
-    async def _run_job(
-        self, tokenizer_path: str, items: Sequence[str | msgspec.Raw], timeout_s: float
-    ) -> list[int | str] | None:
+    def _start_job(self, tokenizer_path: str, items: Sequence[str | msgspec.Raw]) -> _Job | None:
         line = msgspec.json.encode((tokenizer_path, items)) + b"\n"
         if tokenizer_path in self.failed_paths or self._queued_bytes + len(line) > MAX_QUEUED_BYTES:
             return None
@@ -71,8 +86,7 @@ class TokenCounter:
         if self._worker_input:
             self._worker_input.write(line)
         self._worker_task = self._worker_task or loop.create_task(self._run_worker())
-        await asyncio.wait([job.counts], timeout=timeout_s)
-        return job.counts.result() if job.counts.done() else None
+        return job
 
     async def _run_worker(self) -> None:
         pipe, command = asyncio.subprocess.PIPE, (sys.executable, "-P", "-m", _WORKER_MODULE)
@@ -85,7 +99,7 @@ class TokenCounter:
                 self._worker_input = worker.stdin
                 worker.stdin.writelines(job.line for job in self._jobs)
                 while True:
-                    self._finish_job(_decode_reply(await worker.stdout.readline()))
+                    self._finish_job(*_decode_reply(await worker.stdout.readline()))
             finally:
                 with contextlib.suppress(ProcessLookupError):
                     worker.kill()
@@ -96,8 +110,9 @@ class TokenCounter:
         finally:
             self._worker_task = self._worker_input = None
 
-    def _finish_job(self, reply: list[int | str] | str) -> None:
+    def _finish_job(self, reply: list[int | str] | str, cpu_s: float = 0.0) -> None:
         job = self._jobs.popleft()
+        job.cpu_s = cpu_s
         self._queued_bytes -= len(job.line)
         job.counts.set_result(reply if isinstance(reply, list) else None)
         if isinstance(reply, str) and job.tokenizer_path not in self.failed_paths:

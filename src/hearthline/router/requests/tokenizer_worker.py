@@ -1,13 +1,15 @@
 """A child of the router that counts tokens. Loading a tokenizer would block the router's loop.
 
 Each line of standard input is a JSON array of a tokenizer's path and a list of texts or requests.
-Each line of standard output is the list of their token counts, or an error message. A request that
-the chat template cannot render has a message instead of its count. It exits with its input.
+Each line of standard output has the list of their token counts, or an error message, and the CPU
+time in seconds. A request that the chat template cannot render has a message instead of its count.
+It exits with its input.
 """
 
 import functools
 import os
 import sys
+import time
 from pathlib import Path
 from typing import Any
 
@@ -15,6 +17,11 @@ import msgspec
 from tokenizers import CompiledTokenizer, Tokenizer
 
 from hearthline.router.requests.chat_template import ChatTemplate, ChatTemplateError
+
+_TEMPLATE_LENGTH = 64 << 10
+_MAX_EXPANSION_RATIO = 16
+_MAX_PROMPT_LENGTH = 4 << 20
+"""A rendered prompt has at most this many characters, and that ratio to its request's bytes."""
 
 
 @functools.lru_cache(maxsize=8)
@@ -29,9 +36,10 @@ def _load_template(tokenizer_path: str) -> ChatTemplate:
     return ChatTemplate(Path(tokenizer_path).parent)
 
 
-def _count_tokens(path: str, item: str | dict[str, Any]) -> int | str:
+def _count_tokens(path: str, item: str | dict[str, Any], line_bytes: int) -> int | str:
+    limit = min(_TEMPLATE_LENGTH + _MAX_EXPANSION_RATIO * line_bytes, _MAX_PROMPT_LENGTH)
     try:
-        text = item if isinstance(item, str) else _load_template(path).render_prompt(item)
+        text = item if isinstance(item, str) else _load_template(path).render_prompt(item, limit)
     except ChatTemplateError as error:
         return str(error)
     return len(_load_tokenizer(path).encode(text, add_special_tokens=False))
@@ -42,11 +50,15 @@ def _serve_requests() -> None:
     for line in sys.stdin.buffer:
         path, items = msgspec.json.decode(line, type=tuple[str, list[str | dict[str, Any]]])
         reply: list[int | str] | str
+        cpu_s = 0.0
         try:
-            reply = [_count_tokens(path, item) for item in items]
+            _load_tokenizer(path)
+            started_cpu_s = time.thread_time()
+            reply = [_count_tokens(path, item, len(line)) for item in items]
+            cpu_s = time.thread_time() - started_cpu_s
         except (OSError, ValueError) as error:
             reply = f"{path}: {error}"
-        sys.stdout.buffer.write(msgspec.json.encode(reply) + b"\n")
+        sys.stdout.buffer.write(msgspec.json.encode((reply, cpu_s)) + b"\n")
         sys.stdout.buffer.flush()
 
 

@@ -1,5 +1,6 @@
 """`POST /v1/responses/input_tokens` and `truncation: "auto"`. See journal/prompt-sizes.md."""
 
+import asyncio
 import itertools
 import math
 from collections.abc import Iterator
@@ -124,8 +125,18 @@ async def _count_prompt(
     if extract_features(request).media_count:
         return "the size of an image depends on the engine"
     encoded = msgspec.json.encode(request)
-    call.charge_body_time(len(encoded) * _TOKENIZER_BYTE_COST_S)
-    count = await counter.count_prompt(model.tokenizer_path, encoded, COUNT_TIMEOUT_S)
+    call.charge_body_time(estimated_s := len(encoded) * _TOKENIZER_BYTE_COST_S)
+
+    def charge_excess(cpu_s: float) -> None:
+        call.charge_body_time(max(0.0, cpu_s - estimated_s))
+
+    try:
+        async with asyncio.timeout(COUNT_TIMEOUT_S):
+            count = await counter.count_prompt(
+                model.tokenizer_path, encoded, call.tenant, charge_excess
+            )
+    except TimeoutError:
+        count = None
     if count is None:
         raise RequestError(TOKENIZER_UNAVAILABLE)
     return count
