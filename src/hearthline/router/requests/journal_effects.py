@@ -30,6 +30,12 @@ from hearthline.store.interface import BATCH_DELAY_S, MAX_BATCH_DELAY_FACTOR
 
 _T = TypeVar("_T")
 _NO_PROGRESS = Progress()
+_PREFILL_SHARE = 1 / 2
+"""Of the predicted time to the first token, for which a creation may wait for its batch."""
+_KEYED_PREFILL_SHARE = 1 / 8
+"""The votes on a key follow its commit."""
+_GRANT_WAIT_SHARE = 1 / 3
+"""Of the time for which a keyed request's grant can wait for the commit."""
 
 
 class KeyedCreation(Protocol):
@@ -115,9 +121,14 @@ class JournalEffects:
 
     def create_record(self, effect: events.CreateRecord, now: float) -> None:
         context, creation, delay_s = self.context, self._creation, 0.0
-        if (attempt := self._attempts.current) and not creation:  # Votes follow a keyed commit.
-            delay_s = min(MAX_BATCH_DELAY_FACTOR * BATCH_DELAY_S, (attempt.predicted_at - now) / 4)
+        if attempt := self._attempts.current:
+            share = _KEYED_PREFILL_SHARE if creation else _PREFILL_SHARE
+            delay_s = min(
+                MAX_BATCH_DELAY_FACTOR * BATCH_DELAY_S, share * (attempt.predicted_at - now)
+            )
         elif effect.grant_due_at < math.inf:
+            if context.state.may_grant_early:
+                delay_s = _GRANT_WAIT_SHARE * (effect.grant_due_at - now)
             loop, self._grant_due_at = asyncio.get_running_loop(), effect.grant_due_at
             self._grant_timer = loop.call_later(self._grant_due_at - now, self._report_due_grant)
         send: Callable[..., Awaitable[VersionedRecord]] = functools.partial(
