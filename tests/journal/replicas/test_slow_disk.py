@@ -2,12 +2,11 @@
 
 import asyncio
 import contextlib
-import functools
-import re
+import operator
 
 from prometheus_client import CollectorRegistry
 
-from hearthline.replica.group import Group
+from hearthline.store.interface import ABSENT, PRESENT, Transaction
 from hearthline.store.witness.metrics import WitnessCollector
 from tests.support.journal import ReplicaGroup, assert_recovered, start_router_load
 from tests.support.waiting import wait_for_result
@@ -30,16 +29,6 @@ async def test_leader_with_a_slow_disk_hands_over_unless_every_disk_is_slow(tmp_
         def count_slow_disks():
             return registry.get_sample_value("hearthline_journal_slow_disks")
 
-        # One router's requests reach every member within a few seconds.
-        async with Group(group.config) as client:
-
-            async def has_served_load(name):
-                pattern = r'grpc_server_started_total\{grpc_method="Txn".*\} (\d+)'
-                return int(re.search(pattern, await client.fetch_metrics(name))[1]) > 10
-
-            for name in group.names:
-                await wait_for_result(functools.partial(has_served_load, name))
-
         slow_name = await group.wait_for_leader()
         group.set_fsync_delay(0.06, slow_name)
         await wait_for_result(lambda: count_transfers() and count_slow_disks())
@@ -61,3 +50,56 @@ async def test_leader_is_elected_although_each_fsync_exceeds_the_election_timeou
         group.set_fsync_delay(0.3, *group.names)
         group.kill(leader_name)
         assert await group.wait_for_leader() != leader_name
+
+
+async def test_overlapping_batches_keep_each_chain_and_the_fence_through_faults(tmp_path):
+    """Each writer replaces its key by compare-and-swap, on condition of one session."""
+    revisions = [[ABSENT] for _ in range(12)]
+
+    async def write_until_fenced(index):
+        key, chain = b"CHAIN/%d" % index, revisions[index]
+        while True:
+            await asyncio.sleep(0.02 * index)
+            conditions, value = [(b"session", PRESENT), (key, chain[-1])], b"%d" % len(chain)
+            write = Transaction(conditions, [(key, value)], conflict_reads=[key, b"session"])
+            result = await wait_for_result(lambda write=write: store.transact(write))
+            if result.is_applied:
+                chain.append(result.revision)
+            elif (entry := result.find_entry(key)).value == value:  # An earlier try committed.
+                chain.append(entry.revision)
+            else:
+                assert entry.revision == chain[-1] and not result.find_entry(b"session")
+                return
+
+    async def wait_for_progress():
+        counts = [len(chain) + 2 for chain in revisions]
+        await wait_for_result(lambda: all(map(operator.ge, map(len, revisions), counts)))
+
+    async with contextlib.AsyncExitStack() as stack:
+        group = stack.enter_context(contextlib.closing(ReplicaGroup(tmp_path, 3)))
+        group.enable_fsync_delays()
+        await group.bootstrap()
+        store = await group.open_store(router_id="router")
+        stack.push_async_callback(store.close)
+        await wait_for_result(lambda: store.transact(Transaction(puts=[(b"session", b"")])))
+        await wait_for_result(lambda: len(store.witness.statuses) == 3)
+        async with asyncio.TaskGroup() as writers:
+            for index in range(len(revisions)):
+                writers.create_task(write_until_fenced(index))
+            for names in ([await group.wait_for_leader()], group.names):
+                group.set_fsync_delay(0.04, *group.names)
+                await wait_for_progress()
+                group.kill(*names)  # Their databases lack the last second of the log.
+                group.set_fsync_delay(0, *group.names)
+                group.start(*names)
+                await group.wait_for_voters()
+            group.set_fsync_delay(0.04, *group.names)
+            await wait_for_progress()
+            fence = Transaction([(b"fence", ABSENT)], [(b"fence", b"")], [b"session"])
+            await wait_for_result(lambda: store.transact(fence))
+        read = await wait_for_result(lambda: store.transact(Transaction(reads=[b"fence"])))
+        assert all(chain == sorted(set(chain)) for chain in revisions)
+        assert max(map(max, revisions)) <= read.get_revision(b"fence")
+        expected = {b"CHAIN/%d" % i: b"%d" % (len(chain) - 1) for i, chain in enumerate(revisions)}
+        for name in group.names:
+            assert await group.read_replica(name, b"CHAIN/") == expected
