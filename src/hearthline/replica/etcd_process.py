@@ -27,6 +27,8 @@ _PR_SET_PDEATHSIG = 1
 _TUNING_VARIABLES = {
     "ETCD_EXPERIMENTAL_COMPACTION_BATCH_LIMIT": "2000",
     "ETCD_EXPERIMENTAL_BACKEND_BBOLT_FREELIST_TYPE": "map",
+    # etcd formats the whole of a slow transaction for its warning, even if it then logs nothing.
+    "ETCD_EXPERIMENTAL_WARNING_APPLY_DURATION": "1h",
 }
 """For millions of keys; see journal/retention.md. Unlike a flag, a variable that a later version
 of etcd has renamed does not stop it from starting."""
