@@ -35,3 +35,16 @@ What remains is etcd's. Its Raft loop handles no message during an fsync, so an 
 - **Fencing.** The condition on the session is in each transaction, and etcd evaluates it at the commit.
 - **A stall.** While tries time out, the depth is one. With four, a stalled cluster drew 16 tries where a test allows 15.
 - **The database's interval.** A commit is durable in the log, which a restart replays. The supervisor's `durable_index` follows the log too.
+
+`test_overlapping_batches_keep_each_chain_and_the_fence_through_faults` checks these on slow disks, with a kill of the leader and then of all replicas.
+
+## In a metro
+
+`hearthline bench scenarios/peak/slow-disks.toml --scale 0.125` gives the seconds of traffic lost. Each row is one run.
+
+| | 30 ms | 100 ms |
+|---|---|---|
+| Before | 2.8 | 7.3 |
+| Pipeline and leader | 1.8 | 6.4 |
+| And the database's interval | 2.3 | 5.1 |
+| All five changes, and a keyed grant that does not wait for a slow commit | 0.03 | 0.05 |

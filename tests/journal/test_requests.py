@@ -82,7 +82,9 @@ async def test_record_and_claim_commit_together_or_not_at_all(journal, store):
         [(b"state", written.revision), (b"key", 0)], (b"key", b"r1"), written.cluster_id
     )
     created = await journal.create_request(build_work("r1"), RECORD, claim=claim)
-    assert await journal.create_request(build_work("r1"), RECORD, claim=claim) == created
+    repeated = await journal.create_request(build_work("r1"), RECORD, claim=claim)
+    assert repeated.claim_result.find_entry(b"key").value == b"r1"
+    assert replace(repeated, claim_result=None) == replace(created, claim_result=None)
     with pytest.raises(ClaimChangedError):
         await journal.create_request(build_work("r2"), RECORD, claim=claim)
     assert await journal.read_record("r2") is None

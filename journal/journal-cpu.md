@@ -1,0 +1,40 @@
+# The replicas' CPU time for a stream
+
+## Problem
+
+etcd and its supervisors took 8.5 ms of each stream in the reference metro, which was more than the routers. The goal was 2 ms.
+
+## What a stream needs
+
+| Step | Conditions | Puts | Deletes | Reads |
+|---|---|---|---|---|
+| Creation | 3 | Record, work | | |
+| Outcome | 2 | Outcome, bill, queue entry | Record, work | |
+| Delivery | | A share of one batch | | |
+| Archiving | | | Bill, queue entry, and later the outcome | Queue entry, bill, early delivery, outcome |
+
+An outcome is written once. These operations cost the three replicas about 0.9 ms. A Raft entry costs them about 2 ms whatever it holds, so at 300 requests/s the entries matter more than the keys.
+Five routers that each send a batch every 75 ms and a heartbeat every 0.3 s make 0.28 entries a request.
+
+## Each change's gain
+
+`scripts/journal-benchmark load` at 300 unkeyed requests/s from five routers. Each pair ran side by side, once, on three busy cores each, and gave a figure every 20 s.
+
+| Change | etcd, ms a request | Raft entries a request | Kept |
+|---|---|---|---|
+| [gRPC](grpc.md) | 4.3-4.7 to 2.6-2.8 | 0.62 | Yes |
+| [Pipeline and leader](commit-path.md) | No change | 0.62 | Yes |
+| Deliveries and maintenance reads wait up to 0.1 s for another batch | 2.75 to 2.15 | 0.33 | Yes |
+| The database's commit each second, and a compaction every 30 s | No change on a small store. Each read copies the buffer of uncommitted writes, which became 6% | 0.33 | For slow disks |
+| `GOMAXPROCS=2 GOGC=200`, against 16 and 100 | 2.0-2.3 to 1.8-2.1, and 450 MB instead of 350 | | No. At 3,000 requests/s the heap is gigabytes, and a replica needs its cores |
+| `GOMAXPROCS=1 GOGC=400` | 1.8, but a creation's p99 doubled | | No |
+
+With keys on half of the requests, each keyed creation started a batch and a confirmation, because its grant waits for the commit. It now waits for a third of the time that its grant may wait.
+In `hearthline bench` with one router at 60 requests/s, that took etcd from 6.5 to 5.6 ms (one pair of runs). The mean first token rose by 11 ms, and five seeds in the simulator were 99.91 to 99.96% clean, against 99.88 to 99.94%.
+
+Not built: the bill inside the queue's entry would save two of ten writes, or about 0.15 ms. A delivery that is read before its outcome's entry could then not tell an open bill from a closed one.
+
+## Idle
+
+A replica with its supervisor and without routers takes 0.047 cores in one run and 0.06 in another, against a goal of 0.05. The supervisors' exchange no longer uses aiohttp's client, and a comparison starts no `etcdctl`.
+Raft heartbeats every 40 ms instead of 25 save 0.004 cores, which is not worth a change to elections. The rest is the five ticks a second, on which the recovery rules depend.
