@@ -68,3 +68,49 @@ A stream runs 322 distinct functions, down from 380, and the profile has no peak
 With the final code and 400 emulated homes, a request at 60/s took 4.26, 3.97 and 4.53 ms, beside 6.09, 5.76 and 6.86 for release 0.6.0.
 The docs omit six saturated runs in which neither router got over 0.82 of its core, probably for stolen time. This release refused 11 to 43% of 380 or 420
 requests/s in them, and 0.6.0 4 to 27% of 230 or 260.
+
+## After release 0.8.0: the cost is cold caches
+
+The goals were 3 ms at 60 requests/s and 600 requests/s on a core. Both are missed: with equal chunk intervals the router needs 0.97 of 0.8.0's CPU time.
+Key proofs, the standby's checkpoints, gRPC and a larger prefix index had first raised it to 1.05. Each figure below is one side-by-side run on a Xeon VM, unless it says otherwise.
+
+A stream makes about 1,360 Python calls, and no module has over 9% of the time. The same code is five to ten times faster in a loop than in a router.
+Four steps of a request (parsing its head, rebuilding it, hashing its key and checking a chunk) took:
+
+| Directly after | µs |
+|---|---|
+| The same steps | 26 |
+| 0.7 ms of other Python code | 37 |
+| 8 ms of spinning, which touches no memory | 70 |
+| A sleep of 1 ms; of 8 ms | 124; 186 |
+
+So other tenants of the host empty the core's caches within milliseconds, and what pays is running the same code several times in one wake-up.
+
+| Change, by itself | CPU at 60 requests/s | Result |
+|---|---|---|
+| Chunks every 100 ms instead of 250 (three runs) | +10, +13, +9% | **Kept** below half of a core. A further frame costs 38 µs |
+| One socket object for `TCP_INFO`, polls of acknowledgements on the frames' steps, one key proof, no URL parser for a creation | -2% together | **Kept**. Each is below the noise |
+| Polling the sockets every 4; 8; 15 ms | -1%; -12%; -19% | **A switch that is off**, `poll_interval_ms`. See below |
+| All delayed journal writes on a common step of 50; 100 ms | -3%; -9% | A prototype. At 100 ms it delays the first tokens of short prompts. [store.md](store.md) has the delays in use |
+| Also `Finish` and the acknowledgements on that step of 100 ms | -2% more | Not kept. Finished connections counted as working for longer, and displaced running calls at the connection limit |
+| A shared read buffer for links, and no Python wrappers around OpenSSL | -1% | Not kept: it needs private attributes of `ssl` |
+| The heap collapsed into huge pages | -5%; -2% saturated | Not kept, for the pauses and the memory in [io-stack.md](io-stack.md) |
+| `malloc` on huge pages instead of Python's allocator | 0% | |
+| Counting a body's brackets instead of walking it for its depth | 0% | Reverted |
+| Debian's Python | -5% | The operator's choice |
+
+**The poll interval** delays three messages before a first token. As an estimate of that, the simulator added 8 ms to every link's round trip, on a quarter of `realistic.toml` at 1.5x.
+The clean share was 99.87, 99.88 and 99.93% against 99.85, 99.88 and 99.96%, and the median first token came 11 to 18 ms later.
+It is off because it buys a twentieth of a core with every user's time, and a saturated loop batches by itself. No fault test has run with it.
+It cannot exceed 10 ms, because admission counts it as lag: with 40 ms a router refused three quarters of 330 requests/s.
+
+**Wrong guesses.**
+
+- *The 30 `getpid`, `getsockname` and `getsockopt` calls of a stream matter.* All system calls together are a tenth of the time, and nearly all of that is reads and writes.
+- *An idle router's cost is its links.* About 45% of the first router's was 28 journal transactions a second, most with a second call to confirm them.
+
+**What a real fleet adds** to this benchmark, for each stream in a simulation: 2.8 pings with replies instead of 1.4, 4.9 `Cached`, 0.9 reports that only flush those, and one ping between routers.
+Fewer pings need a new link capability, because homes of 0.8.0 derive their timeouts and leases from them. That was not built.
+
+**What is left.** A request at 600/s may cost 1.67 ms, and costs 2.2 ms in a saturated loop, of which the interpreter has 65%. Placement is about a fifth of that, and the journal's client a seventh.
+The rest is some 450 functions that run once each. Fewer and busier routers halve the cost of a stream, and no change to the code came near that.

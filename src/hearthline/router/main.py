@@ -33,6 +33,7 @@ from hearthline.router.config import RouterConfig
 from hearthline.router.core import Router
 from hearthline.router.memory import manage_garbage
 from hearthline.router.placement.placer import Placer
+from hearthline.router.polling import moderate_polling
 from hearthline.runtime import Runtime
 
 _HTTP_SHUTDOWN_TIMEOUT_S = 1.5
@@ -94,6 +95,11 @@ async def serve_router(
             network.distribute_trust_list(),
             manage_garbage(router.requests.__len__),
             views.run(),
+            *(
+                [moderate_polling(config.poll_interval_ms / 1000)]
+                if config.poll_interval_ms
+                else ()
+            ),
         )
         stack.push_async_callback(router.stop)
         stack.callback(api_server.announce_exit)
