@@ -9,7 +9,7 @@
 | **The router, with the catalogue's tokenizer and the chat template beside it** | The bills already use that tokenizer | It needs the files, and a second implementation of the engines' rendering |
 
 The renderer is jinja2, as in vLLM. Tools have llama-server's form, without `strict`. Seven requests with tools, calls, a prefill and non-ASCII text gave exactly the engine's count on real vLLM and llama-server, with one template.
-A template that ignores `tool_calls` counts too few tokens, because the agent then writes the calls into the text.
+If a template ignores `tool_calls`, the agent writes the calls into the text, so such a request has no exact count ([K871](bugs/K871.md)).
 
 **Truncation** cuts at indexes that depend only on the messages before them, a quarter of the limit apart. Cutting the fewest messages would change the prefix, and lose the cache, in every turn.
 A binary search over those indexes needs at most about four counts, since a candidate above three times the limit is not counted, nor one with fewer bytes than the limit has tokens.

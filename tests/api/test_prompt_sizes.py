@@ -1,6 +1,7 @@
 """Token counts and truncation, with a tokenizer that has one token for each word."""
 
 import asyncio
+import itertools
 import json
 import random
 
@@ -86,11 +87,29 @@ async def test_prompt_that_the_template_expands_is_refused(sdk, model_directory)
     assert "expands it beyond" in error.value.message
 
 
-async def test_arguments_with_an_overlong_integer_are_refused(sdk, model_directory):
-    call = {"type": "function_call", "call_id": "c", "name": "f"}
-    output = {"type": "function_call_output", "call_id": "c", "output": "ok"}
-    with expect_error(400, "unsupported_parameter"):
-        await count_tokens(sdk, [call | {"arguments": f'{{"a":{"1" * 5000}}}'}, output])
+def build_call(index, value):
+    call = {"type": "function_call", "name": "f", "arguments": f'{{"a":{value}}}'}
+    output = {"type": "function_call_output", "output": "ok"}
+    return [each | {"call_id": f"call_{index}"} for each in (call, output)]
+
+
+async def test_calls_are_counted_unless_their_arguments_cannot_be_decoded(sdk, model_directory):
+    template = "{% for each in messages %}{{ each.tool_calls }} {% endfor %}"
+    (model_directory / "chat_template.jinja").write_text(template)
+    assert await count_tokens(sdk, build_call(0, f'"{"word " * 50}"')) > 50
+    with expect_error(400, "unsupported_parameter") as error:
+        await count_tokens(sdk, build_call(0, "1" * 5000))
+    assert "cannot be decoded" in error.value.message
+
+
+async def test_calls_that_the_template_omits_are_estimated(sdk, service, model_directory):
+    calls = (build_call(index, f'"{"word " * 150}"') for index in range(14))
+    items = [{"role": "user", "content": "question"}, *itertools.chain(*calls)]
+    with expect_error(400, "unsupported_parameter") as error:
+        await count_tokens(sdk, items)
+    assert "omits tool calls" in error.value.message
+    messages = await send_truncated(sdk, service, items)
+    assert 0 < json.dumps(messages).count("word") < PROMPT_LIMIT
 
 
 async def test_tenants_take_turns_and_pay_for_each_started_count(model_directory):

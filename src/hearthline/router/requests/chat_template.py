@@ -1,5 +1,6 @@
 """A model's chat template, as Hugging Face stores it beside `tokenizer.json`."""
 
+import contextlib
 import io
 import json
 from collections.abc import Iterable
@@ -14,6 +15,9 @@ import jinja2.sandbox
 _JsonObject = dict[str, Any]
 _PREFILL_END = "\ue000end of prefill\ue000"
 _FUNCTION_DEFAULTS: _JsonObject = {"name": "", "description": "", "parameters": {}}
+_PROBE_VALUE = "probe_value"
+_MAX_PROBE_LENGTH = 1 << 20
+_OMITTED_CALLS = "the chat template omits tool calls, which each home then writes in its own form"
 
 
 class ChatTemplateError(Exception):
@@ -42,6 +46,10 @@ class ChatTemplate:
             for name, value in config.items()
             if name.endswith("_token") and isinstance(value, str | dict)
         }
+        self._omits_calls = False
+        with contextlib.suppress(ChatTemplateError):
+            text = self.render_prompt(_build_call_probe(), _MAX_PROBE_LENGTH)
+            self._omits_calls = _PROBE_VALUE not in text
 
     def render_prompt(self, request: _JsonObject, max_length: int) -> str:
         """Return the prompt of a normalized request without media. It changes `request`."""
@@ -50,6 +58,8 @@ class ChatTemplate:
         for message in messages:
             message["content"] = message["content"] or ""
             for call in message.get("tool_calls", ()):
+                if self._omits_calls:
+                    raise ChatTemplateError(_OMITTED_CALLS)
                 call["function"]["arguments"] = _decode_arguments(call["function"]["arguments"])
         if is_prefill:
             messages[-1]["content"] += _PREFILL_END
@@ -87,6 +97,17 @@ class ChatTemplate:
                     f"the chat template expands it beyond {self._max_length} characters"
                 )
         return text.getvalue()
+
+
+def _build_call_probe() -> _JsonObject:
+    function = {"name": "probe", "arguments": json.dumps({"argument": _PROBE_VALUE})}
+    call = {"id": "call00001", "type": "function", "function": function}
+    messages = [
+        {"role": "user", "content": "question"},
+        {"role": "assistant", "content": "", "tool_calls": [call]},
+        {"role": "tool", "content": "result", "tool_call_id": call["id"]},
+    ]
+    return {"messages": messages, "tools": [{"function": {"name": "probe"}}]}
 
 
 def _decode_arguments(arguments: str) -> object:
