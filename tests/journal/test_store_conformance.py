@@ -92,6 +92,15 @@ async def test_failed_condition_writes_nothing_and_returns_conflict_reads(store,
         assert list(result.entries) == [Entry(key, b"first", revision)]
 
 
+async def test_stale_read_soon_has_a_committed_value(store, prefix):
+    revision = (await store.transact(Transaction(puts=[(prefix + b"a", b"value")]))).revision
+    read = Transaction(reads=[prefix + b"a", prefix + b"absent"], may_be_stale=True)
+    async with asyncio.timeout(10):
+        while not (entries := (await store.transact(read)).entries):
+            await asyncio.sleep(0.01)
+    assert [(each.value, each.revision) for each in entries] == [(b"value", revision)]
+
+
 async def test_ranges_are_ordered_limited_and_resumable(store, prefix):
     keys = [prefix + suffix for suffix in (b"", b"\0", b"a", b"a\0", b"b", b"\x80", b"\xff")]
     await create_keys(store, dict.fromkeys([*reversed(keys), prefix[:-1] + b"0"], b""))

@@ -77,14 +77,15 @@ def test_commit_overlaps_the_prefill_and_precedes_the_relay():
 
 def test_keyed_request_is_committed_before_its_grant():
     state = create_state(is_keyed=True)
-    assert feed_events(state, events.Offered("a", 1, None, 0.5)) == ["CreateRecord"]
+    assert feed_events(state, events.Offered("a", 1)) == []
+    assert feed_events(state, events.KeyChecked(may_grant_early=False)) == ["CreateRecord"]
     assert feed_events(state, events.Committed(1)) == ["SendGrant"]
 
 
 @pytest.mark.parametrize("grant_due_at", [-1, 0.5])
 def test_keyed_request_without_slack_is_granted_first_and_stopped_if_it_is_a_repeat(grant_due_at):
     state = create_state(is_keyed=True)
-    state.may_grant_early = True
+    feed_events(state, events.KeyChecked(may_grant_early=True))
     offer, due = events.Offered("a", 1, None, grant_due_at), events.GrantDue(True)
     effects = feed_events(state, offer, *[due] * (grant_due_at > 0), events.GrantSent())
     assert sorted(effects) == ["CreateRecord", "SendGrant"]
@@ -163,7 +164,8 @@ def test_keyed_request_relays_nothing_before_its_key_is_decided(
     has_won, expected_effects, expected_failure
 ):
     state = create_state(is_keyed=True, needs_confirmation=True)
-    feed_events(state, events.Offered("a", 1), events.Committed(1), events.GrantSent())
+    feed_events(state, events.KeyChecked(False), events.Offered("a", 1))
+    feed_events(state, events.Committed(1), events.GrantSent())
     assert feed_events(state, COMPLETED, events.Tick(0, False), now=READER_TIMEOUT_S + 1) == []
     effects = feed_events(state, events.KeyDecided(has_won))
     assert (effects, state.failure) == (expected_effects, expected_failure)
@@ -171,7 +173,8 @@ def test_keyed_request_relays_nothing_before_its_key_is_decided(
 
 def test_keyed_request_that_a_client_has_seen_is_never_cancelled_as_a_loser():
     state = create_state(is_keyed=True, needs_confirmation=True)
-    feed_events(state, events.Offered("a", 1), events.Committed(1), events.GrantSent())
+    feed_events(state, events.KeyChecked(False), events.Offered("a", 1))
+    feed_events(state, events.Committed(1), events.GrantSent())
     assert feed_events(state, events.ClientSeen(), events.KeyDecided(False)) == ["StartRelay"]
 
 
@@ -272,7 +275,6 @@ class RandomDriver:
         self.rng = rng = random.Random(seed)
         names = ("is_keyed", "is_background", "is_flex", "needs_confirmation")
         self.state = create_state(**{name: rng.random() < 0.3 for name in names})
-        self.state.may_grant_early = rng.random() < 0.5
         self.possible_events = {"start": [events.Submitted()]}
         self.now = 0.0
         self.committed = self.written = self.outcome = None
@@ -306,6 +308,8 @@ class RandomDriver:
         match effect:
             case events.StartSearch():
                 assert not {"search", "attempt", "stop", "write"} & possible.keys()
+                if self.state.policy.is_keyed and not self.committed:
+                    possible["check"] = [events.KeyChecked(False), events.KeyChecked(True)]
                 due_at = self.now + self.rng.choice((-1, 0.5))
                 possible["search"] = [
                     events.Offered(self.rng.choice("abc"), self.now + 1, None, due_at)

@@ -192,9 +192,17 @@ def test_concurrent_repeats_start_no_work(monkeypatch, is_retry, commit_s):
     assert len(run.history.engine_runs) == 1
 
 
-def test_unmarked_repeat_is_cancelled_at_its_slow_commit(monkeypatch):
-    delay_creations(monkeypatch, 0.3)
+@pytest.mark.parametrize("commit_s", [0.2, 0.6])
+def test_repeat_of_a_committed_key_starts_no_work_on_a_slow_journal(monkeypatch, commit_s):
+    delay_creations(monkeypatch, commit_s)
     run, (first, repeat) = run_submissions(create_cluster(), "key", 0, 1)
+    assert first.request_id == repeat.request_id
+    assert len(run.history.engine_runs) == 1
+
+
+def test_unmarked_repeat_during_the_first_commit_is_cancelled_at_its_own(monkeypatch):
+    delay_creations(monkeypatch, 0.3)
+    run, (first, repeat) = run_submissions(create_cluster(), "key", 0, 0.1)
     assert first.request_id == repeat.request_id
     _, repeated_run = sorted(run.history.engine_runs, key=lambda each: each.started_at)
     assert repeated_run.is_cancelled

@@ -150,6 +150,7 @@ def test_repeats_of_archived_keys_get_no_busy_reply_from_a_full_metro(monkeypatc
         first_ids = await fleet.submit_new() + await fleet.submit_new(NEW_REQUESTS)
         await asyncio.sleep(MIN_ARCHIVED_AGE_S + 20)
         assert await fleet.submit(REQUESTS + NEW_REQUESTS) == first_ids
+        assert len(fleet.audit.traces) == len(first_ids)  # An adopter would run a repeat's record.
 
     fleet.run(repeat_requests)
 

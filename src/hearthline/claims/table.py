@@ -146,6 +146,16 @@ class ClaimTable:
         conditions = [(key, ABSENT), (keys.CLAIM_STATE, entry.revision)]
         return ClaimSlot(None, state, journal_state.time_s, key, conditions, False, digest)
 
+    async def is_probably_free(self, key_hash: bytes) -> bool:
+        """Ask one replica, which may lack the latest claims, but answers in spite of slow disks."""
+        if not self.state:
+            return False
+        digest = self.state.homes.compute_digest(key_hash)
+        key, bucket_key = get_claim_key(digest), archive.get_bucket_key(digest)
+        result = await self._store.transact(Transaction(reads=[key, bucket_key], may_be_stale=True))
+        is_archived = archive.may_be_archived(result.find_entry(bucket_key), digest)
+        return not (is_archived or result.find_entry(key))
+
     async def read_slot(
         self,
         key_hash: bytes,

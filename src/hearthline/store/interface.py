@@ -89,6 +89,11 @@ class Transaction(msgspec.Struct, frozen=True):
     Reads and failed conditions are always confirmed. Only the two commits of a plain stream clear
     this, because their conditions fail only for a repeated write or a router that was fenced.
     """
+    may_be_stale: bool = False
+    """Only with `reads` alone: one replica may answer from old data, without waiting for a disk.
+
+    The result is a hint, on which no write and no answer may depend.
+    """
 
     @property
     def has_writes(self) -> bool:

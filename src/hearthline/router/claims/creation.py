@@ -18,6 +18,7 @@ from hearthline.router.requests import events
 from hearthline.runtime import Runtime
 from hearthline.store.interface import QueueTimeoutError, StoreUnavailableError
 
+_CHECK_TIMEOUT_S = 0.25
 _WITHDRAWAL_TIMEOUT_S = 1.0
 
 
@@ -51,24 +52,29 @@ class NewClaim:
         self._voting = voting
         self._key = key
         self._replaced_ids = replaced_ids
+        self._is_probably_new = False
         self._winner: Claim | None = None
         self._claim: Claim | None = None
         """Set once the record is committed."""
         self._slot: ClaimSlot | None = None
         """Where the claim is written. None after the commit if an archived one holds, or may."""
 
+    def start_check(self, handle_result: Callable[[bool], None]) -> None:
+        async def check_key() -> None:
+            with contextlib.suppress(StoreUnavailableError, TimeoutError):
+                async with asyncio.timeout(_CHECK_TIMEOUT_S):
+                    self._is_probably_new = await self._table.is_probably_free(self.key_hash)
+            handle_result(self._is_probably_new)
+
+        self._runtime.spawn_task(check_key())
+
     async def commit_record(
-        self,
-        request_id: str,
-        create: Callable[[ClaimWrite], Awaitable[VersionedRecord]],
-        handle_filter_match: Callable[[], None],
+        self, request_id: str, create: Callable[[ClaimWrite], Awaitable[VersionedRecord]]
     ) -> VersionedRecord:
         claim, table = Claim(request_id, self.body_hash, self.retention_s), self._table
-        read_slot = functools.partial(
-            table.read_slot, self.key_hash, handle_filter_match=handle_filter_match
-        )
+        read_slot = functools.partial(table.read_slot, self.key_hash)
         if not self._slot:  # Otherwise an earlier try may have committed.
-            self._slot = None if self._replaced_ids else table.assume_free_slot(self.key_hash)
+            self._slot = table.assume_free_slot(self.key_hash) if self._is_probably_new else None
             try:
                 self._slot = self._slot or await read_slot()
             except StoreUnavailableError:
@@ -82,8 +88,6 @@ class NewClaim:
             self._slot = await read_slot()
         self._claim, slot, result = claim, self._slot, current.claim_result
         if slot.unchecked_digest and not (result and slot.is_write_decisive(result)):
-            if result and result.is_applied:
-                handle_filter_match()
             self._slot = None
             with contextlib.suppress(StoreUnavailableError):
                 vote = await table.cast_vote(self.key_hash, claim, (), slot.state.homes.version)

@@ -61,6 +61,8 @@ class Offered(_Value, frozen=True):
     journal_time_s: float | None = None
     grant_due_at: float = -math.inf
     """Until this time the first grant of a keyed request waits for its commit."""
+    refuse_at: float = -math.inf
+    """When a refusal is due. A request that may be a repeat waits until then instead."""
 
 
 class SearchNarrowed(_Value, frozen=True):
@@ -144,6 +146,13 @@ class Committed(_Value, frozen=True):
     revision: int
 
 
+class KeyChecked(_Value, frozen=True):
+    """A keyed request gets this once, usually before its `Offered`."""
+
+    may_grant_early: bool
+    """Whether it is so unlikely a repeat that its grant may precede its commit."""
+
+
 class GrantDue(_Value, frozen=True):
     """A keyed request has reached `Offered.grant_due_at` before its `Committed`."""
 
@@ -208,6 +217,7 @@ RequestEvent: TypeAlias = (
     | OtherNodeSeen
     | EffectFailed
     | Committed
+    | KeyChecked
     | GrantDue
     | WriteStalled
     | CreationDropped

@@ -32,17 +32,18 @@ def plan_first_grant(offer: Reservation, demand: Demand, now: float) -> tuple[fl
     return send_by, round(1000 * (reject_at - offer.due_at + 2 * health.rtt_s))
 
 
-def plan_commit_wait(
-    offer: Reservation, demand: Demand, now: float, *, may_grant_early: bool
-) -> float:
-    """Return until when a keyed request's grant may wait for the commit that excludes a repeat.
+def get_refusal_time(demand: Demand) -> float:
+    """Return when a refusal is due. Until then a grant may wait for a commit."""
+    due_at = min(demand.deadline_at, demand.started_at + TARGET_FIRST_TOKEN_S)
+    return due_at - demand.backlog_wait_s
 
-    An early grant comes after a part of the first token's slack, because the prediction may be
-    wrong. Any other waits until a refusal is due.
+
+def plan_early_grant(offer: Reservation, demand: Demand, now: float) -> float:
+    """Return until when the grant of a new key waits for the commit that excludes a repeat.
+
+    That takes only a part of the first token's slack, because the prediction may be wrong.
     """
     target_at = min(demand.deadline_at, demand.started_at + TARGET_FIRST_TOKEN_S)
-    if not may_grant_early:
-        return target_at - demand.backlog_wait_s
     predicted_at = offer.predict_first_token(now) + demand.waited_s
     due_at = target_at if predicted_at < target_at else demand.deadline_at
     slack_s = due_at - predicted_at - _CLAIM_MARGIN_S

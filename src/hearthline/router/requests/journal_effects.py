@@ -45,16 +45,13 @@ class KeyedCreation(Protocol):
     body_hash: bytes
     retention_s: float
 
-    async def commit_record(
-        self,
-        request_id: str,
-        create: Callable[[ClaimWrite], Awaitable[VersionedRecord]],
-        handle_filter_match: Callable[[], None],
-    ) -> VersionedRecord:
-        """Call `create` while the key is free, or raise `DuplicateKeyError`.
+    def start_check(self, handle_result: Callable[[bool], None]) -> None:
+        """During the search, find out whether the key is probably new. Report that once, later."""
 
-        `handle_filter_match` is called if the key is probably one that has been archived.
-        """
+    async def commit_record(
+        self, request_id: str, create: Callable[[ClaimWrite], Awaitable[VersionedRecord]]
+    ) -> VersionedRecord:
+        """Call `create` while the key is free, or raise `DuplicateKeyError`."""
 
     def start_election(self, handle_event: Callable[[events.RequestEvent], None]) -> None:
         """After the commit: report one `KeyDecided`, at once if no other metro has a vote."""
@@ -135,8 +132,7 @@ class JournalEffects:
             context.dependencies.journal.create_request, context.work, context.state.record, delay_s
         )
         if creation:
-            request_id, handle_match = context.work.info.request_id, self._cancel_grant_timer
-            send = functools.partial(creation.commit_record, request_id, send, handle_match)
+            send = functools.partial(creation.commit_record, context.work.info.request_id, send)
         self._start_write(send, self._handle_creation)
 
     def update_record(self, effect: events.UpdateRecord, now: float) -> None:

@@ -14,7 +14,8 @@ from hearthline.router.requests import events
 from hearthline.router.requests.context import RequestContext, contain_errors
 from hearthline.router.requests.first_grant import (
     explain_missing_offer,
-    plan_commit_wait,
+    get_refusal_time,
+    plan_early_grant,
     plan_first_grant,
 )
 from hearthline.router.requests.retries import RetryHistory, has_run
@@ -135,8 +136,7 @@ class SearchEffects:
             if is_first and dependencies.placer.sheds_load:
                 send_by, self.max_overrun_ms = plan_first_grant(offer, demand, now)
             node_id, journal_time_s = offer.gpu.node.node_id, dependencies.journal.state.time_s
-            grant_due_at = -math.inf
+            times = (-math.inf, -math.inf)
             if state.policy.is_keyed:
-                is_early = state.may_grant_early
-                grant_due_at = plan_commit_wait(offer, demand, now, may_grant_early=is_early)
-            context.handle_event(events.Offered(node_id, send_by, journal_time_s, grant_due_at))
+                times = plan_early_grant(offer, demand, now), get_refusal_time(demand)
+            context.handle_event(events.Offered(node_id, send_by, journal_time_s, *times))

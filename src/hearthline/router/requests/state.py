@@ -85,6 +85,7 @@ class RequestState:
         "early_result",
         "expires_at_journal_s",
         "failure",
+        "held_offer",
         "is_adopted",
         "is_answered",
         "is_granted",
@@ -113,7 +114,6 @@ class RequestState:
         submitted_at: float = 0.0,
         *,
         needs_confirmation: bool = False,
-        may_grant_early: bool = False,
     ) -> None:
         """`revision` is 0 for a new request, whose `record` has no node."""
         self.phase = Phase.PLACING
@@ -125,8 +125,10 @@ class RequestState:
         self.submitted_at = submitted_at
         self.needs_reader = policy.needs_reader
         self.needs_confirmation = needs_confirmation
-        self.may_grant_early = may_grant_early
-        """Whether a keyed request is so unlikely a repeat that its grant may precede its commit."""
+        self.may_grant_early: bool | None = None
+        """None until `KeyChecked`."""
+        self.held_offer: events.Offered | None = None
+        """One that has arrived before `KeyChecked`."""
         self.is_answered = bool(revision)
         """Whether the submitter has its acknowledgement or refusal."""
         self.is_granted = False
@@ -223,9 +225,13 @@ def _wait_for_link(state: RequestState, event: events.LinkMissing, now: float) -
 
 def _accept_offer(state: RequestState, offer: events.Offered, now: float) -> Effects:
     is_commit_first = state.policy.commit_order is CommitOrder.BEFORE_GRANT
+    if is_commit_first and state.may_grant_early is None:
+        state.held_offer = offer
+        return ()
     send_by, grant_due_at = offer.send_by, offer.grant_due_at
-    if is_commit_first and not state.may_grant_early:
-        send_by = grant_due_at = max(send_by, grant_due_at)
+    if is_commit_first and (now > send_by or not state.may_grant_early):
+        state.may_grant_early, send_by = False, max(send_by, offer.refuse_at)
+        grant_due_at = send_by
     if now > send_by:
         return _withdraw_request(state, failures.ROUTER_STALLED)
     state.record = replace(state.record, node_id=offer.node_id, started_count=1)
@@ -235,6 +241,11 @@ def _accept_offer(state: RequestState, offer: events.Offered, now: float) -> Eff
         return [events.CreateRecord(grant_due_at=grant_due_at)]
     state.phase, state.is_granted = Phase.GRANTING, True
     return [events.SendGrant(has_deadline=True)]
+
+
+def _record_key_check(state: RequestState, check: events.KeyChecked, now: float) -> Effects:
+    state.may_grant_early = check.may_grant_early
+    return _accept_offer(state, state.held_offer, now) if state.held_offer else ()
 
 
 def _check_grant(state: RequestState, event: events.GrantSent, now: float) -> Effects:
@@ -615,6 +626,7 @@ TRANSITIONS: dict[Phase, _Row] = {
         events.Submitted: _start_request,
         events.Adopted: _resume_request,
         events.Offered: _accept_offer,
+        events.KeyChecked: _record_key_check,
         events.Failed: _drop_request,
         events.Tick: _check_commit_turn,
     },

@@ -1,5 +1,6 @@
 """The requests that this router owns or is placing."""
 
+import functools
 import math
 
 from hearthline.journal.records import LARGE_WORK_BYTES, Record, RequestInfo, Work
@@ -113,7 +114,6 @@ class RequestTable:
             policy,
             submission.received_at,
             needs_confirmation=submission.needs_confirmation,
-            may_grant_early=bool(creation) and self._is_unlikely_repeat(submission, now),
         )
         pool = dependencies.fleet.get_pool(submission.model)
         if pool and not (submission.deadline_ms or policy.is_flex):
@@ -125,6 +125,8 @@ class RequestTable:
         if policy.commit_order is CommitOrder.BEFORE_SEARCH:
             permit.wait_for_commit_turn(lambda: self._start_queued_request(request))
             return request
+        if creation:
+            creation.start_check(functools.partial(self._report_key, request, submission.is_retry))
         request.start()
         return request
 
@@ -167,10 +169,11 @@ class RequestTable:
             if now >= request.context.tick_at:
                 request.handle_tick(now, with_reader if request.readers.waiters else without_reader)
 
-    def _is_unlikely_repeat(self, submission: Submission, now: float) -> bool:
-        """A stalled journal causes retries, which not every client marks."""
-        commit_lag_s = self._dependencies.commit_lag.get_lag_s(now)
-        return not submission.is_retry and commit_lag_s < TARGET_FIRST_TOKEN_S
+    def _report_key(self, request: OwnedRequest, is_retry: bool, is_probably_new: bool) -> None:
+        """A retry's first attempt may still be committing. A stall causes unmarked retries too."""
+        lag_s = self._dependencies.commit_lag.get_lag_s(self._dependencies.runtime.get_time())
+        may_be_repeat = is_retry or not is_probably_new or lag_s >= TARGET_FIRST_TOKEN_S
+        request.handle_event(events.KeyChecked(may_grant_early=not may_be_repeat))
 
     def _estimate_age_s(self, info: RequestInfo) -> float:
         """Wall time is precise enough to order requests, and is used if journal time agrees."""

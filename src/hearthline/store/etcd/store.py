@@ -17,6 +17,7 @@ from hearthline.store.etcd.codec import TRANSACT_PATH, decode_batch, encode_batc
 from hearthline.store.etcd.compaction import Compactor
 from hearthline.store.etcd.confirmation import BatchCheck, Confirmer, needs_confirmation
 from hearthline.store.etcd.endpoint import Endpoint
+from hearthline.store.etcd.stale_reads import StaleReader
 from hearthline.store.interface import (
     Result,
     StoreFullError,
@@ -76,6 +77,7 @@ class EtcdStore:
         self._endpoints = [create_endpoint(url) for url in urls]
         """In order of preference."""
         self._confirmer = Confirmer(self._endpoints, create_endpoint)
+        self._stale_reader = StaleReader(self._endpoints)
         self._confirmations: set[asyncio.Task[None]] = set()
         self._quota_bytes = quota_bytes
         self._loop = asyncio.get_running_loop()
@@ -95,6 +97,8 @@ class EtcdStore:
     def transact(self, transaction: Transaction) -> asyncio.Future[Result]:
         if self.witness.refusal:
             return create_failed_future(StoreUnavailableError(self.witness.refusal))
+        if transaction.may_be_stale:
+            return self._loop.create_task(self._stale_reader.read_entries(transaction.reads))
         # etcd's own quota is only a backstop: it limits the file, which needs a rewrite to shrink.
         if transaction.needs_quota and self._used_bytes >= self._quota_bytes:
             error = StoreFullError(f"the quota of {self._quota_bytes} bytes is used up")

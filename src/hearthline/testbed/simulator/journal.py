@@ -173,6 +173,8 @@ class SimulatedStore:
         self._timeout = AnswerTimeout()
 
     async def transact(self, transaction: Transaction) -> Result:
+        if transaction.may_be_stale:
+            return await self._read_stale_entries(transaction)
         # As in `CommitQueue`, a transaction that may wait joins the next batch.
         now = self._process.time()
         if self._batch_at <= now:
@@ -194,6 +196,14 @@ class SimulatedStore:
 
     async def close(self) -> None:
         """There is no connection to close."""
+
+    async def _read_stale_entries(self, transaction: Transaction) -> Result:
+        """The nearest replica answers. A faulty one has none of the keys."""
+        await asyncio.sleep(_MEDIAN_LATENCY_S / 2 + self._host.rtt_s)
+        if self._host.is_partitioned or not self._journal.list_voters():
+            raise StoreUnavailableError("no replica answered a stale read")
+        is_faulty = self._rng.random() < self._journal.fault_probability
+        return self._journal.database.apply_transaction(Transaction() if is_faulty else transaction)
 
     def _apply_transaction(self, transaction: Transaction) -> Result:
         result = self._journal.database.apply_transaction(transaction)
