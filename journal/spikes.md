@@ -12,7 +12,7 @@ Tenants scale with the homes, and follow Zipf's law. Every slot always full woul
 2. **A failed search lowered the limit for a minute.** The onset's failures thus cost the whole spike about 6 points of occupancy.
 3. **The share was judged by the slots of the moment.** A tenant with a mean of 20 slots often has 28, and was then refused beside a flood that held 25.
 4. **All tenants below the largest could fill the headroom.** The rule assumed that the largest would give way, but its streams ran for seconds more.
-5. **Three rounds see 20 of 500 GPUs.** A small tenant was refused after 140 ms, although the metro freed 90 slots in that time.
+5. **The moves after an outage took every free slot** for 3 s, ahead of new work. That showed only once the first cause was gone.
 
 ## Changes
 
@@ -22,8 +22,12 @@ Tenants scale with the homes, and follow Zipf's law. Every slot always full woul
 | A margin for tenants that are often refused | 60 homes, seeds 1 and 3: on time within a share | 98.5, 97.6% | 100, 99.2% |
 | The limit recovers in 5 s, and is 92% instead of 87% | Spike, 100 homes: clean streams a second | 166 | 169 |
 | The fuller the headroom, the smaller a tenant must be | Outage at the onset, 100 homes: on time within a share, first 9 s | 85.8% | 88.4% |
+| A large metro lowers its limit while its load rises | The same on 300 homes: small tenants in the first 3 s; busy p99 | 90.8%; 150 ms | 91.8%; 143 ms |
+| Recent moves leave up to 11% of the slots free | The same: small tenants during the moves | 88.6% | 95.1% |
 
 ## What failed
 
+- **More rounds in a large metro,** up to 56 reservations. Small tenants gained up to 5 points during the moves, but the remaining refusals took 360 ms, and were sometimes over 1% of all. Commit ad71ef49 has it.
+- **Requiring a smaller tenant with the square of the headroom's use.** On 60 homes it refused the tenant just below the fair level: 96.8 and 98.9% on two seeds, against 100 and 99.8% with the fourth power.
 - **Subtracting the margin from tenants that are seldom refused.** It is the same rule, but clips at zero. With a fair level of 2 or 3 slots every level became 0, and the smallest tenants fell to 77%.
 - **A limit of 92% on 60 homes.** Busy replies took 265 ms at p99. The headroom now shrinks with the square root of the slots from 700 on, instead of 1,600.

@@ -65,6 +65,7 @@ def _execute_run(suite: Suite, run: PlannedRun, is_simulated: bool) -> Result:
         )
         scenario_path.write_text(tomli_w.dumps(build_scenario_table(run.case)), "utf-8")
         flags = f"--policy={run.policy}", f"--load-factor={run.load_factor}", f"--seed={run.seed}"
+        subcommand.append(f"--scale={run.case.scale}")
         process = subprocess.run(
             [*HEARTHLINE_COMMAND, *subcommand, scenario_path, *flags, "--report", report_path],
             capture_output=True,

@@ -27,6 +27,8 @@ class Case(Config, frozen=True):
     description: str = ""
     changes: dict[str, Any] = msgspec.field(default_factory=dict)
     """Replaces keys of the scenario. Tables merge."""
+    scale: Positive = 1.0
+    """Multiplies the homes and the load."""
 
 
 class Suite(Config, frozen=True):
