@@ -1,6 +1,12 @@
 # K661: A search can fail beside an idle GPU whose engine has just crashed
 
-**Status:** fixed
+**Severity:** availability
+
+**Issue:** On a small fleet, just after engine crashes, a request can get 429 while the only free slots are reserved, or on GPUs that isolate a suspect
+
+**Workaround:** Retry
+
+**Status:** open
 
 **Found by:** other seeds of `tests/simulator/test_blame.py::test_crashing_requests_fail_alone_and_their_tenant_is_stopped`
 
@@ -9,10 +15,10 @@ In the other two it asked every usable GPU: two engines were restarting, and the
 
 **Cause:** The penalty for its crash ranks a restarted GPU behind full ones. A round stops adding GPUs once an offer seems likely, so all three rounds can end before that GPU.
 
-**Fix:** While under 80% of the metro's slots are held, a full GPU's decline no longer outvotes that of a GPU with room, so the search goes on. Runs with a refusal fell from 17 of 300 to 3 of 150.
+**Fix:** Partial. While under 80% of the metro's slots are held, a full GPU's decline no longer outvotes that of a GPU with room, so the search goes on. Runs with a refusal fell from 17 of 300 to 3 of 150.
 In the two traced ones, no GPU was idle: each was restarting, isolating a suspect, behind with its prefills, or without an unreserved slot.
 
-**Test:** `tests/simulator/test_blame.py::test_request_waits_for_a_briefly_isolated_gpu_beside_full_small_ones`
+**Test:** `tests/simulator/test_blame.py::test_request_waits_for_a_briefly_isolated_gpu_beside_full_small_ones` covers the fixed part. The test that found it still fails for about 2% of its draws.
 
 **Failed attempts:** Reporting both kinds of isolation, and pricing such a GPU as full: 16 of 400 runs failed.
 Adding the likeliest GPU to the last round: 11 of 400, without the two traced idle cases. It adds a hold to every failing search, and its effect on an overload was not measured.

@@ -16,7 +16,7 @@ three cases in `test_audits.py` in which a bad home was not quarantined in time,
 | `test_second_metro_is_asked_only_if_it_can_answer_in_time` | 1 of 40 | The test: it required 429 for a reply after 610 ms, but a router may count as silent after 600 |
 | The overload tests | 5 of 12 | The product: [K641](K641.md) |
 
-**Fix:** The forwarding test requires 429 at 595 ms and allows 503 at 610 ms, on three seeds. The overload tests use three seeds, except the comparison with the peak goodput.
+**Fix:** The forwarding test requires 429 at 595 ms and allows 503 at 610 ms, on three seeds. The overload tests use three seeds.
 
 **Test:** Those tests.
 

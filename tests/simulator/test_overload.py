@@ -105,8 +105,11 @@ def test_tenant_within_its_share_gets_a_busy_reply_within_the_target():
 
 def test_sustained_overload_keeps_92_percent_of_the_peak_goodput(runs, monkeypatch):
     monkeypatch.setattr(Placer, "sheds_load", False)
-    peak_per_s = simulate_overload(SEEDS[0])["sustained"]["goodput_per_s"]
-    assert runs[0]["sustained"]["goodput_per_s"] >= 0.92 * peak_per_s >= 90
+    goodput_per_s, peak_per_s = (
+        statistics.mean(figures["sustained"]["goodput_per_s"] for figures in each)
+        for each in (runs, map(simulate_overload, SEEDS))
+    )
+    assert goodput_per_s >= 0.92 * peak_per_s >= 90
 
 
 @pytest.mark.parametrize("seed", range(2))

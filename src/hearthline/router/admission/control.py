@@ -260,10 +260,12 @@ class AdmissionControl:
         failure_count = allocations.search_throttle.count_failures(demand, now)
         if failure_count > MAX_FAILURE_COUNT:
             return failures.FLEET_BUSY
+        shares = self._counters.shares_by_model[demand.model]
         demand.is_tenant_overloaded |= failure_count > MAX_FAILURE_COUNT / 2
+        demand.is_tenant_overloaded |= shares.is_saturating(tenant, pool.local.slot_count, now)
         demand.is_above_share = self._is_above_share(tenant, demand.model, pool, 1.0, now)
         if demand.is_above_share:
-            self._counters.shares_by_model[demand.model].record_refusal(tenant, now)
+            shares.record_refusal(tenant, now)
         if demand.is_above_share and not (demand.may_spill and _can_spill(pool, now)):
             self._full_models[tenant] = demand.model
             return failures.FLEET_BUSY

@@ -82,6 +82,15 @@ class SlotShares:
         if self._refusal_counts.add_amount(tenant, 1, now) > _MIN_LISTED_REFUSAL_COUNT:
             self._refused_tenants[tenant] = 0
 
+    def is_saturating(self, tenant: str, slot_count: int, now: float) -> bool:
+        """Return whether `tenant` keeps exceeding its share of a nearly full metro."""
+        return (
+            tenant in self._refused_tenants
+            and self._refusal_counts.get_value(tenant, now) > _MIN_LISTED_REFUSAL_COUNT
+            and self.get_total()
+            > (1 - parameters.MAX_RESERVE_FRACTION) * compute_slot_limit(slot_count)
+        )
+
     def get_total(self) -> float:
         return self.local_total + self.remote_scale * self._remote_total
 
