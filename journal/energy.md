@@ -25,3 +25,6 @@ At 0.3x the chosen term gives 192 J and 99.90%.
 
 It would be the default if no scenario lost over 0.2 points. With flapping budgets, the clean share falls from 99.22 to 98.82%.
 It also more than doubles the reservations of the default search, which asks 1.9 GPUs. The other fault scenarios were not run with it.
+
+On a seed that no tuning had used, the whole scenario with its reclaim gave 202 J and 99.71% at 1x, against 364 J and 99.90%. At 0.3x it gave 199 J against 492, both at 99.78%.
+The goal of 200 J at 99.75% is thus narrowly missed on 100 homes.
