@@ -271,6 +271,33 @@ async def test_first_output_shows_whether_a_model_without_a_switch_reasons(hint,
             next(chunks)
 
 
+@pytest.mark.parametrize(
+    ("condition", "is_enabled"),
+    [
+        ("enable_thinking is defined and enable_thinking", False),
+        ("enable_thinking | default(false)", False),
+        ("enable_thinking | default(true)", None),
+        ("enable_thinking is not defined or enable_thinking", None),
+        ("enable_thinking.malformed(", None),
+    ],
+)
+async def test_llama_server_gets_the_templates_default_of_reasoning(condition, is_enabled):
+    """Without a switch in the request, it turns reasoning on, and vLLM does not."""
+    reply = {"total_slots": 1, "default_generation_settings": {"n_ctx": 9}, "prompt": "Hi"}
+    reply["chat_template"] = f"Hi{{% if {condition} %}}<think>{{% endif %}}"
+    reply["data"] = [{"id": "test-model"}]
+
+    async def respond(body, writer):
+        writer.write(encode_response(200, json.dumps(reply).encode()))
+
+    async with serve_script(respond) as url:
+        adapter = create_engine_of_kind("llama-server", url).health.adapter
+        await adapter.fetch_limits()
+    for fields, expected in (({}, is_enabled), ({"reasoning_effort": "high"}, True)):
+        body, _ = adapter.adapt_request(rebuild_request(build_request(**fields), ()))
+        assert body.get("chat_template_kwargs", {}).get("enable_thinking") is expected
+
+
 async def test_call_that_the_template_would_drop_becomes_text():
     call = {"id": "c", "type": "function", "function": {"name": "f", "arguments": '{"a": 1}'}}
     messages = [{"role": "assistant", "tool_calls": [call]}, {"role": "tool", "content": "5"}]

@@ -1,5 +1,6 @@
 """llama.cpp's `llama-server`."""
 
+import asyncio
 from typing import Annotated
 
 import msgspec
@@ -87,6 +88,7 @@ class LlamaServerAdapter(TemplateAdapter):
     def __init__(self, config: EngineConfig) -> None:
         super().__init__(config)
         self._slots = SlotTable(self.configured_limits.slots)
+        self._default_switches: JsonObject = {}
 
     def build_command(self, cache: CacheSettings = DEFAULT_CACHE) -> EngineCommand:
         config, (slots, context_tokens) = self._config, self.configured_limits
@@ -123,7 +125,13 @@ class LlamaServerAdapter(TemplateAdapter):
                 raise ValueError(f"it serves {names}; start it with `--alias {config.model}`")
             if not properties.endpoint_metrics:
                 raise ValueError("it has no /metrics; start it with `--metrics`")
-        missing = await self._inspect_template(properties.chat_template)
+        self._default_switches = {}
+        if "enable_thinking" in (template_text := properties.chat_template):
+            # Imported here, so that the watchdog and most agents do not hold Jinja in memory.
+            from hearthline.node.engines.llama.reasoning_default import find_default_switches
+
+            self._default_switches = await asyncio.to_thread(find_default_switches, template_text)
+        missing = await self._inspect_template(template_text)
         missing |= {
             _MODALITIES[name] for name in _MODALITIES if not properties.modalities.get(name)
         }
@@ -145,6 +153,8 @@ class LlamaServerAdapter(TemplateAdapter):
         body = request | self._config.extra_request_fields
         for name in ("response_format", "continue_final_message", "add_generation_prompt"):
             body.pop(name, None)  # It continues any last message of the assistant.
+        if self._default_switches:
+            body.setdefault("chat_template_kwargs", self._default_switches)
         if tools := body.get("tools"):
             defaults: JsonObject = {"name": "", "description": "", "parameters": {}}
             functions = [defaults | tool["function"] for tool in tools]
