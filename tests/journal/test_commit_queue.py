@@ -130,3 +130,18 @@ async def test_pipeline_has_a_bounded_depth_and_gives_each_transaction_its_own_r
     for is_released in reversed(releases):
         is_released.set()
     assert [result.revision for result in await asyncio.gather(*futures)] == list(range(6))
+
+
+async def test_backlog_of_a_tenant_commits_in_full_batches_unless_it_reads():
+    batches = []
+
+    async def commit_batch(batch):
+        batches.append((batch[0].is_bulk, len(batch)))
+        return [Result(True, 1)] * len(batch)
+
+    scheduler, value = CommitScheduler(commit_batch, lambda: HOUR_S), bytes(2048)
+    writes = [Transaction(puts=[(b"%d" % index, value)], tenant="a") for index in range(640)]
+    await asyncio.gather(*map(scheduler.submit, writes))
+    reads = [Transaction(reads=[b"key"], is_bulk=True, tenant="a")] * 64
+    await asyncio.gather(*map(scheduler.submit, reads))
+    assert len(batches) <= 10 and batches[-4:] == [(True, 16)] * 4

@@ -54,7 +54,7 @@ class CommitQueue:
         self,
         commit_batch: CommitBatch,
         get_stall_timeout_s: Callable[[], float],
-        max_batch_transactions: int = MAX_BATCH_TRANSACTIONS,
+        max_bulk_transactions: int = MAX_BATCH_TRANSACTIONS,
         handle_idle: Callable[[], object] | None = None,
         *,
         get_timeout_s: Callable[[], float] = lambda: TRANSACTION_TIMEOUT_S,
@@ -63,7 +63,7 @@ class CommitQueue:
         """`handle_idle` is called whenever the last unanswered transaction gets its result."""
         self.queued_bytes_by_tenant: dict[str, int] = {}
         """Bytes submitted since the queue was last empty."""
-        self._max_batch_transactions = max_batch_transactions
+        self._max_bulk_transactions = max_bulk_transactions
         self._get_pipeline_depth = get_pipeline_depth
         self._handle_idle = handle_idle
         self._get_timeout_s = get_timeout_s
@@ -172,16 +172,18 @@ class CommitQueue:
         now, timeout_s = self._loop.time(), self._get_timeout_s()
         batch: list[_Submission] = []
         written_keys: set[bytes] = set()
-        size_bytes = 0
-        while self._queue and len(batch) < self._max_batch_transactions:
+        size_bytes = bulk_count = 0
+        while self._queue and len(batch) < MAX_BATCH_TRANSACTIONS:
             submission = self._queue[0]
             if submission.submitted_at + timeout_s < now:
                 error = QueueTimeoutError(f"timed out in the queue after {timeout_s:.3g} s")
                 _resolve(self._queue.popleft(), error)
                 continue
             size_bytes += submission.size_bytes
+            bulk_count += submission.transaction.is_bulk
             if batch and (
                 size_bytes > MAX_BATCH_BYTES
+                or bulk_count > self._max_bulk_transactions
                 or not written_keys.isdisjoint(submission.written_keys)
                 or not written_keys.isdisjoint(dict(submission.transaction.conditions))
             ):

@@ -25,7 +25,7 @@ MAX_SHARED_BYTES = 128 << 10
 """Limit on one tenant's waiting writes in the shared queue."""
 MAX_CONCURRENT_TENANT_BATCHES = 8
 
-_MAX_TENANT_BATCH_TRANSACTIONS = 16
+_MAX_TENANT_BULK_TRANSACTIONS = 16
 """Bounds a response, because each read may return an outcome of 4 MiB."""
 
 
@@ -85,7 +85,7 @@ class CommitScheduler:
             self._tenant_queues[tenant] = CommitQueue(
                 self._commit_tenant_batch,
                 self.get_timeout_s,
-                _MAX_TENANT_BATCH_TRANSACTIONS,
+                _MAX_TENANT_BULK_TRANSACTIONS,
                 functools.partial(self._tenant_queues.pop, tenant),
                 get_timeout_s=self.get_timeout_s,
             )
