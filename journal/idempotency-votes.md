@@ -84,6 +84,26 @@ The stale read asks the nearest replica alone, during the search, and waits for 
 **Two remote votes.** With its own metro, three journals then have the claim. The third voter is asked after a disagreement or 0.2 s, and first if another was slow in the last 5 s.
 One remote vote would do where the running metro is a voter. But a lost metro and a restored one would then let a key run again.
 
+Simulated at 75 requests/s on 100 homes, the same 6,058 streams had these unclean shares, before the stale read was added:
+
+| | No keys | All keyed, before | All keyed, after |
+|---|---|---|---|
+| One metro | 0.10% | 0.08% | 0.10% |
+| One metro whose commits take 100 to 200 ms | 0.10% | Not run | 0.12% |
+| Five metros, one with replicas 30 ms apart | 0.23% | 0.50% | 0.25% |
+| Five metros, all of whose commits take 100 to 200 ms | 0.10% | 32.1% | 0.84% |
+
+The last row remains worse, because the votes follow the record's commit. Overlapping them would tie a key to a request whose journal may never store it.
+
+`scripts/forwarding-benchmark --requests-per-s 80` gave the CPU time that a key adds, with an entry and four metros of one replica each. Two alternating runs on two shared cores, in ms:
+
+| | Routers | Journals |
+|---|---|---|
+| A read and a write at three voters | 3.1, 3.6 | 2.9, 3.2 |
+| One write at two voters | 2.3, 2.4 | 1.4, 1.7 |
+
+A vote may wait 25 ms for another transaction's batch. Votes are not batched between routers: in a fleet of 30 metros, one link carries about three a second.
+
 ## Split votes
 
 At first only a loser's own router freed its votes. If it died, or an adopter ran the loser to its end, the key could get 503 for a day ([K766](bugs/K766.md)).

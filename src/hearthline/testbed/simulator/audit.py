@@ -59,7 +59,7 @@ class Audit:
         self.violations: list[Violation] = []
         self._cluster = cluster
         self._granted: set[tuple[str, int]] = set()
-        self._idempotency_hashes: set[tuple[str, bytes]] = set()
+        self._created_ids_by_claim: dict[tuple[str, bytes], str] = {}
         self._unkeyed_ids_by_label: dict[str, str] = {}
         self._processes: dict[Process, None] = {}
         self._lost_receipts: set[tuple[str, str]] = set()
@@ -129,7 +129,7 @@ class Audit:
 
     def forget_keys(self) -> None:
         """Allow the idempotency keys that have been used so far to run again, as after expiry."""
-        self._idempotency_hashes.clear()
+        self._created_ids_by_claim.clear()
         self._ids_by_key.clear()
 
     def add_violation(self, promise: Promise, kind: str, evidence: str) -> None:
@@ -196,16 +196,18 @@ class Audit:
                 trace.summary = decode_value(value, StoredBill).bill.summary
 
     def _observe_work(self, metro: str, work: Work, result: Result) -> None:
-        """The repeat of an archived key is created, and then refused for its filter's match."""
+        """After a stale read, an archived key's repeat is created, and refused for its filter."""
         has_filter = any(each.key.startswith(keys.CLAIM_FILTER) for each in result.entries)
         request_id, claim = work.info.request_id, (metro, work.info.idempotency_hash)
         if not work.info.idempotency_hash:
             self._unkeyed_ids_by_label[msgspec.json.decode(work.prompt.body)["fake_label"]] = (
                 request_id
             )
-        elif claim in self._idempotency_hashes and not has_filter:
+        elif (
+            not has_filter
+            and self._created_ids_by_claim.setdefault(claim, request_id) != request_id
+        ):
             self.add_violation("P1", "key_used_twice", f"{request_id} repeats a request")
-        self._idempotency_hashes.add(claim)
 
     def _observe_record(
         self, sender: Process, request_id: str, trace: RequestTrace, record: Record
@@ -226,8 +228,9 @@ class Audit:
         if trace.outcome is None:
             self._check_owner(sender, request_id, trace.metro, trace.records[-1][1])
             trace.outcome, trace.finished_at = outcome, self._cluster.runtime.get_wall_time()
-            if was_refused(outcome):
-                self._idempotency_hashes.discard((trace.metro, outcome.info.idempotency_hash))
+            claim = trace.metro, outcome.info.idempotency_hash
+            if was_refused(outcome) and self._created_ids_by_claim.get(claim) == request_id:
+                del self._created_ids_by_claim[claim]
         elif not outcome.is_deleted and trace.outcome != outcome:
             self.add_violation(
                 "P1", "second_outcome", f"{sender.name} finalized {request_id} again"
