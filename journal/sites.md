@@ -1,0 +1,43 @@
+# A metro in three sites
+
+## Problem
+
+With all of a metro's servers in one building, its loss for 12 s cost 3.3 to 3.7 s of traffic and about 235 SDK errors, and the cost grew with the outage.
+Only the metro's own routers can adopt its streams. With one replica and a third of the routers in each of three sites, the loss is a leader's plus a router's, and both are cheap.
+
+`scenarios/peak/site-loss.toml` has the sites 30 ms apart, the homes at site 0, and an entry in front. Without the entry, the clients' own connections would end in the lost site.
+
+## What distance costs without a fault
+
+| Real processes, an eighth of the size | Unkeyed clean | Keyed clean | Median first token, unkeyed and keyed |
+|---|---|---|---|
+| At first | 99.2 to 99.6% | 85 to 87% | 405 and 610 ms |
+| With overlapping batches, and the key's claim in one write | 99.7% | 99.4% | 370 and 450 ms |
+
+One site has 99.9% and 330 ms. The simulator showed 99% for the first row too, because its commits took only the round trips that Raft needs. Real ones took four.
+
+## Choosing a router
+
+Simulated at a quarter of the size, with the near site silent for 12 s, on two seeds:
+
+| The entry | Mean first token | Clean, whole run | Lost |
+|---|---|---|---|
+| Weighs routers by their time to acknowledge, as before | 415, 414 ms | 99.38, 99.40% | 0.30, 0.31 s |
+| Also avoids one that is quiet for 0.1 s after a call | 419, 412 ms | 99.36, 99.53% | 0.28, 0.15 s |
+| Also prefers a short path, without that | 404, 404 ms | 99.31, 99.22% | 0.42, 0.48 s |
+| **Both** | 403, 400 ms | 99.36, 99.37% | 0.35, 0.33 s |
+
+The preference gains 12 ms, and no clean share that these runs can show. It moves more streams into the site whose loss then costs most.
+A much stronger one, the sixth power of the acknowledgement time plus the hop, gained 24 ms and raised the loss from 0.45 to 0.71 s. It would also feed each router's load back into its weight.
+So the preference is mild, and uses only distances: the hop, plus two round trips to the router's median home.
+
+## A repeated key
+
+Two keyed requests gave SDK errors in the first real run. Their owner had committed them and fallen silent. Each retry waited for that owner, and the third ended 3.05 s after
+the fault, just before the adoption. A repeat now takes its request over if the owner is unreachable.
+
+## What remains
+
+While the near site is down, every request takes the distant path, which is about 40 ms slower, and about 0.2 points more of them are late. So 5 minutes without it cost 1.3 s,
+of which 0.5 s at the start, with no cut and no SDK error. Only nearer sites would remove that. The site's return, with a snapshot for its replica, cost 0.1 s.
+On two cores the same return saturated the machine, and lost over 5 s.
