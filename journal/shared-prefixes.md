@@ -40,6 +40,9 @@ The loops also gathered on the fastest GPUs, where long answers and chat filled 
 The busiest loops' figure depends on whose GPUs the reclaim takes, so it is noisy. Of the last row's 38 misses, 22 had lost their GPU, and 8 arrived during the prefill that replaced it.
 The testbed's load is open-loop, so a turn can arrive before the previous one has been answered. Real loops wait, but parallel questions on one new document behave the same.
 
+On a seed that no tuning had used, the whole scenario gave 99.37% on 200 homes, with 99.30% for the busiest loops.
+`conversations.toml` had 66.5 and 66.0% on two seeds, with 66 and 74% of its long follow-ups. One run before these changes had 67.6% and 74%, so a loss of up to a point is possible.
+
 Routers count the follow-ups from the `Cached` messages, which every router of the metro receives. So the rate is exact and costs no message.
 
 ## What failed

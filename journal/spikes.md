@@ -25,6 +25,22 @@ Tenants scale with the homes, and follow Zipf's law. Every slot always full woul
 | A large metro lowers its limit while its load rises | The same on 300 homes: small tenants in the first 3 s; busy p99 | 90.8%; 150 ms | 91.8%; 143 ms |
 | Recent moves leave up to 11% of the slots free | The same: small tenants during the moves | 88.6% | 95.1% |
 
+## Result
+
+On 400 homes, with a seed that no tuning had used. Small tenants are those beyond rank 200, and their cells give the worst 3 s. The earlier figures are from seed 1.
+
+| | Clean streams a second, sustained | Below the best rate | Small tenants | Busy p99 |
+|---|---|---|---|---|
+| Spike: before; now | 647; 664 | 10%; 7.6% | 96.4%; 99.1% | 54 ms now |
+| With 30% of the homes gone: before; now | 434; 470 | 14%; 6.7% | 93.4%; 93.5% | 13; 58 ms |
+
+The best rate is computed, with every slot always full. Small tenants miss 97% only in the first 3 s of a spike and an outage together, when the prefills of the remaining homes are saturated. Busy replies take 165 ms at p99 in its first 9 s.
+
+The smaller reserves still protect a light tenant: it has 99.7% beside a flood of long answers on 400 homes, and 99.9% beside a flood of requests on 200.
+In that second flood, a third of the refusals follow a failed round of reservations, which costs the routers CPU.
+
+A tenant that keeps exceeding its share now gets one round while the metro is nearly full. Before, it got three after 0.3 s without a refusal, and those set the busy p99 on one seed of three.
+
 ## What failed
 
 - **More rounds in a large metro,** up to 56 reservations. Small tenants gained up to 5 points during the moves, but the remaining refusals took 360 ms, and were sometimes over 1% of all. Commit ad71ef49 has it.

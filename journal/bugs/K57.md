@@ -1,14 +1,14 @@
-# K57: Conversations, and engines like llama-server, miss 800 ms at p99
+# K57: Conversations miss 800 ms at p99
 
 **Severity:** availability
 
-**Issue:** First tokens miss 800 ms at p99 in [conversations, on engines like llama-server](../../docs/results.md) and during some faults, and busy replies miss 150 ms as an overload begins. Only the last has a test, in `tests/simulator/test_overload.py`
+**Issue:** First tokens miss 800 ms at p99 in [conversations](../../docs/results.md) and during some faults, and busy replies miss 150 ms as an overload begins. Only the last has a test, in `tests/simulator/test_overload.py`
 
 **Status:** open
 
 **Found by:** the project's records
 
-**Symptom:** [67% of the streams in conversations](../../docs/results.md#conversations) are clean, and under 99% [on such engines](../../docs/results.md#variants-of-the-peak-load).
+**Symptom:** [67% of the streams in conversations](../../docs/results.md#conversations) are clean, and 60% [on llama-server](../../docs/results.md#cache-size-and-engine). Single requests on it meet the target: the earlier miss came from a host cache that homes have turned off.
 
 **Cause:** In conversations, 28% of the prompts are too long for any of the GPUs to start in time. The rest was not investigated further.
 
