@@ -92,12 +92,10 @@ async def test_failed_condition_writes_nothing_and_returns_conflict_reads(store,
         assert list(result.entries) == [Entry(key, b"first", revision)]
 
 
-async def test_stale_read_soon_has_a_committed_value(store, prefix):
+async def test_stale_read_has_the_clients_own_commits(store, prefix):
     revision = (await store.transact(Transaction(puts=[(prefix + b"a", b"value")]))).revision
     read = Transaction(reads=[prefix + b"a", prefix + b"absent"], may_be_stale=True)
-    async with asyncio.timeout(10):
-        while not (entries := (await store.transact(read)).entries):
-            await asyncio.sleep(0.01)
+    entries = (await store.transact(read)).entries
     assert [(each.value, each.revision) for each in entries] == [(b"value", revision)]
 
 

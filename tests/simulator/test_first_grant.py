@@ -1,11 +1,13 @@
 """A router stalls between its decision to accept a request and the grant."""
 
 import asyncio
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
 
 from hearthline.journal.requests import RequestJournal
+from hearthline.router.claims.arrivals import KeyArrivals
 from hearthline.router.failures import FLEET_BUSY, ROUTER_STALLED
 from hearthline.router.fleet.loop_lag import LoopLag
 from hearthline.router.fleet.node_link import NodeLink
@@ -182,7 +184,8 @@ def test_slow_commit_overlaps_the_prefill_of_a_keyed_first_attempt(monkeypatch, 
     assert commit_s < call.first_token_at - call.started_at < 0.8
 
 
-@pytest.mark.parametrize(("is_retry", "commit_s"), [(False, 0.02), (True, 0.02), (True, 0.3)])
+@pytest.mark.parametrize("is_retry", [False, True])
+@pytest.mark.parametrize("commit_s", [0.02, 0.3])
 def test_concurrent_repeats_start_no_work(monkeypatch, is_retry, commit_s):
     delay_creations(monkeypatch, commit_s)
     if is_retry:
@@ -200,7 +203,8 @@ def test_repeat_of_a_committed_key_starts_no_work_on_a_slow_journal(monkeypatch,
     assert len(run.history.engine_runs) == 1
 
 
-def test_unmarked_repeat_during_the_first_commit_is_cancelled_at_its_own(monkeypatch):
+def test_repeat_that_passes_for_a_first_call_is_cancelled_at_its_commit(monkeypatch):
+    monkeypatch.setattr(KeyArrivals, "register_key", AsyncMock(return_value=None))
     delay_creations(monkeypatch, 0.3)
     run, (first, repeat) = run_submissions(create_cluster(), "key", 0, 0.1)
     assert first.request_id == repeat.request_id

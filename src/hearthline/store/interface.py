@@ -90,9 +90,9 @@ class Transaction(msgspec.Struct, frozen=True):
     this, because their conditions fail only for a repeated write or a router that was fenced.
     """
     may_be_stale: bool = False
-    """Only with `reads` alone: one replica may answer from old data, without waiting for a disk.
+    """Only with `reads` alone: one replica answers, without waiting for a disk.
 
-    The result is a hint, on which no write and no answer may depend.
+    It has the latest commit that this client has seen. No write and no answer may depend on it.
     """
 
     @property

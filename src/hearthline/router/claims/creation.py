@@ -13,12 +13,15 @@ from hearthline.journal.requests import (
     DuplicateKeyError,
     VersionedRecord,
 )
+from hearthline.router.claims.arrivals import KeyArrivals
 from hearthline.router.claims.voting import KeyAddress, Voting
 from hearthline.router.requests import events
 from hearthline.runtime import Runtime
 from hearthline.store.interface import QueueTimeoutError, StoreUnavailableError
 
 _CHECK_TIMEOUT_S = 0.25
+_HEAD_START_S = 0.15
+"""For the first of concurrent calls, which may be granted early and so should commit first."""
 _WITHDRAWAL_TIMEOUT_S = 1.0
 
 
@@ -34,6 +37,7 @@ class NewClaim:
         runtime: Runtime,
         table: ClaimTable,
         voting: Voting,
+        arrivals: KeyArrivals,
         key: KeyAddress,
         body_hash: bytes,
         retention_s: float,
@@ -50,6 +54,7 @@ class NewClaim:
         self._runtime = runtime
         self._table = table
         self._voting = voting
+        self._arrivals = arrivals
         self._key = key
         self._replaced_ids = replaced_ids
         self._is_probably_new = False
@@ -63,7 +68,12 @@ class NewClaim:
         async def check_key() -> None:
             with contextlib.suppress(StoreUnavailableError, TimeoutError):
                 async with asyncio.timeout(_CHECK_TIMEOUT_S):
-                    self._is_probably_new = await self._table.is_probably_free(self.key_hash)
+                    arrival = self._runtime.spawn_task(self._arrivals.register_key(self.key_hash))
+                    is_free = await self._table.is_probably_free(self.key_hash)
+                    if is_free and (first_age_s := await arrival) is not None:
+                        await asyncio.sleep(_HEAD_START_S - first_age_s)
+                    else:
+                        self._is_probably_new = is_free
             handle_result(self._is_probably_new)
 
         self._runtime.spawn_task(check_key())

@@ -13,6 +13,7 @@ from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.request_ids import parse_metro
 from hearthline.registry.routing import Routing
 from hearthline.router import failures
+from hearthline.router.claims.arrivals import KeyArrivals
 from hearthline.router.claims.creation import NewClaim
 from hearthline.router.claims.voting import KeyAddress, Voting
 from hearthline.router.lookup.reader import RequestReader
@@ -39,6 +40,7 @@ class Repeats:
         reader: RequestReader,
         table: ClaimTable,
         voting: Voting,
+        arrivals: KeyArrivals,
         get_routing: Callable[[], Routing | None],
     ) -> None:
         self.lookup_budget = LookupBudget(dependencies.runtime)
@@ -48,6 +50,7 @@ class Repeats:
         self._reader = reader
         self._table = table
         self._voting = voting
+        self._arrivals = arrivals
         self._get_routing = get_routing
         self._journal = dependencies.journal
 
@@ -59,7 +62,14 @@ class Repeats:
         tenant_retention_s = self._journal.get_tenant_retention_s(submission.tenant)
         retention_s = min(self._journal.retention.outcome_s, tenant_retention_s or math.inf)
         return NewClaim(
-            self._runtime, self._table, self._voting, key, body_hash, retention_s, replaced_ids
+            self._runtime,
+            self._table,
+            self._voting,
+            self._arrivals,
+            key,
+            body_hash,
+            retention_s,
+            replaced_ids,
         )
 
     def start_withdrawal(self, submission: Submission, replaced_ids: tuple[str, ...]) -> None:

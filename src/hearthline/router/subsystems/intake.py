@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from hearthline.claims.table import ClaimTable
+from hearthline.router.claims.arrivals import KeyArrivals
 from hearthline.router.claims.maintenance import ClaimMaintenance
 from hearthline.router.claims.voting import Voting
 from hearthline.router.forwarding.forwarder import Forwarder
@@ -68,7 +69,8 @@ class Intake:
             get_routing,
             list_metro_names,
         )
-        repeats = Repeats(dependencies, reader, self.claims, self._voting, get_routing)
+        arrivals = KeyArrivals(runtime, membership, peers)
+        repeats = Repeats(dependencies, reader, self.claims, self._voting, arrivals, get_routing)
         self.local_submitter = local = LocalSubmitter(
             dependencies, requests, reader, capacity.catalogue, repeats
         )

@@ -20,7 +20,8 @@ class StaleReader:
     def __init__(self, endpoints: Sequence[Endpoint]) -> None:
         self._endpoints = list(endpoints)
 
-    async def read_entries(self, reads: Sequence[bytes | KeyRange]) -> Result:
+    async def read_entries(self, reads: Sequence[bytes | KeyRange], min_revision: int) -> Result:
+        """A member below `min_revision` is skipped, because it may be cut off from its peers."""
         body = codec.encode_local_reads(reads, _LATEST_REVISION, has_values=True)
         first, *others = self._endpoints
         tries = {first.send(codec.TRANSACT_PATH, body): first}
@@ -33,9 +34,12 @@ class StaleReader:
                 )
                 for response in done:
                     endpoint = tries.pop(response)
-                    if not response.exception():
+                    if response.exception():
+                        continue
+                    result = _decode_result(endpoint, response.result(), len(reads))
+                    if result.revision >= min_revision:
                         self._endpoints.sort(key=lambda each: each is not endpoint)
-                        return _decode_result(endpoint, response.result(), len(reads))
+                        return result
                 if not (done or others):
                     break
                 tries |= {each.send(codec.TRANSACT_PATH, body): each for each in others}

@@ -98,7 +98,10 @@ class EtcdStore:
         if self.witness.refusal:
             return create_failed_future(StoreUnavailableError(self.witness.refusal))
         if transaction.may_be_stale:
-            return self._loop.create_task(self._stale_reader.read_entries(transaction.reads))
+            _, revision = self.witness.get_last_commit()
+            return self._loop.create_task(
+                self._stale_reader.read_entries(transaction.reads, revision)
+            )
         # etcd's own quota is only a backstop: it limits the file, which needs a rewrite to shrink.
         if transaction.needs_quota and self._used_bytes >= self._quota_bytes:
             error = StoreFullError(f"the quota of {self._quota_bytes} bytes is used up")
