@@ -34,6 +34,20 @@ In `hearthline bench` with one router at 60 requests/s, that took etcd from 6.5 
 
 Not built: the bill inside the queue's entry would save two of ten writes, or about 0.15 ms. A delivery that is read before its outcome's entry could then not tell an open bill from a closed one.
 
+## The highest rate
+
+The goal is 3,000 requests/s for ten minutes, with three replicas on six cores. One run reached that rate for a minute, at 1.1 to 1.4 ms a request, with a p99 of 1 s and an archive that fell 24 s behind.
+Two members then lagged by 200,000 keys, and did not recover. That run's generator refused nothing during the outage, which routers do. Three causes were removed afterwards:
+
+| Cause | Change |
+|---|---|
+| Each read of the queue visited over 100,000 deleted keys, in the apply loop | It starts near the archiver's position |
+| etcd formats each transaction that took over 100 ms for a warning, even at a log level that drops it. Two members counted about 4,000 slow ones | Its threshold is an hour. This is from our knowledge of etcd, and has no measurement of its own |
+| A tenant's writes beyond the shared queue went 16 to a batch | Only reads have that limit. At 1,100 requests/s on two saturated cores, p99 after a stall was 1.0 to 1.2 s instead of 4 to 12 s |
+
+In those two-core runs the stall began with the first scan of the database, which the three supervisors start at about the same time.
+Over half of etcd's time is then in its one apply loop. A fifth of that is reads, most of them the archiver's, which all three replicas execute. A barrier and a local read would move them out of the loop, and was not built.
+
 ## Idle
 
 A replica with its supervisor and without routers takes 0.047 cores in one run and 0.06 in another, against a goal of 0.05. The supervisors' exchange no longer uses aiohttp's client, and a comparison starts no `etcdctl`.
