@@ -63,6 +63,18 @@ After the first outage that we measured, the archiver gained only a second each 
 | 43 transactions and two calls to the store in a row, for each 2,000 requests | 1,000 keys in a transaction instead of 250 | None on idle cores: 2,700 to 3,100/s. etcd's CPU time fell from 0.42 to 0.33 ms a request, and the p99 of other commits rose from 12-17 to 21-28 ms |
 | | The outcomes are read while the log entry is written | One of the two waits, about 80 of 590 ms. Not timed alone |
 
+A later reading found the same hazard after the catch-up: a range from time 0 visits every entry that was deleted since the last compaction. A pass now starts 8 s before its position.
+A late entry is found three minutes later, in the part that has been compacted by then.
+
+## An outage of 30 minutes
+
+Each waiting request has three keys, so the outage ends with about two million. On cores that other work kept busy, only 91% of the plain and 89% of the keyed streams were clean, as few as before the outage.
+But most 503s came in the intervals of compactions, whose first phase visits every live key. Far above its target size, the journal is now compacted only once it has grown by half, or after two minutes.
+
+That change was not timed alone. With it, on seven cores and with the backlog of 30 minutes written beforehand, 4 of 80,030 streams were unclean. No whole outage has run on cores of its own.
+
+## CPU time
+
 An archived request costs 0.12 ms in its router and 0.33 ms in the three replicas together. No function has over 6% of the router's part. Half of it is the encoding and confirmation of four reads and three deletes.
 A bill inside its queue entry would save one read, one put and one delete.
 

@@ -42,4 +42,7 @@ With 3 s between turns, stored ones were at first 99.67% clean against 100%, wit
 Real pauses are about two minutes, so half of all parents have left the journal. Three round trips to the store take about 320 ms, before the prefill. Follow-ups concern the last minutes, which have few blocks in the index,
 so each router caches 8 MiB of blocks and manifests. A row never changes, so the cache needs no invalidation, and the marker is still read for each call. With every parent in the archive, 99.97% of 19,368 turns were clean, at 443/696 ms.
 
-The first such run had no clean turn at all. That was the fake S3 server, which read a whole segment for each range. No valid run without the cache exists.
+Three later runs of 30 s with a full filter of claims were only 83, 90 and 95% clean, against 100% resent. In the first, the journal stalled for 12 s, for an unknown reason. In the others, the failures came in the first 10 s,
+when conversations that had paused for 33 s continued at once. Above 250 MB their parents had left the journal, and the cache was empty. Emulated homes cache no prefix, so three round trips and a prefill of 400 ms miss the deadline.
+
+The first run with long pauses had no clean turn at all. That was the fake S3 server, which read a whole segment for each range. No valid run without the cache exists.
