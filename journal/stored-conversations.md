@@ -45,4 +45,8 @@ so each router caches 8 MiB of blocks and manifests. A row never changes, so the
 Three later runs of 30 s with a full filter of claims were only 83, 90 and 95% clean, against 100% resent. In the first, the journal stalled for 12 s, for an unknown reason. In the others, the failures came in the first 10 s,
 when conversations that had paused for 33 s continued at once. Above 250 MB their parents had left the journal, and the cache was empty. Emulated homes cache no prefix, so three round trips and a prefill of 400 ms miss the deadline.
 
+Three runs of 25 s without the filter, on shared cores, gave 100, 99.97 and 97.4%, against 100% each. The failures were one burst, in the interval in which the journal passed 250 MB; we did not find out whether that was the cause.
+So the goal of 0.5 points is met only between such bursts. A stored turn makes three reads in a row before its search, and takes 9 ms in the replicas against 2.6 ms, so any stall of etcd makes it late.
+The next steps are to read the record and the outcome together, and to batch small reads across tenants.
+
 The first run with long pauses had no clean turn at all. That was the fake S3 server, which read a whole segment for each range. No valid run without the cache exists.
