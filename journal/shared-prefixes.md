@@ -23,6 +23,14 @@ Adding, removing and drawing a holder take constant time. Ordinary misses make e
 
 The index drops a GPU when its link closes, because the agent lists its caches on each new link. Before, the entries of departed homes stayed for ever.
 
+### The goal of 99% at 1.2x is not met
+
+Those rows are a steady state on the tuning seed. On a new seed, the whole scenario had 98.2% in the simulator (100 homes), and 97.9% on real processes (200 homes). A disk stall caused 0.5 points of the latter.
+
+The GPUs that hold the largest tenant's prompt fill up, while slow ones stand idle. A slow GPU cannot become a holder: it needs 1.7 to 2 s for 5,000 tokens, and the default deadline is 1.6 s.
+A prototype gave a prompt whose prefix has three or more holders a default deadline of 0.2 s plus its tokens at 2,000 a second. That seed then had 98.96% (98.4% during the reclaim), and refusals fell from 0.64 to 0.05%.
+It was not adopted yet, because the default deadlines are part of the API. Computing a popular prefix on idle GPUs as flex work would need no such change, and was not tried.
+
 ## Agent loops
 
 The index alone changed little. A log of each late turn showed a cascade. A turn that its GPU declined computed 10,000 tokens elsewhere, for 3 s, and that GPU then declined its own loops' turns.
