@@ -45,7 +45,10 @@ Two members then lagged by 200,000 keys, and did not recover. That run's generat
 | etcd formats each transaction that took over 100 ms for a warning, even at a log level that drops it. Two members counted about 4,000 slow ones | Its threshold is an hour. This is from our knowledge of etcd, and has no measurement of its own |
 | A tenant's writes beyond the shared queue went 16 to a batch | Only reads have that limit. At 1,100 requests/s on two saturated cores, p99 after a stall was 1.0 to 1.2 s instead of 4 to 12 s |
 
-In those two-core runs the stall began with the first scan of the database, which the three supervisors start at about the same time.
+A second run then committed 3,000 requests/s for all of its 195 s, with a p99 of 0.1 to 1.4 s. The archiver fell 82 s behind, so it managed about 1,700 a second, and is now the limit.
+It shares its process with 300 requests/s, and its transactions are sequential.
+
+In the two-core runs the stall began with the first scan of the database, which the three supervisors start at about the same time.
 Over half of etcd's time is then in its one apply loop. A fifth of that is reads, most of them the archiver's, which all three replicas execute. A barrier and a local read would move them out of the loop, and was not built.
 
 ## Idle
