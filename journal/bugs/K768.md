@@ -1,15 +1,13 @@
-# K768: Three failures on busy cores are unexplained
+# K768: Some failures on busy cores are unexplained
 
 **Severity:** checks
 
-**Issue:** Each was seen once on busy cores: a 503 `journal_unavailable` in `test_deploy.py`, a 503 `metro_unavailable` for a keyed call in `test_fleet_upgrade.py`, and an entry's journal that stayed unavailable after `bootstrap` in `test_generated_fleet.py`
+**Issue:** Each was seen once on busy cores: a 503 in `test_deploy.py`, in `test_fleet_upgrade.py` and in `test_generated_fleet.py`, an SQLite journal that did not resume within 60 s after its disk had filled, and five vLLM failures in `test_real_homes.py`
 
 **Status:** open
 
 **Found by:** runs of the test suite beside other work. Their logs were lost, and none repeated.
 
-**Cause:** Unknown. The third may have been a port collision: generated fleets could take ports that another test had reserved, which is fixed.
-The first ran on SQLite, where any commit or wait for the lock of over 1 s gives that 503, so a stall of the shared disk would explain it. Nine more runs, three at a time on two cores, passed.
+**Cause:** Unknown. The 503 in `test_generated_fleet.py` may have been a port collision, which is fixed. The first vLLM failure was a suspension by the watchdog in a clean cut, and the others probably followed from its stream.
 
-**Failed attempts:** The second did not repeat in nine runs, three at a time on two cores, nor in one without the SDK's retries. The old fleet had settled before its first key, so that is not the cause.
-One candidate remains untested: after a dial has timed out, a voter counts as down for 2 s, which outlasts the SDK's retries.
+**Failed attempts:** Reruns on saturated cores passed: 9 of `test_deploy.py`, 9 of `test_fleet_upgrade.py`, 2 of `test_generated_fleet.py`, 33 of `test_outcomes_expire_on_a_full_disk_and_service_resumes`, and one of the five vLLM tests.

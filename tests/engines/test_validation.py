@@ -47,14 +47,21 @@ def answer_with(text, reason="stop"):
 
 async def test_slow_schema_is_refused_while_other_calls_go_on():
     slow_format = build_format(build_exponential_schema("anyOf"))
+    slow_requests = []
+
+    def record_request(request):
+        slow_requests.append(request)
+        return answer_with("")(request)
+
     slow_call = asyncio.create_task(
-        run_request("vllm", answer_with(""), response_format=slow_format)
+        run_request("vllm", record_request, response_format=slow_format)
     )
     started_at = time.process_time()
     assert (await run_request("vllm", answer_with("1"), response_format=BOUNDED_FORMAT)).finish
     assert not slow_call.done()
     reason, message = (await slow_call).failure
     assert (reason, "2 s of CPU time" in message) == (StopReason.INVALID_REQUEST, True)
+    assert all("messages" in request for request in slow_requests)  # Only tokenizations.
     assert time.process_time() - started_at < 1
     assert (await run_request("vllm", answer_with("1"), response_format=BOUNDED_FORMAT)).finish
 
