@@ -172,8 +172,14 @@ def check_stored_text(verdicts, evidence):
     if (stored_runs := evidence.record.stored_runs) is None:
         return
     for request in evidence.record.requests:
-        names = {generation.name for generation in evidence.generations[request.prompt_tokens]}
         calls, label = request.list_calls(), get_label(request)
+        # The repeat of a key whose request a recovery has lost is another request.
+        submits = (
+            c for c in request.list_calls("submit") if c.request_id not in ("", request.get_id())
+        )
+        replaced_at = min((call.start for call in submits), default=math.inf)
+        generations = evidence.generations[request.prompt_tokens]
+        names = {each.name for each in generations if each.start < replaced_at}
         is_deleted = any(call.error_code == "request_deleted" for call in calls)
         is_deleted |= any(call.status == 200 for call in request.list_calls("delete"))
         if is_deleted or request.fields.get("store") is False:
