@@ -9,7 +9,7 @@
 | A site dies, or a distant one falls silent, for 12 s | 3.3 to 3.7 s, 235 SDK errors | 0.4 s, no error | 0.39 s; 0.10 and 0.26 s. No cut, no error |
 | The near site is silent for 5 minutes | | The same | **1.3 s,** 0.5 s of it at the start. No cut, no error. See [sites.md](sites.md) |
 | A majority is lost for 10 s, with forwarding | 2.4 s | 0.5 s | 0.32 s killed, 0.45 s silent |
-| A router is killed | 0.67 s | 0.1 s | 0.03 s, no cut. See [standby.md](standby.md) |
+| A router is killed | 0.67 s | 0.1 s | 0.03 s, and at most 0.01 s in three kills at a quarter of the size. No cut. See [standby.md](standby.md) |
 | A router's machine falls silent | Streams hang | They end within 3 s | They fail after 2.1 s. Behind an entry they resume within 2.8 s |
 | Rolling restart, 1,200 links a router | 56 to 64% clean after each start | 99.5% in every 10 s | 100% after the start of one router at 60 requests/s: see [starvation.md](starvation.md). `rolling-restart.toml` has not run at full size |
 | 40% of the homes lose their link for 4 s | | No cut | 0.05 s, no cut. The longest pause is 8.4 s |

@@ -21,8 +21,9 @@ The relay's figures are a floor: a uvloop protocol that copies bytes on open con
 5.3 ms that all servers together should take, and it only moves the single point of failure to a smaller program. Its one advantage is that it could resume a silent
 machine's streams for a balancer on another machine. The generated balancer reaches only its own machine, so that case needs an entry anyway.
 
-The last row is what a stock SDK would have caused: it opens a connection for each stream, and HAProxy did the same towards the router (20 connections for 20 streams).
-The benchmark's client reuses its connections, and hid that. With `http-reuse always` the 20 streams use one.
+The last row is what the Python SDK causes: it opens a connection for each stream, and HAProxy does the same towards the router. The benchmark's client reuses its
+connections, and so shows the lower figure. The relay's floor has no such connections either. `http-reuse always` made 20 streams share one connection, but left calls
+unbilled during a drain ([K850](bugs/K850.md)), and was removed. Untried: the standby could read its sockets every 50 ms, instead of waking twice for each connection.
 
 ## Design
 

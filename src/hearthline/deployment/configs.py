@@ -53,8 +53,8 @@ defaults
   timeout server 65m
   timeout check 300ms
   balance leastconn
-  # The SDKs reconnect for each stream, which would otherwise cost the router a connection too.
-  http-reuse always
+  # With `always`, a draining router's replies can go unacknowledged, and so unbilled.
+  http-reuse safe
   # Only a failed connection is retried, because a repeated request could run twice.
   retries 3
   option redispatch 1

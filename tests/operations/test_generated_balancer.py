@@ -1,0 +1,51 @@
+"""The generated HAProxy settings, in front of a stand-in for a router."""
+
+import contextlib
+import shutil
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+from hearthline.deployment.configs import format_haproxy_config
+from hearthline.testbed.cluster.ports import LOOPBACK_HOST, PortReservations
+from hearthline.testbed.peers.haproxy import find_program
+from tests.support.operations import call_url, run_program
+from tests.support.waiting import wait_until
+
+
+class PortReporter(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+
+    def do_GET(self):
+        body = b"%d" % self.client_address[1]
+        self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%b" % (len(body), body))
+
+    def handle(self):
+        with contextlib.suppress(ConnectionError):  # HAProxy resets its checks.
+            super().handle()
+
+
+@pytest.mark.skipif(not shutil.which("haproxy"), reason="needs haproxy")
+def test_new_client_gets_a_new_connection_to_the_router(tmp_path):
+    """On a pooled one, HAProxy resets a draining router's reply before acknowledging it (K850)."""
+    with (
+        ThreadingHTTPServer((LOOPBACK_HOST, 0), PortReporter) as router,
+        contextlib.closing(PortReservations()) as ports,
+    ):
+        threading.Thread(target=router.serve_forever, daemon=True).start()
+        address = f"{LOOPBACK_HOST}:{ports.reserve_free_port()}"
+        config = format_haproxy_config(address, [f"{LOOPBACK_HOST}:{router.server_port}"])
+        (path := tmp_path / "haproxy.cfg").write_bytes(
+            config.replace(b" ssl crt certificate.pem", b"")
+        )
+
+        def fetch_port():
+            with contextlib.suppress(OSError):
+                return int(call_url(f"http://{address}/")[1])
+
+        with run_program([*find_program(), "-db", "-f", path], tmp_path / "haproxy.log"):
+            wait_until(fetch_port)
+            source_ports = {fetch_port() for _ in range(10)}
+        router.shutdown()
+    assert len(source_ports) == 10
