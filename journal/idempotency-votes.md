@@ -76,9 +76,11 @@ A keyed request read its key, committed, and only then sent its grant. Each vote
 | Always at once | Rejected. Every repeat would start a prefill |
 | After the commit, or after a third of the slack | With a journal that stalled for 5 s, six SDK retries each generated beside their first request, for up to 2 s |
 | The same, but a retry always waits, and so does any request while commits take over 0.8 s | After a journal's loss, an early grant generated on for up to 6 s, beside its retry in another metro |
-| And an early grant is stopped with its 503 | On starved cores, unmarked repeats of finished requests started work. A crash during the lookup of an archived key left a record, which an adopter ran |
+| And an early grant is stopped when its write stalls | On starved cores, unmarked repeats of finished requests started work. A crash during the lookup of an archived key left a record, which an adopter ran |
 | And only if a stale read has shown the key as new | On starved cores, 2 of 385 requests still ran beside a concurrent call with their key |
 | And only for the first call that a router of the metro has registered | Chosen |
+
+A commit that misses the deadline gives 503, with or without an early grant. The first version acknowledged such a request late, which weakened P4.
 
 The stale read asks the nearest replica alone, during the search, and waits for no disk. Any other key is read first, as before. So a second prefill needs a later call to overtake the first, or a change of the routers.
 

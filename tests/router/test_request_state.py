@@ -86,8 +86,8 @@ def test_keyed_request_is_committed_before_its_grant():
 def test_keyed_request_without_slack_is_granted_first_and_stopped_if_it_is_a_repeat(grant_due_at):
     state = create_state(is_keyed=True)
     feed_events(state, events.KeyChecked(may_grant_early=True))
-    offer, due = events.Offered("a", 1, None, grant_due_at), events.GrantDue(True)
-    effects = feed_events(state, offer, *[due] * (grant_due_at > 0), events.GrantSent())
+    offer, due = events.Offered("a", 1, None, grant_due_at), events.GrantDue(False)
+    effects = feed_events(state, offer, due, events.GrantSent())
     assert sorted(effects) == ["CreateRecord", "SendGrant"]
     expected = ["AnswerSubmitter", "DropAttempt", "StopAttempt", "Close"]
     assert feed_events(state, events.CreationDropped(failures.KEY_EXPIRED)) == expected
@@ -320,6 +320,8 @@ class RandomDriver:
                 self.written = record
                 if getattr(effect, "grant_due_at", math.inf) < math.inf:
                     possible["timer"] = [events.GrantDue(False), events.GrantDue(True)]
+                if getattr(effect, "commit_due_at", math.inf) < math.inf:
+                    possible["overdue"] = [events.CommitOverdue(False), events.CommitOverdue(True)]
                 possible["write"] = [events.Committed(7)]
                 if isinstance(effect, events.CommitOutcome):
                     self.outcome = self.written = effect

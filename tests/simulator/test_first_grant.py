@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.journal.requests import RequestJournal
+from hearthline.protocol.messages import Reserve
 from hearthline.router.claims.arrivals import KeyArrivals
 from hearthline.router.failures import FLEET_BUSY, ROUTER_STALLED
 from hearthline.router.fleet.loop_lag import LoopLag
@@ -167,7 +168,6 @@ def delay_creations(monkeypatch, delay_s):
 
 
 def mark_as_retries(monkeypatch):
-    create_request = simulator.create_request
     monkeypatch.setattr(
         simulator,
         "create_request",
@@ -213,24 +213,26 @@ def test_repeat_that_passes_for_a_first_call_is_cancelled_at_its_commit(monkeypa
     assert repeated_run.intervals[-1][1] - repeated_run.started_at < 0.3
 
 
-def test_early_grant_is_stopped_with_its_refusal_and_the_key_stays_usable(monkeypatch):
-    create_request = RequestJournal.create_request
+def test_early_grant_is_stopped_without_a_commit_and_the_key_stays_usable(monkeypatch):
+    create_quickly = RequestJournal.create_request
     delay_creations(monkeypatch, 2.5)
     create_slowly, delays = RequestJournal.create_request, iter([True])
     monkeypatch.setattr(
         RequestJournal,
         "create_request",
-        lambda *arguments: (create_slowly if next(delays, False) else create_request)(*arguments),
+        lambda *arguments: (create_slowly if next(delays, False) else create_quickly)(*arguments),
     )
     run, (first, repeat) = run_submissions(create_cluster(), "key", 0, 4, output_tokens=400)
     assert first.calls[0].error_code == "journal_unavailable"
     assert repeat.calls[0].result == "completed"
     first_run = min(run.history.engine_runs, key=lambda each: each.started_at)
-    assert first_run.intervals[-1][1] < first.calls[0].ended_at + 0.1
+    assert first_run.intervals[-1][1] < first.calls[0].started_at + 2.3
 
 
-def test_slow_commit_does_not_hide_an_earlier_stall(monkeypatch):
-    mark_as_retries(monkeypatch)
+@pytest.mark.parametrize("is_retry", [False, True])
+def test_slow_commit_does_not_hide_an_earlier_stall(monkeypatch, is_retry):
+    if is_retry:
+        mark_as_retries(monkeypatch)
     delay_creations(monkeypatch, 0.5)
     run, (record,) = run_submissions(
         create_stalling_cluster(monkeypatch, "acceptance", 0.6), "key", 0
@@ -240,9 +242,13 @@ def test_slow_commit_does_not_hide_an_earlier_stall(monkeypatch):
 
 @pytest.mark.parametrize("stall_s", [0, 0.12])
 @pytest.mark.parametrize("commit_s", [0.95, 1.5])
-def test_keyed_retry_does_not_wait_for_a_commit_past_its_deadline(monkeypatch, commit_s, stall_s):
+@pytest.mark.parametrize("is_retry", [False, True])
+def test_keyed_request_does_not_wait_for_a_commit_past_its_deadline(
+    monkeypatch, commit_s, stall_s, is_retry
+):
     """It was accepted and started late or, after the least stall, refused only at the commit."""
-    mark_as_retries(monkeypatch)
+    if is_retry:
+        mark_as_retries(monkeypatch)
     delay_creations(monkeypatch, commit_s)
     cluster = create_stalling_cluster(monkeypatch, "acceptance", stall_s)
     run, (first, repeat) = run_submissions(cluster, "key", 0, 2)
@@ -301,3 +307,19 @@ def test_timely_grants_of_a_backlog_are_not_rejected(monkeypatch, waited_s):
     add_backlog_wait(monkeypatch, waited_s)
     run = run_requests(create_cluster(), [create_request(index, 0, 5, 20) for index in range(12)])
     assert [trace.outcome.attempt for trace in run.audit.traces.values()] == [1] * 12
+
+
+def test_keyed_retry_allows_for_the_commit_before_its_grant(monkeypatch):
+    monkeypatch.setattr("hearthline.testbed.simulator.journal._MEDIAN_LATENCY_S", 0.08)
+    cluster, targets_ms = create_cluster(metros=(Metro(METRO, nodes=4, routers=1),)), {}
+
+    def record_target(link, message):
+        if isinstance(message, Reserve):
+            targets_ms[round(message.prompt_tokens, -2)] = message.target_ms - message.time_left_ms
+
+    cluster.fabric.observers.append(record_target)
+    requests = [create_request(i, 200 * i, 5, prompt_tokens=100) for i in range(40)]
+    retry = create_request(40, 8000, 5, prompt_tokens=200)
+    requests.append(replace(retry, idempotency_key="key", retry_count=1))
+    run_requests(cluster, requests)
+    assert 50 < targets_ms[100] - targets_ms[200] < 150

@@ -70,6 +70,8 @@ class TenantAllocations:
         self.output_bytes: dict[str, int] = {}
         """By tenant: the journal space that is reserved for the outputs of running flex work."""
         self.commit_turns = CommitTurns()
+        self.commit_delay_s = 0.0
+        """The moving average of the time from a new request's offer to its commit."""
         self.refusals = RefusalHistory()
         self.search_throttle = SearchThrottle()
 
@@ -88,6 +90,7 @@ class AdmissionPermit:
         "_is_uncounted",
         "_is_waiting",
         "_node_id",
+        "_offered_at",
         "_output_bytes",
         "_pool",
         "_shares",
@@ -117,6 +120,7 @@ class AdmissionPermit:
         self._starting_work = self._output_bytes = 0
         self._flex_gpu_s = 0.0
         self._flex_reservation = 0, 0.0
+        self._offered_at: float | None = None
         self._node_id: str | None = None
         """The local home of the latest offer, until the next search."""
         if demand.priority is Priority.NEW:
@@ -136,6 +140,7 @@ class AdmissionPermit:
     def record_offer(self, offer: Reservation | None, now: float) -> None:
         """Note the result of a search. A slot in another metro is not part of this one's share."""
         self._allocations.search_throttle.record_search(self.demand, now, is_placed=bool(offer))
+        self._offered_at = now if offer else None
         if not offer and _indicates_full_metro(self.demand, now):
             self._shares.record_failed_search(compute_slot_limit(self._pool.local.slot_count), now)
         is_flex = self.demand.priority is Priority.FLEX
@@ -177,12 +182,14 @@ class AdmissionPermit:
             self._has_slot = has_slot
             self._shares.add_local_slots(self.demand.tenant, 1 if has_slot else -1)
 
-    def record_search_start(self) -> None:
+    def record_search_start(self, *, is_commit_first: bool = False) -> None:
         if self._node_id:
             self._node_id = None
             self._set_slot(has_slot=True, is_moving=True)
         if self._output_bytes:  # A request that waits again must not block itself.
             self._reserve_output(0)
+        if self._starting_work and is_commit_first:
+            self.demand.grant_delay_s = self._allocations.commit_delay_s
 
     def _reserve_output(self, size_bytes: int) -> None:
         if size_bytes != self._output_bytes:
@@ -194,6 +201,14 @@ class AdmissionPermit:
     def record_commit(self) -> None:
         """Note that the request's creation is committed."""
         if self._starting_work:
+            if self._offered_at is not None:
+                allocations = self._allocations
+                delay_s = min(
+                    allocations.get_time() - self._offered_at, parameters.TARGET_COMMIT_LAG_S
+                )
+                allocations.commit_delay_s += parameters.LEARNING_RATE * (
+                    delay_s - allocations.commit_delay_s
+                )
             self._allocations.starting_work.add_amount(self.demand.tenant, -self._starting_work)
             self._starting_work = 0
         elif self.demand.priority is Priority.FLEX:

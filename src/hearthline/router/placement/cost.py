@@ -93,7 +93,7 @@ class CostModel:
             and occupancy < _MAX_EXEMPT_OCCUPANCY
         )
         arrived_at = demand.started_at - demand.waited_s
-        margin_s = parameters.DELIVERY_MARGIN_S + lag_s
+        margin_s = parameters.DELIVERY_MARGIN_S + lag_s + demand.grant_delay_s
         self.target_at = arrived_at + TARGET_FIRST_TOKEN_S - margin_s
         """When the first token should reach the router, if nothing delayed the grant."""
         # If every link is slow, all requests would otherwise compete for the few fastest GPUs.

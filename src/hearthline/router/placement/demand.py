@@ -52,6 +52,8 @@ class Demand:
     """The part of `waited_s` that a stall of the router caused."""
     reply_delay_s: float = 0.0
     """See `Submission.reply_delay_s`."""
+    grant_delay_s: float = 0.0
+    """The expected duration of a commit that must precede the grant."""
     excluded_node_ids: tuple[str, ...] = ()
     """Nodes that must not be offered, because they have refused the request."""
     may_spill: bool = True

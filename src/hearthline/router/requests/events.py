@@ -62,7 +62,7 @@ class Offered(_Value, frozen=True):
     grant_due_at: float = -math.inf
     """Until this time the first grant of a keyed request waits for its commit."""
     refuse_at: float = -math.inf
-    """When a refusal is due. A request that may be a repeat waits until then instead."""
+    """When a refusal is due. A keyed request gets it unless its commit has succeeded."""
 
 
 class SearchNarrowed(_Value, frozen=True):
@@ -154,7 +154,13 @@ class KeyChecked(_Value, frozen=True):
 
 
 class GrantDue(_Value, frozen=True):
-    """A keyed request has reached `Offered.grant_due_at` before its `Committed`."""
+    """A keyed request has reached `CreateRecord.grant_due_at` before its `Committed`."""
+
+    has_stalled: bool
+
+
+class CommitOverdue(_Value, frozen=True):
+    """A keyed request has reached `CreateRecord.commit_due_at` before its `Committed`."""
 
     has_stalled: bool
     """Whether the cause is a stall of the router, rather than a slow journal."""
@@ -219,6 +225,7 @@ RequestEvent: TypeAlias = (
     | Committed
     | KeyChecked
     | GrantDue
+    | CommitOverdue
     | WriteStalled
     | CreationDropped
     | OwnershipLost
@@ -281,7 +288,8 @@ class CreateRecord(_Value, frozen=True):
     """Write `RequestState.record`. Like the next two, answered by `Committed`."""
 
     grant_due_at: float = math.inf
-    """`GrantDue` precedes a commit after this time."""
+    commit_due_at: float = math.inf
+    """`CommitOverdue` precedes a commit after this time."""
 
 
 class UpdateRecord(_Value, frozen=True):

@@ -32,8 +32,6 @@ _T = TypeVar("_T")
 _NO_PROGRESS = Progress()
 _PREFILL_SHARE = 1 / 2
 """Of the predicted time to the first token, for which a creation may wait for its batch."""
-_KEYED_PREFILL_SHARE = 1 / 8
-"""The votes on a key follow its commit."""
 _GRANT_WAIT_SHARE = 1 / 3
 """Of the time for which a keyed request's grant can wait for the commit."""
 
@@ -65,11 +63,11 @@ class JournalEffects:
 
     __slots__ = (
         "_attempts",
+        "_commit_due_at",
         "_creation",
-        "_grant_due_at",
-        "_grant_timer",
         "_readers",
         "_recount",
+        "_timers",
         "_was_claimed",
         "_work_bytes",
         "_write",
@@ -101,8 +99,8 @@ class JournalEffects:
         self._was_claimed = bool(context.state.revision)
         self._write: Write[Any] | None = None
         self._recount: asyncio.Task[TokenCounts] | None = None
-        self._grant_timer: asyncio.TimerHandle | None = None
-        self._grant_due_at = math.inf
+        self._timers: tuple[asyncio.TimerHandle, ...] = ()
+        self._commit_due_at = math.inf
 
     def set_work_bytes(self, size_bytes: int) -> None:
         space, tenant = self.context.dependencies.journal.space, self.context.work.info.tenant
@@ -119,15 +117,24 @@ class JournalEffects:
     def create_record(self, effect: events.CreateRecord, now: float) -> None:
         context, creation, delay_s = self.context, self._creation, 0.0
         if attempt := self._attempts.current:
-            share = _KEYED_PREFILL_SHARE if creation else _PREFILL_SHARE
             delay_s = min(
-                MAX_BATCH_DELAY_FACTOR * BATCH_DELAY_S, share * (attempt.predicted_at - now)
+                MAX_BATCH_DELAY_FACTOR * BATCH_DELAY_S,
+                _PREFILL_SHARE * (attempt.predicted_at - now),
             )
-        elif effect.grant_due_at < math.inf:
+        elif creation:
             if context.state.may_grant_early:
-                delay_s = _GRANT_WAIT_SHARE * (effect.grant_due_at - now)
-            loop, self._grant_due_at = asyncio.get_running_loop(), effect.grant_due_at
-            self._grant_timer = loop.call_later(self._grant_due_at - now, self._report_due_grant)
+                delay_s = _GRANT_WAIT_SHARE * max(0.0, effect.grant_due_at - now)
+            self._commit_due_at = effect.commit_due_at
+            call_later = asyncio.get_running_loop().call_later
+            due_events = (
+                (effect.grant_due_at, events.GrantDue),
+                (effect.commit_due_at, events.CommitOverdue),
+            )
+            self._timers = tuple(
+                call_later(due_at - now, self._report_timeout, event_type)
+                for due_at, event_type in due_events
+                if due_at < math.inf
+            )
         send: Callable[..., Awaitable[VersionedRecord]] = functools.partial(
             context.dependencies.journal.create_request, context.work, context.state.record, delay_s
         )
@@ -214,7 +221,7 @@ class JournalEffects:
         self.set_work_bytes(0)
         if self._write:
             self._write.stop()
-        self._cancel_grant_timer()
+        self._cancel_timers()
         self._write = self._recount = None
 
     def _start_write(
@@ -241,9 +248,9 @@ class JournalEffects:
         self.context.permit.record_commit()
         if self._creation:
             self._creation.start_election(self.context.handle_event)
-            if self.context.dependencies.runtime.get_time() > self._grant_due_at:
-                self._report_due_grant()
-            self._cancel_grant_timer()
+            self._cancel_timers()
+            if self.context.dependencies.runtime.get_time() > self._commit_due_at:
+                self._report_timeout(events.CommitOverdue)
 
     def _handle_update(self, current: VersionedRecord) -> None:
         self.context.handle_event(events.Committed(current.revision))
@@ -254,16 +261,15 @@ class JournalEffects:
             self._creation.withdraw()
         self.context.handle_event(events.Committed(revision))
 
-    def _report_due_grant(self) -> None:
-        self._grant_due_at = math.inf
+    def _report_timeout(self, event_type: type[events.GrantDue | events.CommitOverdue]) -> None:
         dependencies, demand = self.context.dependencies, self.context.permit.demand
         sent_at, now = demand.started_at - demand.backlog_wait_s, dependencies.runtime.get_time()
         # `router_stalled` promises that nothing runs, but an adopter would run the request.
         is_owner = dependencies.membership.is_session_certain
         has_stalled = is_owner and dependencies.fleet.loop_lag.has_stalled_since(sent_at, now)
-        self.context.handle_event(events.GrantDue(has_stalled))
+        self.context.handle_event(event_type(has_stalled))
 
-    def _cancel_grant_timer(self) -> None:
-        if self._grant_timer:
-            self._grant_timer.cancel()
-            self._grant_timer = None
+    def _cancel_timers(self) -> None:
+        for timer in self._timers:
+            timer.cancel()
+        self._timers = ()

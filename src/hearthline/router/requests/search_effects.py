@@ -48,7 +48,9 @@ class SearchEffects:
         context = self.context
         if self._search:
             self._search.cancel()
-        context.permit.record_search_start()
+        state = context.state
+        is_commit_first = state.policy.is_keyed and state.may_grant_early is False
+        context.permit.record_search_start(is_commit_first=is_commit_first)
         demand = context.permit.demand
         if context.state.retries:
             demand = self._build_retry_demand(context.state.retries, effect.has_waited, now)

@@ -44,6 +44,8 @@ REFUSAL_CONFIRMATION_TIMEOUT_S = 30.0
 
 _CREATION_TIMEOUT_S = 1.5
 """From a request's arrival. The next tick refuses it, since its write may need two timeouts."""
+_EARLY_GRANT_TIMEOUT_S = 2.0
+"""From its arrival, a refused keyed request runs for its repeat this long without a commit."""
 _ADOPTION_LINK_TIMEOUT_S = 2.0
 """A router that has just started or woken may claim a request before its home redials."""
 _AVOIDANCE_TIMEOUT_S = 10.0
@@ -126,7 +128,7 @@ class RequestState:
         self.needs_reader = policy.needs_reader
         self.needs_confirmation = needs_confirmation
         self.may_grant_early: bool | None = None
-        """None until `KeyChecked`."""
+        """None until `KeyChecked`, except for a marked retry."""
         self.held_offer: events.Offered | None = None
         """One that has arrived before `KeyChecked`."""
         self.is_answered = bool(revision)
@@ -228,23 +230,24 @@ def _accept_offer(state: RequestState, offer: events.Offered, now: float) -> Eff
     if is_commit_first and state.may_grant_early is None:
         state.held_offer = offer
         return ()
-    send_by, grant_due_at = offer.send_by, offer.grant_due_at
+    send_by, commit_due_at = offer.send_by, max(offer.send_by, offer.refuse_at)
     if is_commit_first and (now > send_by or not state.may_grant_early):
-        state.may_grant_early, send_by = False, max(send_by, offer.refuse_at)
-        grant_due_at = send_by
+        state.may_grant_early, send_by = False, commit_due_at
     if now > send_by:
         return _withdraw_request(state, failures.ROUTER_STALLED)
     state.record = replace(state.record, node_id=offer.node_id, started_count=1)
     state.timeout_at = send_by
-    if is_commit_first and now <= grant_due_at:
+    grant_due_at = offer.grant_due_at if state.may_grant_early else math.inf
+    if is_commit_first:
         state.phase = Phase.CREATING
-        return [events.CreateRecord(grant_due_at=grant_due_at)]
+        return [events.CreateRecord(grant_due_at, commit_due_at)]
     state.phase, state.is_granted = Phase.GRANTING, True
     return [events.SendGrant(has_deadline=True)]
 
 
 def _record_key_check(state: RequestState, check: events.KeyChecked, now: float) -> Effects:
-    state.may_grant_early = check.may_grant_early
+    if state.may_grant_early is None:
+        state.may_grant_early = check.may_grant_early
     return _accept_offer(state, state.held_offer, now) if state.held_offer else ()
 
 
@@ -290,7 +293,8 @@ def _finish_creation(state: RequestState, commit: events.Committed, now: float) 
 
 def _check_creation(state: RequestState, tick: events.Tick, now: float) -> Effects:
     has_timeout = state.policy.commit_order is not CommitOrder.BEFORE_SEARCH
-    is_overdue = has_timeout and now - state.submitted_at > _CREATION_TIMEOUT_S
+    timeout_s = _EARLY_GRANT_TIMEOUT_S if state.is_answered else _CREATION_TIMEOUT_S
+    is_overdue = has_timeout and now - state.submitted_at > timeout_s
     return _refuse_stalled_creation(state, tick, now) if is_overdue else ()
 
 
@@ -300,21 +304,37 @@ def _refuse_stalled_creation(state: RequestState, event: RequestEvent, now: floa
     One that is already running is stopped, because its repeat could start elsewhere meanwhile.
     """
     if state.is_answered:
-        return ()
+        return _stop_early_grant(state)
     if state.is_granted or not state.policy.is_keyed:
         state.failure = failures.NEVER_ACKNOWLEDGED
     return _refuse_request(state, failures.CREATION_UNCONFIRMED)
 
 
-def _handle_due_grant(state: RequestState, event: events.GrantDue, now: float) -> Effects:
-    if state.failure or state.is_answered:
+def _stop_early_grant(state: RequestState) -> Effects:
+    """For a request that has been refused already."""
+    node_id = state.record.node_id
+    if state.failure or not (node_id and state.policy.is_keyed and state.has_uncommitted_grant):
         return ()
-    if state.may_grant_early and now <= state.timeout_at:
-        state.is_granted = True
-        return [events.SendGrant(has_deadline=True)]
-    if event.has_stalled:
+    state.failure = failures.NEVER_ACKNOWLEDGED
+    return [events.DropAttempt(), events.StopAttempt(node_id, 1)]
+
+
+def _handle_due_grant(state: RequestState, event: events.GrantDue, now: float) -> Effects:
+    """After a stall, the commit would probably be overdue."""
+    if state.failure or state.is_answered or event.has_stalled or now > state.timeout_at:
+        return ()
+    state.is_granted = True
+    return [events.SendGrant(has_deadline=True)]
+
+
+def _refuse_overdue_commit(state: RequestState, event: events.CommitOverdue, now: float) -> Effects:
+    """Unless the router has stalled before the grant, the request still runs for its repeat."""
+    if state.is_answered:
+        return ()
+    if state.failure or (event.has_stalled and not state.is_granted):
         return _refuse_late_grant(state)
-    return _refuse_request(state, failures.JOURNAL_SLOW)
+    state.is_answered = True
+    return [events.AnswerSubmitter(failures.JOURNAL_SLOW)]
 
 
 def _check_early_grant(state: RequestState, event: events.GrantSent, now: float) -> Effects:
@@ -349,7 +369,7 @@ def _refuse_request(state: RequestState, failure: Failure) -> Effects:
 
 def _withdraw_request(state: RequestState, failure: Failure) -> Effects:
     """Refuse a request that has no write in progress, and settle its record if it has one."""
-    refusal = _refuse_request(state, failure)
+    refusal = _stop_early_grant(state) if state.is_answered else _refuse_request(state, failure)
     if state.revision:
         return [*refusal, *_finalize_request(state, state.failure or failures.NEVER_ACKNOWLEDGED)]
     state.phase = Phase.DONE
@@ -645,6 +665,7 @@ TRANSITIONS: dict[Phase, _Row] = {
         events.Tick: _check_creation,
         events.GrantDue: _handle_due_grant,
         events.GrantSent: _check_early_grant,
+        events.CommitOverdue: _refuse_overdue_commit,
         events.CreationDropped: _drop_request,
         events.Completed: _keep_result,
         events.AttemptLost: _keep_result,

@@ -115,6 +115,8 @@ class RequestTable:
             submission.received_at,
             needs_confirmation=submission.needs_confirmation,
         )
+        if submission.is_retry:  # Its first attempt may still be committing.
+            state.may_grant_early = False
         pool = dependencies.fleet.get_pool(submission.model)
         if pool and not (submission.deadline_ms or policy.is_flex):
             permit.demand.deadline_rtt_s = get_deadline_rtt_s(pool)
@@ -126,7 +128,7 @@ class RequestTable:
             permit.wait_for_commit_turn(lambda: self._start_queued_request(request))
             return request
         if creation:
-            creation.start_check(functools.partial(self._report_key, request, submission.is_retry))
+            creation.start_check(functools.partial(self._report_key, request))
         request.start()
         return request
 
@@ -169,10 +171,10 @@ class RequestTable:
             if now >= request.context.tick_at:
                 request.handle_tick(now, with_reader if request.readers.waiters else without_reader)
 
-    def _report_key(self, request: OwnedRequest, is_retry: bool, is_probably_new: bool) -> None:
-        """A retry's first attempt may still be committing. A stall causes unmarked retries too."""
+    def _report_key(self, request: OwnedRequest, is_probably_new: bool) -> None:
+        """A stalled journal causes retries, which not every client marks."""
         lag_s = self._dependencies.commit_lag.get_lag_s(self._dependencies.runtime.get_time())
-        may_be_repeat = is_retry or not is_probably_new or lag_s >= TARGET_FIRST_TOKEN_S
+        may_be_repeat = not is_probably_new or lag_s >= TARGET_FIRST_TOKEN_S
         request.handle_event(events.KeyChecked(may_grant_early=not may_be_repeat))
 
     def _estimate_age_s(self, info: RequestInfo) -> float:

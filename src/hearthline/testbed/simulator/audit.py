@@ -60,6 +60,7 @@ class Audit:
         self._cluster = cluster
         self._granted: set[tuple[str, int]] = set()
         self._created_ids_by_claim: dict[tuple[str, bytes], str] = {}
+        self._first_ids_by_repeat: dict[str, str] = {}
         self._unkeyed_ids_by_label: dict[str, str] = {}
         self._processes: dict[Process, None] = {}
         self._lost_receipts: set[tuple[str, str]] = set()
@@ -203,11 +204,11 @@ class Audit:
             self._unkeyed_ids_by_label[msgspec.json.decode(work.prompt.body)["fake_label"]] = (
                 request_id
             )
-        elif (
-            not has_filter
-            and self._created_ids_by_claim.setdefault(claim, request_id) != request_id
-        ):
-            self.add_violation("P1", "key_used_twice", f"{request_id} repeats a request")
+        elif (first_id := self._created_ids_by_claim.setdefault(claim, request_id)) != request_id:
+            if has_filter:
+                self._first_ids_by_repeat[request_id] = first_id
+            else:
+                self.add_violation("P1", "key_used_twice", f"{request_id} repeats a request")
 
     def _observe_record(
         self, sender: Process, request_id: str, trace: RequestTrace, record: Record
@@ -231,6 +232,10 @@ class Audit:
             claim = trace.metro, outcome.info.idempotency_hash
             if was_refused(outcome) and self._created_ids_by_claim.get(claim) == request_id:
                 del self._created_ids_by_claim[claim]
+            if (first_id := self._first_ids_by_repeat.get(request_id)) and not was_refused(outcome):
+                first_outcome = self.traces[first_id].outcome
+                if not (first_outcome and was_refused(first_outcome)):
+                    self.add_violation("P1", "key_used_twice", f"{request_id} repeats {first_id}")
         elif not outcome.is_deleted and trace.outcome != outcome:
             self.add_violation(
                 "P1", "second_outcome", f"{sender.name} finalized {request_id} again"

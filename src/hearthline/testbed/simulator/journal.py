@@ -198,12 +198,13 @@ class SimulatedStore:
         """There is no connection to close."""
 
     async def _read_stale_entries(self, transaction: Transaction) -> Result:
-        """The nearest replica answers. A faulty one has none of the keys."""
+        """The nearest replica answers."""
         await asyncio.sleep(_MEDIAN_LATENCY_S / 2 + self._host.rtt_s)
         if self._host.is_partitioned or not self._journal.list_voters():
             raise StoreUnavailableError("no replica answered a stale read")
-        is_faulty = self._rng.random() < self._journal.fault_probability
-        return self._journal.database.apply_transaction(Transaction() if is_faulty else transaction)
+        if self._rng.random() < self._journal.fault_probability:
+            raise StoreUnavailableError("every replica that answered a stale read was behind")
+        return self._journal.database.apply_transaction(transaction)
 
     def _apply_transaction(self, transaction: Transaction) -> Result:
         result = self._journal.database.apply_transaction(transaction)
