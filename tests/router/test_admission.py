@@ -43,7 +43,9 @@ def test_share_rule_equals_weighted_max_min_fairness(seed, is_running):
         is_above = shares.is_above_share(tenant, slot_count, weights.get, 0.0)
         is_denied = capped_total >= compute_slot_limit(slot_count)
         assert is_above == is_denied or (
-            is_above and is_running and 5 * capped_total >= counts.total()
+            is_above
+            and is_running
+            and 5 * capped_total >= counts.total() >= compute_slot_limit(slot_count)
         )
 
 

@@ -105,11 +105,12 @@ def test_tenant_within_its_share_gets_a_busy_reply_within_the_target():
 
 def test_sustained_overload_keeps_92_percent_of_the_peak_goodput(runs, monkeypatch):
     monkeypatch.setattr(Placer, "sheds_load", False)
-    goodput_per_s, peak_per_s = (
-        statistics.mean(figures["sustained"]["goodput_per_s"] for figures in each)
+    goodputs_per_s, peaks_per_s = (
+        [figures["sustained"]["goodput_per_s"] for figures in each]
         for each in (runs, map(simulate_overload, SEEDS))
     )
-    assert goodput_per_s >= 0.92 * peak_per_s >= 90
+    assert goodputs_per_s[0] >= 0.92 * peaks_per_s[0] >= 90
+    assert statistics.mean(goodputs_per_s) >= 0.92 * statistics.mean(peaks_per_s) >= 90
 
 
 @pytest.mark.parametrize("seed", range(2))
