@@ -8,6 +8,9 @@
 
 **Found by:** runs of the test suite beside other work. Their logs were lost, and none repeated.
 
-**Cause:** Unknown. The 503 in `test_generated_fleet.py` may have been a port collision, which is fixed. The first vLLM failure was a suspension by the watchdog in a clean cut, and the others probably followed from its stream.
+**Cause:** Unknown. The 503 in `test_generated_fleet.py` may have been a port collision, which is fixed.
+`test_deploy.py` ran on SQLite, where any commit or wait for the lock of over 1 s gives that 503, so a stall of the shared disk would explain it.
+In `test_fleet_upgrade.py` the old fleet had settled before its first key. One candidate is untested: after a dial has timed out, a voter counts as down for 2 s, which outlasts the SDK's retries.
+The first vLLM failure was a suspension by the watchdog in a clean cut, and the others probably followed from its stream.
 
 **Failed attempts:** Reruns on saturated cores passed: 9 of `test_deploy.py`, 9 of `test_fleet_upgrade.py`, 2 of `test_generated_fleet.py`, 33 of `test_outcomes_expire_on_a_full_disk_and_service_resumes`, and one of the five vLLM tests.
