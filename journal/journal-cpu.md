@@ -30,6 +30,7 @@ Five routers that each send a batch every 75 ms and a heartbeat every 0.3 s make
 | `GOMAXPROCS=1 GOGC=400` | 1.8, but a creation's p99 doubled | | No |
 
 With keys on half of the requests, each keyed creation started a batch and a confirmation, because its grant waits for the commit. It now waits for a third of the time that its grant may wait.
+That change also let an unkeyed creation wait for half of its prefill instead of a quarter. It had no measurement of its own, exposed [K661](bugs/K661.md) and [K82](bugs/K82.md) in four simulator tests, and was undone.
 In `hearthline bench` with one router at 60 requests/s, that took etcd from 6.5 to 5.6 ms (one pair of runs). The mean first token rose by 11 ms, and five seeds in the simulator were 99.91 to 99.96% clean, against 99.88 to 99.94%.
 
 Not built: the bill inside the queue's entry would save two of ten writes, or about 0.15 ms. A delivery that is read before its outcome's entry could then not tell an open bill from a closed one.

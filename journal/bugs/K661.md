@@ -19,6 +19,7 @@ In the other two it asked every usable GPU: two engines were restarting, and the
 In the two traced ones, no GPU was idle: each was restarting, isolating a suspect, behind with its prefills, or without an unreserved slot.
 
 **Test:** `tests/simulator/test_blame.py::test_request_waits_for_a_briefly_isolated_gpu_beside_full_small_ones` covers the fixed part. The test that found it still fails for about 2% of its draws.
+With a creation's batch delay doubled, three of the six cases of `test_requests_that_two_crashes_hit_leave_a_gpu_to_new_work` got one refusal in 40 requests, so that test is marginal too. That was not traced.
 
 **Failed attempts:** Reporting both kinds of isolation, and pricing such a GPU as full: 16 of 400 runs failed.
 Adding the likeliest GPU to the last round: 11 of 400, without the two traced idle cases. It adds a hold to every failing search, and its effect on an overload was not measured.

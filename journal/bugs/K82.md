@@ -11,6 +11,7 @@
 **Symptom:** It gets no work after 2 s, but still pulls.
 
 **Cause:** An idle link is probed every 5 s. The test was relaxed after it failed.
+With a creation's batch delay doubled, one of 15 seeds also had a single pull 15 s after the link had been judged gray. That was not traced.
 
 **Fix:** The assertion is restored, over ten seeds.
 
