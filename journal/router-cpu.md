@@ -99,9 +99,11 @@ So other tenants of the host empty the core's caches within milliseconds, and wh
 | Counting a body's brackets instead of walking it for its depth | 0% | Reverted |
 | Debian's Python | -5% | The operator's choice |
 
+With 100 ms chunks, three later runs gave 5.29, 5.41 and 5.11 ms with a poll interval of 8 ms, 5.88, 5.88 and 5.57 ms without, and 5.38, 5.40 and 5.16 ms for 0.8.0.
+
 **The poll interval** delays three messages before a first token. As an estimate of that, the simulator added 8 ms to every link's round trip, on a quarter of `realistic.toml` at 1.5x.
 The clean share was 99.87, 99.88 and 99.93% against 99.85, 99.88 and 99.96%, and the median first token came 11 to 18 ms later.
-It is off because it buys a twentieth of a core with every user's time, and a saturated loop batches by itself. No fault test has run with it.
+It is off because it buys a twentieth of a core with every user's time, and a saturated loop batches by itself. Of the fault tests, only those of routers and links have run with it.
 It cannot exceed 10 ms, because admission counts it as lag: with 40 ms a router refused three quarters of 330 requests/s.
 
 **Wrong guesses.**
