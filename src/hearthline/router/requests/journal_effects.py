@@ -30,7 +30,7 @@ from hearthline.store.interface import BATCH_DELAY_S, MAX_BATCH_DELAY_FACTOR
 
 _T = TypeVar("_T")
 _NO_PROGRESS = Progress()
-_PREFILL_SHARE = 1 / 2
+_PREFILL_SHARE = 1 / 4
 """Of the predicted time to the first token, for which a creation may wait for its batch."""
 _GRANT_WAIT_SHARE = 1 / 3
 """Of the time for which a keyed request's grant can wait for the commit."""
