@@ -56,3 +56,16 @@ Over half of etcd's time is then in its one apply loop. A fifth of that is reads
 
 A replica with its supervisor and without routers takes 0.047 cores in one run and 0.06 in another, against a goal of 0.05. The supervisors' exchange no longer uses aiohttp's client, and a comparison starts no `etcdctl`.
 Raft heartbeats every 40 ms instead of 25 save 0.004 cores, which is not worth a change to elections. The rest is the five ticks a second, on which the recovery rules depend.
+
+## The whole metro, with gRPC alone
+
+`hearthline bench scenarios/realistic.toml --seed 9402 --homes-per-process 25`, alternating on an idle 32-core machine. Commit 4f0233db has gRPC and 100 ms chunks, but neither overlapping batches nor delayed deliveries.
+
+| | 0.8.0 | 4f0233db |
+|---|---|---|
+| etcd and supervisors, ms a request | 13.96, 13.51, 13.97 | 8.40, 7.91, 7.90 |
+| Routers, ms a request | 6.68, 5.51, 5.92 | 6.95, 6.43, 6.49 |
+| Agents, CPU seconds | 689, 559, 585 | 690, 651, 653 |
+| Clean, % | 99.86, 99.87, 99.89 | 99.87, 99.89, 99.88 |
+
+The hypervisor withheld cores during the first run of 0.8.0.
