@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from hearthline.node.scheduling.prediction import PrefillModel
 from hearthline.protocol.messages import Decline, Pull, Reserve
 from hearthline.testbed.outcomes import get_status, get_ttft_ms, is_clean_800
-from hearthline.testbed.report.stages import summarize_slowest
+from hearthline.testbed.report.phases import PhaseTable
 from hearthline.testbed.report.usage import compute_joules
 from hearthline.testbed.scenario import Event, GpuClass, Metro
 from hearthline.testbed.workload.bodies import Request, plan_requests
@@ -66,9 +66,12 @@ def test_long_prompts_find_the_few_fast_gpus():
     requests = [create_request(i, 400 * i, prompt_tokens=5000, output_tokens=5) for i in range(20)]
     run = run_requests(cluster, requests)
     assert max(map(get_ttft_ms, run.history.requests)) < 800
-    slowest = summarize_slowest(cluster.plan, run.history, 0)
+    slowest = PhaseTable(cluster.plan, run.history).summarize_period(0, 60)["slowest_percent"]
     assert slowest["own_prefill_ms"] == 500
     assert 0 < slowest["placement_ms"] < slowest["ttft_ms"] - 500
+    parts = "placement_ms", "own_prefill_ms", "gpu_wait_ms", "commit_wait_ms", "return_ms"
+    assert abs(sum(slowest[part] for part in parts) - slowest["ttft_ms"]) < 0.5
+    assert slowest["ttft_limit_ms"] == 500 + slowest["home_rtt_ms"]
 
 
 def test_short_prompt_on_an_idle_fleet_reserves_on_one_gpu():

@@ -129,6 +129,7 @@ class EngineRun(Record):
     """The run's part of the GPU's decode steps."""
     was_cancel_ignored: bool = False
     """Only a simulated engine records it."""
+    first_token_at: float | None = None
 
     @property
     def request_label(self) -> str:

@@ -24,6 +24,7 @@ _FULL_SAMPLE_INTERVAL_S = 5.0
 _MACHINE_SAMPLE_INTERVAL_S = 1.0
 _PEAK_INTERVAL_S = 1.0
 _MAX_SATURATED_SHARE = 0.02
+_CPU_STATES = ("user", "nice", "system", "softirq", "iowait", "steal", "idle")
 
 
 @dataclass(frozen=True, slots=True)
@@ -53,6 +54,8 @@ class ResourceUsage:
     """The part of `machine_busy_cores` in which a hypervisor withheld a runnable core."""
     server_cpu_s: dict[str, float] = field(default_factory=dict)
     """Of Hearthline's servers, by part: `router`, `entry`, `standby`, `etcd` and `supervisor`."""
+    machine_state_cores: dict[str, float] = field(default_factory=dict)
+    """The machine's cores by the kernel's state. `softirq` is mostly the network."""
 
     @property
     def invalid_reason(self) -> str | None:
@@ -91,19 +94,24 @@ async def measure_resources(
     await asyncio.sleep(start_at - time.time())
     sampler = _Sampler(table, entry_ids)
     await asyncio.to_thread(sampler.sample_all, is_baseline=True)
-    initial_steal_s = _read_steal_time()
+    initial_times_s = _read_state_times()
     loads, *_ = await asyncio.gather(
         _sample_machine_loads(end_at),
         _repeat_until(end_at, _SERVER_SAMPLE_INTERVAL_S, sampler.sample_servers),
         _repeat_until(end_at, _FULL_SAMPLE_INTERVAL_S, sampler.sample_all),
     )
     core_count = len(os.sched_getaffinity(0))
+    state_cores = {
+        state: round((time_s - initial_times_s[state]) / (end_at - start_at), 2)
+        for state, time_s in _read_state_times().items()
+    }
     return ResourceUsage(
         roles=sampler.summarize_roles(end_at - start_at),
         machine_core_count=core_count,
         machine_busy_cores=round(statistics.fmean(loads) * core_count, 2),
         machine_saturated_share=statistics.fmean(load >= SATURATED_LOAD for load in loads),
-        machine_stolen_cores=round((_read_steal_time() - initial_steal_s) / (end_at - start_at), 2),
+        machine_stolen_cores=state_cores["steal"],
+        machine_state_cores=state_cores,
         server_cpu_s=sampler.sum_server_cpu_s(),
     )
 
@@ -203,10 +211,10 @@ def _summarize_usages(usages: list[_ProcessUsage], duration_s: float) -> RoleUsa
     )
 
 
-def _read_steal_time() -> float:
-    """Return the sum over the cores that this process may use."""
-    core_times = psutil.cpu_times(percpu=True)
-    return sum(core_times[core].steal for core in os.sched_getaffinity(0))
+def _read_state_times() -> dict[str, float]:
+    """Return each state's sum over the cores that this process may use."""
+    core_times, cores = psutil.cpu_times(percpu=True), os.sched_getaffinity(0)
+    return {state: sum(getattr(core_times[i], state) for i in cores) for state in _CPU_STATES}
 
 
 def _read_run_queue_time(pid: int) -> float:

@@ -34,6 +34,7 @@ def _convert_run(run: LoggedRun, node_id: str, gpu_index: int) -> EngineRun:
         record.token_count, record.is_cancelled = stop.token_count, stop.reason == "cancelled"
         record.cached_tokens, record.prefilled_tokens = stop.cached_tokens, stop.prefilled_tokens
         record.prefill_s, record.decode_s = stop.prefill_s, stop.decode_s
+        record.first_token_at = stop.first_token_at
     return record
 
 

@@ -39,6 +39,7 @@ class _Output:
     finish_reason: FinishReason
     is_queued: bool
     token_count: int = 0
+    first_token_at: float | None = None
 
 
 class Engine:
@@ -114,6 +115,7 @@ class Engine:
                 run.prefilled_tokens,
                 round(run.prefill_s, 6),
                 round(run.decode_s, 6),
+                output.first_token_at,
             )
         )
         return output
@@ -158,6 +160,7 @@ class Engine:
             output.is_queued = False
             self._write_record(run_log.Dequeue(self._wall_time_s, output.response.tag))
         if run.token_count > output.token_count:
+            output.first_token_at = output.first_token_at or self._wall_time_s
             output.response.send_tokens(output.token_count, run.token_count)
             self.stats.tokens += run.token_count - output.token_count
             output.token_count = run.token_count

@@ -59,6 +59,7 @@ class Stop(_Record, frozen=True):
     prefilled_tokens: int = 0
     prefill_s: float = 0.0
     decode_s: float = 0.0
+    first_token_at: float | None = None
 
 
 LogRecord: TypeAlias = Boot | Tick | Start | Dequeue | Stop

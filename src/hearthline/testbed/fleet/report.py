@@ -124,7 +124,12 @@ def _summarize_usages(usages: Sequence[Usage]) -> dict[str, Any]:
         "core_count": usages[0].resources.machine_core_count if usages else None,
         "busy_cores": divide(busy_core_s, measured_s),
         "stolen_cores": divide(stolen_core_s, measured_s),
+        "state_cores": {
+            state: round(total / len(usages), 2)
+            for state, total in sum_by_key(u.resources.machine_state_cores for u in usages).items()
+        },
         "cpu_s": dict(cpu_s),
+        "server_cpu_s": sum_by_key(usage.resources.server_cpu_s for usage in usages),
         "busiest_process_cores": dict(busiest_cores),
         "link_lateness_p99_ms": max(
             filter(None, (usage.links.lateness_p99_ms for usage in usages)), default=None

@@ -18,13 +18,13 @@ from hearthline.testbed.plan import Plan
 from hearthline.testbed.report.bursts import measure_bursts
 from hearthline.testbed.report.engine_work import EngineWork, collect_engine_work
 from hearthline.testbed.report.events import measure_events
+from hearthline.testbed.report.phases import PhaseTable
 from hearthline.testbed.report.samples import (
     Sample,
     create_sample,
     divide,
     summarize_samples,
 )
-from hearthline.testbed.report.stages import summarize_slowest
 from hearthline.testbed.report.stalls import Stalls
 from hearthline.testbed.report.usage import FleetUsage, compute_joules
 
@@ -77,6 +77,7 @@ def build_report(
     invalid_reasons = [*invalid_reasons, *_check_load(figures), *stall_reasons]
     cpu_s = history.router_cpu_s
     by_second = group_by(samples, lambda sample: int(sample.arrival_s))
+    phases = PhaseTable(plan, history)
     return {
         "scenario": scenario.name,
         "seed": scenario.seed,
@@ -106,8 +107,12 @@ def build_report(
         **_summarize_subsets(samples, usage, scored_s),
         "per_event": measure_events(plan, history, samples),
         "per_burst": measure_bursts(scenario.workload.bursts if scenario.workload else (), samples),
-        "per_window": [_summarize_window(samples, window) for window in windows],
-        "slowest_percent": summarize_slowest(plan, history, scenario.warmup_s),
+        "per_window": [
+            _summarize_window(samples, window)
+            | {"phases": phases.summarize_period(window.start_s, window.end_s)}
+            for window in windows
+        ],
+        "phases": phases.summarize_period(scenario.warmup_s, scenario.duration_s),
         "per_second": [
             {"second": second, **summarize_samples(by_second[second], 1)}
             for second in range(int(scenario.warmup_s), math.ceil(scenario.duration_s))

@@ -230,6 +230,8 @@ class SimulatedEngine(Program):
         start, end = record.token_count, run.token_count
         if end > start:
             record.token_count = end
+            if not start:
+                record.first_token_at = self._scheduler.now + WALL_TIME_OFFSET_S
             text = format_tokens(record.run, start, end)
             connection, size_bytes = output.connection, _SSE_EVENT_BYTES * (end - start)
             connection.send_response(size_bytes, connection.listener.handle_text, text, end - start)
