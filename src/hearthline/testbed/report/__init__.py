@@ -17,9 +17,9 @@ At the top level:
 - `slot_share`, `gpu_time_share`: the use of all planned slots and GPUs during the scored time.
   `wasted_gpu_time_share` is the part of that GPU time which is in no completion.
 - `router_cpu_ms_per_request`: all routers' CPU during the scored time, for each offered request.
-- `phases`: the `quantiles` of each field of `phases.Phases`, their means over the `typical` streams,
-  the `first_90_percent` and the `slowest_percent`, and the `late_causes`. Each window has them
-  too, with every metro counted.
+- `phases`: the `quantiles` of each field of `phases.Phases`, their means over the `typical`
+  streams, the `first_90_percent` and the `slowest_percent`, and the `late_causes`. Each window has
+  them too, with every metro counted.
 - `ttft_distribution`: pairs of a time in ms and the headline share with that target.
 - `resources`: CPU, memory and run-queue time by role, and the cores that a hypervisor withheld
   (`machine_stolen_cores`). `isolated_home_cores` is 0 unless `bench` pinned the processes.
