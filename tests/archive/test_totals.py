@@ -14,7 +14,7 @@ from hearthline.archive import totals as totals_module
 from hearthline.archive.archive import Archive
 from hearthline.archive.log import LogEntry
 from hearthline.archive.totals import Totals
-from hearthline.billing.totals import HOUR_S
+from hearthline.billing.totals import COUNT_NAMES, HOUR_S
 from hearthline.billing.usage import UsageRecord
 from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.testbed.simulator.objects import MemoryObjectStore
@@ -56,9 +56,10 @@ class UsageLog:
     def sum_records(self, hours):
         sums = collections.Counter()
         for each in (r for r in self.records if int(r.finished_at // HOUR_S) in hours):
-            for names in (each.tenant, each.key_id, None), ("", "", each.node_id or ""):
+            tenant_names = each.tenant, each.key_id, each.project_id, bool(each.batch_id), None
+            for names in tenant_names, ("", "", "", False, each.node_id or ""):
                 sums[*names, each.model, "requests"] += not each.is_adjustment
-                for name in ("prompt_tokens", "cached_tokens", "completion_tokens", "gpu_ms"):
+                for name in COUNT_NAMES[1:]:
                     sums[*names, each.model, name] += getattr(each, name)
         return +sums
 
@@ -70,6 +71,12 @@ class UsageLog:
         finished_at, is_adjustment = round(self.now - delay_s, 3), rng.random() < 0.2
         request_id = f"req-{len(self.records)}"
         record = UsageRecord(request_id, *names, finished_at, "completed", *counts, is_adjustment)
+        record = msgspec.structs.replace(
+            record,
+            cost_nano_usd=record.gpu_ms << 33,
+            project_id=f"project-{record.key_id}",
+            batch_id="batch" * (record.prompt_tokens % 2),
+        )
         self.records.append(record)
         return record
 
@@ -81,7 +88,8 @@ async def read_totals(archive, hours, between_pages=lambda: asyncio.sleep(0)):
         page = await Totals(archive).read_page(cursor, hours, has_time=lambda: False)
         damaged_count += page.damaged_entry_count
         for row in map(msgspec.structs.asdict, page.rows):
-            names = [row.pop(each) for each in ("tenant", "key_id", "node_id", "model")]
+            fields = "tenant", "key_id", "project_id", "is_batch", "node_id", "model"
+            names = [row.pop(each) for each in fields]
             sums.update({(*names, name): count for name, count in row.items()})
         if (cursor := page.next_cursor) is None:
             return +sums, damaged_count

@@ -21,6 +21,8 @@ _COLUMN_TYPES = {
     "key_id": DataType.string(),
     **dict.fromkeys(("cached_tokens", "gpu_ms"), DataType.int64()),
     "is_adjustment": DataType.bool(),
+    "cost_nano_usd": DataType.int64(),
+    **dict.fromkeys(("project_id", "batch_id"), DataType.string()),
 }
 
 

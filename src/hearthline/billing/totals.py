@@ -7,7 +7,14 @@ import msgspec
 from hearthline.billing.usage import UsageRecord
 
 HOUR_S = 3600
-COUNT_NAMES = ("requests", "prompt_tokens", "cached_tokens", "completion_tokens", "gpu_ms")
+COUNT_NAMES = (
+    "requests",
+    "prompt_tokens",
+    "cached_tokens",
+    "completion_tokens",
+    "gpu_ms",
+    "cost_nano_usd",
+)
 
 
 class TotalsRow(msgspec.Struct, array_like=True, gc=False):
@@ -23,6 +30,10 @@ class TotalsRow(msgspec.Struct, array_like=True, gc=False):
     cached_tokens: int = 0
     completion_tokens: int = 0
     gpu_ms: int = 0
+    cost_nano_usd: int = 0
+    project_id: str = ""
+    is_batch: bool = False
+    """This and `project_id` are set only in a tenant's row."""
 
 
 class TotalsPage(msgspec.Struct, frozen=True):
@@ -34,13 +45,13 @@ class TotalsPage(msgspec.Struct, frozen=True):
 
 
 class UsageTotals:
-    """Usage by tenant, key and model, and separately by home and model.
+    """Usage by tenant, key, model and `is_batch`, and separately by home and model.
 
     Rows for all four names together would be nearly as many as the records.
     """
 
     def __init__(self) -> None:
-        self._rows: dict[tuple[str, str, str | None, str], TotalsRow] = {}
+        self._rows: dict[tuple[str, str, str | None, str, bool], TotalsRow] = {}
 
     def list_rows(self) -> list[TotalsRow]:
         return list(self._rows.values())
@@ -52,18 +63,28 @@ class UsageTotals:
             record.cached_tokens,
             record.completion_tokens,
             record.gpu_ms,
+            record.cost_nano_usd,
         )
-        tenant_row = TotalsRow(record.tenant, record.key_id, None, record.model, *counts)
+        tenant_row = TotalsRow(
+            record.tenant,
+            record.key_id,
+            None,
+            record.model,
+            *counts,
+            record.project_id,
+            bool(record.batch_id),
+        )
         self.add_rows((tenant_row, TotalsRow("", "", record.node_id or "", record.model, *counts)))
 
     def add_rows(self, rows: Iterable[TotalsRow]) -> None:
         """The caller must not use `rows` afterwards."""
         set_default = self._rows.setdefault
         for row in rows:
-            total = set_default((row.tenant, row.key_id, row.node_id, row.model), row)
+            total = set_default((row.tenant, row.key_id, row.node_id, row.model, row.is_batch), row)
             if total is not row:
                 total.requests += row.requests
                 total.prompt_tokens += row.prompt_tokens
                 total.cached_tokens += row.cached_tokens
                 total.completion_tokens += row.completion_tokens
                 total.gpu_ms += row.gpu_ms
+                total.cost_nano_usd += row.cost_nano_usd

@@ -9,12 +9,14 @@ import enum
 import msgspec
 from msgspec.structs import replace
 
+from hearthline.billing.prices import Rates
+
 COMPLETED_STATUS = "completed"
 NEVER_FETCHED_STATUS = "never_fetched"
 LOST_STATUS = "request_lost"
 UNKNOWN_ATTEMPT = 0
 
-_COUNT_FIELDS = ("prompt_tokens", "completion_tokens", "cached_tokens", "gpu_ms")
+_COUNT_FIELDS = ("prompt_tokens", "completion_tokens", "cached_tokens", "gpu_ms", "cost_nano_usd")
 
 
 class UsageRecord(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -38,6 +40,11 @@ class UsageRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     """How long the billed attempt held its slot."""
     is_adjustment: bool = False
     """The counts add to those of the request's first record."""
+    cost_nano_usd: int = 0
+    """At the model's price when the request was accepted. It is one of the counts."""
+    project_id: str = ""
+    """That of the key. Empty for the tenant's default project."""
+    batch_id: str = ""
 
     @property
     def has_counts(self) -> bool:
@@ -72,6 +79,8 @@ class OutcomeSummary(msgspec.Struct, frozen=True, omit_defaults=True):
     """Billed without being received, once `condition` holds."""
     max_tokens: int = 0
     """Above `total` after an adoption, since an earlier owner may have relayed more."""
+    rates: Rates | None = None
+    """None for a model without a price. `total` has no cost: `compute_usage` adds it."""
 
     @property
     def is_completion(self) -> bool:
@@ -110,6 +119,14 @@ def compute_usage(outcome: OutcomeSummary, delivery: Delivery) -> UsageRecord | 
 
     No count falls when `delivery` grows.
     """
+    usage = _count_usage(outcome, delivery)
+    if not (usage and outcome.rates):
+        return usage
+    counts = usage.prompt_tokens, usage.cached_tokens, usage.completion_tokens
+    return replace(usage, cost_nano_usd=outcome.rates.compute_cost(*counts))
+
+
+def _count_usage(outcome: OutcomeSummary, delivery: Delivery) -> UsageRecord | None:
     total, is_completion = outcome.total, outcome.is_completion
     if is_completion and delivery.is_complete:
         return total

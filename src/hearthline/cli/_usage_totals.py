@@ -17,6 +17,7 @@ GROUP_FIELDS = {
     "home": "node_id",
     "model": "model",
     "key": "key_id",
+    "project": "project_id",
     "metro": "metro",
 }
 

@@ -7,6 +7,7 @@ import enum
 
 import msgspec
 
+from hearthline.billing.prices import Rates
 from hearthline.billing.usage import UNKNOWN_ATTEMPT, Delivery
 from hearthline.protocol.capabilities import PromptFeatures
 from hearthline.protocol.errors import Failure
@@ -52,6 +53,10 @@ class RequestInfo(Stored, frozen=True):
     body_hash: bytes = b""
     key_retention_s: float = 0.0
     """This and `body_hash` are those of the claim of its idempotency key."""
+    rates: Rates | None = None
+    """From the model's price, if it has one."""
+    project_id: str = ""
+    batch_id: str = ""
 
 
 class Prompt(Stored, frozen=True):

@@ -5,6 +5,7 @@ from typing import Annotated, Literal, TypeAlias
 
 from msgspec import Meta
 
+from hearthline.billing.prices import Price
 from hearthline.protocol.normalization import DEFAULT_SAMPLING, Sampling
 from hearthline.store.values import Stored
 
@@ -53,6 +54,8 @@ class Model(Stored, frozen=True, kw_only=True):
     """No home GPU generates one stream of this model faster."""
     kv_cache_bits: Literal[8, 16] | None = None
     """Of managed engines. With None, vLLM has 16 bits, and the engines for GGUF files have 8."""
+    price: Price | None = None
+    """With None, its requests cost nothing."""
     is_removed: bool = False
     """The entry stays, so that neither a router's file nor a home's claim restores the model."""
 

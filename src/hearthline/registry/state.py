@@ -50,6 +50,8 @@ class ApiKey(Stored, frozen=True, gc=False):
     """Wall time, or 0 if unknown."""
     public_key: bytes = b""
     """Verifies a `KeyProof`. Empty if only the key's hash was registered."""
+    project_id: str = ""
+    """Empty for the tenant's default project."""
 
 
 class KeyRotation(Stored, frozen=True, gc=False):

@@ -4,6 +4,7 @@ from collections.abc import Callable, Mapping
 
 import msgspec
 
+from hearthline.billing.prices import Rates, compute_rates
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.normalization import Sampling
 from hearthline.registry.models import Model
@@ -59,6 +60,10 @@ class Catalogue:
 
     def get_sampling(self, name: str) -> Sampling:
         return self.entries.get(name, _CLAIMED_MODEL).sampling
+
+    def get_rates(self, name: str, is_flex: bool) -> Rates | None:
+        price = self.entries.get(name, _CLAIMED_MODEL).price
+        return compute_rates(price, is_flex) if price else None
 
     def describe_unknown_model(self, name: str) -> Failure:
         if self.has_entries and not self.is_complete():

@@ -81,6 +81,10 @@ class Tenants:
             raise RequestError(failures.NOT_READY if has_journal else failures.JOURNAL_UNAVAILABLE)
         return key.tenant if key else None
 
+    def get_project_id(self, key_hash: str) -> str:
+        key = self._find_key(key_hash)
+        return key.project_id if key else ""
+
     def get_weight(self, name: str) -> float:
         tenant = self._registry.current.tenants.get(name)
         return tenant.weight if tenant else 1.0

@@ -9,6 +9,8 @@ from hearthline.router.admission.control import AdmissionControl
 from hearthline.router.admission.rate_limits import HedgeBudget
 from hearthline.router.admission.readiness import Readiness
 from hearthline.router.admission.saturation import CommitLag
+from hearthline.router.admission.tenants import Tenants
+from hearthline.router.catalogue import Catalogue
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.metrics import Metrics
 from hearthline.router.placement.placer import Placer
@@ -33,5 +35,7 @@ class Dependencies:
     flush_schedule: FlushSchedule
     metrics: Metrics
     recounter: Recounter
+    catalogue: Catalogue
+    tenants: Tenants
     transfer_request: Callable[[str, int, bool], Awaitable[bool]]
     """`Transfers.transfer_request`."""

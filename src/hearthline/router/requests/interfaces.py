@@ -56,6 +56,8 @@ class Submission(msgspec.Struct, frozen=True):
     is_streamed_background: bool = False
     reply_delay_s: float = 0.0
     """If it was forwarded: how much longer a reply now travels than `received_at` allows for."""
+    batch_id: str = ""
+    """Of the batch whose line it is. Its usage record has it."""
 
     @property
     def policy(self) -> RequestPolicy:

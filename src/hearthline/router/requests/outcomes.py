@@ -102,7 +102,13 @@ def settle_request(
             prompt_tokens=work.prompt.token_count,
             timing=timing,
         )
-        usage = UsageRecord(*billed, failure.code, key_id=info.key_id)
+        usage = UsageRecord(
+            *billed,
+            failure.code,
+            key_id=info.key_id,
+            project_id=info.project_id,
+            batch_id=info.batch_id,
+        )
         condition = _find_failure_condition(
             result, info.mode, progress, has_reader=has_reader, is_adopted=is_adopted
         )
@@ -119,7 +125,9 @@ def settle_request(
         # An adopter does not know how much its predecessor relayed.
         relayed_count = MAX_OUTPUT_BYTES if is_adopted else progress.relayed_token_count
         max_tokens = work.prompt.features.limit_tokens(max(ordered_tokens, relayed_count))
-        summary = OutcomeSummary(total, record.attempt, condition, ordered_tokens, max_tokens)
+        summary = OutcomeSummary(
+            total, record.attempt, condition, ordered_tokens, max_tokens, info.rates
+        )
         return Settlement(outcome, summary)
     counts = _correct_counts(result.counts, work.prompt, progress)
     is_estimated = counts is not result.counts
@@ -132,6 +140,8 @@ def settle_request(
         key_id=info.key_id,
         cached_tokens=counts.cached_tokens,
         gpu_ms=progress.gpu_ms,
+        project_id=info.project_id,
+        batch_id=info.batch_id,
     )
     outcome = Outcome(
         *common,
@@ -144,7 +154,9 @@ def settle_request(
     condition = BillingCondition.TOKENS if info.mode is Mode.BLOCKING else BillingCondition.CALL
     token_count = counts.completion_tokens
     ordered_tokens = token_count if info.mode is Mode.BACKGROUND else 0
-    summary = OutcomeSummary(usage, record.attempt, condition, ordered_tokens, token_count)
+    summary = OutcomeSummary(
+        usage, record.attempt, condition, ordered_tokens, token_count, info.rates
+    )
     return Settlement(outcome, summary)
 
 

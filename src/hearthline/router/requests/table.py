@@ -99,6 +99,9 @@ class RequestTable:
             is_flex=submission.is_flex,
             is_stored=submission.is_stored,
             is_streamed_background=submission.is_streamed_background,
+            rates=dependencies.catalogue.get_rates(submission.model, submission.is_flex),
+            project_id=dependencies.tenants.get_project_id(submission.key.key_hash),
+            batch_id=submission.batch_id,
         )
         record = Record(
             dependencies.membership.session_id or "",

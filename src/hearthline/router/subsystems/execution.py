@@ -33,6 +33,8 @@ class Execution:
             FlushSchedule(storage.runtime.get_cpu_time, config.chunk_interval_ms),
             metrics,
             Recounter(capacity.catalogue, capacity.auditor.examiner.token_counter),
+            capacity.catalogue,
+            storage.tenants,
             lambda *arguments: self.transfers.transfer_request(*arguments),
         )
         self.requests = RequestTable(storage.metro, dependencies)
