@@ -163,7 +163,8 @@ class Agent:
         gpus = []
         for engine in self.config.engines:
             watts = round(min(compute_work_watts(engine, engine.slots), MAX_COUNT))
-            gpus.append(GpuInfo(engine.model, engine.context_tokens, engine.slots, watts))
+            limits = engine.context_tokens, engine.slots, watts
+            gpus.append(GpuInfo(engine.model, *limits, engine.model_version))
         states = self.ledger.get_states(self._runtime.get_time())
         link.send(
             Hello(
@@ -174,6 +175,7 @@ class Agent:
                 release=get_release(),
                 instance_id=self._instance_id,
                 capabilities=self._capabilities,
+                profile=self.config.profile if self.config.releases_directory else None,
             )
         )
 

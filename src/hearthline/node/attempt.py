@@ -229,6 +229,7 @@ class Attempt:
         self._end_job(State.FINISHED)
         self.send_updates()
         gpu.record_success(now)
+        gpu.completed_count += 1
         is_buffered = counts.completion_tokens > _MAX_TOKENS_PER_EVENT * (job.token_count + 1)
         job.is_distorted |= is_buffered
         gpu.learn_prefill(job, counts.prompt_tokens, report.cached_share)

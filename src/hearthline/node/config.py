@@ -8,14 +8,15 @@ from typing import Annotated, Any, Literal, TypeAlias
 import msgspec
 from msgspec.structs import force_setattr, replace
 
-from hearthline.config import Address, Config, Name, load_config
+from hearthline.config import Address, Config, Name, PositiveFloat, load_config
 from hearthline.protocol.addresses import check_addresses
 from hearthline.protocol.messages import MAX_COUNT, MAX_GPU_COUNT
 
 DAY_S = 86_400
 
 _Rate = Annotated[float, msgspec.Meta(ge=1, le=1_000_000)]
-EngineKind: TypeAlias = Literal["llama-server", "vllm", "ollama"]
+_OptionalName = Annotated[str, msgspec.Meta(pattern=r"^([A-Za-z0-9][A-Za-z0-9._-]{0,62})?\Z")]
+EngineKind: TypeAlias = Literal["llama-server", "vllm", "ollama", "fake"]
 
 DEFAULT_SLOTS = 4
 DEFAULT_CONTEXT_TOKENS = 16_384
@@ -41,6 +42,8 @@ class EngineConfig(Config, frozen=True, omit_defaults=True, kw_only=True):
     kind: EngineKind | None = None
     """None is any OpenAI-compatible server. The agent then recognizes the known kinds itself."""
     model: Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
+    model_version: _OptionalName = ""
+    """It selects the canaries of audits. A profile with a model sets it."""
     url: Annotated[str, msgspec.Meta(pattern=r"^http://[!-~]+$")] = ""
     """The server's root, without `/v1`. A managed engine has a default on loopback."""
     slots: Annotated[int, msgspec.Meta(ge=1, le=256)] = 0
@@ -131,6 +134,15 @@ class NodeConfig(Config, frozen=True, omit_defaults=True):
     """
     engine_user: str = "nobody"
     """The user that runs managed engines. It should have no access to `credentials_directory`."""
+    releases_directory: Path | None = None
+    """Where the updater installs profiles. Without it, the home takes no part in rollouts."""
+    releases_limit_gib: PositiveFloat = 100.0
+    """The most that the running, the previous and the next installation may take together."""
+    download_mbit_s: PositiveFloat = 50.0
+    hardware: _OptionalName = ""
+    """The kind of home, by which a rollout can select it."""
+    profile: _OptionalName = ""
+    """Not for the file: the newest profile that has been applied to this configuration."""
 
     def __post_init__(self) -> None:
         check_addresses(*self.routers, *self.enrolment_addresses)

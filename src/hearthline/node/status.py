@@ -39,6 +39,7 @@ class GpuStatus(msgspec.Struct):
     has_failed: bool = False
     cache_tokens: int = 0
     """The learned size of the engine's prefix cache, or 0 before the first eviction."""
+    completed_count: int = 0
 
 
 class NodeStatus(msgspec.Struct):
@@ -53,6 +54,7 @@ class NodeStatus(msgspec.Struct):
     link_errors: dict[str, str]
     pause_reason: str | None = None
     announced_watts: float | None = None
+    profile: str = ""
 
 
 async def publish_status(agent: Agent, engines: Sequence[TrackedEngine], runtime: Runtime) -> None:
@@ -101,6 +103,8 @@ def format_status(status: NodeStatus) -> str:
         ("Draw", f"{status.draw_watts:g} W (estimated)"),
         ("Watchdog", status.watchdog),
     ]
+    if status.profile:
+        rows.append(("Profile", status.profile))
     if status.pause_reason:
         rows.append(("Paused", status.pause_reason))
     for index, gpu in enumerate(status.gpus):
@@ -146,6 +150,7 @@ def _build_status(agent: Agent, engines: Sequence[TrackedEngine], runtime: Runti
             has_failed=_has_engine_failed(engine, is_paused=bool(agent.pause_reason))
             or (gpu.is_healthy and _describe_blocking_calls(gpu, now) == _FAILING_CALLS),
             cache_tokens=state.cache_tokens,
+            completed_count=gpu.completed_count,
         )
         for gpu, state, engine in zip(agent.ledger.gpus, states, engines, strict=True)
     ]
@@ -161,4 +166,5 @@ def _build_status(agent: Agent, engines: Sequence[TrackedEngine], runtime: Runti
         agent.links.errors,
         agent.pause_reason,
         agent.ledger.announced_watts if agent.ledger.announced_watts < math.inf else None,
+        config.profile,
     )

@@ -22,7 +22,10 @@ _METRO_DIRECTORIES = (
 )
 """Below each, a metro has the object or the directory with its name."""
 _CREATE_ONLY_PATHS = (IDENTITY_PATH, "registry/*")
-_REPLACEABLE_PATHS = ("claims/homes",)
+_REPLACEABLE_PATHS = (
+    "claims/homes",
+    "releases/*",
+)
 _SCRATCH_PATHS = ("checks/*",)
 _PREFIXES = tuple(
     f"{path.removesuffix('/*')}/"

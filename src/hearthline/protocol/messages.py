@@ -66,6 +66,8 @@ class GpuInfo(Fields, frozen=True):
     slots: _SlotCount
     active_watts: _Count = 0
     """What it draws above idle with every slot in use. 0 from release 0.8.0."""
+    model_version: Annotated[str, msgspec.Meta(max_length=63)] = ""
+    """It selects the canaries of the GPU's audits."""
 
 
 class SlotLimit(enum.IntEnum):
@@ -212,6 +214,8 @@ class Hello(Fields, frozen=True, tag=1):
     """Random for each start of the agent. It tells a redial from a second machine with this ID."""
     capabilities: GpuCapabilities = ()
     """Empty from release 0.8.0."""
+    profile: Annotated[str, msgspec.Meta(max_length=63)] | None = None
+    """The newest profile that the home runs. Empty before its first, and None without updates."""
 
 
 class Welcome(Fields, frozen=True, tag=2):

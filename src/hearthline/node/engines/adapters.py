@@ -14,8 +14,9 @@ _ADAPTER_TYPES: dict[EngineKind, type[EngineAdapter]] = {
     "llama-server": LlamaServerAdapter,
     "vllm": VllmAdapter,
     "ollama": OllamaAdapter,
+    "fake": FakeEngineAdapter,
 }
-_DETECTED_TYPES = (*_ADAPTER_TYPES.values(), SglangAdapter, FakeEngineAdapter)
+_DETECTED_TYPES = (*_ADAPTER_TYPES.values(), SglangAdapter)
 
 
 def create_adapter(config: EngineConfig) -> EngineAdapter:

@@ -38,7 +38,7 @@ class Gpu:
         self.jobs: list[Job] = []
         """The granted jobs that wait for a call or have one."""
         self.is_healthy = False
-        self.started_count = 0
+        self.started_count = self.completed_count = 0
         self._stall_model = PrefillModel(config)
         """Gets the samples of the scheduler's model, but its slowdowns never expire."""
         self._failed_request_ids: set[str] = set()

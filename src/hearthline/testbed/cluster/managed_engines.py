@@ -27,7 +27,7 @@ _CPU_BATCH_ARGUMENTS = ("--batch-size", "128", "--ubatch-size", "128")
 
 def build_model_engine(kind: EngineKind, model_path: Path, argument_text: str) -> EngineConfig:
     """Return an engine for `model_path`, with rates that a CPU reaches for a small model."""
-    if shutil.which(kind) is None:
+    if kind != "fake" and shutil.which(kind) is None:
         raise ConfigError(f"the program `{kind}` is not on PATH")
     try:
         arguments = shlex.split(argument_text)
