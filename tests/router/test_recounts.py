@@ -42,7 +42,7 @@ async def count_tokens(tmp_path):
 async def test_concurrent_recounts_get_their_own_results(count_tokens, monkeypatch):
     monkeypatch.setattr("hearthline.router.requests.recount.RECOUNT_TIMEOUT_S", 20)
     results = await asyncio.gather(*(count_tokens(EVENTS[:count]) for count in range(100)))
-    assert results == [TokenCounts(1053, count + 1) for count in range(100)]
+    assert [each.limits for each in results] == [TokenCounts(1053, n + 1) for n in range(100)]
 
 
 @pytest.mark.parametrize("cause", ["missing file", "full queue", "timeout"])
@@ -66,7 +66,7 @@ def test_reasoning_and_tool_calls_are_counted():
     call = {"id": "c", "function": {"name": "f", "arguments": "word " * 100}}
     chunk = build_chunk({"reasoning": "word " * 100, "tool_calls": [call]})
     events = [ChunkSanitizer().sanitize_chunk(chunk, is_last=False)]
-    assert 200 < estimate_tokens(PROMPT, events).completion_tokens < 300
+    assert 200 < estimate_tokens(PROMPT, events).limits.completion_tokens < 300
 
 
 @pytest.mark.parametrize("delivery", [Delivery({1: 120}), Delivery({0: 0}, is_complete=True)])

@@ -216,6 +216,8 @@ class Hello(Fields, frozen=True, tag=1):
     """Empty from release 0.8.0."""
     profile: Annotated[str, msgspec.Meta(max_length=63)] | None = None
     """The newest profile that the home runs. Empty before its first, and None without updates."""
+    accepts_calls: bool = False
+    """Whether the agent answers the calls of `home_calls`."""
 
 
 class Welcome(Fields, frozen=True, tag=2):
@@ -224,6 +226,8 @@ class Welcome(Fields, frozen=True, tag=2):
     version: int
     kv_cache_bits: Annotated[tuple[int, ...], msgspec.Meta(max_length=MAX_GPU_COUNT)] = ()
     """For each GPU, that of its model's catalogue entry, or 0. Empty without a catalogue."""
+    accepts_calls: bool = False
+    """Whether the router answers the calls of `home_calls`."""
 
 
 class Goodbye(Fields, frozen=True, tag=3):

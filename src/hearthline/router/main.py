@@ -29,6 +29,7 @@ from hearthline.router.admin.enrolment import create_enrolment_application
 from hearthline.router.admin.views import Views
 from hearthline.router.api.server import ApiServer
 from hearthline.router.api.standby import StandbyClient
+from hearthline.router.api.stream_results import StreamResults
 from hearthline.router.config import RouterConfig
 from hearthline.router.core import Router
 from hearthline.router.memory import manage_garbage
@@ -162,7 +163,8 @@ async def _serve_api(stack: contextlib.AsyncExitStack, router: Router) -> ApiSer
     standby = None
     if path := config.standby_socket_path:
         standby = StandbyClient(path, config.api_address, config.api_connection_limit)
-    server = ApiServer(router.service, router.catalogue, router.runtime, *limits, standby)
+    results = StreamResults(router.metrics.stream_results.counts)
+    server = ApiServer(router.service, router.catalogue, router.runtime, *limits, standby, results)
     server.set_cors_origins(config.cors_origins)
     server.ssl_context = _create_api_context(config)
     await server.start()

@@ -1,6 +1,7 @@
 """The counters and histograms that the request lifecycle updates."""
 
 import collections
+import enum
 from collections.abc import Iterator
 
 from prometheus_client import CollectorRegistry, Counter, Histogram, Metric
@@ -16,11 +17,33 @@ OVERFLOW_LABEL = "(other)"
 FIRST_TOKEN_BUCKETS_S = (0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 1.0, 1.5, 2.5, 5.0, 10.0)
 
 
+class StreamResult(enum.StrEnum):
+    """How an offered stream ended. docs/monitoring.md describes each value."""
+
+    CLEAN = enum.auto()
+    CANCELLED = enum.auto()
+    """Its client ended it before it had missed. It is outside the clean share."""
+    BUSY = enum.auto()
+    UNAVAILABLE = enum.auto()
+    TENANT_LIMIT = enum.auto()
+    LONG_DEADLINE = enum.auto()
+    """Its first token missed the target, but met the request's own deadline."""
+    LATE_ROUTER = enum.auto()
+    LATE_PLACEMENT = enum.auto()
+    LATE_NETWORK = enum.auto()
+    LATE_HOME = enum.auto()
+    LATE_JOURNAL = enum.auto()
+    LATE_MOVE = enum.auto()
+    LATE_OTHER = enum.auto()
+    CUT = enum.auto()
+    FAILED = enum.auto()
+
+
 class PlainCounter(Collector):
     """A counter without the locks and label checks that would be a fifth of a refusal's cost."""
 
     def __init__(self, name: str, text: str, label: str = "", *, registry: CollectorRegistry):
-        self.counts = collections.defaultdict[str, int](int, {} if label else {"": 0})
+        self.counts = collections.defaultdict[str, float](int, {} if label else {"": 0})
         """By the value of `label`, or under the empty string if there is none."""
         self._name, self._text, self._labels = name, text, [label] if label else []
         registry.register(self)
@@ -128,12 +151,19 @@ class Metrics:
         self.unauthorized = PlainCounter(
             "hearthline_unauthorized", "Replies with the status 401.", "port", registry=registry
         )
+        self.stream_results = PlainCounter(
+            "hearthline_stream_results",
+            "Streams that this router's clients offered: clean, cancelled, or the cause of a miss.",
+            "result",
+            registry=registry,
+        )
         self.tenants = TenantCounts()
         registry.register(self.tenants)
         # Prometheus sees no increase in a series that first appears with the value 1.
         self.outcomes.counts.update(completed=0, no_capacity=0, attempts_exhausted=0)
         self.key_elections.counts.update(won=0, lost=0, undecided=0)
         self.unauthorized.counts.update(api=0, admin=0)
+        self.stream_results.counts.update({result.value: 0 for result in StreamResult})
 
     def record_refusal(self, failure: Failure, tenant: str = "") -> None:
         """Count a refusal that this router decided. Its model is unchecked, so it is no label."""

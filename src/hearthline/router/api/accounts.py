@@ -105,6 +105,7 @@ class Account:
         "queries",
         "read_slots",
         "refusals",
+        "stream_share",
     )
 
     def __init__(
@@ -118,6 +119,8 @@ class Account:
         creations.free_slots = MAX_STARTING_CREATIONS
         self.read_slots = ReadSlots(MAX_CONCURRENT_READS)
         self.extra_reader_count = 0
+        self.stream_share = 1.0
+        """Of the tenant's recent requests, those that were interactive streams."""
         self.call_counts: dict[bytes, int] = {}
         """The running handlers, by the request ID or idempotency key that their calls name."""
         queries.free_slots = self._query_window = 1

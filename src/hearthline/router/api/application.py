@@ -47,7 +47,7 @@ class Application:
             try:
                 response = await self._find_handler(request)(request)
             except RequestError as error:
-                headers = request.call.head.headers
+                headers, request.progress.ending = request.call.head.headers, error.failure
                 response = create_error_response(qualify_busy_reply(error.failure, headers))
             except ConnectionError:
                 raise
@@ -55,6 +55,10 @@ class Application:
                 _logger.exception("request handler failed")
                 may_retry = request.call.head.method != b"POST"
                 response = create_error_response(INTERNAL_ERROR, may_retry=may_retry)
+                request.progress.ending = INTERNAL_ERROR
+            finally:
+                gate = self._gate
+                gate.stream_results.record_call(request.call, request.progress, gate.get_time())
             if response:
                 await request.writer.send_response(response)
                 request.call.charge_status(response.status)

@@ -24,6 +24,7 @@ from hearthline.router.api.inputs import BODY_TOO_LARGE, MAX_BODY_BYTES
 from hearthline.router.api.messages import ChunkedDecoder, RequestHead, validate_head
 from hearthline.router.api.response import ResponseWriter
 from hearthline.router.api.standby import StandbyClient
+from hearthline.router.api.stream_results import StreamProgress
 
 MAX_HEAD_BYTES = 16 << 10
 """Also the limit on pipelined input. Beyond it, the connection closes after the current call."""
@@ -57,6 +58,7 @@ class Request(msgspec.Struct):
     """What the parser of a creation leaves to do until the request is accepted."""
     key: KeyProof | None = None
     """The result of `prove_key`, once that has been called."""
+    progress: StreamProgress = msgspec.field(default_factory=StreamProgress)
 
 
 class ClientConnection(Channel):

@@ -185,6 +185,9 @@ class Endpoints(abc.ABC):
             is_streaming = parsed.is_streaming
         else:
             submission, is_streaming = parsed
+            is_interactive_stream = submission.mode is Mode.STREAMING and not submission.is_flex
+            request.progress.is_interactive_stream = is_interactive_stream
+            request.progress.arrived_at = received_at - waited_s
             try:
                 handle = await self._service.submit(submission)
                 if request.handle_acceptance:
@@ -374,6 +377,8 @@ class Endpoints(abc.ABC):
             if handle:
                 handle.abandon()
             raise
+        progress = request.progress
+        progress.deadline_ms = info.deadline_ms
         if info.mode is Mode.BACKGROUND:
             request.writer.watch_delivery((info, Receipt()))
         channel, key = request.connection, prove_key(self._service, request)
@@ -388,11 +393,13 @@ class Endpoints(abc.ABC):
             delivery.is_broken = is_stream_broken(ending)
             if standby and isinstance(ending, Failure) and standby.hand_over(channel, ending):
                 return
+            progress.ending = ending
             stream.finish(frames)
             cursor.token_count = stream.token_offsets.token_count
             delivery.ending = channel.written_bytes, build_stream_receipt(ending, cursor)
         finally:
             stream.close()
+            progress.first_output_at = stream.first_output_at
             report = functools.partial(delivery.report, cursor.attempt, stream.token_offsets)
             channel.watch_acknowledgement(report)
         await channel.wait_until_writable()

@@ -87,6 +87,7 @@ class EventStream:
         "_renderer",
         "_runtime",
         "_standby_slot",
+        "first_output_at",
         "has_output",
         "token_offsets",
     )
@@ -111,6 +112,7 @@ class EventStream:
         self._backlog_task: asyncio.Task[None] | None = None
         self.has_output = False
         """Whether an event has rendered a frame. A renderer may hold events back."""
+        self.first_output_at: float | None = None
         self.token_offsets = TokenOffsets()
         self._write(renderer.render_start())
         self._schedule_keep_alive()
@@ -165,7 +167,8 @@ class EventStream:
             return
         try:
             frames = self._renderer.render_events(attempt, sequence, events)
-            self.has_output |= bool(frames)
+            if not self.has_output and frames:
+                self.has_output, self.first_output_at = True, self._runtime.get_time()
             self._write(frames)
             earlier_count = self.token_offsets.token_count
             if (partial_token_count := self._renderer.partial_token_count) is not None:

@@ -1,5 +1,6 @@
 """Whether and when a call gets a handler, and the replies that need none."""
 
+import collections
 import functools
 import time
 from collections.abc import Callable
@@ -21,6 +22,7 @@ from hearthline.router.api.inputs import (
 )
 from hearthline.router.api.messages import RequestHead, parse_target
 from hearthline.router.api.standby import StandbyClient
+from hearthline.router.api.stream_results import StreamResults
 from hearthline.router.requests.interfaces import RequestService
 from hearthline.runtime import Runtime
 
@@ -52,6 +54,7 @@ class Gate:
         self.accounts = accounts
         self.cors_origins: frozenset[str] = frozenset()
         self.standby: StandbyClient | None = None
+        self.stream_results = StreamResults(collections.defaultdict(float))
         self.get_time = runtime.get_time
         self._add_jitter = runtime.add_jitter
 
@@ -152,6 +155,7 @@ class Gate:
         if isinstance(reply, Failure):
             if not call.is_counted:
                 self.service.count_refusal(reply)
+            self.stream_results.record_unparsed_refusal(call, reply)
             reply = qualify_busy_reply(reply, call.head.headers)
             head, body = _render_refusal(reply.status, reply.code, reply.message)
             if reply.status in (429, 503):

@@ -12,6 +12,7 @@ from hearthline.router.api.connection import ClientConnection
 from hearthline.router.api.connection_limit import ConnectionLimit
 from hearthline.router.api.gate import Gate
 from hearthline.router.api.standby import StandbyClient
+from hearthline.router.api.stream_results import StreamResults
 from hearthline.router.catalogue import Catalogue
 from hearthline.router.requests.interfaces import RequestService
 from hearthline.runtime import Runtime
@@ -30,6 +31,7 @@ class ApiServer:
         max_connection_count: int,
         max_held_bytes: int,
         standby: StandbyClient | None = None,
+        stream_results: StreamResults | None = None,
     ) -> None:
         # Homes and the journal need descriptors too.
         descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -39,6 +41,7 @@ class ApiServer:
         self.accounts = Accounts(runtime.get_time, max_held_bytes)
         self._gate = Gate(service, runtime, self.accounts)
         self._gate.standby = standby
+        self._gate.stream_results = stream_results or self._gate.stream_results
         self._application = Application(self._gate, catalogue, runtime)
 
     async def start(self) -> None:

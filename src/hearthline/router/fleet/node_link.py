@@ -3,10 +3,11 @@
 import hashlib
 import math
 from collections.abc import Callable, Sequence
-from typing import NamedTuple, Protocol, TypeAlias
+from typing import Any, NamedTuple, Protocol, TypeAlias
 
 from hearthline.protocol.capabilities import CAPABILITIES_OF_0_8_0, Capability
 from hearthline.protocol.errors import ProtocolError
+from hearthline.protocol.events import TokenCounts
 from hearthline.protocol.grants import compress_grant
 from hearthline.protocol.link import Link, Message
 from hearthline.protocol.messages import (
@@ -28,6 +29,7 @@ from hearthline.protocol.messages import (
     Stopped,
     Welcome,
 )
+from hearthline.protocol.peer_messages import Call, Reply
 from hearthline.router.fleet.link_health import LinkHealth
 from hearthline.router.fleet.reputation import Reputation
 
@@ -53,6 +55,16 @@ class Receiver(Protocol):
     def handle_reply(self, reply: NodeReply) -> None: ...
 
     def handle_link_close(self, reason: str) -> None: ...
+
+
+class WorkObserver(Protocol):
+    """Records a home's work. `attempt` is a `requests.attempt.Attempt`, of a higher layer."""
+
+    def record_attempt(self, attempt: Any, result: Any) -> None:
+        """Record an attempt that has ended at this router, with the argument of `Attempt.end`."""
+
+    def record_tokens(self, attempt: Any, model: str, counts: TokenCounts) -> None:
+        """Record the router's own `counts` of an attempt whose outcome is committed."""
 
 
 class FleetListener(Protocol):
@@ -142,12 +154,14 @@ class NodeLink:
         "_last_handle",
         "_message_count",
         "gpus",
+        "handle_call",
         "health",
         "hello",
         "is_local",
         "is_open",
         "link",
         "node_id",
+        "observer",
         "receivers",
         "reputation",
         "silent_tick_count",
@@ -177,6 +191,9 @@ class NodeLink:
         self.is_local = is_local
         """Whether the home is in this router's metro."""
         self.hello: Hello | None = None
+        self.observer: WorkObserver | None = None
+        self.handle_call: Callable[[NodeLink, Call | Reply], None] | None = None
+        """Gets the messages of the calls in `protocol.home_calls`."""
         self.silent_tick_count = 0
         self.tick_at = 0.0
         """Until then, `handle_tick` has nothing to do unless the link has receivers."""
@@ -281,6 +298,8 @@ class NodeLink:
             self._deliver_reply(message)
         elif isinstance(message, (Finish, Events, Stopped)):
             self._deliver_reply(message)
+        elif isinstance(message, (Call, Reply)) and self.handle_call:
+            self.handle_call(self, message)
         else:
             raise ProtocolError(f"unexpected {type(message).__name__} from a node")
 

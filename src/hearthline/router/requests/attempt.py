@@ -64,9 +64,11 @@ class Attempt:
         "age_at_adoption_s",
         "ended_at",
         "events",
+        "first_event_at",
         "gpu_index",
         "has_schema",
         "is_grant_late",
+        "is_late",
         "may_have_been_streamed",
         "node",
         "number",
@@ -99,6 +101,9 @@ class Attempt:
         """Otherwise `Events.is_provisional` is ignored, or a node could delay any stream."""
         self.is_grant_late = False
         """Whether a slow commit has outlasted the hold, so that the node may reject the grant."""
+        self.is_late = False
+        """Whether its first token missed the deadline of an interactive stream."""
+        self.first_event_at = math.inf
         self._is_provisional = False
         self.age_at_adoption_s = 0.0
         self.may_have_been_streamed = False
@@ -131,6 +136,8 @@ class Attempt:
         if listener := self._listener:
             self._listener, self.ended_at = None, self._get_time()
             self.node.receivers.pop(self._handle, None)
+            if observer := self.node.observer:
+                observer.record_attempt(self, result)
             if not isinstance(result, Completed):
                 self.streams = ()  # So `was_relayed` is final when the abandonment commits.
             if result:
@@ -205,7 +212,7 @@ class Attempt:
             self.token_count = token_count
         self.relay_events()
         if events and not sequence and self._listener:
-            now = self._get_time()
+            self.first_event_at = now = self._get_time()
             self.stall_detector.record_first_event(now)
             self._listener.handle_first_event(now)
 

@@ -169,6 +169,8 @@ class AttemptEffects:
             context.dependencies.metrics.first_token.observe(now - demand.started_at)
             if now > demand.deadline_at:
                 context.dependencies.metrics.late_first_tokens.inc()
+                if attempt:
+                    attempt.is_late = True
 
     @contain_errors
     def handle_attempt_end(

@@ -11,7 +11,6 @@ from msgspec.structs import replace
 from hearthline.billing.usage import OutcomeSummary, UsageRecord
 from hearthline.journal.records import KeyStatus, Outcome
 from hearthline.journal.requests import ClaimWrite, VersionedRecord
-from hearthline.protocol.events import TokenCounts
 from hearthline.router import failures
 from hearthline.router.requests import events
 from hearthline.router.requests.abandoned_outputs import select_abandoned_outputs, set_claim_size
@@ -24,7 +23,7 @@ from hearthline.router.requests.outcomes import (
     was_refused,
 )
 from hearthline.router.requests.readers import Readers
-from hearthline.router.requests.recount import estimate_tokens, limit_bill
+from hearthline.router.requests.recount import Recount, estimate_tokens, limit_bill
 from hearthline.router.requests.writer import Write
 from hearthline.store.interface import BATCH_DELAY_S, MAX_BATCH_DELAY_FACTOR
 
@@ -98,7 +97,7 @@ class JournalEffects:
         self._work_bytes = 0
         self._was_claimed = bool(context.state.revision)
         self._write: Write[Any] | None = None
-        self._recount: asyncio.Task[TokenCounts] | None = None
+        self._recount: asyncio.Task[Recount] | None = None
         self._timers: tuple[asyncio.TimerHandle, ...] = ()
         self._commit_due_at = math.inf
 
@@ -189,18 +188,22 @@ class JournalEffects:
             finish = functools.partial(self._finish_recount, outcome, summary)
             self._recount.add_done_callback(finish)
         else:
-            self._write_outcome(outcome, limit_bill(summary, estimate_tokens(prompt, output)))
+            self._write_outcome(outcome, summary, estimate_tokens(prompt, output))
 
     @contain_errors
     def _finish_recount(
-        self, outcome: Outcome, summary: OutcomeSummary, recount: asyncio.Task[TokenCounts]
+        self, outcome: Outcome, summary: OutcomeSummary, recount: asyncio.Task[Recount]
     ) -> None:
         if self._recount and not recount.cancelled():
             self._recount, self.context.has_write = None, False
-            self._write_outcome(outcome, limit_bill(summary, recount.result()))
+            self._write_outcome(outcome, summary, recount.result())
 
-    def _write_outcome(self, outcome: Outcome, summary: OutcomeSummary) -> None:
+    def _write_outcome(
+        self, outcome: Outcome, summary: OutcomeSummary, recount: Recount | None = None
+    ) -> None:
         dependencies, state = self.context.dependencies, self.context.state
+        if recount:
+            summary = limit_bill(summary, recount.limits)
         self.usage = summary.total
         send = functools.partial(
             dependencies.journal.finalize_request,
@@ -214,7 +217,7 @@ class JournalEffects:
             outcome,
             summary,
         )
-        self._start_write(send, functools.partial(self._handle_outcome, outcome))
+        self._start_write(send, functools.partial(self._handle_outcome, outcome, recount))
 
     def close(self) -> None:
         """Make no more tries, and give the prompt's share back."""
@@ -255,8 +258,10 @@ class JournalEffects:
     def _handle_update(self, current: VersionedRecord) -> None:
         self.context.handle_event(events.Committed(current.revision))
 
-    def _handle_outcome(self, outcome: Outcome, revision: int) -> None:
+    def _handle_outcome(self, outcome: Outcome, recount: Recount | None, revision: int) -> None:
         self.outcome = outcome
+        if recount and (attempt := self._attempts.current) and attempt.node.observer:
+            attempt.node.observer.record_tokens(attempt, outcome.info.model, recount.texts)
         if self._creation and was_refused(outcome):
             self._creation.withdraw()
         self.context.handle_event(events.Committed(revision))

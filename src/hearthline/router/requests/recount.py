@@ -35,6 +35,13 @@ class _Output(msgspec.Struct):
     marker_tokens: int
 
 
+class Recount(msgspec.Struct, frozen=True, gc=False):
+    texts: TokenCounts
+    """Of the prompt's and the output's texts alone. A home is paid for these."""
+    limits: TokenCounts
+    """With the allowances for the chat template and for an estimate's error."""
+
+
 class Recounter:
     def __init__(self, catalogue: Catalogue, counter: TokenCounter) -> None:
         self._catalogue = catalogue
@@ -46,7 +53,7 @@ class Recounter:
 
     async def count_tokens(
         self, tokenizer_path: str, prompt: Prompt, events: Sequence[Event]
-    ) -> TokenCounts:
+    ) -> Recount:
         """Return `estimate_tokens` if the tokenizer fails, or takes over `RECOUNT_TIMEOUT_S`."""
         request, output = msgspec.json.decode(prompt.body), _extract_output(events)
         texts = ["\n".join(_list_prompt_texts(request)), output.text]
@@ -55,16 +62,25 @@ class Recounter:
         ):
             return estimate_tokens(prompt, events)
         prompt_tokens = counts[0] + MEDIA_TOKENS * prompt.features.media_count
-        return TokenCounts(
-            prompt_tokens + count_marker_tokens(prompt), counts[1] + output.marker_tokens
-        )
+        return _build_recount(prompt, prompt_tokens, counts[1], output.marker_tokens)
 
 
-def estimate_tokens(prompt: Prompt, events: Sequence[Event]) -> TokenCounts:
+def estimate_tokens(prompt: Prompt, events: Sequence[Event]) -> Recount:
     output = _extract_output(events)
-    completion_tokens = estimate_text_tokens(output.text) + output.marker_tokens
-    completion_tokens += _ESTIMATE_MARGIN_TOKENS
-    return TokenCounts(prompt.token_count + count_marker_tokens(prompt), completion_tokens)
+    extra_tokens = output.marker_tokens + _ESTIMATE_MARGIN_TOKENS
+    output_tokens = estimate_text_tokens(output.text)
+    return _build_recount(prompt, prompt.token_count, output_tokens, extra_tokens)
+
+
+def _build_recount(
+    prompt: Prompt, prompt_tokens: int, output_tokens: int, extra_output_tokens: int
+) -> Recount:
+    return Recount(
+        TokenCounts(prompt_tokens, prompt.features.limit_tokens(output_tokens)),
+        TokenCounts(
+            prompt_tokens + count_marker_tokens(prompt), output_tokens + extra_output_tokens
+        ),
+    )
 
 
 def limit_bill(summary: OutcomeSummary, limits: TokenCounts) -> OutcomeSummary:
