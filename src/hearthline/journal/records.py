@@ -112,7 +112,7 @@ class Record(Stored, frozen=True):
 
 
 class FirstTokenTiming(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """For operators: the parts of the time until the owner could relay the first token."""
+    """The parts of the time until the owner could relay the first token."""
 
     socket_ms: int
     """Before the router read the request."""

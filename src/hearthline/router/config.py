@@ -71,6 +71,14 @@ class EnrolmentConfig(Config, frozen=True):
     credential_lifetime_s: Annotated[float, msgspec.Meta(ge=2, le=365 * 86_400)] = 90 * 86_400.0
 
 
+class TracingConfig(Config, frozen=True):
+    endpoint: Annotated[str, msgspec.Meta(pattern=r"^https?://[!-~]+\Z")] | None = None
+    """An OTLP/HTTP collector, without `/v1/traces`. None is `OTEL_EXPORTER_OTLP_ENDPOINT`."""
+    sample_ratio: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.01
+    """Of the requests that are on time, succeed, and do not ask for a trace."""
+    max_traces_per_s: Annotated[float, msgspec.Meta(ge=0.1, le=1000)] = 2.0
+
+
 class RouterConfig(Config, frozen=True):
     router_id: Name
     metro: Name
@@ -99,6 +107,7 @@ class RouterConfig(Config, frozen=True):
     admin_token_hashes: tuple[SecretHash, ...] = ()
     """Tokens without a name, whose scope is `all`."""
     enrolment: EnrolmentConfig | None = None
+    tracing: TracingConfig = TracingConfig()
     tenants: tuple[TenantConfig, ...] = ()
     metros: tuple[MetroConfig, ...] = ()
     forwarding_weights: dict[Name, Annotated[float, msgspec.Meta(ge=0, le=1e9)]] = msgspec.field(

@@ -30,6 +30,7 @@ from hearthline.router.admin.views import Views
 from hearthline.router.api.server import ApiServer
 from hearthline.router.api.standby import StandbyClient
 from hearthline.router.api.stream_results import StreamResults
+from hearthline.router.api.tracing.tracer import Tracer, has_collector
 from hearthline.router.config import RouterConfig
 from hearthline.router.core import Router
 from hearthline.router.memory import manage_garbage
@@ -167,6 +168,9 @@ async def _serve_api(stack: contextlib.AsyncExitStack, router: Router) -> ApiSer
     server = ApiServer(router.service, router.catalogue, router.runtime, *limits, standby, results)
     server.set_cors_origins(config.cors_origins)
     server.ssl_context = _create_api_context(config)
+    if has_collector(config):
+        server.trace_creations(tracer := Tracer(config, router.runtime))
+        stack.push_async_callback(tracer.close)
     await server.start()
     listener = Listener(config.api_address, server.create_connection, None, _API_ACCEPT_LIMIT)
     stack.push_async_callback(listener.abort_connections)

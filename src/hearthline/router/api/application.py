@@ -16,6 +16,7 @@ from hearthline.router.api.messages import parse_target
 from hearthline.router.api.response import Response, create_error_response
 from hearthline.router.api.responses.endpoints import ResponsesEndpoints
 from hearthline.router.api.responses.prompt_sizes import PromptSizes
+from hearthline.router.api.tracing.tracer import Tracer
 from hearthline.router.catalogue import Catalogue
 from hearthline.runtime import Runtime
 
@@ -37,6 +38,11 @@ class Application:
         }
         self._routes = [(re.compile(pattern), handlers) for pattern, handlers in routes.items()]
         self._literal_routes = {path.encode(): routes[path] for path in routes if "(" not in path}
+
+    def trace_creations(self, tracer: Tracer) -> None:
+        for path in (ChatEndpoints.path, ResponsesEndpoints.path):
+            handlers = self._literal_routes[path.encode()]
+            handlers[b"POST"] = tracer.wrap_handler(handlers[b"POST"])
 
     def close(self) -> None:
         self._prompt_sizes.close()

@@ -23,6 +23,7 @@ from hearthline.router.api.errors import render_error
 from hearthline.router.api.inputs import RetrieveQuery, decode_body
 from hearthline.router.api.parsing import ParsedRequest, RouterOptions
 from hearthline.router.api.response import Response
+from hearthline.router.api.timing import add_timing
 from hearthline.router.requests.interfaces import Cursor
 
 _ROLE_CHUNK = b'"choices":[{"index":0,"delta":{"role":"assistant"},"finish_reason":null}]'
@@ -85,7 +86,8 @@ class ChatRenderer:
         if not self._include_usage or sequence <= self._starting_after:
             return b"data: [DONE]\n\n"
         members = b'"choices":[],"usage":%b' % outcome.usage
-        return self._render_chunk(members, outcome.attempt, sequence) + b"data: [DONE]\n\n"
+        chunk = self._render_chunk(members, outcome.attempt, sequence)
+        return add_timing(chunk, outcome.timing) + b"data: [DONE]\n\n"
 
     def render_failure(self, failure: Failure, *, is_final: bool) -> bytes:
         return b"event: error\ndata: %b\n\n" % _encode_json({"error": render_error(failure)})

@@ -8,11 +8,12 @@ pays for. Calls on one connection run one at a time.
 import asyncio
 import math
 import ssl
-from collections.abc import Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 
 import httptools
 import msgspec
 
+from hearthline.journal.records import Outcome
 from hearthline.protocol.errors import Failure
 from hearthline.registry.key_proofs import KeyProof
 from hearthline.router.api.calls import BODIES_OVER_BUDGET, Call
@@ -25,6 +26,7 @@ from hearthline.router.api.messages import ChunkedDecoder, RequestHead, validate
 from hearthline.router.api.response import ResponseWriter
 from hearthline.router.api.standby import StandbyClient
 from hearthline.router.api.stream_results import StreamProgress
+from hearthline.router.requests.interfaces import RequestHandle
 
 MAX_HEAD_BYTES = 16 << 10
 """Also the limit on pipelined input. Beyond it, the connection closes after the current call."""
@@ -54,8 +56,12 @@ class Request(msgspec.Struct):
     writer: ResponseWriter
     path_parameter: str = ""
     query: bytes = b""
-    handle_acceptance: Callable[[], None] | None = None
-    """What the parser of a creation leaves to do until the request is accepted."""
+    handle_acceptance: Callable[[RequestHandle], Awaitable[None]] | None = None
+    """What the parser of a creation leaves to do before the acknowledgement, also of a repeat."""
+    handle: RequestHandle | None = None
+    """Of a creation that has been accepted."""
+    ending: Outcome | Failure | None = None
+    """The outcome that the call reports, or the error that has ended its stream."""
     key: KeyProof | None = None
     """The result of `prove_key`, once that has been called."""
     progress: StreamProgress = msgspec.field(default_factory=StreamProgress)

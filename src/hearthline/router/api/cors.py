@@ -7,6 +7,7 @@ from hearthline.protocol.errors import Failure, RequestError
 
 _EXPOSED_HEADERS = (
     "x-request-id, hearthline-deadline-ms, x-should-retry, retry-after, retry-after-ms, "
+    "x-client-request-id, server-timing, "
     "x-ratelimit-limit-requests, x-ratelimit-remaining-requests, x-ratelimit-reset-requests"
 )
 _HEADER_NAME = re.compile(rb"[\w.-]+")

@@ -24,6 +24,7 @@ from hearthline.router.api.errors import INTERNAL_ERROR, attribute_failure
 from hearthline.router.api.event_stream import EventStream, Renderer, TokenOffsets
 from hearthline.router.api.parsing import ParsedRequest, build_engine_request, limit_to_prefill
 from hearthline.router.api.response import Response, create_error_response
+from hearthline.router.api.timing import format_server_timing
 from hearthline.router.catalogue import Catalogue
 from hearthline.router.placement.prompts import build_prompt
 from hearthline.router.requests.deliveries import (
@@ -167,6 +168,9 @@ class Endpoints(abc.ABC):
     @abc.abstractmethod
     async def _create_fetch_response(self, state: RequestInfo | Outcome) -> Response: ...
 
+    async def _prepare_delivery(self, request: Request) -> None:  # noqa: B027
+        """Called before a stream's last frames, which report `request.ending`."""
+
     async def _handle_create(self, request: Request) -> Response | None:
         tenant = request.call.tenant or authenticate(self._service, request)
         headers = inputs.parse_create_headers(request.call.head.headers)
@@ -180,20 +184,21 @@ class Endpoints(abc.ABC):
         except RequestError as error:
             self._service.count_refusal(error.failure)
             raise
-        if isinstance(parsed, Refusal):
-            handle = await self._open_repeat(request, tenant, headers.idempotency_key, parsed)
-            is_streaming = parsed.is_streaming
-        else:
-            submission, is_streaming = parsed
-            is_interactive_stream = submission.mode is Mode.STREAMING and not submission.is_flex
-            request.progress.is_interactive_stream = is_interactive_stream
-            request.progress.arrived_at = received_at - waited_s
-            try:
+        try:
+            if isinstance(parsed, Refusal):
+                handle = await self._open_repeat(request, tenant, headers.idempotency_key, parsed)
+                is_streaming = parsed.is_streaming
+            else:
+                submission, is_streaming = parsed
+                is_interactive_stream = submission.mode is Mode.STREAMING and not submission.is_flex
+                request.progress.is_interactive_stream = is_interactive_stream
+                request.progress.arrived_at = received_at - waited_s
                 handle = await self._service.submit(submission)
-                if request.handle_acceptance:
-                    request.handle_acceptance()
-            finally:
-                request.handle_acceptance = None  # It refers to `request`.
+            if request.handle_acceptance:
+                await request.handle_acceptance(handle)
+        finally:
+            request.handle_acceptance = None  # It refers to `request`.
+        request.handle = handle
         hold_state(request, handle.state)
         if is_streaming:
             await self._serve_stream(request, handle.info, Cursor(is_fresh=True), -1, handle)
@@ -202,7 +207,7 @@ class Endpoints(abc.ABC):
             response = await self._create_state_response(handle.state)
             response.delivery = response.delivery or (handle.info, Receipt())
             return response
-        return await self._wait_for_outcome(handle)
+        return await self._wait_for_outcome(request, handle)
 
     async def _open_repeat(
         self, request: Request, tenant: str, idempotency_key: str | None, refusal: Refusal
@@ -342,11 +347,12 @@ class Endpoints(abc.ABC):
             raise RequestError(failure)
         return prompt
 
-    async def _wait_for_outcome(self, handle: RequestHandle) -> Response:
+    async def _wait_for_outcome(self, request: Request, handle: RequestHandle) -> Response:
         info = handle.info
         try:
-            outcome = await handle.wait_for_outcome()
+            request.ending = outcome = await handle.wait_for_outcome()
         except RequestError as error:
+            request.ending = error.failure
             # The request goes on. Without an idempotency key, a retry would run it twice.
             failure = attribute_failure(error.failure, info.request_id, None)
             return create_error_response(failure, may_retry=bool(info.idempotency_hash))
@@ -390,7 +396,8 @@ class Endpoints(abc.ABC):
                 cursor = Cursor(is_fresh=True)
                 stream.replace_renderer(renderer, cursor)
                 frames, ending = await self._relay_events(info, cursor, stream, renderer, None, key)
-            delivery.is_broken = is_stream_broken(ending)
+            request.ending, delivery.is_broken = ending, is_stream_broken(ending)
+            await self._prepare_delivery(request)
             if standby and isinstance(ending, Failure) and standby.hand_over(channel, ending):
                 return
             progress.ending = ending
@@ -524,6 +531,8 @@ async def _render_remainder(
 
 
 def _attach_delivery(response: Response, outcome: Outcome) -> Response:
+    if outcome.timing:
+        response.headers["Server-Timing"] = format_server_timing(outcome.timing)
     if receipt := build_receipt(outcome):
         response.delivery = outcome.info, receipt
     return response

@@ -17,6 +17,7 @@ from hearthline.router.api.errors import build_error_headers, qualify_busy_reply
 from hearthline.router.api.inputs import (
     BODY_TOO_LARGE,
     MAX_BODY_BYTES,
+    MAX_CLIENT_ID_BYTES,
     decompress_body,
     get_api_key,
 )
@@ -176,6 +177,9 @@ class Gate:
             headers |= build_cors_headers(origin, self.cors_origins)
         for name, value in headers.items():
             head += f"{name}: {value}\r\n".encode()
+        client_id = call.head.headers.get(b"x-client-request-id")
+        if client_id and len(client_id) <= MAX_CLIENT_ID_BYTES:
+            head += b"x-client-request-id: %b\r\n" % client_id
         connection = b"keep-alive" if is_keep_alive else b"close"
         body = b"" if call.head.method == b"HEAD" else body
         return b"%bConnection: %b\r\n\r\n%b" % (head, connection, body)

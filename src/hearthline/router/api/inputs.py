@@ -20,6 +20,7 @@ MAX_NESTING_DEPTH = 128
 """Of a body's arrays and objects. Far below the recursion limit, wherever it is decoded again."""
 MAX_DEADLINE_MS = 600_000
 MAX_WAIT_S = 600
+MAX_CLIENT_ID_BYTES = 512
 
 _DETECT_ZLIB_OR_GZIP = 32 + zlib.MAX_WBITS
 BODY_TOO_LARGE = Failure(
@@ -36,10 +37,15 @@ _T = TypeVar("_T")
 
 class CreateHeaders(
     msgspec.Struct,
-    rename={"deadline_ms": "Hearthline-Deadline-Ms", "idempotency_key": "Idempotency-Key"},
+    rename={
+        "deadline_ms": "Hearthline-Deadline-Ms",
+        "idempotency_key": "Idempotency-Key",
+        "client_request_id": "X-Client-Request-Id",
+    },
 ):
     deadline_ms: Annotated[int, msgspec.Meta(ge=1, le=MAX_DEADLINE_MS)] | None = None
     idempotency_key: Annotated[str, msgspec.Meta(min_length=1, max_length=255)] | None = None
+    client_request_id: Annotated[str, msgspec.Meta(max_length=MAX_CLIENT_ID_BYTES)] | None = None
 
 
 _CREATE_HEADER_NAMES = [

@@ -12,7 +12,8 @@ _MAX_HEADER_COUNT = 100
 _find_used_headers = re.compile(
     rb"\r\n(?i:(authorization|content-length|content-encoding|transfer-encoding|expect|origin"
     rb"|connection|idempotency-key|hearthline-deadline-ms|x-stainless-retry-count"
-    rb"|x-stainless-helper-method|access-control-request-headers)):[ \t]*+([^\r]*+)"
+    rb"|x-stainless-helper-method|access-control-request-headers|traceparent|tracestate"
+    rb"|x-client-request-id)):[ \t]*+([^\r]*+)"
 ).findall
 """For a head that httptools has accepted. Its callback for every header costs twice as much."""
 

@@ -43,6 +43,7 @@ class ApiServer:
         self._gate.standby = standby
         self._gate.stream_results = stream_results or self._gate.stream_results
         self._application = Application(self._gate, catalogue, runtime)
+        self.trace_creations = self._application.trace_creations
 
     async def start(self) -> None:
         self._sweep_connections()

@@ -49,7 +49,12 @@ from hearthline.router.api.responses.translation import (
     translate_request,
 )
 from hearthline.router.catalogue import Catalogue
-from hearthline.router.requests.interfaces import Cursor, PartialOutput, RequestService
+from hearthline.router.requests.interfaces import (
+    Cursor,
+    PartialOutput,
+    RequestHandle,
+    RequestService,
+)
 from hearthline.runtime import Runtime
 
 _INPUT_NOT_STORED = Failure(
@@ -194,9 +199,11 @@ class ResponsesEndpoints(Endpoints):
             submission, _ = result
             copies = conversation.encode_copies() if submission.history else {}
             call.replace_held_bytes(len(submission.prompt.body) + sum(map(len, copies.values())))
-            request.handle_acceptance = functools.partial(
-                reader.write_copies, conversation.root_id, copies
-            )
+
+            async def write_copies(_: RequestHandle) -> None:
+                reader.write_copies(conversation.root_id, copies)
+
+            request.handle_acceptance = write_copies
         return result
 
     async def _truncate_input(

@@ -15,6 +15,7 @@ from hearthline.router.api.endpoints import get_failure_status
 from hearthline.router.api.errors import render_error
 from hearthline.router.api.responses.items import OutputBuilder, StreamEvent
 from hearthline.router.api.responses.translation import SAMPLING_SETTINGS, Context, Settings
+from hearthline.router.api.timing import add_timing
 from hearthline.router.requests.interfaces import PartialOutput
 from hearthline.router.requests.output_tokens import estimate_output_tokens
 
@@ -55,7 +56,8 @@ class ResponsesRenderer:
     def render_completion(self, outcome: Outcome) -> bytes:
         events, response = _finish_response(outcome, self._get_builder(outcome.attempt))
         events.append((f"response.{response['status']}", {"response": response}))
-        return self._render_frames(events, outcome.attempt) or _END_COMMENT
+        frames = self._render_frames(events, outcome.attempt)
+        return add_timing(frames, outcome.timing) if frames else _END_COMMENT
 
     def render_failure(self, failure: Failure, *, is_final: bool) -> bytes:
         """No replay has an error that is not final, so it repeats the last event's number."""

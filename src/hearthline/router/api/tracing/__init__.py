@@ -1,0 +1,1 @@
+"""Sampled traces of the calls that create requests. See journal/tracing.md."""
