@@ -226,6 +226,8 @@ class OutcomeStore:
         open_s = min(retention_s, self.retention.outcome_s, MAX_OPEN_BILL_S)
         if outcome.failure or not info.is_stored:
             open_s = min(open_s, UNDELIVERED_RETENTION_S)
+        if info.batch_id and not outcome.failure:
+            open_s = MAX_OPEN_BILL_S  # Its receipt waits for the object store.
         bill = Bill(summary, time_s + _MAX_TIME_LAG_S + open_s)
         if outcome.history:
             outcome = replace(outcome, retention_s=int(retention_s))

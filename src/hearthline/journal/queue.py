@@ -197,12 +197,14 @@ def _plan_bill(
     plan: BillPlan, request_id: str, stored: StoredBill, delivery: Delivery, time_s: float
 ) -> None:
     bill, record = advance_bill(stored.bill, delivery, time_s)
-    if record:
+    is_batch_line = bool(stored.bill.summary.total.batch_id)
+    if record and (record.has_counts or not is_batch_line):  # A line can take several requests.
         plan.usage.append(record)
     if new_outcome := stored.new_outcome:
         plan.new_outcomes[request_id] = new_outcome
-        if new_outcome.has_text_key and not delivery.is_complete:
-            due_s = math.ceil(stored.bill.closes_journal_s)
+        if new_outcome.has_text_key and (is_batch_line or not delivery.is_complete):
+            closes_s = stored.bill.closes_journal_s
+            due_s = math.ceil(time_s + TEXT_RETENTION_S if is_batch_line else closes_s)
             plan.text_expiries.setdefault(due_s, []).append(request_id)
     if not bill:
         plan.update.bills[request_id] = None

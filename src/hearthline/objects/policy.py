@@ -7,6 +7,7 @@ import msgspec
 from hearthline.objects.identity import IDENTITY_PATH
 
 _METRO_DIRECTORIES = (
+    "batches",
     "claims/archive",
     "clock/log",
     "daily-totals",

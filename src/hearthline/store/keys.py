@@ -95,6 +95,9 @@ REGISTRY_TAIL = PREFIX + b"registry-cache/tail/"
 REGISTRY_WRITER = PREFIX + b"registry-cache/writer"
 """One key: rewritten by the router that starts a snapshot, which stops any earlier writer."""
 
+BATCH_SECRET = PREFIX + b"batch-secret"
+"""One key: the secret that encrypts the API keys of unfinished batches in the object store."""
+
 CORRUPT = PREFIX + b"corrupt/"
 """By original key: billing data that could not be decoded, kept for the operator."""
 

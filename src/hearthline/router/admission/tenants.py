@@ -40,7 +40,10 @@ class Tenants:
     def authenticate(self, api_key: str) -> str:
         if not api_key:
             raise RequestError(failures.INVALID_API_KEY)
-        if tenant := self._find_tenant(hash_secret(api_key)):
+        return self.authenticate_hash(hash_secret(api_key))
+
+    def authenticate_hash(self, key_hash: str) -> str:
+        if tenant := self._find_tenant(key_hash):
             return tenant
         is_complete = self._registry.is_complete
         raise RequestError(failures.INVALID_API_KEY if is_complete else failures.REGISTRY_STALE)

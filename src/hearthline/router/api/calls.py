@@ -64,6 +64,7 @@ class Call:
         "head",
         "is_counted",
         "is_query",
+        "is_upload",
         "reply",
         "subject",
         "tenant",
@@ -80,6 +81,8 @@ class Call:
         """Whether a refusal in `reply` is in the metrics already, or does not belong there."""
         self.is_query = True
         """False for the creation of a request, which never waits for CPU time."""
+        self.is_upload = False
+        """Whether its handler starts before the body, which may exceed `MAX_BODY_BYTES`."""
         self.subject: bytes | None = None
         """The request ID or the idempotency key whose outcome the call may wait for."""
         self._accounts = accounts

@@ -141,6 +141,13 @@ class Channel(asyncio.Protocol, abc.ABC):
         self.is_congested = False
         self._wake_writer()
 
+    def pause_reading(self) -> None:
+        self._transport.pause_reading()
+
+    def resume_reading(self) -> None:
+        if not self._transport.is_closing():
+            self._transport.resume_reading()
+
     def write(self, data: bytes) -> None:
         if not self.is_closing:
             data = self._tls.encrypt(data) if self._tls else data

@@ -2,7 +2,7 @@
 
 A call goes to a handler once the gate has admitted it and its body has arrived. Until then the
 connection has no task, and holds at most `MAX_HEAD_BYTES` besides a body that the tenant's account
-pays for. Calls on one connection run one at a time.
+pays for. Only a large upload has its handler earlier. Calls on one connection run one at a time.
 """
 
 import asyncio
@@ -19,13 +19,14 @@ from hearthline.registry.key_proofs import KeyProof
 from hearthline.router.api.calls import BODIES_OVER_BUDGET, Call
 from hearthline.router.api.channel import Channel
 from hearthline.router.api.connection_limit import ConnectionLimit
-from hearthline.router.api.errors import BODY_TIMED_OUT
+from hearthline.router.api.errors import BODY_TIMED_OUT, INVALID_FRAMING
 from hearthline.router.api.gate import ANONYMOUS, MAX_DISCARDED_BYTES, QUERY_TIMED_OUT, Gate
 from hearthline.router.api.inputs import BODY_TOO_LARGE, MAX_BODY_BYTES
 from hearthline.router.api.messages import ChunkedDecoder, RequestHead, validate_head
 from hearthline.router.api.response import ResponseWriter
 from hearthline.router.api.standby import StandbyClient
 from hearthline.router.api.stream_results import StreamProgress
+from hearthline.router.api.upload import MAX_READ_BYTES, Upload
 from hearthline.router.requests.interfaces import RequestHandle
 
 MAX_HEAD_BYTES = 16 << 10
@@ -38,7 +39,6 @@ KEEP_ALIVE_TIMEOUT_S = 650.0
 _DRAIN_IDLE_S = 6.0
 """Above the 4 to 5 s for which the official SDKs reuse an idle connection."""
 _MAX_CHUNKED_BYTES = 2 * MAX_BODY_BYTES
-_INVALID_FRAMING = Failure(400, "invalid_request", "The request body has invalid HTTP framing.")
 _TOO_MANY_CONNECTIONS = Failure(
     429, "fleet_busy", "This tenant's open calls hold all of its share of the router's connections."
 )
@@ -82,6 +82,7 @@ class ClientConnection(Channel):
         "is_reused",
         "task",
         "timeout_at",
+        "upload",
     )
 
     def __init__(
@@ -96,6 +97,8 @@ class ClientConnection(Channel):
         """From its headers until its reply has been written."""
         self.task: asyncio.Task[None] | None = None
         """The handler of `call`."""
+        self.upload: Upload | None = None
+        """The body of `call`, if that `is_upload`."""
         self.is_reused = self._has_served = False
         self.timeout_at = gate.get_time() + INPUT_TIMEOUT_S
         self._gate = gate
@@ -218,8 +221,14 @@ class ClientConnection(Channel):
             self._refuse_call(call, call.reply or _TOO_MANY_CONNECTIONS)
         elif not self._remaining_bytes:
             self._gate.admit_call(call, self._start_handler)
-        elif b"expect" in head.headers and head.version != "1.0":
-            self.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+        else:
+            if b"expect" in head.headers and head.version != "1.0":
+                self.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+            if call.is_upload:
+                self.upload = Upload(self, is_chunked=head.body_bytes is None)
+                self._remaining_bytes = head.body_bytes or MAX_READ_BYTES
+                self._chunked_decoder = None
+                self._start_handler(call, None)
 
     def _read_body(self, data: bytes, offset: int) -> int:
         """Consume the body's part of `data`, and return the offset that follows it."""
@@ -228,6 +237,10 @@ class ClientConnection(Channel):
         call = self.call
         if not call:
             self._await_next_call()
+        elif self.upload:
+            self.upload.feed_data(data[offset:end], is_last=not self._remaining_bytes)
+            if self.upload.is_complete:
+                self._remaining_bytes = 0
         elif self._chunked_decoder:
             self._read_chunks(call, self._chunked_decoder, data[offset:end])
         elif not call.reply:
@@ -240,7 +253,7 @@ class ClientConnection(Channel):
         try:
             is_complete = call.run_parser(lambda: decoder.feed_data(data))
         except httptools.HttpParserError:
-            self._refuse_call(call, _INVALID_FRAMING)
+            self._refuse_call(call, INVALID_FRAMING)
             return
         if len(call.body) > MAX_BODY_BYTES or not self._remaining_bytes:
             self._refuse_call(call, BODY_TOO_LARGE)
@@ -307,4 +320,8 @@ class ClientConnection(Channel):
     def _release_call(self) -> None:
         if self.call:
             self.call.release()
+        if upload := self.upload:
+            self._is_keep_alive &= upload.is_complete and not upload.has_consumed_next_request
+            self.upload, self._remaining_bytes = None, 0
+            upload.resume_reading()
         self.call = self.task = None

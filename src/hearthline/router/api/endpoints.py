@@ -171,6 +171,16 @@ class Endpoints(abc.ABC):
     async def _prepare_delivery(self, request: Request) -> None:  # noqa: B027
         """Called before a stream's last frames, which report `request.ending`."""
 
+    async def parse_batch_line(self, request: Request) -> ParseResult:
+        """Validate the body of a batch's line as that of a creation without headers."""
+        tenant, now = request.call.tenant, self._runtime.get_time()
+        headers = inputs.CreateHeaders()
+        build = functools.partial(self._build_submission, request, tenant, headers, now, 0.0)
+        return await self._parse_request(request, tenant, build)
+
+    async def encode_batch_result(self, outcome: Outcome) -> bytes:
+        return await self._encode_completion(outcome)
+
     async def _handle_create(self, request: Request) -> Response | None:
         tenant = request.call.tenant or authenticate(self._service, request)
         headers = inputs.parse_create_headers(request.call.head.headers)

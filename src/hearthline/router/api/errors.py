@@ -11,6 +11,7 @@ from hearthline.router import failures
 
 INTERNAL_ERROR = Failure(500, "internal_error", "The router failed to handle the request.")
 BODY_TIMED_OUT = Failure(408, "request_body_timeout", "The request body did not arrive in time.")
+INVALID_FRAMING = Failure(400, "invalid_request", "The request body has invalid HTTP framing.")
 TOKENIZER_UNAVAILABLE = Failure(
     503, "tokenizer_unavailable", "The router's tokenizer is too busy or has failed."
 )
@@ -41,6 +42,10 @@ _REPEAT_NOTICE = (
     "If an earlier call had this Idempotency-Key, its request may be running. "
     "Retry with the same key."
 )
+
+
+def is_transient(failure: Failure) -> bool:
+    return failure.code in _TRANSIENT_CODES
 
 
 def attribute_failure(failure: Failure, request_id: str, attempt: int | None) -> Failure:

@@ -39,6 +39,7 @@ _BUSY_REPLY_COST_S = _REFUSAL_COST_S / 2
 _MAX_REFUSAL_DELAY_S = 0.75
 """Below the 800 ms within which a refusal is due."""
 _RETRY_DELAY_MS = 800
+_UPLOAD_HELD_BYTES = 3 << 20
 _HEALTH_CHECKER = "/"
 """Health checks have an account of their own, so that wrong keys do not delay them."""
 _CREATION_PATHS = (b"/v1/chat/completions", b"/v1/responses")
@@ -78,6 +79,9 @@ class Gate:
                 call.reply = error.failure
             return call
         call = Call(head, tenant, self.accounts)
+        if path == b"/v1/files" and _is_large_upload(head):
+            call.is_upload, call.reply = True, call.hold_bytes(_UPLOAD_HELD_BYTES)
+            return call
         if (head.body_bytes or 0) > MAX_BODY_BYTES:
             call.reply = BODY_TOO_LARGE
         elif head.method == b"POST" and path in _CREATION_PATHS:
@@ -183,6 +187,10 @@ class Gate:
         connection = b"keep-alive" if is_keep_alive else b"close"
         body = b"" if call.head.method == b"HEAD" else body
         return b"%bConnection: %b\r\n\r\n%b" % (head, connection, body)
+
+
+def _is_large_upload(head: RequestHead) -> bool:
+    return head.method == b"POST" and (head.body_bytes is None or head.body_bytes > MAX_BODY_BYTES)
 
 
 @functools.lru_cache(maxsize=256)

@@ -11,6 +11,7 @@ _CHUNKED_HEAD = b"POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
 _MAX_HEADER_COUNT = 100
 _find_used_headers = re.compile(
     rb"\r\n(?i:(authorization|content-length|content-encoding|transfer-encoding|expect|origin"
+    rb"|content-type"
     rb"|connection|idempotency-key|hearthline-deadline-ms|x-stainless-retry-count"
     rb"|x-stainless-helper-method|access-control-request-headers|traceparent|tracestate"
     rb"|x-client-request-id)):[ \t]*+([^\r]*+)"

@@ -63,6 +63,14 @@ class ResponseWriter:
             standby_slot.record_write(self.channel.written_bytes + len(head), b"", 0)
         self._write(head)
 
+    def start_download(self, headers: dict[str, str]) -> None:
+        """Send the head of a 200 with a `Content-Length`. The caller then calls `send_data`."""
+        self._write(self._encode_response(200, headers, b""))
+
+    async def send_data(self, data: bytes) -> None:
+        self._write(data)
+        await self.channel.wait_until_writable()
+
     def watch_delivery(self, delivery: tuple[RequestInfo, Receipt] | None) -> None:
         """Report `delivery` if the client acknowledges everything that is written so far."""
         service, end_offset = self._gate.service, self.channel.written_bytes

@@ -163,6 +163,10 @@ class Fleet:
             pool.reference.refresh_statistics(now)
         return pool
 
+    def count_slots(self, model: str) -> int:
+        pool = self._pools.get(model)
+        return pool.reference.slot_count if pool else 0
+
     def iterate_restarting_nodes(self) -> Iterator[UnlinkedNode]:
         """Yield the nodes that may be about to link again, and are not withheld."""
         unlinked_after = self._runtime.get_time() - _REDIAL_TIMEOUT_S

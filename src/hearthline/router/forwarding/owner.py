@@ -138,14 +138,16 @@ class Owner:
 
     async def _get_status(self, _: None) -> RouterStatus:
         members = self._dependencies.membership.members.values()
+        models = self._local.list_served_models()
         return RouterStatus(
             self._build_report(),
             self._dependencies.readiness.is_ready,
-            self._local.list_served_models(),
+            models,
             sorted({member.link_address for member in members}),
             self._home_distance.measure_rtt_s(
                 self._dependencies.fleet.nodes.values(), self._dependencies.runtime.get_time()
             ),
+            {model: self._dependencies.fleet.count_slots(model) for model in models},
         )
 
     def _build_report(self) -> RouterReport:

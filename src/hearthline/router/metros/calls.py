@@ -45,6 +45,8 @@ class RouterStatus(_Fields, frozen=True):
     link_addresses: list[str]
     """Of every router of the metro that has a session."""
     home_rtt_s: float
+    slot_counts: dict[str, int] = {}
+    """By model."""
 
 
 class ForwardedSubmission(_Fields, frozen=True):

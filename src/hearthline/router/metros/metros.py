@@ -129,6 +129,11 @@ class RemoteMetros:
         routers = (router for each in self._routers.values() for router in each.values())
         return {name for router in routers if router.status for name in router.status.models}
 
+    def count_slots(self, metro: str, model: str) -> int:
+        """Return the most that any router of `metro` reported in its latest poll."""
+        statuses = [each.status for each in self._routers.get(metro, {}).values() if each.status]
+        return max((each.slot_counts.get(model, 0) for each in statuses), default=0)
+
     def is_unused(self, metro: str) -> bool:
         """Return whether the forwarding table gives `metro` no weight and no fixed tenant."""
         routing = self._get_routing()

@@ -112,7 +112,7 @@ def settle_request(
         condition = _find_failure_condition(
             result, info.mode, progress, has_reader=has_reader, is_adopted=is_adopted
         )
-        if condition is None:
+        if condition is None or info.batch_id:
             return Settlement(outcome, OutcomeSummary(usage, record.attempt))
         total = msgspec.structs.replace(
             usage,
