@@ -63,11 +63,14 @@ class _StructureError(Exception):
     pass
 
 
-def find_damage(file: BinaryIO) -> Damage:
-    """Blocks. No process may write `file` meanwhile. A failed read is damage too."""
+def find_damage(file: BinaryIO, meta_page: bytes = b"") -> Damage:
+    """Blocks. A failed read is damage too.
+
+    A process may write `file` meanwhile only if `meta_page` is that of an open read transaction.
+    """
     damage = Damage()
     try:
-        tree = _Tree(file.fileno())
+        tree = _Tree(file.fileno(), meta_page)
         buckets = dict(tree.list_items(tree.read_page(tree.root_id)))
         metadata = dict(tree.list_bucket(buckets[b"meta"]))
         compacted_revision = int.from_bytes(metadata.get(b"scheduledCompactRev", b"\1")[:8])
@@ -131,12 +134,12 @@ def _are_listed(deleted_keys: list[bytes], checksums: bytes) -> bool:
 
 
 class _Tree:
-    def __init__(self, descriptor: int) -> None:
-        """Like bbolt, use the later of the two meta pages that are valid."""
+    def __init__(self, descriptor: int, meta_page: bytes = b"") -> None:
+        """Without `meta_page`, use the later of the file's two that are valid, like bbolt."""
         self._descriptor = descriptor
-        first = _parse_meta(os.pread(descriptor, _META.size, 0))
+        first = _parse_meta(meta_page[: _META.size] or os.pread(descriptor, _META.size, 0))
         offset = first[1] if first else os.sysconf("SC_PAGE_SIZE")
-        second = _parse_meta(os.pread(descriptor, _META.size, offset))
+        second = None if meta_page else _parse_meta(os.pread(descriptor, _META.size, offset))
         if not (metas := [each for each in (first, second) if each]):
             raise _StructureError("both meta pages are invalid")
         _, self._page_bytes, self.root_id, self._page_count = max(metas)

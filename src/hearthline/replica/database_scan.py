@@ -16,6 +16,7 @@ from hearthline.replica.group import Group
 from hearthline.replica.restore_marker import write_restore_marker
 from hearthline.store.checksums import UNVERIFIED_PREFIX, add_checksum, remove_checksum
 from hearthline.store.etcd import maintenance
+from hearthline.store.etcd.codec import parse_response
 from hearthline.store.etcd.endpoint import Endpoint
 from hearthline.store.etcd.schema import REVISION_TARGET, Method
 from hearthline.store.interface import StoreUnavailableError
@@ -24,6 +25,7 @@ DAMAGE_REASON = "its database is damaged"
 
 _logger = logging.getLogger(__name__)
 _TIMEOUT_S = maintenance.REWRITE_TIMEOUT_S
+_SNAPSHOT_TIMEOUT_S = 30.0
 _MAX_REPAIR_COUNT = 3
 """A scan ends at damage to the structure, so the next one can find more."""
 _RESTORE_QUOTA_FACTOR = 3
@@ -32,20 +34,23 @@ _RESTORE_QUOTA_FACTOR = 3
 
 async def scan_file(path: Path) -> Damage:
     """No process may write the file meanwhile. Raises `OSError` if it cannot be opened."""
-
-    def read_file() -> Damage:
-        with path.open("rb") as file:
-            return find_damage(file)
-
-    if damage := await asyncio.to_thread(read_file):
+    if damage := await asyncio.to_thread(_read_damage, path):
         _logger.error("a database is damaged", extra={"path": str(path), "error": str(damage)})
     return damage
 
 
 async def scan_member(config: SupervisorConfig, endpoint: Endpoint) -> Damage:
-    """Scan a snapshot of this replica's running etcd, or raise `StoreUnavailableError`."""
+    """Scan the database of this replica's running etcd, or raise `StoreUnavailableError`.
+
+    A blocked snapshot call keeps a read transaction open, so etcd reuses none of its pages and the
+    file is scanned in place. That call can end unnoticed, so only a copy proves damage.
+    """
     disk = ReplicaDisk(config.data_directory)
     try:
+        async with endpoint.hold_stream(Method.SNAPSHOT.path, _SNAPSHOT_TIMEOUT_S) as message:
+            meta_page = parse_response(endpoint.url, Method.SNAPSHOT, message).content
+            if not (damage := await asyncio.to_thread(_read_damage, disk.database_path, meta_page)):
+                return damage
         disk.scratch_directory.mkdir(mode=0o700, exist_ok=True)
         if shutil.disk_usage(disk.scratch_directory).free < 2 * disk.database_path.stat().st_size:
             raise StoreUnavailableError("a copy of the database could fill the disk")
@@ -53,7 +58,12 @@ async def scan_member(config: SupervisorConfig, endpoint: Endpoint) -> Damage:
             await snapshots.save_snapshot(config, endpoint.url, path := Path(directory, "db"))
             return await scan_file(path)
     except (ConfigError, OSError) as error:
-        raise StoreUnavailableError(f"cannot copy the database: {error}") from error
+        raise StoreUnavailableError(f"cannot read the database: {error}") from error
+
+
+def _read_damage(path: Path, meta_page: bytes = b"") -> Damage:
+    with path.open("rb") as file:
+        return find_damage(file, meta_page)
 
 
 async def repair_damage(endpoint: Endpoint, damage: Damage) -> int:

@@ -55,7 +55,7 @@ ARCHIVE_AGE_INTERVAL_S = 60
 
 _logger = logging.getLogger(__name__)
 _DEFRAGMENTATION_RETRY_S = 30.0
-_DATA_CHECK_INTERVAL_FACTOR = 100
+_DATA_CHECK_INTERVAL_FACTOR = 300
 """The least mean time between two comparisons, as a multiple of their duration."""
 _DISPUTE_INTERVAL_S = 1.0
 _DISPUTE_REASON = "its data differ from another replica's, and no independent majority agrees yet"

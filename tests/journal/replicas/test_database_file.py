@@ -1,13 +1,16 @@
 """The scan of a database file that a real etcd has written."""
 
+import asyncio
 import os
 import random
 import struct
+from unittest import mock
 
 import pytest
 
-from hearthline.replica import database_file
+from hearthline.replica import database_file, snapshots
 from hearthline.replica.database_file import find_damage
+from hearthline.replica.database_scan import scan_member
 from hearthline.replica.group import Group
 from hearthline.store.etcd.maintenance import call_method, compact_history
 from hearthline.store.etcd.schema import Method
@@ -133,3 +136,26 @@ async def test_only_keys_of_earlier_formats_need_no_checksum(start_group):
     group.kill("a")
     with (group.directory / "a/etcd/member/snap/db").open("rb") as file:
         assert find_damage(file).entries.keys() == {b"3:record/1", b"s:record/1", b"3zrecord/1"}
+
+
+async def test_running_member_is_scanned_without_a_copy(start_group, monkeypatch):
+    """Compactions free every page that the scan has yet to read, and later writes need pages."""
+    (group, load), loop = await start_group(1, has_tls=True), asyncio.get_running_loop()
+    list_bucket, save_snapshot = database_file._Tree.list_bucket, mock.AsyncMock()
+
+    async def replace_values():
+        for _ in range(3):
+            write = Transaction(puts=[(key, os.urandom(5000)) for key in KEYS])
+            result = await wait_for_result(lambda write=write: load.store.transact(write))
+            await compact_history(client.get_endpoint("a"), result.revision, 10)
+
+    def list_bucket_after_writes(*arguments):
+        asyncio.run_coroutine_threadsafe(replace_values(), loop).result()
+        return list_bucket(*arguments)
+
+    monkeypatch.setattr(database_file._Tree, "list_bucket", list_bucket_after_writes)
+    monkeypatch.setattr(snapshots, "save_snapshot", save_snapshot)
+    async with Group(group.config) as client:
+        await replace_values()
+        assert not await scan_member(group.config, client.get_endpoint("a"))
+    save_snapshot.assert_not_called()

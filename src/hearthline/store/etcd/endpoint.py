@@ -1,12 +1,14 @@
 """The gRPC connections to one etcd member."""
 
 import asyncio
+import contextlib
 import functools
 import ssl
+from collections.abc import AsyncIterator, Awaitable
 
 from hearthline.protocol.pki.trust import TrustStore
 from hearthline.store.dialer import Dialer
-from hearthline.store.etcd.grpc import GrpcConnection
+from hearthline.store.etcd.grpc import FirstMessageConnection, GrpcConnection
 from hearthline.store.interface import StoreUnavailableError
 
 _MAX_SMALL_MESSAGE_BYTES = 256 << 10
@@ -25,11 +27,10 @@ class Endpoint:
         self.url = url
         self.member_id = 0
         """Of the member that has last answered a batch here."""
-        create_connection = functools.partial(
-            GrpcConnection, url, trust.is_revoked if trust else None
-        )
-        self._dialer = Dialer(url, ssl_context, create_connection)
-        self._bulk_dialer = Dialer(url, ssl_context, create_connection)
+        self._ssl_context = ssl_context
+        self._check_revocation = trust.is_revoked if trust else None
+        self._dialer = self._create_dialer(GrpcConnection)
+        self._bulk_dialer = self._create_dialer(GrpcConnection)
 
     def send(self, path: str, message: bytes, *, is_bulk: bool = False) -> asyncio.Future[bytes]:
         """Call the method at `path`. That may take effect even after a cancellation."""
@@ -40,11 +41,13 @@ class Endpoint:
         return asyncio.create_task(_connect_and_send(dialer, path, message))
 
     async def call(self, path: str, message: bytes, timeout_s: float) -> bytes:
-        try:
-            async with asyncio.timeout(timeout_s):
-                return await self.send(path, message)
-        except TimeoutError:
-            raise StoreUnavailableError(f"{self.url}: no response in {timeout_s} s") from None
+        return await self._wait_for_response(self.send(path, message), timeout_s)
+
+    @contextlib.asynccontextmanager
+    async def hold_stream(self, path: str, timeout_s: float) -> AsyncIterator[bytes]:
+        """Yield the first message of a streaming call, which stays open and blocked meanwhile."""
+        with contextlib.closing(self._create_dialer(FirstMessageConnection)) as dialer:
+            yield await self._wait_for_response(_connect_and_send(dialer, path, b""), timeout_s)
 
     def prepare_connection(self) -> None:
         """Dial in the background if necessary. In a burst, etcd has no CPU time for handshakes."""
@@ -54,6 +57,17 @@ class Endpoint:
     def close(self) -> None:
         self._dialer.close()
         self._bulk_dialer.close()
+
+    def _create_dialer(self, connection_type: type[GrpcConnection]) -> Dialer[GrpcConnection]:
+        create_connection = functools.partial(connection_type, self.url, self._check_revocation)
+        return Dialer(self.url, self._ssl_context, create_connection)
+
+    async def _wait_for_response(self, response: Awaitable[bytes], timeout_s: float) -> bytes:
+        try:
+            async with asyncio.timeout(timeout_s):
+                return await response
+        except TimeoutError:
+            raise StoreUnavailableError(f"{self.url}: no response in {timeout_s} s") from None
 
 
 async def _connect_and_send(dialer: Dialer[GrpcConnection], path: str, message: bytes) -> bytes:

@@ -38,15 +38,15 @@ def _encode_frame(frame_type: int, flags: int, stream_id: int, payload: bytes = 
     return _FRAME_HEADER.pack(len(payload) << 8 | frame_type, flags, stream_id) + payload
 
 
-_PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + _encode_frame(
-    _SETTINGS,
-    0,
-    0,
+def _encode_preface(stream_window_bytes: int) -> bytes:
     # Without a header table, each block of headers can be decoded by itself, or skipped.
-    _SETTING.pack(_HEADER_TABLE_SIZE, 0)
-    + _SETTING.pack(_ENABLE_PUSH, 0)
-    + _SETTING.pack(_INITIAL_WINDOW_SIZE, _RECEIVE_WINDOW_BYTES),
-)
+    settings = (
+        (_HEADER_TABLE_SIZE, 0),
+        (_ENABLE_PUSH, 0),
+        (_INITIAL_WINDOW_SIZE, stream_window_bytes),
+    )
+    payload = b"".join(_SETTING.pack(*each) for each in settings)
+    return b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + _encode_frame(_SETTINGS, 0, 0, payload)
 
 
 class _Call(msgspec.Struct):
@@ -59,6 +59,8 @@ class _Call(msgspec.Struct):
 
 
 class GrpcConnection(Connection):
+    _stream_window_bytes = _RECEIVE_WINDOW_BYTES
+
     def __init__(self, url: str, check_revocation: RevocationCheck) -> None:
         super().__init__(url, check_revocation)
         self._calls: dict[int, _Call] = {}
@@ -73,7 +75,7 @@ class GrpcConnection(Connection):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
-        self._output.append(_PREFACE)
+        self._output.append(_encode_preface(self._stream_window_bytes))
         self._add_frame(_WINDOW_UPDATE, 0, 0, _RECEIVE_WINDOW_BYTES.to_bytes(4))
         self._flush_output()
 
@@ -227,6 +229,22 @@ class GrpcConnection(Connection):
         self.is_retired = True
         if not self._calls:
             self.abort()
+
+
+class FirstMessageConnection(GrpcConnection):
+    """A streaming call returns its first message. Flow control then blocks the server's handler."""
+
+    _stream_window_bytes = _DEFAULT_WINDOW_BYTES
+
+    def _handle_stream_frame(
+        self, frame_type: int, flags: int, stream_id: int, payload: bytes
+    ) -> None:
+        super()._handle_stream_frame(frame_type, flags, stream_id, payload)
+        if (call := self._calls.get(stream_id)) and len(call.body) >= _MESSAGE_HEADER.size:
+            end = _MESSAGE_HEADER.size + _MESSAGE_HEADER.unpack_from(call.body)[1]
+            if len(call.body) >= end:
+                del call.body[end:]
+                self._finish_call(stream_id, "")
 
 
 class _Response(asyncio.Future[bytes]):

@@ -27,6 +27,7 @@ _FIELDS = {
     "CompactionRequest": "1 int64 revision, 2 bool is_physical",
     "HashRequest": "1 int64 revision",
     "HashResponse": "1 Header header, 2 uint32 hash, 3 int64 compact_revision",
+    "SnapshotResponse": "3 bytes content",
     "StatusResponse": "1 Header header, 4 uint64 leader, 5 uint64 raft_index, 6 uint64 raft_term, "
     "7 uint64 raft_applied_index, 8 string[] errors, 9 int64 db_size_in_use, 10 bool is_learner",
     "AlarmRequest": "1 int64 action, 2 uint64 member_id, 3 int64 alarm",
@@ -75,6 +76,7 @@ class Method(enum.Enum):
     COMPACT = "KV/Compact", "CompactionRequest", "Empty"
     STATUS = "Maintenance/Status", "Empty", "StatusResponse"
     HASH = "Maintenance/HashKV", "HashRequest", "HashResponse"
+    SNAPSHOT = "Maintenance/Snapshot", "Empty", "SnapshotResponse"
     ALARM = "Maintenance/Alarm", "AlarmRequest", "AlarmResponse"
     DEFRAGMENT = "Maintenance/Defragment", "Empty", "Empty"
     MOVE_LEADER = "Maintenance/MoveLeader", "MemberRequest", "Empty"
