@@ -289,7 +289,7 @@ def test_watchdog_follows_an_edited_file_and_shares_a_panel_with_one_connection(
 
 
 @pytest.mark.parametrize(
-    ("field", "cause"), [("config_digest", "another panel_url"), ("timer_process_id", "stop timer")]
+    ("field", "cause"), [("config_digest", "another panel"), ("timer_process_id", "stop timer")]
 )
 async def test_gpu_is_withheld_unless_the_watchdog_can_enforce_the_agents_lease(field, cause):
     record = EngineRecord(checked_at=time.monotonic(), **{field: 1})

@@ -12,7 +12,8 @@ from hearthline.node.engine_record import EngineRecord
 from hearthline.node.engines.client import HttpEngine
 from hearthline.node.engines.gauge import ActivityGauge
 from hearthline.node.http import HttpPoller
-from hearthline.node.panel import HttpPanel
+from hearthline.node.panels.config import HttpPanelConfig
+from hearthline.node.panels.http import HttpPanel
 from hearthline.protocol.messages import StopReason
 from hearthline.runtime import Runtime
 from hearthline.testbed.fake_engine.config import FakeEngineConfig
@@ -276,7 +277,7 @@ async def test_only_a_valid_answer_of_the_panel_confirms():
         writer.write(answers.pop(0))
 
     async with serve_script(respond) as url:
-        panel = HttpPanel(url, runtime)
+        panel = HttpPanel(HttpPanelConfig(url), runtime)
         runtime.spawn_task(panel.watch_budget(lambda *values: confirmations.put_nowait(values)))
         budget_watts, asked_at, _ = await confirmations.get()
         await runtime.cancel_tasks()

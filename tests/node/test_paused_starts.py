@@ -11,7 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.node.engine_record import WAITING_FOR_POWER
-from hearthline.node.panel import HttpPanel
+from hearthline.node.panels.http import HttpPanel
 from hearthline.node.pauses import set_paused
 from hearthline.node.state_files import AGENT_PID_FILE, lock_pid_file, map_engine_record
 from hearthline.node.watchdog.enforcer import HANG_TIMEOUT_S, LOAD_TIMEOUT_S, Enforcer

@@ -10,7 +10,7 @@ from signal import SIGKILL, SIGSTOP
 import psutil
 
 from hearthline.node.engine_record import AgentPhase, EngineRecord, Phase
-from hearthline.node.panel import HttpPanel
+from hearthline.node.panels.http import HttpPanel
 from hearthline.node.state_files import AGENT_PID_FILE, map_engine_record
 from hearthline.node.watchdog.enforcer import Enforcer
 from hearthline.node.watchdog.main import serve_watchdog

@@ -9,6 +9,7 @@ import msgspec
 from msgspec.structs import force_setattr, replace
 
 from hearthline.config import Address, Config, Name, PositiveFloat, load_config
+from hearthline.node.panels.config import HttpUrl, PanelConfig
 from hearthline.protocol.addresses import check_addresses
 from hearthline.protocol.messages import MAX_COUNT, MAX_GPU_COUNT
 
@@ -113,11 +114,12 @@ class NodeConfig(Config, frozen=True, omit_defaults=True):
     state_directory: Path
     routers: Annotated[tuple[Address, ...], msgspec.Meta(min_length=1)]
     """Link addresses of some of the metro's routers, which tell the agent about the others."""
-    panel_url: Annotated[str, msgspec.Meta(pattern=r"^https?://[!-~]+$")]
-    """`GET` on it returns `{"budget_watts": NUMBER}`."""
     engines: Annotated[
         tuple[EngineConfig, ...], msgspec.Meta(min_length=1, max_length=MAX_GPU_COUNT)
     ]
+    panel: PanelConfig | None = None
+    panel_url: HttpUrl | None = None
+    """Short for a `panel` of the kind "http" with only this `url`."""
     enrolment_addresses: tuple[Address, ...] = ()
     """Routers' enrolment ports. With none, the agent does not renew its credential."""
     source_host: str | None = None
@@ -145,6 +147,8 @@ class NodeConfig(Config, frozen=True, omit_defaults=True):
     """Not for the file: the newest profile that has been applied to this configuration."""
 
     def __post_init__(self) -> None:
+        if (self.panel is None) == (self.panel_url is None):
+            raise ValueError("set exactly one of `panel_url` and the table `[panel]`")
         check_addresses(*self.routers, *self.enrolment_addresses)
         for time_range in self.quiet_hours:
             parse_time_range(time_range)

@@ -54,7 +54,7 @@ class Endpoint:
         return await connect("127.0.0.1")
 
 
-def parse_endpoint(url: str) -> Endpoint:
+def parse_endpoint(url: str, default_port: int = 0) -> Endpoint:
     try:
         parts = urlsplit(url)
         port = parts.port
@@ -64,9 +64,8 @@ def parse_endpoint(url: str) -> Endpoint:
         raise ConfigError(f"invalid URL for host {parts.hostname!r}: expected SCHEME://HOST[:PORT]")
     uses_tls = parts.scheme == "https"
     target = (parts.path or "/") + (f"?{parts.query}" if parts.query else "")
-    return Endpoint(
-        parts.hostname, port or (443 if uses_tls else 80), uses_tls, parts.netloc, target
-    )
+    port = port or default_port or (443 if uses_tls else 80)
+    return Endpoint(parts.hostname, port, uses_tls, parts.netloc, target)
 
 
 class StatusError(ValueError):
@@ -106,12 +105,18 @@ class HttpPoller:
     """Fetches one URL repeatedly over a persistent connection, one request at a time."""
 
     def __init__(
-        self, url: str, body: dict[str, Any] | None = None, max_bytes: int = MAX_RESPONSE_BYTES
+        self,
+        url: str,
+        body: dict[str, Any] | None = None,
+        max_bytes: int = MAX_RESPONSE_BYTES,
+        headers: str = "",
     ) -> None:
-        """With `body`, the method is POST."""
+        """With `body`, the method is POST. A GET has `headers`, each of which ends with CRLF."""
         self._max_bytes = max_bytes
         self._endpoint = parse_endpoint(url)
-        self._request = self._endpoint.encode_request("GET", "Cache-Control: no-cache\r\n")
+        self._request = self._endpoint.encode_request(
+            "GET", f"{headers}Cache-Control: no-cache\r\n"
+        )
         if body is not None:
             self._request = self._endpoint.encode_post(body)
         self._streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None

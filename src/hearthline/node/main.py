@@ -17,7 +17,7 @@ from hearthline.node.engines.llama.server import LlamaServerAdapter
 from hearthline.node.engines.ollama.adapter import OllamaAdapter
 from hearthline.node.interfaces import Panel
 from hearthline.node.lease_relay import RelayedPanel
-from hearthline.node.panel import HttpPanel
+from hearthline.node.panels.kinds import create_panel
 from hearthline.node.pauses import watch_pauses
 from hearthline.node.power import compute_spare_watts
 from hearthline.node.state_files import (
@@ -185,7 +185,7 @@ def _create_agent(
         engines.append(tracked_engine)
     panel: Panel = RelayedPanel(config.state_directory)
     if config.watchdog == "off":
-        panel = HttpPanel(config.panel_url, runtime)
+        panel = create_panel(config, runtime)
     agent = Agent(replace(config, engines=tuple(offered_engines)), runtime, network, panel, engines)
     return agent, engines
 

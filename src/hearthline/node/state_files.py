@@ -62,7 +62,7 @@ def map_engine_record(state_directory: Path, engine: EngineConfig) -> EngineReco
 def compute_config_digest(config: NodeConfig) -> int:
     """Return a checksum of the keys on which agent and watchdog must agree."""
     engines = [msgspec.structs.replace(engine, **_AGENT_ONLY_KEYS) for engine in config.engines]
-    keys = (config.panel_url, config.engine_user, engines)
+    keys = (config.panel or config.panel_url, config.engine_user, engines)
     return zlib.crc32(msgspec.json.encode(keys, enc_hook=os.path.abspath, order="sorted"))
 
 

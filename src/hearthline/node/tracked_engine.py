@@ -83,7 +83,7 @@ class TrackedEngine:
             ):
                 return "the watchdog is not running, hangs, or has no such engine in its file"
             if record.config_digest != self._config_digest:
-                return "the watchdog has another panel_url or other engines than the agent"
+                return "the watchdog has another panel or other engines than the agent"
             if record.process_error:
                 return record.process_error.decode(errors="replace")
         if not (self._is_engine_healthy or self._is_suspended()):

@@ -11,7 +11,7 @@ from hearthline.node.config import NodeConfig
 from hearthline.node.engine_record import AgentPhase
 from hearthline.node.http import parse_endpoint
 from hearthline.node.lease_relay import open_relay
-from hearthline.node.panel import HttpPanel
+from hearthline.node.panels.kinds import create_panel
 from hearthline.node.pauses import read_pause_reason
 from hearthline.node.state_files import (
     AGENT_PID_FILE,
@@ -40,8 +40,8 @@ _logger = logging.getLogger(__name__)
 
 
 def check_engines(config: NodeConfig) -> None:
-    """Raise `ConfigError` unless the configured watchdog can run or find every engine."""
-    parse_endpoint(config.panel_url)
+    """Raise `ConfigError` unless the configured watchdog can ask the panel and stop each engine."""
+    create_panel(config, Runtime())
     endpoints = [parse_endpoint(engine.url) for engine in config.engines]
     for index, engine in enumerate(config.engines):
         if endpoints.index(endpoints[index]) != index:
@@ -133,7 +133,7 @@ async def _watch_home(
             engines.append(engine := engine_type(config, engine_config, runtime))
             engine.record.config_digest = compute_config_digest(config)
             stack.callback(lambda e: e.close(is_record_current=is_file_current()), engine)
-        panel = HttpPanel(config.panel_url, runtime)
+        panel = create_panel(config, runtime)
         relay_confirmation = stack.enter_context(open_relay(directory))
         enforcer = Enforcer(
             config,

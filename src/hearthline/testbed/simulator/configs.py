@@ -68,8 +68,8 @@ def build_node_config(plan: Plan, home: Home, settings: SimulationSettings) -> N
         _UNUSED_PATH,
         _UNUSED_PATH,
         _list_link_addresses(plan.metros[home.metro]),
-        _UNUSED_URL,
         engines,
+        panel_url=_UNUSED_URL,
         # Below this interval the agent would find one batch of the engine in each frame anyway.
         coalesce_ms=coalesce_ms if coalesce_ms > 1000 * settings.token_interval_s else 0.0,
     )
