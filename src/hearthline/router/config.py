@@ -79,6 +79,13 @@ class TracingConfig(Config, frozen=True):
     max_traces_per_s: Annotated[float, msgspec.Meta(ge=0.1, le=1000)] = 2.0
 
 
+class BatchLimits(Config, frozen=True):
+    """Of one tenant in one metro."""
+
+    stored_mib: PositiveInt = 100 << 10
+    unfinished_count: PositiveInt = 200
+
+
 class RouterConfig(Config, frozen=True):
     router_id: Name
     metro: Name
@@ -119,6 +126,7 @@ class RouterConfig(Config, frozen=True):
     api_connection_limit: PositiveInt = 10_000
     api_memory_limit_mib: Annotated[int, msgspec.Meta(ge=128)] = 256
     """For the bodies and outcomes of the calls in progress."""
+    batch_limits: BatchLimits = BatchLimits()
     drain_timeout_s: PositiveFloat = 3600.0
     """After SIGTERM, how long connected streams may run before other routers adopt them."""
     prefix_affinity: bool = True

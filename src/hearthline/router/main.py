@@ -27,6 +27,7 @@ from hearthline.registry.mirror import LogMirror
 from hearthline.router.admin.application import create_admin_application
 from hearthline.router.admin.enrolment import create_enrolment_application
 from hearthline.router.admin.views import Views
+from hearthline.router.api.batches.setup import serve_batches
 from hearthline.router.api.server import ApiServer
 from hearthline.router.api.standby import StandbyClient
 from hearthline.router.api.stream_results import StreamResults
@@ -97,6 +98,7 @@ async def serve_router(
             network.distribute_trust_list(),
             manage_garbage(router.requests.__len__),
             views.run(),
+            *serve_batches(api_server, router),
             *(
                 [moderate_polling(config.poll_interval_ms / 1000)]
                 if config.poll_interval_ms

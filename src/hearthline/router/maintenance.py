@@ -94,7 +94,7 @@ class JournalMaintenance:
         self, step: Callable[[], Awaitable[None]], get_interval_s: Callable[[], float]
     ) -> None:
         while True:
-            with _contain_errors():
+            with contain_errors():
                 await step()
             await asyncio.sleep(self._membership.get_poll_delay_s(get_interval_s()))
 
@@ -136,12 +136,12 @@ class JournalMaintenance:
         archive, view = await open_archive(self._store, self._objects)
         time_s = view.convert_to_archive_time((await self._clock.read_expiry_time()).latest_s)
         metro, retention_s = self._membership.journal_state.metro, self._outcomes.retention.max_s
-        with _contain_errors():
+        with contain_errors():
             await janitor.delete_expired_segments(archive, time_s)
-        with _contain_errors():
+        with contain_errors():
             wall_time = self._runtime.get_wall_time()
             await janitor.erase_deleted_outcomes(archive, metro, wall_time, retention_s)
-        with _contain_errors():
+        with contain_errors():
             await archive.index.delete_expired_minutes(time_s)
         exported_number = await read_acknowledged_number(archive)
         indexed_number = view.require_position().indexed_number
@@ -162,7 +162,7 @@ class JournalMaintenance:
             await drop_restored_texts(self._store)
             self._swept_cluster_id = cluster_id
         time = await self._clock.read_expiry_time()
-        with _contain_errors():
+        with contain_errors():
             await expire_texts(self._store, time)
             await expire_copies(self._store, time)
         await remove_archived_outcomes(self._store, time)
@@ -177,7 +177,7 @@ class JournalMaintenance:
 
 
 @contextlib.contextmanager
-def _contain_errors() -> Iterator[None]:
+def contain_errors() -> Iterator[None]:
     """An outage ends one pass. The data that causes any other error stays, so an exit would repeat
     in every router.
     """

@@ -30,14 +30,22 @@ class Application:
         self._catalogue = catalogue
         self._started_at = int(runtime.get_wall_time())
         self._prompt_sizes = PromptSizes(catalogue)
+        chat = ChatEndpoints(gate.service, catalogue, runtime)
+        responses = ResponsesEndpoints(gate.service, catalogue, runtime, self._prompt_sizes)
+        self.endpoints = {chat.path: chat, responses.path: responses}
         routes: Routes = {
-            **ChatEndpoints(gate.service, catalogue, runtime).get_routes(),
-            **ResponsesEndpoints(gate.service, catalogue, runtime, self._prompt_sizes).get_routes(),
+            **chat.get_routes(),
+            **responses.get_routes(),
             "/v1/models": {b"GET": self._list_models, b"HEAD": self._list_models},
             "/v1/models/(.+)": {b"GET": self._retrieve_model, b"HEAD": self._retrieve_model},
         }
-        self._routes = [(re.compile(pattern), handlers) for pattern, handlers in routes.items()]
-        self._literal_routes = {path.encode(): routes[path] for path in routes if "(" not in path}
+        self._routes: list[tuple[re.Pattern[str], dict[bytes, Handler]]] = []
+        self._literal_routes: dict[bytes, dict[bytes, Handler]] = {}
+        self.add_routes(routes)
+
+    def add_routes(self, routes: Routes) -> None:
+        self._routes += [(re.compile(pattern), handlers) for pattern, handlers in routes.items()]
+        self._literal_routes |= {path.encode(): routes[path] for path in routes if "(" not in path}
 
     def trace_creations(self, tracer: Tracer) -> None:
         for path in (ChatEndpoints.path, ResponsesEndpoints.path):

@@ -39,19 +39,19 @@ class ApiServer:
         self.ssl_context: ssl.SSLContext | None = None
         """It may be replaced, for the connections accepted from then on."""
         self.accounts = Accounts(runtime.get_time, max_held_bytes)
-        self._gate = Gate(service, runtime, self.accounts)
-        self._gate.standby = standby
-        self._gate.stream_results = stream_results or self._gate.stream_results
-        self._application = Application(self._gate, catalogue, runtime)
-        self.trace_creations = self._application.trace_creations
+        self.gate = Gate(service, runtime, self.accounts)
+        self.gate.standby = standby
+        self.gate.stream_results = stream_results or self.gate.stream_results
+        self.application = Application(self.gate, catalogue, runtime)
+        self.trace_creations = self.application.trace_creations
 
     async def start(self) -> None:
         self._sweep_connections()
 
     def announce_exit(self) -> None:
         """From now on, a stream that the router's stop would cut is left to the standby."""
-        if self._gate.standby:
-            self._gate.standby.announce_exit()
+        if self.gate.standby:
+            self.gate.standby.announce_exit()
 
     async def stop(self) -> None:
         """Give the running handlers `_SHUTDOWN_TIMEOUT_S` to finish, and close each connection."""
@@ -60,29 +60,29 @@ class ApiServer:
             await asyncio.wait(tasks, timeout=_SHUTDOWN_TIMEOUT_S)
         for connection in self.list_connections():
             connection.close()
-        self._application.close()
+        self.application.close()
 
     def set_cors_origins(self, origins: Iterable[str]) -> None:
-        self._gate.cors_origins = frozenset(origins)
+        self.gate.cors_origins = frozenset(origins)
 
     def close_idle_connections(self) -> bool:
         """Make keep-alive clients reconnect. Return whether any call is still in progress."""
-        now = self._gate.get_time()
+        now = self.gate.get_time()
         return sum(connection.close_if_idle(now) for connection in self.list_connections()) > 0
 
     def create_connection(self) -> ClientConnection:
         return ClientConnection(
-            self._gate, self._limit, self._application.serve_request, self.ssl_context
+            self.gate, self._limit, self.application.serve_request, self.ssl_context
         )
 
     def list_connections(self) -> list[ClientConnection]:
         return cast(list[ClientConnection], list(self._limit.connections))
 
     def _sweep_connections(self) -> None:
-        loop, now = asyncio.get_running_loop(), self._gate.get_time()
+        loop, now = asyncio.get_running_loop(), self.gate.get_time()
         self._sweep_timer = loop.call_later(SWEEP_INTERVAL_S, self._sweep_connections)
-        if self._gate.standby:
-            self._gate.standby.maintain_connection()
+        if self.gate.standby:
+            self.gate.standby.maintain_connection()
         for connection in self.list_connections():
             if connection.timeout_at <= now:
                 connection.handle_timeout()

@@ -1,0 +1,65 @@
+"""Passes the body of a batch's line through the same parser and renderer as a direct call."""
+
+from collections.abc import Mapping
+from typing import Any
+
+import msgspec
+
+from hearthline.journal.records import Outcome
+from hearthline.protocol.errors import Failure, RequestError
+from hearthline.protocol.validation import create_unsupported_error
+from hearthline.router.api import errors
+from hearthline.router.api.accounts import Accounts
+from hearthline.router.api.calls import Call
+from hearthline.router.api.connection import ClientConnection, Request
+from hearthline.router.api.endpoints import Endpoints, Refusal
+from hearthline.router.api.gate import Gate
+from hearthline.router.api.inputs import BODY_TOO_LARGE, MAX_BODY_BYTES
+from hearthline.router.api.messages import RequestHead
+from hearthline.router.api.response import ResponseWriter, create_error_response
+from hearthline.router.batches.runner import LineSource
+from hearthline.router.requests.interfaces import Submission
+
+_HEAD = RequestHead(b"POST / HTTP/1.1\r\n\r\n")
+_MAX_HELD_BYTES = 128 << 20
+"""Of the earlier responses that lines refer to."""
+_EXCLUDED_FIELDS = ("stream", "background", "conversation")
+
+
+class ApiLineCodec:
+    """Lines have their own `Accounts`, so they use none of the budgets of a tenant's calls."""
+
+    is_transient = staticmethod(errors.is_transient)
+
+    def __init__(
+        self, endpoints: Mapping[str, Endpoints], gate: Gate, connection: ClientConnection
+    ) -> None:
+        """`endpoints` are by path. `connection` is never connected."""
+        self._endpoints = endpoints
+        self._gate = gate
+        self._connection = connection
+        self._accounts = Accounts(gate.get_time, _MAX_HELD_BYTES)
+
+    async def parse_body(self, source: LineSource, body: dict[str, Any]) -> Submission:
+        if name := next(filter(body.get, _EXCLUDED_FIELDS), None):
+            raise create_unsupported_error(name, "A line of a batch cannot have it.")
+        call = Call(_HEAD, source.tenant, self._accounts)
+        call.body += msgspec.json.encode(body)
+        if len(call.body) > MAX_BODY_BYTES:
+            raise RequestError(BODY_TOO_LARGE)
+        writer = ResponseWriter(self._connection, self._gate, call)
+        request = Request(self._connection, call, writer, key=source.key)
+        try:
+            parsed = await self._endpoints[source.endpoint].parse_batch_line(request)
+        finally:
+            request.handle_acceptance = None  # It refers to `request`.
+            call.release()
+        if isinstance(parsed, Refusal):
+            raise RequestError(parsed.failure)
+        return parsed[0]
+
+    async def encode_completion(self, source: LineSource, outcome: Outcome) -> bytes:
+        return await self._endpoints[source.endpoint].encode_batch_result(outcome)
+
+    def encode_failure(self, failure: Failure) -> bytes:
+        return create_error_response(failure).body

@@ -1,0 +1,165 @@
+"""Decides which batches of the metro this router feeds.
+
+A router claims a queued batch that no fit router reports, if it ranks first for the batch. Routers
+that disagree only repeat work, because `BatchRun` fences the earlier claim.
+"""
+
+import asyncio
+import contextlib
+import hashlib
+import logging
+import weakref
+from collections.abc import AsyncIterator
+
+import msgspec
+
+from hearthline.router.batches.pacing import CpuPacer
+from hearthline.router.batches.run import BatchRun, RunContext
+from hearthline.router.batches.runner import LineCodec, LineRunner
+from hearthline.router.batches.store import OUTAGE_ERRORS, BatchStore, QueuedBatch
+from hearthline.router.batches.window import LineMemory
+from hearthline.router.core import Router
+from hearthline.router.maintenance import contain_errors
+from hearthline.router.rpc.methods import Method, PeerUnavailableError
+
+_POLL_INTERVAL_S = 5.0
+_MIN_POLL_INTERVAL_S = 0.1
+_DRAIN_CHECK_INTERVAL_S = 0.25
+_STORE_TIMEOUT_S = 20.0
+"""A router that cannot list the queue for this long leaves its batches to one that can."""
+_MAX_VALIDATION_COUNT = 4
+"""Each holds up to about 15 MiB."""
+
+_logger = logging.getLogger(__name__)
+
+
+class _Report(msgspec.Struct, frozen=True):
+    is_fit: bool = True
+    batch_keys: frozenset[str] = frozenset()
+
+
+_GET_REPORT = Method[None, _Report]("get_feeder_report", None, _Report)
+_WAKE = Method[str, None]("wake_feeder", str, None)
+
+
+class Feeder:
+    def __init__(
+        self, router: Router, store: BatchStore, pacer: CpuPacer, codec: LineCodec
+    ) -> None:
+        self._router = router
+        self._runtime = router.runtime
+        self._store = store
+        self._context = RunContext(
+            router.config.metro,
+            router.runtime,
+            router.store,
+            store,
+            LineRunner(router, codec),
+            LineMemory(),
+            pacer,
+            self._hold_validation_slot,
+        )
+        self._runs: dict[str, BatchRun] = {}
+        self._wakeup = asyncio.Event()
+        self._listed_at = router.runtime.get_time()
+        self._validation_slots = asyncio.Semaphore(_MAX_VALIDATION_COUNT)
+        self._validation_locks = weakref.WeakValueDictionary[str, asyncio.Lock]()
+        router.peers.register_handler(_GET_REPORT, self._build_report)
+        router.peers.register_handler(_WAKE, self._wake_batch)
+        router.storage.member_listeners.append(self._wakeup.set)
+
+    def announce_change(self, batch_key: str) -> None:
+        """Have the metro's routers look at a batch now. Otherwise their next poll does."""
+
+        async def wake_router(address: str) -> None:
+            with contextlib.suppress(PeerUnavailableError):
+                await self._router.peers.call(address, _WAKE, batch_key)
+
+        self._runtime.spawn_task(self._wake_batch(batch_key))
+        for address in self._list_other_addresses():
+            self._runtime.spawn_task(wake_router(address))
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._watch_drain())
+            while True:
+                with contextlib.suppress(TimeoutError):
+                    timeout_s = self._router.membership.get_poll_delay_s(_POLL_INTERVAL_S)
+                    await asyncio.wait_for(self._wakeup.wait(), timeout_s)
+                self._wakeup.clear()
+                with contain_errors():
+                    await self._claim_batches()
+                await asyncio.sleep(_MIN_POLL_INTERVAL_S)
+
+    @property
+    def _is_fit(self) -> bool:
+        has_store = self._runtime.get_time() - self._listed_at < _STORE_TIMEOUT_S
+        return has_store and not self._router.readiness.is_withdrawn
+
+    async def _watch_drain(self) -> None:
+        """A drain would otherwise wait for whole batches, since the feeder is a client."""
+        while not self._router.readiness.is_withdrawn:
+            await asyncio.sleep(_DRAIN_CHECK_INTERVAL_S)
+        for run in self._runs.values():
+            run.stop()
+
+    async def _claim_batches(self) -> None:
+        if not self._router.membership.is_session_certain:
+            return
+        queue = await self._store.list_queue()
+        self._listed_at = self._runtime.get_time()
+        if not (candidates := [each for each in queue if each.key not in self._runs]):
+            return
+        addresses = self._list_other_addresses()
+        reports = await asyncio.gather(*map(self._fetch_report, addresses))
+        fit_reports = {a: each for a, each in zip(addresses, reports, strict=True) if each.is_fit}
+        taken_keys = {key for report in fit_reports.values() for key in report.batch_keys}
+        own_address = self._router.storage.link_address
+        for queued in candidates if self._is_fit else ():
+            if queued.key not in taken_keys and own_address == _select_address(
+                queued.key, [own_address, *fit_reports]
+            ):
+                self._runs[queued.key] = BatchRun(self._context, queued)
+                self._runtime.spawn_task(self._run_batch(queued))
+
+    async def _run_batch(self, queued: QueuedBatch) -> None:
+        """After an error, a later poll claims the batch again."""
+        try:
+            await self._runs[queued.key].run()
+        except OUTAGE_ERRORS as error:
+            _logger.warning("a batch is not fed", extra={"batch": queued.key, "error": str(error)})
+        finally:
+            del self._runs[queued.key]
+        if self._router.readiness.is_withdrawn:
+            self.announce_change(queued.key)
+
+    def _list_other_addresses(self) -> list[str]:
+        addresses = {member.link_address for member in self._router.membership.members.values()}
+        return sorted(addresses - {self._router.storage.link_address})
+
+    async def _fetch_report(self, address: str) -> _Report:
+        """A silent router keeps its rank until its session ends."""
+        try:
+            return await self._router.peers.call(address, _GET_REPORT, None)
+        except PeerUnavailableError:
+            return _Report()
+
+    async def _build_report(self, _: None) -> _Report:
+        return _Report(self._is_fit, frozenset(self._runs))
+
+    async def _wake_batch(self, batch_key: str) -> None:
+        if run := self._runs.get(batch_key):
+            run.wake()
+        else:
+            self._wakeup.set()
+
+    @contextlib.asynccontextmanager
+    async def _hold_validation_slot(self, tenant: str) -> AsyncIterator[None]:
+        lock = self._validation_locks.setdefault(tenant, asyncio.Lock())
+        async with lock, self._validation_slots:
+            yield
+
+
+def _select_address(batch_key: str, addresses: list[str]) -> str:
+    """Rendezvous hashing."""
+    return max(addresses, key=lambda each: hashlib.sha256(f"{batch_key} {each}".encode()).digest())

@@ -1,0 +1,192 @@
+"""Runs one line of a batch as a flex request, as often as it takes to get its result.
+
+The request is a blocking call, so only its receipt bills it. `BatchRun` sends that after it has
+stored the result. A request whose result is lost is therefore free, and the line simply runs again.
+"""
+
+import asyncio
+import functools
+import weakref
+from collections.abc import Callable
+from http import HTTPStatus
+from typing import Any, NamedTuple, Protocol
+
+from msgspec.structs import replace
+
+from hearthline.journal.records import Outcome, Receipt
+from hearthline.protocol.errors import Failure, RequestError
+from hearthline.registry.key_proofs import KeyProof
+from hearthline.registry.routing import Route
+from hearthline.router import failures
+from hearthline.router.batches.records import Endpoint
+from hearthline.router.batches.results import LineResponse
+from hearthline.router.batches.window import Window
+from hearthline.router.core import Router
+from hearthline.router.requests.interfaces import Submission
+from hearthline.router.rpc.queries import Operation, Query
+
+_DEADLINE_MS = 120_000
+"""After this wait in one metro's queue, a line is placed again."""
+_MAX_FAILURE_COUNT = 3
+"""Of a line's requests that ran, and ended with a 5xx."""
+_MAX_INCAPABLE_METRO_COUNT = 3
+_MIN_PAUSE_S = 0.5
+_MAX_PAUSE_S = 5.0
+_RERUN_CODES = frozenset(
+    each.code for each in (failures.NO_CAPACITY, failures.NEVER_ACKNOWLEDGED, failures.CANCELLED)
+)
+_METRO_CODES = (failures.UNSUPPORTED_CODE, "model_not_found", "context_length_exceeded")
+"""After these refusals, another metro's homes may serve the line."""
+
+
+class LineSource(NamedTuple):
+    """What the lines of one batch have in common."""
+
+    tenant: str
+    key: KeyProof
+    batch_id: str
+    endpoint: Endpoint
+
+
+class LineCodec(Protocol):
+    """The API's validation and rendering, which a line shares with a direct call."""
+
+    async def parse_body(self, source: LineSource, body: dict[str, Any]) -> Submission:
+        """Raises `RequestError`."""
+
+    async def encode_completion(self, source: LineSource, outcome: Outcome) -> bytes: ...
+
+    def encode_failure(self, failure: Failure) -> bytes: ...
+
+    def is_transient(self, failure: Failure) -> bool: ...
+
+
+class LineRunner:
+    def __init__(self, router: Router, codec: LineCodec) -> None:
+        self._router = router
+        self._codec = codec
+        self._windows = weakref.WeakValueDictionary[tuple[str, str, bool], Window]()
+
+    async def run_line(
+        self, source: LineSource, body: dict[str, Any], handle_start: Callable[[], None]
+    ) -> LineResponse:
+        """`handle_start` is called whenever the line has found room in its window."""
+        result = await self._parse_body(source, body)
+        del body  # Decoded JSON can take 30 times the memory of its text.
+        if isinstance(result, Submission):
+            outcome = await self._run_submission(source, result, handle_start)
+            if isinstance(outcome, Outcome):
+                completion = await self._codec.encode_completion(source, outcome)
+                request_id = outcome.info.request_id
+                return LineResponse(HTTPStatus.OK.value, request_id, completion, outcome.usage)
+            result = outcome
+        error_body = self._codec.encode_failure(result)
+        return LineResponse(result.status, result.request_id or "", error_body)
+
+    async def commit_receipt(self, source: LineSource, request_id: str) -> bool:
+        """Bill a completion. A repeat changes nothing. Return False if it must be repeated."""
+        query = Query(
+            Operation.RECORD_RECEIPT,
+            source.tenant,
+            request_id,
+            key=source.key,
+            is_continuation=True,
+            receipt=Receipt(is_complete=True),
+        )
+        try:
+            await self._router.intake.resolver.resolve_query(query, is_new_call=False)
+        except RequestError as error:
+            return error.failure.status != HTTPStatus.SERVICE_UNAVAILABLE
+        return True
+
+    async def _parse_body(self, source: LineSource, body: dict[str, Any]) -> Submission | Failure:
+        while True:
+            try:
+                self._router.tenants.authenticate_hash(source.key.key_hash)
+                submission = await self._codec.parse_body(source, body)
+            except RequestError as error:
+                if not self._codec.is_transient(error.failure):
+                    return error.failure
+                await asyncio.sleep(self._compute_pause_s(error.failure))
+            else:
+                return replace(
+                    submission,
+                    batch_id=source.batch_id,
+                    deadline_ms=_DEADLINE_MS,
+                    history=b"",
+                    is_flex=True,
+                    is_stored=False,
+                )
+
+    async def _run_submission(
+        self, source: LineSource, submission: Submission, handle_start: Callable[[], None]
+    ) -> Outcome | Failure:
+        """Return a completion, or a failure that another request would have too."""
+        window, required_metro = self._get_window(source, submission.model), submission.route.metro
+        failure_count, incapable_metros = 0, list[str]()
+        while True:
+            metro = await window.select_metro(required_metro, incapable_metros)
+            window.start_line(metro)
+            handle_start()
+            try:
+                result = await self._run_request(submission, window, metro)
+            finally:
+                window.finish_line(metro)
+            if isinstance(result, Outcome):
+                if not (failure := result.failure):
+                    return result
+                if failure.code not in _RERUN_CODES:
+                    failure_count += 1
+                    is_line_at_fault = failure.status < HTTPStatus.INTERNAL_SERVER_ERROR
+                    if is_line_at_fault or failure_count == _MAX_FAILURE_COUNT:
+                        return failure
+            elif result.status in (HTTPStatus.SERVICE_UNAVAILABLE, HTTPStatus.GONE) or (
+                self._codec.is_transient(result)
+            ):
+                window.pause_metro(metro, self._compute_pause_s(result))
+            else:
+                incapable_metros.append(metro)
+                max_count = min(len(window.list_metros()), _MAX_INCAPABLE_METRO_COUNT)
+                if result.code not in _METRO_CODES or len(incapable_metros) >= max_count:
+                    return result
+
+    async def _run_request(
+        self, submission: Submission, window: Window, metro: str
+    ) -> Outcome | Failure:
+        router = self._router
+        submission = replace(
+            submission, received_at=router.runtime.get_time(), route=Route(metro=metro)
+        )
+        try:
+            try:
+                router.tenants.authenticate_hash(submission.key.key_hash)
+                handle = await router.service.submit(submission)
+            finally:
+                window.finish_submission(metro)
+            return await handle.wait_for_outcome()
+        except RequestError as error:
+            return error.failure
+
+    def _get_window(self, source: LineSource, model: str) -> Window:
+        has_proof = bool(source.key.signature or source.key.api_key)
+        key = source.tenant, model, has_proof
+        if not (window := self._windows.get(key)):
+            count_slots = functools.partial(self._count_slots, *key)
+            window = self._windows[key] = Window(count_slots, self._router.runtime.get_time)
+        return window
+
+    def _count_slots(self, tenant: str, model: str, has_proof: bool) -> dict[str, int]:
+        router, own_metro = self._router, self._router.config.metro
+        routing = router.get_routing()
+        metros = routing.rank_metros(tenant, Route()) if routing else []
+        if not metros or (own_metro in metros and not has_proof):
+            metros = [own_metro]
+        return {
+            metro: router.fleet.count_slots(model)
+            if metro == own_metro
+            else router.intake.metros.count_slots(metro, model)
+            for metro in metros
+        }
+
+    def _compute_pause_s(self, failure: Failure) -> float:
+        return min(max(_MIN_PAUSE_S, (failure.retry_after_ms or 0) / 1000), _MAX_PAUSE_S)

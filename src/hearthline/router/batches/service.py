@@ -1,0 +1,173 @@
+"""Serves each call on a file or a batch in the metro that stores it, whichever router gets it."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable, Iterator
+from http import HTTPStatus
+from typing import Any, Generic, NamedTuple, TypeAlias, TypeVar
+
+import msgspec
+
+from hearthline.objects.interface import ObjectStoreUnavailableError
+from hearthline.protocol.errors import Failure, RequestError
+from hearthline.registry.key_proofs import KeyProof
+from hearthline.router import failures
+from hearthline.router.batches.feeder import Feeder
+from hearthline.router.batches.ids import BatchKey, FileKey, Location
+from hearthline.router.batches.janitor import Janitor
+from hearthline.router.batches.operations import (
+    BATCH_NOT_FOUND,
+    CREATION_UNCONFIRMED,
+    FILE_NOT_FOUND,
+    BatchRequest,
+    KeyQuery,
+    Operations,
+    PartQuery,
+)
+from hearthline.router.batches.pacing import CpuPacer
+from hearthline.router.batches.records import Batch, FileRecord
+from hearthline.router.batches.runner import LineCodec
+from hearthline.router.batches.store import OUTAGE_ERRORS, BatchStore
+from hearthline.router.core import Router
+from hearthline.router.rpc.methods import (
+    IncomingCall,
+    PeerReplyLostError,
+    PeerUnavailableError,
+    StreamMethod,
+)
+from hearthline.router.subsystems import Loop
+
+_MAX_ROUTER_TRIES = 3
+_STORE_UNAVAILABLE = Failure(
+    503, failures.ARCHIVE_UNAVAILABLE.code, "The object store of files and batches is unavailable."
+)
+_A = TypeVar("_A")
+_R = TypeVar("_R")
+
+
+class Caller(NamedTuple):
+    tenant: str
+    key: KeyProof
+
+
+class _RemoteCall(msgspec.Struct, Generic[_A]):
+    caller: Caller
+    argument: _A
+
+
+RoutedCall: TypeAlias = Callable[[Caller, str, _A], Awaitable[_R]]
+"""Takes the metro as its second argument. Raises `RequestError`."""
+
+
+class BatchService:
+    def __init__(self, router: Router, codec: LineCodec) -> None:
+        self.metro = router.config.metro
+        self.runtime = router.runtime
+        self.store = BatchStore(router.objects, router.store, router.journal.state)
+        self.pacer = CpuPacer(router.fleet.loop_lag, router.runtime.get_time)
+        self._router = router
+        self._feeder = Feeder(router, self.store, self.pacer, codec)
+        self.operations = local = Operations(
+            self.store,
+            router.store,
+            router.runtime,
+            router.config.batch_limits,
+            self._feeder.announce_change,
+        )
+        route = self._route_operation
+        self.read_file = route(local.read_file, FileKey, FileRecord, FILE_NOT_FOUND)
+        self.read_part = route(local.read_part, PartQuery, bytes, FILE_NOT_FOUND)
+        self.delete_file = route(local.delete_file, FileKey, None, FILE_NOT_FOUND)
+        self.list_file_keys = route(local.list_file_keys, KeyQuery, list[FileKey], FILE_NOT_FOUND)
+        self.create_batch = route(
+            local.create_batch, BatchRequest, Batch, FILE_NOT_FOUND, CREATION_UNCONFIRMED
+        )
+        self.read_batch = route(local.read_batch, BatchKey, Batch, BATCH_NOT_FOUND)
+        self.cancel_batch = route(local.cancel_batch, BatchKey, Batch, BATCH_NOT_FOUND)
+        self.list_batch_keys = route(
+            local.list_batch_keys, KeyQuery, list[BatchKey], BATCH_NOT_FOUND
+        )
+
+    def list_loops(self) -> list[Loop]:
+        return [self._feeder.run(), Janitor(self.store, self._router.membership).run()]
+
+    async def list_locations(
+        self, list_keys: RoutedCall[KeyQuery, list[str]], caller: Caller, query: KeyQuery
+    ) -> list[Location]:
+        """Merge every metro's keys. One that is down fails the call only if it may have some."""
+
+        async def list_metro(metro: str) -> list[Location]:
+            try:
+                return [Location(key, metro) for key in await list_keys(caller, metro, query)]
+            except RequestError:
+                with self.guard_local_call():
+                    if metro == self.metro or await self.store.has_remote_objects(
+                        metro, caller.tenant
+                    ):
+                        raise
+                return []
+
+        routing = self._router.get_routing()
+        metros = {self.metro, *(each.name for each in self._router.config.metros)}
+        pages = await asyncio.gather(
+            *map(list_metro, metros - {*(routing.lost_metros if routing else ())})
+        )
+        locations = sorted((each for page in pages for each in page), reverse=query.is_descending)
+        return locations[: query.limit]
+
+    @contextlib.contextmanager
+    def guard_local_call(self) -> Iterator[None]:
+        """Turn an outage into a 503. So does a registry that may lack a revocation."""
+        failure = failures.JOURNAL_UNAVAILABLE
+        if self._router.membership.is_registry_current:
+            try:
+                yield
+                return
+            except OUTAGE_ERRORS as error:
+                is_store = isinstance(error, ObjectStoreUnavailableError)
+                failure = _STORE_UNAVAILABLE if is_store else failure
+        raise failures.create_client_error(failure, self.runtime.add_jitter)
+
+    def _route_operation(
+        self,
+        operation: Callable[[str, _A], Awaitable[_R]],
+        argument_type: Any,
+        result_type: Any,
+        not_found: Failure,
+        reply_lost: Failure | None = None,
+    ) -> RoutedCall[_A, _R]:
+        """An operation with `reply_lost` is not repeated. `not_found` is for an unknown metro."""
+        router, name = self._router, f"batches.{operation.__name__}"
+        method = StreamMethod[_RemoteCall[_A], None, _R](
+            name, _RemoteCall[argument_type], None, result_type, is_fleet_wide=True
+        )
+
+        async def serve_call(remote: _RemoteCall[_A], call: IncomingCall[None]) -> _R:
+            tenant, key = remote.caller
+            router.tenants.check_key_proof(key, tenant, call.caller_metro)
+            with self.guard_local_call():
+                return await operation(tenant, remote.argument)
+
+        async def call_operation(caller: Caller, metro: str, argument: _A) -> _R:
+            if metro == self.metro:
+                with self.guard_local_call():
+                    return await operation(caller.tenant, argument)
+            if not (addresses := router.intake.metros.list_addresses(metro)):
+                raise RequestError(not_found)
+            self.runtime.rng.shuffle(addresses)
+            failure = failures.describe_unavailable_metro(metro)
+            for address in sorted(addresses, key=router.peers.is_unreachable)[:_MAX_ROUTER_TRIES]:
+                remote = _RemoteCall(caller, argument)
+                try:
+                    return await router.peers.call_stream(address, method, remote, lambda _: None)
+                except PeerUnavailableError as error:
+                    if reply_lost and isinstance(error, PeerReplyLostError):
+                        raise RequestError(reply_lost) from None
+                except RequestError as error:
+                    failure = error.failure
+                    if failure.status != HTTPStatus.SERVICE_UNAVAILABLE or failure == reply_lost:
+                        raise
+            raise failures.create_client_error(failure, self.runtime.add_jitter)
+
+        router.peers.register_stream_handler(method, serve_call)
+        return call_operation
