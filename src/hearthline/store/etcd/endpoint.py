@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import functools
 import ssl
-from collections.abc import AsyncIterator, Awaitable
+from collections.abc import AsyncIterator, Awaitable, Callable
 
 from hearthline.protocol.pki.trust import TrustStore
 from hearthline.store.dialer import Dialer
@@ -41,13 +41,14 @@ class Endpoint:
         return asyncio.create_task(_connect_and_send(dialer, path, message))
 
     async def call(self, path: str, message: bytes, timeout_s: float) -> bytes:
-        return await self._wait_for_response(self.send(path, message), timeout_s)
+        return await self._call_in_time(functools.partial(self.send, path, message), timeout_s)
 
     @contextlib.asynccontextmanager
     async def hold_stream(self, path: str, timeout_s: float) -> AsyncIterator[bytes]:
         """Yield the first message of a streaming call, which stays open and blocked meanwhile."""
         with contextlib.closing(self._create_dialer(FirstMessageConnection)) as dialer:
-            yield await self._wait_for_response(_connect_and_send(dialer, path, b""), timeout_s)
+            send = functools.partial(_connect_and_send, dialer, path, b"")
+            yield await self._call_in_time(send, timeout_s)
 
     def prepare_connection(self) -> None:
         """Dial in the background if necessary. In a burst, etcd has no CPU time for handshakes."""
@@ -62,10 +63,11 @@ class Endpoint:
         create_connection = functools.partial(connection_type, self.url, self._check_revocation)
         return Dialer(self.url, self._ssl_context, create_connection)
 
-    async def _wait_for_response(self, response: Awaitable[bytes], timeout_s: float) -> bytes:
+    async def _call_in_time(self, send: Callable[[], Awaitable[bytes]], timeout_s: float) -> bytes:
+        """A failed future in this frame would be in a reference cycle with its traceback."""
         try:
             async with asyncio.timeout(timeout_s):
-                return await response
+                return await send()
         except TimeoutError:
             raise StoreUnavailableError(f"{self.url}: no response in {timeout_s} s") from None
 
