@@ -56,6 +56,7 @@ def compute_effect(parse_request, fields):
         *(request, parsed.mode, parsed.include_usage, options.prompt_cache_key),
         *(options.store is False, options.service_tier == "flex", options.is_prewarm),
         getattr(options, "previous_response_id", None),
+        getattr(options, "conversation_id", None),
         getattr(options, "truncation", None) == "auto",
     )
 

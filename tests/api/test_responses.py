@@ -113,7 +113,6 @@ async def test_structured_output_is_requested_and_parsed(sdk, service):
     ("fields", "param"),
     [
         ({"previous_response_id": 7}, "previous_response_id"),
-        ({"conversation": "conv_1"}, "conversation"),
         ({"logprobs": True}, "logprobs"),
         ({"include": ["message.output_text.logprobs"]}, "include"),
         ({"tools": [{"type": "web_search"}]}, "tools[0].type"),

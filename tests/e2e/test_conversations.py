@@ -78,17 +78,18 @@ def get_last_contents(script):
 
 
 @requires_node_sdk
-def test_vercel_chatbot_has_several_turns_with_tools(cluster, engine):
+@pytest.mark.parametrize("program", ["chatbot.mjs", "conversation.mjs"])
+def test_vercel_chatbot_has_several_turns_with_tools(cluster, engine, program):
     script, expected_messages = script_weather_chat(engine)
-    command = ["node", SDK_DIRECTORY / "chatbot.mjs", cluster.state_directory, *CITIES]
+    command = ["node", SDK_DIRECTORY / program, cluster.state_directory, *CITIES]
     answers = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout)
     assert answers == [f"{city} is sunny." for city in CITIES]
     assert script.requests[-1]["messages"] == expected_messages
 
 
 @pytest.mark.parametrize("is_streamed", [False, True])
-@pytest.mark.parametrize("uses_response_id", [False, True])
-async def test_agent_has_several_turns_with_tools(client, engine, uses_response_id, is_streamed):
+@pytest.mark.parametrize("memory", ["input", "previous_response_id", "conversation_id", "session"])
+async def test_agent_has_several_turns_with_tools(client, engine, memory, is_streamed):
     @agents.function_tool
     def get_weather(city: str) -> str:
         return f"sunny in {city}"
@@ -101,17 +102,26 @@ async def test_agent_has_several_turns_with_tools(client, engine, uses_response_
             [get_weather],
         )
         agent = agents.Agent("weather", instructions="Be brief.", model=model, tools=tools)
-        items, response_id = [], None
+        items, options = [], {}
+        if memory == "conversation_id":
+            options[memory] = (await sdk.conversations.create()).id
+        elif memory == "session":
+            options[memory] = agents.OpenAIConversationsSession(openai_client=sdk)
         for city in CITIES:
             items.append({"role": "user", "content": city})
             if is_streamed:
-                result = agents.Runner.run_streamed(agent, items, previous_response_id=response_id)
+                result = agents.Runner.run_streamed(agent, items, **options)
                 assert [event async for event in result.stream_events()]
             else:
-                result = await agents.Runner.run(agent, items, previous_response_id=response_id)
+                result = await agents.Runner.run(agent, items, **options)
             assert result.final_output == f"{city} is sunny."
-            response_id = result.last_response_id if uses_response_id else None
-            items = [] if uses_response_id else result.to_input_list()
+            if memory == "previous_response_id":
+                options[memory] = result.last_response_id
+            items = result.to_input_list() if memory == "input" else []
+        if session := options.get("session"):
+            assert (await session.pop_item())["content"][0]["text"] == result.final_output
+            assert (await session.get_items(limit=1))[0]["output"] == f"sunny in {city}"
+            await session.clear_session()
     assert script.requests[-1]["messages"] == expected_messages
 
 

@@ -199,6 +199,8 @@ class ScriptedService:
 
 
 class ScriptedHandle:
+    is_repeat = False
+
     def __init__(self, service: ScriptedService, info: RequestInfo) -> None:
         self.info = self.state = info
         self.abandon = service.is_abandoned.set

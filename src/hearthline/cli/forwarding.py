@@ -124,7 +124,9 @@ def _describe_state(
         return "has fixed tenants"
     if not state:
         return "no answer"
-    return "has requests" if state.has_requests else "settled"
+    if state.has_requests:
+        return "has requests"
+    return "has conversations" if state.has_conversations else "settled"
 
 
 def _parse_pairs(pairs: Sequence[str]) -> dict[str, str]:

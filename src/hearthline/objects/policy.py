@@ -10,6 +10,7 @@ _METRO_DIRECTORIES = (
     "batches",
     "claims/archive",
     "clock/log",
+    "conversations",
     "daily-totals",
     "erased",
     "erasing",

@@ -127,6 +127,8 @@ class RouterConfig(Config, frozen=True):
     api_memory_limit_mib: Annotated[int, msgspec.Meta(ge=128)] = 256
     """For the bodies and outcomes of the calls in progress."""
     batch_limits: BatchLimits = BatchLimits()
+    conversation_limit_gib: PositiveFloat = 1024.0
+    """What each tenant's `/v1/conversations` of this metro may take in the object store."""
     drain_timeout_s: PositiveFloat = 3600.0
     """After SIGTERM, how long connected streams may run before other routers adopt them."""
     prefix_affinity: bool = True

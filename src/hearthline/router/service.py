@@ -33,6 +33,8 @@ class RouterService:
         self.find_repeat = repeats.find_repeat
         self.read_conversation = reader.read_conversation
         self.write_conversation = reader.write_conversation
+        self.create_conversation_id = reader.create_conversation_id
+        self.call_conversation = reader.call_conversation
         self.report_delivery = reader.report_delivery
         self.list_pending_receipts = reader.list_pending_receipts
         self.describe = reader.describe

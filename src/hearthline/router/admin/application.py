@@ -150,7 +150,11 @@ class _Endpoints:
         unsettled_metros = state.homes.list_unsettled_metros(routing) if state and routing else []
         has_weight = routing and routing.weights.get(router.config.metro)
         has_requests = not has_weight and await may_have_requests(router.store, router.objects)
-        return _create_response(ForwardingState(routing, unsettled_metros, has_requests))
+        conversations = router.storage.conversation_objects
+        has_conversations = not (has_weight or has_requests) and await conversations.has_objects()
+        return _create_response(
+            ForwardingState(routing, unsettled_metros, has_requests, has_conversations)
+        )
 
     async def _get_history(self, request: web.Request) -> web.Response:
         request_id = request.match_info["request_id"]

@@ -222,3 +222,5 @@ class ForwardingState(msgspec.Struct, frozen=True):
     """Those that may hold idempotency keys which the present key homes would not find."""
     has_requests: bool
     """Whether a metro without weight still holds a request or an outcome."""
+    has_conversations: bool = False
+    """Whether a metro without weight stores a conversation of `/v1/conversations`."""

@@ -8,8 +8,10 @@ import msgspec
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.router.api.chat import ChatEndpoints
 from hearthline.router.api.connection import Request
+from hearthline.router.api.conversations.access import Conversations
+from hearthline.router.api.conversations.endpoints import ConversationEndpoints
 from hearthline.router.api.cors import build_preflight_headers
-from hearthline.router.api.endpoints import Handler, Routes, authenticate
+from hearthline.router.api.endpoints import REQUEST_ID_PATTERN, Handler, Routes, authenticate
 from hearthline.router.api.errors import INTERNAL_ERROR, qualify_busy_reply
 from hearthline.router.api.gate import Gate
 from hearthline.router.api.messages import parse_target
@@ -31,14 +33,22 @@ class Application:
         self._started_at = int(runtime.get_wall_time())
         self._prompt_sizes = PromptSizes(catalogue)
         chat = ChatEndpoints(gate.service, catalogue, runtime)
-        responses = ResponsesEndpoints(gate.service, catalogue, runtime, self._prompt_sizes)
+        conversations = Conversations(gate.service, runtime)
+        conversation_endpoints = ConversationEndpoints(gate.service, runtime, conversations)
+        responses = ResponsesEndpoints(
+            gate.service, catalogue, runtime, self._prompt_sizes, conversations
+        )
         self.endpoints = {chat.path: chat, responses.path: responses}
         routes: Routes = {
             **chat.get_routes(),
             **responses.get_routes(),
             "/v1/models": {b"GET": self._list_models, b"HEAD": self._list_models},
             "/v1/models/(.+)": {b"GET": self._retrieve_model, b"HEAD": self._retrieve_model},
+            **conversation_endpoints.get_routes(),
         }
+        for path in self.endpoints:
+            handlers = routes[f"{path}/{REQUEST_ID_PATTERN}"]
+            handlers[b"DELETE"] = conversation_endpoints.wrap_deletion(handlers[b"DELETE"])
         self._routes: list[tuple[re.Pattern[str], dict[bytes, Handler]]] = []
         self._literal_routes: dict[bytes, dict[bytes, Handler]] = {}
         self.add_routes(routes)

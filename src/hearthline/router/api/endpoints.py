@@ -192,6 +192,7 @@ class Endpoints(abc.ABC):
         try:
             parsed = await self._parse_request(request, tenant, build)
         except RequestError as error:
+            request.handle_acceptance = None
             self._service.count_refusal(error.failure)
             raise
         try:

@@ -5,11 +5,12 @@ import contextlib
 
 from msgspec.structs import replace
 
+from hearthline.archive.conversation_objects import ObjectCall, ObjectReply
 from hearthline.journal.conversations import ConversationCopy
 from hearthline.journal.outcomes import build_unknown_info
 from hearthline.journal.records import Outcome, Receipt, RequestInfo
 from hearthline.protocol.errors import RequestError
-from hearthline.protocol.request_ids import parse_metro
+from hearthline.protocol.request_ids import SECRET_BYTES, format_request_id, parse_metro
 from hearthline.registry.key_proofs import NO_KEY, KeyProof
 from hearthline.router import failures
 from hearthline.router.admission.tenants import Tenants
@@ -121,6 +122,21 @@ class RequestReader:
     ) -> None:
         query = Query(Operation.WRITE_CONVERSATION, tenant, response_id, key=key, conversation=copy)
         self._runtime.spawn_task(self._try_query(query))
+
+    def create_conversation_id(self, tenant: str) -> str:
+        now, secret = self._runtime.get_wall_time(), self._runtime.generate_secret(SECRET_BYTES)
+        return format_request_id(self._metro, now, secret, tenant).replace("req_", "conv_", 1)
+
+    async def call_conversation(
+        self, tenant: str, conversation_id: str, call: ObjectCall, key: KeyProof
+    ) -> ObjectReply:
+        if not conversation_id.startswith("conv_"):
+            raise RequestError(failures.NOT_FOUND)
+        request_id = conversation_id.replace("conv_", "req_", 1)
+        query = Query(Operation.CALL_CONVERSATION, tenant, request_id, key=key, object_call=call)
+        if not (reply := (await self._resolver.resolve_query(query)).object_reply):
+            raise RequestError(failures.METRO_UNAVAILABLE)
+        return reply
 
     async def follow(
         self, tenant: str, request_id: str, cursor: Cursor, sink: Sink, key: KeyProof

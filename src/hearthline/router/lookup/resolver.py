@@ -12,6 +12,7 @@ import math
 
 from msgspec.structs import replace
 
+from hearthline.archive.conversation_objects import ConversationObjects
 from hearthline.journal.archive_position import ArchiveNotReadyError
 from hearthline.journal.conversations import ConversationCopy
 from hearthline.journal.outcomes import LOST, build_unknown_info
@@ -69,6 +70,7 @@ class Resolver:
         peers: Peers,
         metros: RemoteMetros,
         recovery: Recovery,
+        conversation_objects: ConversationObjects,
     ) -> None:
         self.active_count = 0
         self._waiting_count = 0
@@ -84,6 +86,7 @@ class Resolver:
         self._peers = peers
         self._metros = metros
         self._recovery = recovery
+        self._call_conversation = conversation_objects.run_call
         self.receipts = ReceiptSender(metro, dependencies, self._resolve_receipt)
 
     async def resolve_query(
@@ -104,6 +107,10 @@ class Resolver:
                 return Answer(build_unknown_info(query.request_id, query.tenant), None)
             if query.conversation:
                 return await self._access_conversation(query, query.conversation)
+            if query.operation is Operation.CALL_CONVERSATION and (call := query.object_call):
+                reply = await self._call_conversation(query.tenant, query.request_id, call)
+                info = build_unknown_info(query.request_id, query.tenant)
+                return Answer(info, None, object_reply=reply)
             answer = await self._query_own_metro(query, sink)
             if answer.info.tenant != query.tenant:
                 raise RequestError(failures.NOT_FOUND)

@@ -9,6 +9,7 @@ from typing import Protocol
 
 import msgspec
 
+from hearthline.archive.conversation_objects import ObjectCall, ObjectReply
 from hearthline.journal.conversations import ConversationCopy
 from hearthline.journal.records import AttemptOutput, Mode, Outcome, Prompt, Receipt, RequestInfo
 from hearthline.protocol.errors import Failure
@@ -206,6 +207,14 @@ class RequestService(Protocol):
         self, tenant: str, response_id: str, copy: ConversationCopy, key: KeyProof
     ) -> None:
         """Start to replace that copy. A failure only makes the next turn read more outcomes."""
+
+    def create_conversation_id(self, tenant: str) -> str:
+        """Return an ID for `/v1/conversations`, which names this metro."""
+
+    async def call_conversation(
+        self, tenant: str, conversation_id: str, call: ObjectCall, key: KeyProof
+    ) -> ObjectReply:
+        """Run `call` in the metro that `conversation_id` names."""
 
     async def follow(
         self, tenant: str, request_id: str, cursor: Cursor, sink: Sink, key: KeyProof

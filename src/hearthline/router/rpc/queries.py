@@ -7,6 +7,7 @@ from typing import Any
 
 import msgspec
 
+from hearthline.archive.conversation_objects import ObjectCall, ObjectReply
 from hearthline.journal.conversations import ConversationCopy
 from hearthline.journal.records import Outcome, Receipt, RequestInfo
 from hearthline.journal.requests import OwnershipLostError
@@ -36,6 +37,8 @@ class Operation(enum.IntEnum):
     """The client left without learning the ID."""
     CHECK_CLAIM = enum.auto()
     """As `DESCRIBE` without a `key`. Another metro learns only whether the request has ended."""
+    CALL_CONVERSATION = enum.auto()
+    """On an object of `/v1/conversations`, whose ID is `request_id` with another prefix."""
 
 
 class Query(msgspec.Struct):
@@ -56,6 +59,7 @@ class Query(msgspec.Struct):
     receipt: Receipt | None = None
     """For `RECORD_RECEIPT`. The answer then has no outcome."""
     conversation: ConversationCopy | None = None
+    object_call: ObjectCall | None = None
 
 
 class Answer(msgspec.Struct, frozen=True):
@@ -64,6 +68,7 @@ class Answer(msgspec.Struct, frozen=True):
     """None if the request is unfinished, and the operation does not wait for its end."""
     output: PartialOutput | None = None
     conversation: bytes = b""
+    object_reply: ObjectReply | None = None
 
 
 class RelayedEvents(msgspec.Struct, frozen=True, array_like=True, gc=False, tag=0):

@@ -45,7 +45,15 @@ class Intake:
         self.metros = metros = RemoteMetros(metro, runtime, peers, get_routing)
         metros.needs_forwarding = capacity.readiness.needs_forwarding
         capacity.catalogue.list_remote_models = metros.list_models
-        self.resolver = Resolver(metro, dependencies, requests, peers, metros, execution.recovery)
+        self.resolver = Resolver(
+            metro,
+            dependencies,
+            requests,
+            peers,
+            metros,
+            execution.recovery,
+            storage.conversation_objects,
+        )
         limits = TenantLimits(
             storage.link_address, storage.membership, peers, capacity.rate_limits, tenants, runtime
         )

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 
+from hearthline.archive.conversation_objects import ConversationObjects
 from hearthline.journal.checked_store import CheckedStore
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.sessions import Member, Membership
@@ -38,6 +39,9 @@ class Storage:
         self.member_listeners: list[Callable[[], None]] = []
         """Called after a router of the metro has started or ended a session."""
         self.objects = VerifiedObjectStore(objects, store, runtime)
+        self.conversation_objects = ConversationObjects(
+            self.objects, config.metro, config.conversation_limit_gib * 2**30, runtime
+        )
         self.store = MigratedStore(
             Migration(
                 store,

@@ -5,7 +5,7 @@ from their metro's copy of the conversation if it has them. See journal/stored-c
 """
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from contextlib import AbstractAsyncContextManager
 from http import HTTPStatus
 from typing import Any, Protocol
@@ -22,7 +22,11 @@ from hearthline.router import failures
 from hearthline.router.api.inputs import MAX_BODY_BYTES
 from hearthline.router.api.parsing import Label
 from hearthline.router.api.responses.items import parse_item_id
-from hearthline.router.api.responses.rendering import render_outcome, render_partial_items
+from hearthline.router.api.responses.rendering import (
+    decode_context,
+    render_outcome,
+    render_partial_items,
+)
 from hearthline.router.api.responses.tools import JsonObject
 from hearthline.router.requests.interfaces import PartialOutput
 
@@ -112,7 +116,7 @@ class Conversation:
         self.root_id = ""
         """Known after `resolve_items`. Empty if the request starts a conversation."""
         self._parent_id = parent_id
-        self._own_items = list(map(_encode_item, own_items))
+        self.own_items = list(map(_encode_item, own_items))
         self._reader = reader
         self._turns: dict[str, _Turn] = {}
         self._ancestor_ids: list[str] = []
@@ -121,22 +125,22 @@ class Conversation:
         """By metro."""
         self._read_bytes = 0
 
-    async def resolve_items(self) -> list[JsonObject]:
+    async def resolve_items(self, earlier_items: Sequence[bytes] = ()) -> list[JsonObject]:
         """Return the whole conversation. It ends with one item for each item of the request."""
-        if not self.has_references:
-            return list(map(msgspec.json.decode, self._own_items))
+        if not (self.has_references or earlier_items):
+            return list(map(msgspec.json.decode, self.own_items))
         for response_id in self._latest_ids:
             if not self.root_id:
                 await self._read_turn(response_id, needs_input=bool(self._parent_id))
                 self.root_id = self._turns[response_id].root_id
-        items = await self._load_ancestors() + self._own_items
+        items = [*map(msgspec.Raw, earlier_items), *await self._load_ancestors(), *self.own_items]
         return await self._resolve_references(items)
 
     def encode_turn(self) -> bytes:
         """Return what a later turn needs besides this request's output."""
         ancestor_ids = self._ancestor_ids
         source_ids = [ancestor_ids[d - 1] for d in _SOURCE_DISTANCES if d <= len(ancestor_ids)]
-        turn = StoredTurn(self._own_items, self._parent_id, source_ids, self.root_id)
+        turn = StoredTurn(self.own_items, self._parent_id, source_ids, self.root_id)
         return msgspec.json.encode(turn)
 
     def encode_copies(self) -> dict[str, bytes]:
@@ -257,6 +261,8 @@ async def _build_turn(state: PartialOutput | Outcome) -> _Turn:
     else:
         items = (await render_outcome(state))["output"]
         turn.cause = "" if state.history else "was stored without its input"
+    if conversation_id := decode_context(info).conversation_id:
+        turn.cause = f"is a turn of {conversation_id!r}, which only `conversation` continues"
     turn.output = list(map(_encode_item, items))
     if isinstance(state, Outcome) and state.history:
         turn.stored = msgspec.json.decode(state.history, type=StoredTurn)

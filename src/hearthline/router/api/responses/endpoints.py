@@ -17,6 +17,8 @@ from hearthline.router.api.accounts import MAX_CONCURRENT_READS
 from hearthline.router.api.body_hashes import hash_body
 from hearthline.router.api.calls import Call
 from hearthline.router.api.connection import Request
+from hearthline.router.api.conversations.access import ConversationAccess, Conversations
+from hearthline.router.api.conversations.resent_items import count_resent_items
 from hearthline.router.api.endpoints import (
     REQUEST_ID_PATTERN,
     BuildSubmission,
@@ -40,6 +42,7 @@ from hearthline.router.api.responses.input_list import ListQuery, render_input_p
 from hearthline.router.api.responses.prompt_sizes import PromptSizes
 from hearthline.router.api.responses.rendering import (
     ResponsesRenderer,
+    find_conversation_id,
     render_outcome,
     render_response,
 )
@@ -57,12 +60,15 @@ from hearthline.router.requests.interfaces import (
 )
 from hearthline.runtime import Runtime
 
+APPEND_TIMEOUT_S = 2.0
+"""How long a completion waits for its items to be added to its conversation."""
+
 _INPUT_NOT_STORED = Failure(
     404, "item_not_found", "The request's input was not stored, as with `store: false`."
 )
 
 
-class _TurnReader:
+class CallTurnReader:
     """The reads of one creation request, within its tenant's limits."""
 
     def __init__(
@@ -109,19 +115,22 @@ class _TurnReader:
 class _Input:
     """A request's body. It stays encoded while the request waits, as `Conversation` explains."""
 
-    def __init__(self, call: Call, reader: _TurnReader) -> None:
+    def __init__(self, call: Call, reader: CallTurnReader) -> None:
         call.parse_body(functools.partial(self._parse_body, reader))
 
     def decode_fields(self) -> JsonObject:
         return decode_body(self._body) if isinstance(self._body, bytes) else self._body
 
-    def _parse_body(self, reader: _TurnReader, body: bytes) -> None:
+    def _parse_body(self, reader: CallTurnReader, body: bytes) -> None:
         options = parse_options(fields := decode_body(body))
         reader.is_flex = options.service_tier == "flex"
         self.is_streaming = bool(options.stream)
         self.is_truncated = options.truncation == "auto"
+        self.adds_turn = options.store is not False and not options.is_prewarm
+        self.conversation_id = options.conversation_id
         self.conversation = Conversation(options.previous_response_id, options.list_items(), reader)
-        self._body = body if self.conversation.has_references or self.is_truncated else fields
+        self.has_reads = self.conversation.has_references or self.conversation_id is not None
+        self._body = body if self.has_reads or self.is_truncated else fields
 
 
 class ResponsesEndpoints(Endpoints):
@@ -134,8 +143,10 @@ class ResponsesEndpoints(Endpoints):
         catalogue: Catalogue,
         runtime: Runtime,
         prompt_sizes: PromptSizes,
+        conversations: Conversations,
     ) -> None:
         super().__init__(service, catalogue, runtime)
+        self._conversations = conversations
         self._prompt_sizes = prompt_sizes
 
     def get_routes(self) -> Routes:
@@ -158,8 +169,10 @@ class ResponsesEndpoints(Endpoints):
 
     async def _count_input_tokens(self, request: Request) -> Response:
         call, tenant = request.call, authenticate(self._service, request)
-        own_input = _Input(call, _TurnReader(self._service, request, tenant, self._runtime))
-        items = await own_input.conversation.resolve_items()
+        reader = CallTurnReader(self._service, request, tenant, self._runtime)
+        own_input = _Input(call, reader)
+        own_input.adds_turn = False
+        items = await _resolve_items(own_input, reader, self._open_conversation(request, own_input))
         parsed = call.run_parser(lambda: self._translate_input(own_input.decode_fields(), items))
         if own_input.is_truncated:
             await self._prompt_sizes.truncate_messages(call, parsed)
@@ -170,11 +183,13 @@ class ResponsesEndpoints(Endpoints):
     async def _parse_request(
         self, request: Request, tenant: str, build: BuildSubmission
     ) -> ParseResult:
-        call, reader = request.call, _TurnReader(self._service, request, tenant, self._runtime)
+        call, reader = request.call, CallTurnReader(self._service, request, tenant, self._runtime)
         own_input = _Input(call, reader)
-        conversation = own_input.conversation
+        conversation, access = own_input.conversation, self._open_conversation(request, own_input)
+        if access and own_input.adds_turn:
+            request.handle_acceptance = access.begin_turn
         try:
-            items = await conversation.resolve_items()
+            items = await _resolve_items(own_input, reader, access)
             kept_messages = await self._truncate_input(call, reader, own_input, items)
         except RequestError as error:
             failure = failures.create_client_error(error.failure, self._runtime.add_jitter).failure
@@ -195,19 +210,50 @@ class ResponsesEndpoints(Endpoints):
             return build(fields, parsed)
 
         result = call.run_parser(build_submission)
-        if conversation.has_references and not isinstance(result, Refusal):
+        if own_input.has_reads and not isinstance(result, Refusal):
             submission, _ = result
-            copies = conversation.encode_copies() if submission.history else {}
+            copies = conversation.encode_copies() if submission.history and not access else {}
             call.replace_held_bytes(len(submission.prompt.body) + sum(map(len, copies.values())))
 
             async def write_copies(_: RequestHandle) -> None:
                 reader.write_copies(conversation.root_id, copies)
 
-            request.handle_acceptance = write_copies
+            if copies:
+                request.handle_acceptance = write_copies
         return result
 
+    async def _handle_create(self, request: Request) -> Response | None:
+        return await self._prepare_response(request, await super()._handle_create(request))
+
+    async def _handle_retrieve(self, request: Request) -> Response | None:
+        return await self._prepare_response(request, await super()._handle_retrieve(request))
+
+    async def _prepare_response(
+        self, request: Request, response: Response | None
+    ) -> Response | None:
+        if response and response.delivery and response.delivery[1].is_complete:
+            await self._append_turn(request, response.delivery[0])
+        return response
+
+    async def _prepare_delivery(self, request: Request) -> None:
+        if isinstance(request.ending, Outcome) and not request.ending.failure:
+            await self._append_turn(request, request.ending.info)
+
+    async def _append_turn(self, request: Request, info: RequestInfo) -> None:
+        """If this fails, the conversation's next read appends the turn."""
+        if conversation_id := find_conversation_id(info):
+            with contextlib.suppress(RequestError, TimeoutError):
+                async with asyncio.timeout(APPEND_TIMEOUT_S):
+                    access = self._conversations.open_conversation(request, conversation_id)
+                    await access.read_document()
+
+    def _open_conversation(self, request: Request, own_input: _Input) -> ConversationAccess | None:
+        if own_input.conversation_id is None:
+            return None
+        return self._conversations.open_conversation(request, own_input.conversation_id)
+
     async def _truncate_input(
-        self, call: Call, reader: _TurnReader, own_input: _Input, items: list[JsonObject]
+        self, call: Call, reader: CallTurnReader, own_input: _Input, items: list[JsonObject]
     ) -> list[JsonObject] | None:
         """Return the messages that fit. A read slot bounds the decoded bodies that wait."""
         if not own_input.is_truncated:
@@ -254,3 +300,18 @@ class ResponsesEndpoints(Endpoints):
 
     async def _create_fetch_response(self, state: RequestInfo | Outcome) -> Response:
         return await self._create_state_response(state)
+
+
+async def _resolve_items(
+    own_input: _Input, reader: CallTurnReader, access: ConversationAccess | None
+) -> list[JsonObject]:
+    conversation = own_input.conversation
+    if not access:
+        return await conversation.resolve_items()
+    async with reader.hold_read_slot():
+        document = await access.read_for_addition()
+    if own_input.adds_turn:
+        document.check_turn_limit()
+    stored_items, own_items = [item.json for item in document.items], conversation.own_items
+    del own_items[: count_resent_items(stored_items, list(map(bytes, own_items)))]
+    return await conversation.resolve_items(stored_items)

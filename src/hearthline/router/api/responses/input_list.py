@@ -1,5 +1,6 @@
-"""The pages of `GET /v1/responses/{id}/input_items`."""
+"""The pages of a response's `input_items`, and of a conversation's items."""
 
+from collections.abc import Mapping, Sequence
 from typing import Annotated, Literal
 
 import msgspec
@@ -23,30 +24,46 @@ class _ItemId(msgspec.Struct):
 def render_input_page(outcome: Outcome, query: ListQuery) -> JsonObject:
     """List the request's own items. Earlier answers are omitted, since only a fetch bills them."""
     turn = msgspec.json.decode(outcome.history, type=StoredTurn)
-    items_by_id: dict[str, msgspec.Raw] = {}
-    for index, item in enumerate(turn.input[turn.inherited_count :]):
-        # Only a reference has an ID. A repeated one needs another, because `after` names items.
-        item_id = msgspec.json.decode(item, type=_ItemId).id
+    response_id = outcome.info.request_id
+    items_by_id = assign_input_ids(response_id, turn.input[turn.inherited_count :], keeps_ids=True)
+    return render_page(items_by_id, query, response_id)
+
+
+def assign_input_ids(
+    response_id: str, items: Sequence[msgspec.Raw], *, keeps_ids: bool
+) -> dict[str, bytes]:
+    """Only a reference has an ID. A repeated one needs another, because `after` names items."""
+    items_by_id: dict[str, bytes] = {}
+    for index, item in enumerate(items):
+        item_id = msgspec.json.decode(item, type=_ItemId).id if keeps_ids else ""
         is_unique = item_id and item_id not in items_by_id
-        items_by_id[item_id if is_unique else f"in_{outcome.info.request_id}_{index}"] = item
-    ordered_ids = list(items_by_id) if query.order == "asc" else list(reversed(items_by_id))
+        items_by_id[item_id if is_unique else f"in_{response_id}_{index}"] = bytes(item)
+    return items_by_id
+
+
+def render_page(items_by_id: Mapping[str, bytes], query: ListQuery, owner_id: str) -> JsonObject:
+    ordered_ids = list(items_by_id) if query.order == "asc" else list(items_by_id)[::-1]
     if query.after is not None:
         if query.after not in items_by_id:
-            message = f"`after` is no input item of the response {outcome.info.request_id}."
-            raise create_invalid_request_error(message, "after")
+            raise create_invalid_request_error(f"`after` is no item of {owner_id}.", "after")
         del ordered_ids[: ordered_ids.index(query.after) + 1]
-    page_ids = ordered_ids[: query.limit]
+    items = [render_item(items_by_id[each], each) for each in ordered_ids[: query.limit]]
+    return render_list(items, has_more=len(ordered_ids) > query.limit)
+
+
+def render_list(items: list[JsonObject], *, has_more: bool) -> JsonObject:
     return {
         "object": "list",
-        "data": [_render_item(msgspec.json.decode(items_by_id[each]), each) for each in page_ids],
-        "first_id": page_ids[0] if page_ids else None,
-        "last_id": page_ids[-1] if page_ids else None,
-        "has_more": len(ordered_ids) > query.limit,
+        "data": items,
+        "first_id": items[0]["id"] if items else None,
+        "last_id": items[-1]["id"] if items else None,
+        "has_more": has_more,
     }
 
 
-def _render_item(item: JsonObject, item_id: str) -> JsonObject:
+def render_item(encoded: bytes, item_id: str) -> JsonObject:
     """Expand the short forms that a request may use."""
+    item = msgspec.json.decode(encoded)
     rendered = {"status": "completed", **item, "type": item.get("type") or "message", "id": item_id}
     if rendered["type"] == "item_reference":
         rendered["item_id"] = item["id"]

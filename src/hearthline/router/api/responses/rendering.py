@@ -94,7 +94,7 @@ def _render_frame(event: StreamEvent, number: int, attempt: int | None) -> bytes
 
 def render_response(info: RequestInfo, status: str = "in_progress") -> dict[str, Any]:
     """Return a `response` object without output."""
-    settings = _decode_context(info)
+    settings = decode_context(info)
     return {
         "id": info.request_id,
         "object": "response",
@@ -124,7 +124,14 @@ def render_response(info: RequestInfo, status: str = "in_progress") -> dict[str,
         "store": settings.store is not False,
         "service_tier": "flex" if settings.service_tier == "flex" else "default",
         "truncation": settings.truncation or "disabled",
+        "conversation": settings.conversation_id and {"id": settings.conversation_id},
     }
+
+
+def find_conversation_id(info: RequestInfo) -> str | None:
+    """Return the conversation to which the request adds its items, if any."""
+    context = decode_context(info)
+    return context.conversation_id if info.is_stored and not context.is_prewarm else None
 
 
 def _render_text_settings(text: dict[str, Any]) -> dict[str, Any]:
@@ -160,13 +167,13 @@ async def _build_output(output: PartialOutput | Outcome) -> OutputBuilder:
     return builder
 
 
-def _decode_context(info: RequestInfo) -> Context:
+def decode_context(info: RequestInfo) -> Context:
     # A request that was created as a chat completion has no `api_context`.
     return _context_decoder.decode(info.api_context or b"{}")
 
 
 def _create_builder(info: RequestInfo, attempt: int) -> OutputBuilder:
-    return OutputBuilder(info.request_id, attempt, _decode_context(info))
+    return OutputBuilder(info.request_id, attempt, decode_context(info))
 
 
 def _render_failed(info: RequestInfo, failure: Failure) -> dict[str, Any]:

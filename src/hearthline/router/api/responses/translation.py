@@ -32,7 +32,6 @@ SAMPLING_SETTINGS = ("temperature", "top_p", "frequency_penalty", "presence_pena
 """A `response` has their effective values."""
 
 _UNSUPPORTED_FIELDS = {
-    "conversation": "Use `previous_response_id`, or send the earlier turns in `input`.",
     "prompt": "Send the text in `instructions` and `input`.",
     "messages": "Send the messages in `input`.",
     "context_management": "Shorten `input` in the client.",
@@ -88,6 +87,11 @@ class Context(Settings, kw_only=True):
     is_prewarm: bool = False
     is_continuation: bool = False
     """The answer continues the last message of the input."""
+    conversation_id: str | None = None
+
+
+class _ConversationReference(msgspec.Struct):
+    id: Label
 
 
 class ResponsesOptions(RouterOptions, kw_only=True):
@@ -95,9 +99,15 @@ class ResponsesOptions(RouterOptions, kw_only=True):
         None
     )
     previous_response_id: Label | None = None
+    conversation: Label | _ConversationReference | None = None
     background: bool | None = None
     include: list[str] | None = None
     truncation: Literal["auto", "disabled"] | None = None
+
+    @property
+    def conversation_id(self) -> str | None:
+        reference = self.conversation
+        return reference.id if isinstance(reference, _ConversationReference) else reference
 
     def list_items(self) -> list[JsonObject]:
         if isinstance(self.input, str):
@@ -137,7 +147,10 @@ def parse_options(fields: JsonObject) -> ResponsesOptions:
         if fields.get(name):
             raise create_unsupported_error(name, advice)
     options = validate_fields(fields, ResponsesOptions)
-    if not (options.list_items() or options.previous_response_id):
+    if options.conversation is not None and options.previous_response_id:
+        message = "`conversation` and `previous_response_id` exclude each other."
+        raise create_invalid_request_error(message, "conversation")
+    if not (options.list_items() or options.previous_response_id or options.conversation):
         raise create_invalid_request_error("`input` is missing or empty.", "input")
     if _LOGPROBS_INCLUDE in (options.include or ()):
         raise create_unsupported_error("include", _UNSUPPORTED_FIELDS["top_logprobs"])
@@ -153,8 +166,9 @@ def translate_request(
     reasoning = _parse_reasoning(settings.reasoning or {})
     instructions = filter(None, [settings.instructions, *tools.namespace_notes])
     messages = [{"role": "system", "content": text} for text in instructions]
+    earlier_path = "conversation" if options.conversation else "previous_response_id"
     for index, item in enumerate(items, len(options.list_items()) - len(items)):
-        path = f"input[{index}]" if index >= 0 else "previous_response_id"
+        path = f"input[{index}]" if index >= 0 else earlier_path
         messages.append(translate_item(item, path))
     chat_fields = {key: value for key, value in fields.items() if key not in _CONSUMED_FIELDS}
     chat_fields |= _translate_settings(settings, tools)
@@ -177,6 +191,7 @@ def translate_request(
         tool_aliases=tools.aliases or None,
         is_prewarm=options.is_prewarm,
         is_continuation=chat_fields["continue_final_message"] is True,
+        conversation_id=options.conversation_id,
     )
     return ParsedRequest(
         options,

@@ -1,0 +1,248 @@
+"""One call's reads and conditional writes of a conversation, whichever metro stores it.
+
+A turn is recorded as pending before its acknowledgement. Every read first appends the pending
+turns that have finished, so no turn depends on the router that accepted it.
+"""
+
+import asyncio
+import contextlib
+import functools
+import weakref
+from collections.abc import AsyncIterator, Callable
+from http import HTTPStatus
+
+import msgspec
+from msgspec.structs import replace
+
+from hearthline.archive.concurrency import map_concurrently
+from hearthline.archive.conversation_objects import Action, ObjectCall, ObjectReply
+from hearthline.archive.encoding import DamagedObjectError, decode_object, encode_object
+from hearthline.journal.conversations import StoredTurn
+from hearthline.journal.records import Outcome, RequestInfo
+from hearthline.protocol.errors import Failure, RequestError
+from hearthline.router import failures
+from hearthline.router.api.connection import Request
+from hearthline.router.api.conversations.document import Document, Item, create_size_error
+from hearthline.router.api.endpoints import authenticate, hold_state, prove_key
+from hearthline.router.api.responses.input_list import assign_input_ids
+from hearthline.router.api.responses.rendering import render_outcome
+from hearthline.router.requests.deliveries import build_receipt
+from hearthline.router.requests.interfaces import RequestHandle, RequestService
+from hearthline.runtime import Runtime
+
+WRITE_TIMEOUT_S = 20.0
+"""For a call's wait behind other writers of the same conversation."""
+
+_MAX_FAILED_WRITES = 4
+"""S3 can refuse a conditional write beside a concurrent one, which looks like an outage."""
+_MAX_RETRY_DELAY_S = 0.2
+_TOO_MANY_WRITERS = Failure(
+    429, "rate_limit_exceeded", "Too many other calls are changing this conversation."
+)
+_OVER_QUOTA = Failure(
+    400,
+    "storage_limit_exceeded",
+    "The tenant's conversations exceed their storage limit. Delete some.",
+    "conversation",
+)
+
+
+class Conversations:
+    """Writers on one router take turns, so that only routers conflict."""
+
+    def __init__(self, service: RequestService, runtime: Runtime) -> None:
+        self._service = service
+        self._runtime = runtime
+        self._locks = weakref.WeakValueDictionary[tuple[str, str], asyncio.Lock]()
+
+    def open_conversation(self, request: Request, conversation_id: str) -> "ConversationAccess":
+        tenant = request.call.tenant or authenticate(self._service, request)
+        lock = self._locks.setdefault((tenant, conversation_id), asyncio.Lock())
+        return ConversationAccess(
+            self._service, self._runtime, request, tenant, conversation_id, lock
+        )
+
+
+class ConversationAccess:
+    """Each method raises `RequestError`."""
+
+    def __init__(
+        self,
+        service: RequestService,
+        runtime: Runtime,
+        request: Request,
+        tenant: str,
+        conversation_id: str,
+        lock: asyncio.Lock,
+    ) -> None:
+        self.conversation_id = conversation_id
+        self.has_sent_write = False
+        """Whether an error may have followed a write that took effect."""
+        self._service = service
+        self._runtime = runtime
+        self._request = request
+        self._tenant = tenant
+        self._key = prove_key(service, request)
+        self._lock = lock
+        self._snapshot: tuple[Document, str] | None = None
+        """The last read and its version, with which the next update starts."""
+        self._held_bytes = 0
+        self._is_over_quota = self._is_full = False
+
+    async def create_document(self, document: Document) -> None:
+        if not (await self._call_store(Action.CREATE, encode_object(document))).is_written:
+            raise RequestError(_OVER_QUOTA)
+
+    async def read_document(self) -> Document:
+        """Return the conversation with every turn that has finished."""
+        document, _ = self._snapshot = await self._load_document()
+        for response_id in document.pending_ids:
+            state = await self._read_response(response_id)
+            if isinstance(state, RequestInfo):
+                continue
+            items = await _list_turn_items(state) if state and not state.failure else []
+            document = await self.update_document(
+                functools.partial(Document.end_turn, response_id=response_id, items=items)
+            )
+            if response_id in document.pending_ids:
+                self._is_full = True
+            elif state and items and (receipt := build_receipt(state)):
+                self._service.report_delivery(state.info, receipt, self._key)
+        return document
+
+    async def read_for_addition(self) -> Document:
+        """As `read_document`, but refuse a conversation that may not grow."""
+        document = await self.read_document()
+        if self._is_full:
+            raise create_size_error()
+        if self._is_over_quota:
+            raise RequestError(_OVER_QUOTA)
+        return document
+
+    async def update_document(
+        self, change: Callable[[Document], Document], *, allows_deleted: bool = False
+    ) -> Document:
+        """Apply `change` to the current document until its result is stored, and return that."""
+        get_time, failure_count = self._runtime.get_time, 0
+        timeout_at = get_time() + WRITE_TIMEOUT_S
+        async with self._hold_lock():
+            while True:
+                snapshot, self._snapshot = self._snapshot, None
+                document, version = snapshot or await self._load_document(allows_deleted)
+                if (changed := change(document)) is document:
+                    return document
+                if get_time() > timeout_at:
+                    raise RequestError(_TOO_MANY_WRITERS)
+                data = encode_object(replace(changed, revision=document.revision + 1))
+                self.has_sent_write, sent_at = True, get_time()
+                try:
+                    if (await self._call_store(Action.REPLACE, data, version)).is_written:
+                        return changed
+                except RequestError as error:
+                    failure_count += 1
+                    is_outage = error.failure.code == failures.ARCHIVE_UNAVAILABLE.code
+                    if not is_outage or failure_count == _MAX_FAILED_WRITES:
+                        raise
+                if not snapshot:
+                    delay_s = min(get_time() - sent_at, _MAX_RETRY_DELAY_S)
+                    await asyncio.sleep(self._runtime.rng.uniform(0, delay_s))
+
+    async def begin_turn(self, handle: RequestHandle) -> None:
+        """Record an accepted request as pending. If that fails, its client never gets the ID."""
+        try:
+            await self.update_document(lambda each: each.begin_turn(handle.info.request_id))
+        except BaseException as error:
+            if not (handle.is_repeat and is_absence(error)):
+                handle.abandon()
+                raise
+
+    async def remove_turn(self, response_id: str) -> None:
+        try:
+            await self.update_document(lambda each: each.remove_turn(response_id))
+        except RequestError as error:
+            if not is_absence(error):
+                raise
+
+    async def delete_conversation(self) -> None:
+        """The items go first. A repeat after an error finds the responses that remain."""
+        document = await self.update_document(Document.mark_deleted, allows_deleted=True)
+        await map_concurrently(self.delete_response, document.pending_ids)
+        await self._call_store(Action.DELETE)
+
+    async def delete_response(self, response_id: str) -> None:
+        try:
+            await self._service.delete(self._tenant, response_id, self._key)
+        except RequestError as error:
+            if not is_absence(error):
+                raise
+
+    @contextlib.asynccontextmanager
+    async def _hold_lock(self) -> AsyncIterator[None]:
+        if self._lock.locked():
+            self._snapshot = None
+        try:
+            async with asyncio.timeout(WRITE_TIMEOUT_S):
+                await self._lock.acquire()
+        except TimeoutError:
+            raise RequestError(_TOO_MANY_WRITERS) from None
+        try:
+            yield
+        finally:
+            self._lock.release()
+
+    async def _load_document(self, allows_deleted: bool = False) -> tuple[Document, str]:
+        reply = await self._call_store(Action.READ)
+        try:
+            document = reply.data and decode_object(self.conversation_id, reply.data, Document)
+        except DamagedObjectError:
+            raise RequestError(failures.ARCHIVE_UNAVAILABLE) from None
+        if not isinstance(document, Document) or (document.is_deleted and not allows_deleted):
+            raise RequestError(self._describe_absence())
+        self._is_over_quota, size_bytes = reply.is_over_quota, document.size_bytes
+        self._request.call.hold_outcome(max(0, size_bytes - self._held_bytes))
+        self._request.call.release_query_slot()
+        self._held_bytes = max(size_bytes, self._held_bytes)
+        return document, reply.version
+
+    async def _read_response(self, response_id: str) -> RequestInfo | Outcome | None:
+        try:
+            state = await self._service.describe(
+                self._tenant, response_id, key=self._key, is_poll=True
+            )
+        except RequestError as error:
+            if not is_absence(error):
+                raise
+            return None
+        hold_state(self._request, state)
+        return state
+
+    async def _call_store(
+        self, action: Action, data: bytes = b"", version: str = ""
+    ) -> ObjectReply:
+        call = ObjectCall(action, data, version)
+        try:
+            return await self._service.call_conversation(
+                self._tenant, self.conversation_id, call, self._key
+            )
+        except RequestError as error:
+            raise RequestError(self._describe_absence()) if is_absence(error) else error from None
+
+    def _describe_absence(self) -> Failure:
+        message = f"The conversation {self.conversation_id!r} does not exist."
+        return Failure(404, "conversation_not_found", message, "conversation")
+
+
+def is_absence(error: BaseException) -> bool:
+    statuses = HTTPStatus.NOT_FOUND, HTTPStatus.GONE
+    return isinstance(error, RequestError) and error.failure.status in statuses
+
+
+async def _list_turn_items(outcome: Outcome) -> list[Item]:
+    response_id = outcome.info.request_id
+    own_input = msgspec.json.decode(outcome.history, type=StoredTurn).input
+    items = [
+        Item(item_id, item, response_id)
+        for item_id, item in assign_input_ids(response_id, own_input, keeps_ids=False).items()
+    ]
+    output = (await render_outcome(outcome))["output"]
+    return items + [Item(item["id"], msgspec.json.encode(item), response_id) for item in output]

@@ -1,0 +1,108 @@
+"""What is stored of a conversation, and each change to it.
+
+A change may be applied again to its own result, because a write's reply can be lost. It returns
+the document itself if there is nothing to write.
+"""
+
+from collections.abc import Sequence
+
+import msgspec
+from msgspec.structs import replace
+
+from hearthline.protocol.errors import Failure, RequestError
+from hearthline.protocol.validation import create_invalid_request_error
+
+MAX_ITEM_BYTES = 4 << 20
+"""With the IDs. A document then fits a link's frame even if it is incompressible."""
+MAX_ITEM_COUNT = 8192
+
+MAX_RUNNING_TURNS = 16
+
+_TOO_MANY_TURNS = Failure(
+    429,
+    "rate_limit_exceeded",
+    f"The conversation already has {MAX_RUNNING_TURNS} responses in progress.",
+    "conversation",
+)
+
+
+class Item(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    item_id: str
+    json: bytes
+    response_id: str = ""
+    """Of the turn that has added it. That response has a copy."""
+
+
+class Document(msgspec.Struct, frozen=True):
+    created_at: int
+    metadata: dict[str, str] = {}
+    items: tuple[Item, ...] = ()
+    pending_ids: tuple[str, ...] = ()
+    """Accepted responses whose items are not in `items`. With `is_deleted`, those to erase."""
+    is_deleted: bool = False
+    revision: int = 0
+    """Makes each write's content new, so that no version of the object returns."""
+
+    @property
+    def size_bytes(self) -> int:
+        return _count_bytes(self.items)
+
+    def has_room(self, items: Sequence[Item]) -> bool:
+        has_count = len(self.items) + len(items) <= MAX_ITEM_COUNT
+        return has_count and self.size_bytes + _count_bytes(items) <= MAX_ITEM_BYTES
+
+    def list_response_ids(self) -> tuple[str, ...]:
+        added_ids = (item.response_id for item in self.items if item.response_id)
+        return tuple(dict.fromkeys([*added_ids, *self.pending_ids]))
+
+    def append_items(self, items: Sequence[Item]) -> "Document":
+        new_ids = {item.item_id for item in items}
+        if not items or any(item.item_id in new_ids for item in self.items):
+            return self
+        if not self.has_room(items):
+            raise create_size_error()
+        return replace(self, items=(*self.items, *items))
+
+    def remove_item(self, item_id: str) -> "Document":
+        items = tuple(item for item in self.items if item.item_id != item_id)
+        return self if len(items) == len(self.items) else replace(self, items=items)
+
+    def check_turn_limit(self) -> None:
+        if len(self.pending_ids) >= MAX_RUNNING_TURNS:
+            raise RequestError(_TOO_MANY_TURNS)
+
+    def begin_turn(self, response_id: str) -> "Document":
+        if response_id in self.list_response_ids():
+            return self
+        self.check_turn_limit()
+        return replace(self, pending_ids=(*self.pending_ids, response_id))
+
+    def end_turn(self, response_id: str, items: Sequence[Item]) -> "Document":
+        """A turn whose `items` do not fit stays pending."""
+        if response_id not in self.pending_ids or not self.has_room(items):
+            return self
+        pending_ids = tuple(each for each in self.pending_ids if each != response_id)
+        return replace(self, items=(*self.items, *items), pending_ids=pending_ids)
+
+    def remove_turn(self, response_id: str) -> "Document":
+        if response_id not in self.list_response_ids():
+            return self
+        items = tuple(item for item in self.items if item.response_id != response_id)
+        return replace(self, items=items).end_turn(response_id, ())
+
+    def mark_deleted(self) -> "Document":
+        if self.is_deleted:
+            return self
+        return Document(self.created_at, {}, (), self.list_response_ids(), is_deleted=True)
+
+
+def create_size_error() -> RequestError:
+    message = (
+        f"The conversation would exceed {MAX_ITEM_BYTES} bytes or {MAX_ITEM_COUNT} items. "
+        "Delete items, or start a new one."
+    )
+    return create_invalid_request_error(message, "conversation", "context_length_exceeded")
+
+
+def _count_bytes(items: Sequence[Item]) -> int:
+    return sum(len(item.json) + len(item.item_id) + len(item.response_id) for item in items)

@@ -1,0 +1,170 @@
+"""The bounds of `/v1/conversations`, and an object store that loses writes and replies."""
+
+import asyncio
+import json
+import random
+
+import openai
+import pytest
+
+from hearthline.archive import conversation_objects
+from hearthline.archive.conversation_objects import Action, ConversationObjects, ObjectCall
+from hearthline.objects.sqlite import SqliteObjectStore
+from hearthline.protocol.errors import RequestError
+from hearthline.router import failures
+from hearthline.router.api.conversations.document import MAX_RUNNING_TURNS, Document
+from hearthline.router.api.conversations.resent_items import count_resent_items
+from hearthline.runtime import Runtime
+from tests.support.api import MODEL
+from tests.support.sdk import expect_error
+
+QUOTA_BYTES = 10 << 20
+
+
+@pytest.fixture
+async def objects(service, tmp_path):
+    store, runtime = SqliteObjectStore(tmp_path / "objects.db"), Runtime(rng=random.Random(1))
+    objects = ConversationObjects(store, "metro", QUOTA_BYTES, runtime)
+    service.create_conversation_id = lambda tenant: f"conv_{runtime.generate_secret(8).hex()}"
+    service.call_conversation = lambda *arguments: objects.run_call(*arguments[:3])
+    yield objects
+    await runtime.cancel_tasks()
+    await store.close()
+
+
+@pytest.fixture
+async def conversation_id(sdk, objects):
+    return (await sdk.conversations.create()).id
+
+
+def inject_write_faults(service, objects, draw_fault):
+    """`draw_fault` returns None, or whether the failing write takes effect."""
+
+    async def call_conversation(tenant, conversation_id, call, key):
+        is_applied = draw_fault() if call.action is Action.REPLACE else None
+        if is_applied is not False:
+            reply = await objects.run_call(tenant, conversation_id, call)
+        if is_applied is not None:
+            raise RequestError(failures.ARCHIVE_UNAVAILABLE)
+        return reply
+
+    service.call_conversation = call_conversation
+
+
+async def add_text(sdk, conversation_id, text, **options):
+    items = [{"role": "user", "content": text}]
+    return await sdk.conversations.items.create(conversation_id, items=items, **options)
+
+
+async def list_texts(sdk, conversation_id):
+    return [item.content[0].text async for item in sdk.conversations.items.list(conversation_id)]
+
+
+async def test_keyed_additions_apply_once_through_lost_writes_and_replies(
+    sdk, service, objects, conversation_id
+):
+    rng = random.Random(7)
+    inject_write_faults(service, objects, lambda: rng.choice([None, None, True, False]))
+    retrying = sdk.with_options(max_retries=9)
+    await asyncio.gather(
+        *(
+            add_text(retrying, conversation_id, text, extra_headers={"Idempotency-Key": text})
+            for text in map(str, [*range(25), *range(25)])
+        )
+    )
+    assert sorted(map(int, await list_texts(sdk, conversation_id))) == list(range(25))
+
+
+async def test_addition_without_a_key_is_not_retried_once_it_may_have_applied(
+    sdk, service, objects, conversation_id
+):
+    inject_write_faults(service, objects, lambda: False)
+    with expect_error(503, "archive_unavailable") as raised:
+        await add_text(sdk, conversation_id, "a")
+    assert raised.value.response.headers["x-should-retry"] == "false"
+
+
+@pytest.mark.parametrize("is_streamed", [False, True])
+async def test_turn_that_cannot_be_recorded_is_not_acknowledged(
+    sdk, service, objects, conversation_id, is_streamed
+):
+    inject_write_faults(service, objects, lambda: False)
+    with expect_error(503, "archive_unavailable") as raised:
+        await sdk.responses.create(
+            model=MODEL, input="a", conversation=conversation_id, stream=is_streamed
+        )
+    assert "x-request-id" not in raised.value.response.headers
+    assert service.is_abandoned.is_set()
+
+
+@pytest.mark.parametrize(
+    ("item", "param"),
+    [
+        ({"role": "robot", "content": "a"}, "items[1].role"),
+        ({"role": "user"}, "items[1].content"),
+        ({"type": "web_search_call", "id": "a"}, "items[1].type"),
+    ],
+)
+async def test_invalid_item_is_named_and_nothing_is_added(sdk, conversation_id, item, param):
+    with pytest.raises(openai.BadRequestError) as raised:
+        items = [{"role": "user", "content": "valid"}, item]
+        await sdk.conversations.items.create(conversation_id, items=items)
+    assert raised.value.param == param
+    assert await list_texts(sdk, conversation_id) == []
+
+
+async def test_full_conversation_refuses_items_until_one_is_deleted(sdk, conversation_id):
+    pages = [await add_text(sdk, conversation_id, "a" * 1_000_000) for _ in range(4)]
+    with expect_error(400, "context_length_exceeded"):
+        await add_text(sdk, conversation_id, "b" * 200_000)
+    await sdk.conversations.items.delete(pages[0].first_id, conversation_id=conversation_id)
+    assert await add_text(sdk, conversation_id, "b" * 200_000)
+
+
+@pytest.mark.parametrize(
+    ("stored", "sent", "expected_count"),
+    [
+        ("system1 user1 call1", "system1 user1 result1", 2),
+        ("user1 call1 result1 call2", "user1 result1 result2", 2),
+        ("system1 user1", "system1 user1", 1),
+        ("user1", "user1", 0),
+        ("user1 call1", "user1 user2 result1", 0),
+        ("system1 user1", "system1", 0),
+        ("system1 user1 system2 user2", "system1 user3", 0),
+    ],
+)
+def test_only_a_clients_resent_items_are_dropped(stored, sent, expected_count):
+    def encode_items(names):
+        types = {"call": "function_call", "result": "function_call_output"}
+        return [
+            json.dumps({"type": types.get(name[:-1]), "role": name[:-1], "name": name}).encode()
+            for name in names.split()
+        ]
+
+    assert count_resent_items(encode_items(stored), encode_items(sent)) == expected_count
+
+
+def test_running_turns_are_bounded_but_a_repeat_is_free():
+    document = Document(0)
+    for index in range(MAX_RUNNING_TURNS):
+        document = document.begin_turn(str(index))
+    assert document.begin_turn("0") is document
+    with pytest.raises(RequestError, match="in progress"):
+        document.begin_turn("new")
+
+
+async def test_sampled_size_enforces_the_tenants_quota(sdk, objects, conversation_id, monkeypatch):
+    object_count, call = 3000, ObjectCall(Action.CREATE, b"a")
+    await asyncio.gather(*(objects.run_call("tenant", str(i), call) for i in range(object_count)))
+    expected_bytes = object_count * conversation_objects.MIN_COUNTED_BYTES
+    for _ in range(5):
+        assert await objects.estimate_bytes("tenant") == pytest.approx(expected_bytes, rel=0.15)
+    assert await objects.estimate_bytes("other") == 0
+    monkeypatch.setattr(conversation_objects, "ESTIMATE_INTERVAL_S", 0)
+    with expect_error(400, "storage_limit_exceeded"):
+        for _ in range(100):
+            await sdk.conversations.create()
+    with expect_error(400, "storage_limit_exceeded"):
+        for _ in range(100):
+            await add_text(sdk, conversation_id, "a")
+    assert (await sdk.conversations.delete(conversation_id)).deleted
