@@ -82,6 +82,52 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Usage in {{ $labels.metro }} has not been exported for an hour"}
 
+      # The objective is 99.5% clean in 30 days, without the misses that a tenant's own limit or deadline causes.
+      - record: hearthline:missed_share:rate5m
+        expr: >
+          sum by (metro) (rate(hearthline_stream_results_total{result!~"clean|cancelled|tenant_limit|long_deadline"}[5m]))
+          / sum by (metro) (rate(hearthline_stream_results_total{result!~"cancelled|tenant_limit|long_deadline"}[5m]))
+      - record: hearthline:missed_share:rate30m
+        expr: >
+          sum by (metro) (rate(hearthline_stream_results_total{result!~"clean|cancelled|tenant_limit|long_deadline"}[30m]))
+          / sum by (metro) (rate(hearthline_stream_results_total{result!~"cancelled|tenant_limit|long_deadline"}[30m]))
+      - record: hearthline:missed_share:rate1h
+        expr: >
+          sum by (metro) (rate(hearthline_stream_results_total{result!~"clean|cancelled|tenant_limit|long_deadline"}[1h]))
+          / sum by (metro) (rate(hearthline_stream_results_total{result!~"cancelled|tenant_limit|long_deadline"}[1h]))
+      - record: hearthline:missed_share:rate6h
+        expr: >
+          sum by (metro) (rate(hearthline_stream_results_total{result!~"clean|cancelled|tenant_limit|long_deadline"}[6h]))
+          / sum by (metro) (rate(hearthline_stream_results_total{result!~"cancelled|tenant_limit|long_deadline"}[6h]))
+      - record: hearthline:missed_share:rate3d
+        expr: >
+          sum by (metro) (rate(hearthline_stream_results_total{result!~"clean|cancelled|tenant_limit|long_deadline"}[3d]))
+          / sum by (metro) (rate(hearthline_stream_results_total{result!~"cancelled|tenant_limit|long_deadline"}[3d]))
+
+      - alert: CleanBudgetBurnsIn2Days
+        expr: hearthline:missed_share:rate1h > 14.4 * 0.005 and hearthline:missed_share:rate5m > 14.4 * 0.005
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Missed streams of {{ $labels.metro }}'s clients use the error budget of 30 days within 2 days"}
+
+      - alert: CleanBudgetBurnsIn5Days
+        expr: hearthline:missed_share:rate6h > 6 * 0.005 and hearthline:missed_share:rate30m > 6 * 0.005
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Missed streams of {{ $labels.metro }}'s clients use the error budget of 30 days within 5 days"}
+
+      - alert: CleanBudgetBurnsIn30Days
+        expr: hearthline:missed_share:rate3d > 0.005 and hearthline:missed_share:rate6h > 0.005
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Missed streams of {{ $labels.metro }}'s clients exceed the error budget of 0.5%"}
+
+      - alert: LedgerNotWritten
+        expr: hearthline_ledger_unwritten_bytes > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Router {{ $labels.instance }} holds homes' work that is in no ledger yet"}
+
       - alert: SlowFirstTokens
         expr: >
           sum by (metro) (rate(hearthline_late_first_tokens_total[5m]))

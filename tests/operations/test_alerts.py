@@ -39,6 +39,22 @@ CASES = {
         'first_token_seconds_bucket{le="0.8"}': (0, 0),
         "late_first_tokens_total": ("0+20", "0+5"),
     },
+    "CleanBudgetBurnsIn2Days": {
+        'stream_results_total{result="clean"}': ("0+1000", "0+1000"),
+        'stream_results_total{result="busy"}': ("0+80", "0+4"),
+    },
+    "CleanBudgetBurnsIn5Days": {
+        'stream_results_total{result="clean"}': ("0+1000", "0+1000"),
+        'stream_results_total{result="cut"}': ("0+35", "0+4"),
+        'stream_results_total{result="cancelled"}': ("0+1000", "0+1000"),
+    },
+    "CleanBudgetBurnsIn30Days": {
+        'stream_results_total{result="clean"}': ("0+1000", "0+1000"),
+        'stream_results_total{result="late_home"}': ("0+6", "0+4"),
+        'stream_results_total{result="tenant_limit"}': ("0+1000", "0+1000"),
+        'stream_results_total{result="long_deadline"}': ("0+100", "0+100"),
+    },
+    "LedgerNotWritten": {"ledger_unwritten_bytes": (5000, 0)},
     "FleetBusy": {
         "accepted_total": ("0+1000", "0+1000"),
         "capacity_refusals_total": ("0+20", "0+5"),

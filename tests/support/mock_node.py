@@ -32,6 +32,7 @@ from tests.support.waiting import wait_for_result
 
 IDLE_STATES = [GpuState(0, 256, 0, 1_000_000, 1_000_000)]
 """The most attractive state that the protocol can express."""
+HELLO = Hello(PROTOCOL_VERSION, PROTOCOL_VERSION, [GpuInfo(MODEL, 32_768, 256)], IDLE_STATES)
 
 
 @dataclass
@@ -45,6 +46,8 @@ class MockNode:
     is_pulling: bool = True
     received: list[Message] = field(default_factory=list)
     writer: asyncio.StreamWriter = field(init=False)
+    hello: Hello = field(default_factory=lambda: HELLO)
+    """For the next link."""
 
     def list_received(self, message_type: type) -> list:
         return [message for message in self.received if isinstance(message, message_type)]
@@ -72,9 +75,9 @@ class MockNode:
 
     async def _serve_link(self) -> None:
         reader, self.writer = await self.open_connection()
-        decoder, gpus = FrameDecoder(), [GpuInfo(MODEL, 32_768, 256)]
+        decoder = FrameDecoder()
         try:
-            self.send(Hello(PROTOCOL_VERSION, PROTOCOL_VERSION, gpus, IDLE_STATES))
+            self.send(self.hello)
             while data := await reader.read(1 << 16):
                 for message in decoder.decode_messages(data):
                     self.received.append(message)

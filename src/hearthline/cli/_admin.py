@@ -56,6 +56,10 @@ class AccessError(AdminError):
     """The router does not accept the token, or is in another metro."""
 
 
+class NotFoundError(AdminError):
+    """The router has no such resource."""
+
+
 class ConflictError(AdminError):
     """The call does not apply to the present state of the journal or the registry."""
 
@@ -105,6 +109,7 @@ class MetroClient:
                 raise UnavailableError(f"{url}: {cause}") from error
             error_types = {
                 401: AccessError,
+                404: NotFoundError,
                 409: ConflictError,
                 412: EntryConflictError,
                 421: AccessError,
@@ -213,8 +218,7 @@ def fetch_from_metros(
 def print_table(rows: Sequence[Sequence[object]]) -> None:
     cells = [[str(value) for value in row] for row in rows]
     widths = [max(map(len, column)) for column in zip(*cells, strict=True)]
-    for row in cells:
-        click.echo("  ".join(map(str.ljust, row, widths)).rstrip())
+    click.echo("\n".join("  ".join(map(str.ljust, row, widths)).rstrip() for row in cells))
 
 
 def print_json(value: object) -> None:

@@ -2,9 +2,12 @@
 
 import asyncio
 import datetime
+import itertools
+import re
 import secrets
 import sys
 import tomllib
+import typing
 from pathlib import Path
 
 import click
@@ -12,7 +15,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
 from msgspec.structs import replace
 
-from hearthline.cli import _admin
+from hearthline.cli import _admin, _home_views
 from hearthline.cli._admin import MetroClient
 from hearthline.cli._errors import convert_errors
 from hearthline.cli._registry import apply_change
@@ -25,12 +28,15 @@ from hearthline.deployment.installer import Installer
 from hearthline.node.config import NodeConfig, load_node_config
 from hearthline.node.enrolment import decode_token, enrol_home
 from hearthline.protocol.enrolment import Token
+from hearthline.protocol.home_calls import MAX_LOG_RECORDS, LogRecord
 from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.registry.changes import AddToken, DrainHome, ReleaseHome, RevokeHome
 from hearthline.registry.models import Quarantine
-from hearthline.router.admin.schema import Overview
+from hearthline.router.admin.schema import MAX_SHOWN_HOURS, HomeOrder, Overview, RankedHome
+from hearthline.router.admin.summaries import rank_homes
 from hearthline.runtime import Runtime
 
+_MAX_HOME_COUNT = 1_000_000
 _force_option = click.option(
     "--force", is_flag=True, help="Accept an ID that no router has seen since it started."
 )
@@ -38,7 +44,7 @@ _force_option = click.option(
 
 @click.group()
 def command() -> None:
-    """Enrol, list, drain and revoke homes."""
+    """Enrol, list, inspect, drain and revoke homes."""
 
 
 @command.command("token")
@@ -108,10 +114,82 @@ def enrol_with_token(config_path: Path) -> None:
 
 
 @command.command("list")
+@click.option(
+    "--sort",
+    "order",
+    type=click.Choice(typing.get_args(HomeOrder)),
+    help="List the worst homes first, with their attempts of the last 15 minutes.",
+)
+@click.option("--limit", type=click.IntRange(min=1), help="The most homes to list.")
 @_admin.metro_options
-def list_homes(metros: list[MetroClient]) -> None:
+def list_homes(metros: list[MetroClient], order: HomeOrder | None, limit: int | None) -> None:
     """Show each home's state, as one router of its metro sees it."""
-    _admin.fetch_from_metros(metros, "/overview", Overview, _print_homes)
+
+    def print_ranking(replies: dict[str, list[RankedHome]]) -> None:
+        homes = itertools.chain.from_iterable(replies.values())
+        _home_views.print_ranking(rank_homes(homes, order or "missed")[:limit])
+
+    if order:
+        path = f"/home-ranking?sort={order}&limit={min(limit or _MAX_HOME_COUNT, _MAX_HOME_COUNT)}"
+        _admin.fetch_from_metros(metros, path, list[RankedHome], print_ranking)
+    else:
+        _admin.fetch_from_metros(metros, "/overview", Overview, lambda r: _print_homes(r, limit))
+
+
+@command.command("show")
+@click.argument("node_id")
+@click.option(
+    "--hours",
+    "hour_count",
+    type=click.IntRange(0, MAX_SHOWN_HOURS),
+    default=24,
+    show_default=True,
+    help="Of the ledger.",
+)
+@_admin.json_option
+@_admin.metro_options
+def show_home(metros: list[MetroClient], node_id: str, hour_count: int, as_json: bool) -> None:
+    """Show a home's state, its GPUs, its recent misses, and each GPU's hours."""
+    _, details = _home_views.find_home(metros, node_id, hour_count)
+    (_admin.print_json if as_json else _home_views.print_home)(details)
+    if details.ledger_error:
+        raise _admin.AdminError(f"the ledger is unavailable: {details.ledger_error}")
+
+
+def _parse_duration(context: click.Context, _: click.Parameter, text: str) -> int:
+    if not (match := re.fullmatch(r"([1-9][0-9]{0,8})([smhd])", text)):
+        raise click.BadParameter(f"it is {text!r}, expected a duration such as 90s, 15m, 1h or 7d")
+    return int(match[1]) * {"s": 1, "m": 60, "h": 3600, "d": 86_400}[match[2]]
+
+
+@command.command("logs")
+@click.argument("node_id")
+@click.option(
+    "--since",
+    "max_age_s",
+    default="30d",
+    show_default=True,
+    metavar="DURATION",
+    callback=_parse_duration,
+    help="The age of the oldest record, such as 15m or 1h.",
+)
+@click.option(
+    "--limit",
+    type=click.IntRange(1, MAX_LOG_RECORDS),
+    default=100,
+    show_default=True,
+    help="The number of newest records.",
+)
+@_admin.json_option
+@_admin.metro_options
+def read_logs(
+    metros: list[MetroClient], node_id: str, max_age_s: int, limit: int, as_json: bool
+) -> None:
+    """Print the newest log records of a linked home's agent and watchdog."""
+    metro, _ = _home_views.find_home(metros, node_id, hour_count=0)
+    path = f"{_home_views.format_home_path(node_id)}/logs?max_age_s={max_age_s}&limit={limit}"
+    records = metro.call_any_router(path, list[LogRecord])
+    (_admin.print_json if as_json else _home_views.print_logs)(records)
 
 
 @command.command("revoke")
@@ -190,16 +268,12 @@ def _change_home(metros: list[MetroClient], change: RevokeHome | DrainHome, forc
     apply_change(metros, change)
 
 
-def _print_homes(overviews: dict[str, Overview]) -> None:
-    rows: list[tuple[object, ...]] = [
-        ("METRO", "HOME", "STATE", "USED", "ALLOWED", "SLOTS", "RTT MS", "RELEASE", "REASON")
-    ]
+def _print_homes(overviews: dict[str, Overview], limit: int | None) -> None:
+    rows: list[tuple[object, ...]] = []
     for metro, overview in overviews.items():
-        for home in overview.local_homes:
-            slots = (home.used_slots, home.allowed_slots, home.slots)
-            rtt_ms = "" if home.rtt_ms is None else home.rtt_ms
-            rows.append(
-                (metro, home.node_id, home.state, *slots, rtt_ms, home.release, home.reason)
-            )
-        rows += [(metro, node_id, "revoked", *[""] * 6) for node_id in overview.revoked_ids]
-    _admin.print_table(rows)
+        rows += [
+            (*_home_views.list_home_cells(home), home.profile or "", home.reason)
+            for home in overview.local_homes
+        ]
+        rows += [(metro, node_id, "revoked", *[""] * 7) for node_id in overview.revoked_ids]
+    _admin.print_table([(*_home_views.HOME_COLUMNS, "PROFILE", "REASON"), *rows[:limit]])

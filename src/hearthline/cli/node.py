@@ -9,6 +9,7 @@ import msgspec
 
 from hearthline.node.agent import DRAIN_TIMEOUT_S
 from hearthline.node.config import NodeConfig, load_node_config
+from hearthline.node.earnings import fetch_earnings, format_earnings
 from hearthline.node.main import serve_node
 from hearthline.node.pauses import set_paused
 from hearthline.node.status import format_status, read_status
@@ -55,6 +56,17 @@ def print_status(as_json: bool) -> None:
     click.echo(msgspec.json.encode(status).decode() if as_json else format_status(status))
     if any(gpu.has_failed for gpu in status.gpus):
         raise SystemExit(1)
+
+
+@command.command("earnings")
+@_config_option
+@click.option("--json", "as_json", is_flag=True, help="Print one JSON object.")
+def print_earnings(as_json: bool) -> None:
+    """Show this and the last month's work and pay. Exit with 1 if only older figures exist."""
+    earnings, cause = fetch_earnings(_load_node_config({}))
+    click.echo(msgspec.json.encode(earnings).decode() if as_json else format_earnings(earnings))
+    if cause:
+        raise click.ClickException(f"these are the last saved figures, because {cause}")
 
 
 @command.command("pause")

@@ -1,5 +1,8 @@
 """`hearthline status`."""
 
+import contextlib
+from collections import defaultdict
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import click
@@ -7,7 +10,9 @@ import click
 from hearthline.cli import _admin
 from hearthline.cli._admin import AdminError, MetroClient
 from hearthline.router.admin.schema import (
-    HomeTotals,
+    CleanHistory,
+    CleanShare,
+    FleetView,
     MetroView,
     Overview,
     RouterRemoval,
@@ -27,6 +32,7 @@ class _MetroStatus:
     view: MetroView
     overviews: dict[str, Overview | None]
     """By admin URL."""
+    history: CleanHistory | None
 
 
 @click.command()
@@ -56,7 +62,7 @@ def command(metros: list[MetroClient], router_id: str | None, as_json: bool) -> 
         for status in statuses:
             _print_metro(status)
         if len(views) > 1:
-            _print_fleet(views)
+            _print_fleet(views, [status.history for status in statuses])
     if problems := [f"{view.name}: {problem}" for view in views for problem in view.problems]:
         raise AdminError("\n".join(problems))
 
@@ -83,7 +89,7 @@ def _fetch_status(metro: MetroClient) -> _MetroStatus:
         for overview in overviews.values()
         if not overview.readiness.is_ready
     ]
-    view = MetroView(metro.name, [])
+    view, history = MetroView(metro.name, []), None
     if overviews:
         url, best = max(overviews.items(), key=lambda item: _rank_overview(item[1]))
         view.homes, view.journal = sum_homes(best.local_homes), best.journal
@@ -92,8 +98,12 @@ def _fetch_status(metro: MetroClient) -> _MetroStatus:
                 view = metro.call_router(url, "/metro", MetroView)
         except AdminError as error:
             problems.append(error.message)
+        else:
+            with contextlib.suppress(AdminError):  # The object store is not the metro's problem.
+                path = f"/clean-history?metro={metro.name}"
+                history = metro.call_router(url, path, CleanHistory)
     view.problems = list(dict.fromkeys(view.problems + problems))
-    return _MetroStatus(view, {url: overviews.get(url) for url in metro.admin_urls})
+    return _MetroStatus(view, {url: overviews.get(url) for url in metro.admin_urls}, history)
 
 
 def _rank_overview(overview: Overview) -> tuple[bool, bool, int]:
@@ -101,11 +111,11 @@ def _rank_overview(overview: Overview) -> tuple[bool, bool, int]:
     return has_metro_view, overview.is_journal_available, overview.readiness.node_count
 
 
-def _print_fleet(views: list[MetroView]) -> None:
+def _print_fleet(views: list[MetroView], histories: list[CleanHistory | None]) -> None:
     fleet, healthy_count = summarize_fleet(views), sum(not view.problems for view in views)
     title = f"Fleet: {healthy_count} of {len(views)} metros are healthy"
     click.secho(title, fg="green" if healthy_count == len(views) else "red", bold=True)
-    _print_figures(fleet.homes, fleet.traffic)
+    _print_figures(fleet, histories)
     if names := [view.name for view in views if not view.routers]:
         click.echo(f"These totals lack {', '.join(names)}.")
 
@@ -114,7 +124,7 @@ def _print_metro(status: _MetroStatus) -> None:
     view = status.view
     health, colour = ("UNHEALTHY", "red") if view.problems else ("healthy", "green")
     click.secho(f"Metro {view.name}{' (entry)' * view.is_entry}: {health}", fg=colour, bold=True)
-    _print_figures(view.homes, view.traffic)
+    _print_figures(view, [status.history])
     listed_ids = {each.readiness.router_id for each in status.overviews.values() if each}
     if listed_ids:
         click.echo(f"Journal: {_describe_journal(view)}")
@@ -129,9 +139,20 @@ def _print_metro(status: _MetroStatus) -> None:
     click.echo()
 
 
-def _print_figures(homes: HomeTotals, traffic: Traffic | None) -> None:
+def _print_figures(view: MetroView | FleetView, histories: Sequence[CleanHistory | None]) -> None:
+    homes, traffic = view.homes, view.traffic
     if traffic:
+        click.echo(f"Clean:   last minute {_describe_clean_share([traffic.clean])}")
+        known = [each for each in histories if each and not each.unreachable_metros]
+        for label, shares in (
+            ("24 hours", [each.last_day for each in known]),
+            ("30 days", [each.last_30_days for each in known]),
+        ):
+            text = _describe_clean_share(shares) if len(known) == len(histories) else "unavailable"
+            click.echo(f"{'':<9}{label:<12}{text}")
         click.echo(f"Traffic: {_describe_traffic(traffic)}")
+        flex_slots = homes.slots.get("flex", 0)
+        click.echo(f"Flex:    {view.flex_request_count} unfinished requests, in {flex_slots} slots")
     if any(homes.states.values()):
         releases = {f"on {name}": count for name, count in homes.releases.items()}
         for label, counts in (
@@ -141,6 +162,17 @@ def _print_figures(homes: HomeTotals, traffic: Traffic | None) -> None:
         ):
             text = ", ".join(f"{count} {name}" for name, count in counts.items())
             click.echo(f"{label:<9}{text or 'unknown'}")
+
+
+def _describe_clean_share(parts: Sequence[CleanShare]) -> str:
+    if not (stream_count := sum(part.stream_count for part in parts)):
+        return "no streams"
+    misses = defaultdict[str, float](float)
+    for part in parts:
+        for cause, share in part.miss_shares.items():
+            misses[cause] += share * part.stream_count / stream_count
+    causes = ", ".join(f"{misses[c]:.2%} {c}" for c in sorted(misses, key=lambda c: -misses[c]))
+    return f"{max(0.0, 1 - sum(misses.values())):.2%}" + f"; missed: {causes}" * bool(causes)
 
 
 def _describe_traffic(traffic: Traffic) -> str:

@@ -13,7 +13,7 @@ from hearthline.node.attempts import AttemptTable
 from hearthline.node.coalescer import Coalescer
 from hearthline.node.config import NodeConfig
 from hearthline.node.holder_leases import HolderLeases
-from hearthline.node.interfaces import Announcement, Panel
+from hearthline.node.interfaces import Announcement, CallHandler, Panel
 from hearthline.node.links import LinkManager
 from hearthline.node.power import PowerLease, compute_work_watts
 from hearthline.node.prefix_announcer import PrefixAnnouncer
@@ -53,6 +53,7 @@ from hearthline.protocol.messages import (
     StopReason,
     Welcome,
 )
+from hearthline.protocol.peer_messages import Call, Reply
 from hearthline.runtime import Runtime, get_release
 
 DRAIN_TIMEOUT_S = 60.0
@@ -88,6 +89,7 @@ class Agent:
         self.ledger = SlotLedger(gpus, self.lease)
         self._stream_lease = PowerLease(STREAM_LEASE_S)
         self.links = LinkManager(config, runtime, network, self)
+        self.home_calls: CallHandler | None = None
         self._holder_leases = HolderLeases(self.links)
         self._attempts = AttemptTable(config.engines)
         self._runtime = runtime
@@ -175,6 +177,7 @@ class Agent:
                 release=get_release(),
                 instance_id=self._instance_id,
                 capabilities=self._capabilities,
+                accepts_calls=bool(self.home_calls),
                 profile=self.config.profile if self.config.releases_directory else None,
             )
         )
@@ -190,6 +193,8 @@ class Agent:
             case Welcome():
                 for engine, bit_count in zip(self._engines, message.kv_cache_bits, strict=False):
                     engine.set_kv_cache_bits(bit_count)
+                if self.home_calls and message.accepts_calls:
+                    self.home_calls.add_link(link)
             case Reserve():
                 self._handle_reserve(link, message, now)
             case Release(is_attempt=True):
@@ -205,11 +210,15 @@ class Agent:
                     self._publish_changes(now)
             case Adopt() | Cancel():
                 self._attempts.claim_attempt(link, message, now)
+            case Call() | Reply() if self.home_calls:
+                self.home_calls.handle_message(link, message)
             case _:
                 raise ProtocolError(f"a node does not accept {type(message).__name__}")
 
     def handle_link_close(self, link: Link, last_heard_at: float) -> None:
         self.ledger.release_link(link)
+        if self.home_calls:
+            self.home_calls.remove_link(link)
         self._announcer.remove_link(link)
         # The loss of a link must not prolong a lease that is running out.
         held_at = min(last_heard_at, self._holder_leases.get_renewal_time(link))

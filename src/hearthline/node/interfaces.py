@@ -5,7 +5,9 @@ from typing import Any, NamedTuple, Protocol, TypeAlias
 
 from hearthline.node.config import EngineConfig
 from hearthline.protocol.capabilities import Capability
+from hearthline.protocol.link import Link
 from hearthline.protocol.messages import StopReason
+from hearthline.protocol.peer_messages import Call, Reply
 
 JsonObject: TypeAlias = dict[str, Any]
 HealthHandler: TypeAlias = Callable[[bool], None]
@@ -119,3 +121,14 @@ class Engine(Protocol):
 
     async def watch_health(self, handle_health: HealthHandler) -> None:
         """Report whether the engine can take work, until cancelled. It starts as unhealthy."""
+
+
+class CallHandler(Protocol):
+    """The agent's end of `protocol.home_calls`."""
+
+    def add_link(self, link: Link) -> None:
+        """Note a link whose router accepts calls."""
+
+    def remove_link(self, link: Link) -> None: ...
+
+    def handle_message(self, link: Link, message: Call | Reply) -> None: ...

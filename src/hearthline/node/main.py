@@ -15,8 +15,10 @@ from hearthline.node.engine_record import AgentPhase, EngineRecord
 from hearthline.node.engines.client import HttpEngine
 from hearthline.node.engines.llama.server import LlamaServerAdapter
 from hearthline.node.engines.ollama.adapter import OllamaAdapter
+from hearthline.node.home_calls import HomeCalls
 from hearthline.node.interfaces import Panel
 from hearthline.node.lease_relay import RelayedPanel
+from hearthline.node.logs import LogBuffer, record_logs
 from hearthline.node.panels.kinds import create_panel
 from hearthline.node.pauses import watch_pauses
 from hearthline.node.power import compute_spare_watts
@@ -57,10 +59,11 @@ async def serve_node(config: NodeConfig) -> None:
         if launcher:
             runtime.spawn_task(launcher.supervise())
         try:
-            while True:
-                await _run_agent(config, records, network)
-                network = _create_network(config)
-                _logger.info("restarting the agent to announce an engine's slots and context")
+            async with record_logs(config.state_directory, "agent") as logs:
+                while True:
+                    await _run_agent(config, records, network, logs)
+                    network = _create_network(config)
+                    _logger.info("restarting the agent to announce an engine's slots and context")
         finally:
             with contextlib.closing(handover):
                 await _finish_exit(config, records, runtime, launcher, handover)
@@ -90,13 +93,17 @@ async def _finish_exit(
                 release_unwatched_engine(record, handover)
 
 
-async def _run_agent(config: NodeConfig, records: list[EngineRecord], network: TlsNetwork) -> None:
+async def _run_agent(
+    config: NodeConfig, records: list[EngineRecord], network: TlsNetwork, logs: LogBuffer
+) -> None:
     """Return once an engine's limits differ from those that the agent has told the routers."""
     runtime = Runtime(read_lease_clock)
     clients = [HttpEngine(*pair, runtime) for pair in zip(config.engines, records, strict=True)]
     agent, engines = _create_agent(config, records, clients, runtime, network)
     runtime.spawn_task(watch_pauses(agent, runtime))
     agent.links.restore_directories(load_directories(config.state_directory))
+    agent.home_calls = home_calls = HomeCalls(config, logs, runtime)
+    runtime.spawn_task(home_calls.serve_earnings_requests())
     agent.start()
     runtime.spawn_task(save_directories(config.state_directory, agent.links.get_directories))
     runtime.spawn_task(publish_status(agent, engines, runtime))

@@ -15,6 +15,7 @@ _METRO_DIRECTORIES = (
     "erased",
     "erasing",
     "index",
+    "ledger",
     "log",
     "outcomes",
     "parquet",

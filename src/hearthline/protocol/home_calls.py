@@ -23,7 +23,7 @@ class LogQuery(msgspec.Struct, frozen=True):
     """Selects the newest records."""
 
 
-class LogRecord(msgspec.Struct, frozen=True, array_like=True):
+class LogRecord(msgspec.Struct, frozen=True):
     wall_time: Annotated[float, msgspec.Meta(ge=0, le=1e10)]
     """By the home's clock."""
     process: Annotated[str, msgspec.Meta(max_length=20)]
@@ -43,6 +43,8 @@ class Statement(msgspec.Struct):
     metro: str
     home: str
     gpus: int
+    """As the home reported them."""
+    paid_gpus: int
     prompt_tokens: int
     completion_tokens: int
     busy_s: float

@@ -99,6 +99,8 @@ async def serve_router(
             manage_garbage(router.requests.__len__),
             views.run(),
             *serve_batches(api_server, router),
+            views.ledger.run(),
+            views.ledger.availability.run(),
             *(
                 [moderate_polling(config.poll_interval_ms / 1000)]
                 if config.poll_interval_ms
@@ -113,7 +115,7 @@ async def serve_router(
         signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGHUP])
         _logger.info("router started", extra={"router": config.router_id})
         await _wait_for_stop(router, api_server, stop_signals)
-        await views.announce_stop()
+        await asyncio.gather(views.announce_stop(), views.ledger.stop())
 
 
 async def _wait_for_stop(

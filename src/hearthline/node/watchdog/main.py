@@ -11,6 +11,7 @@ from hearthline.node.config import NodeConfig
 from hearthline.node.engine_record import AgentPhase
 from hearthline.node.http import parse_endpoint
 from hearthline.node.lease_relay import open_relay
+from hearthline.node.logs import record_logs
 from hearthline.node.panels.kinds import create_panel
 from hearthline.node.pauses import read_pause_reason
 from hearthline.node.state_files import (
@@ -80,7 +81,11 @@ async def serve_watchdog_until_stopped(load_config: Callable[[], NodeConfig]) ->
         check_engines(new_config := load_config())
         return (config := new_config)
 
-    serving = asyncio.create_task(serve_watchdog(reload_config))
+    async def serve_with_logs() -> None:
+        async with record_logs(config.state_directory, "watchdog"):
+            await serve_watchdog(reload_config)
+
+    serving = asyncio.create_task(serve_with_logs())
     try:
         await asyncio.shield(serving)
     except asyncio.CancelledError:

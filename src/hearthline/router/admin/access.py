@@ -43,9 +43,9 @@ def create_access_middleware(
         if request.path not in public_paths:
             request[TOKEN_KEY] = _find_token(request, get_config(), hash_token)
             if request.path.startswith("/usage"):
-                _check_scope(request, "usage")
+                check_scope(request, "usage")
             elif request.method != hdrs.METH_GET and not request.path.startswith("/registry"):
-                _check_scope(request, "all")
+                check_scope(request, "all")
         # A wrong URL in an operator's file must not change or acknowledge another metro's data.
         metro = get_config().metro
         if (expected_metro := request.headers.get("Hearthline-Metro", metro)) != metro:
@@ -58,7 +58,7 @@ def create_access_middleware(
 
 
 def check_change_scope(request: web.Request, change: BaseChange) -> None:
-    _check_scope(request, "all" if change.required_scope == "router" else change.required_scope)
+    check_scope(request, "all" if change.required_scope == "router" else change.required_scope)
 
 
 def describe_caller(request: web.Request) -> dict[str, object]:
@@ -70,7 +70,7 @@ def get_bearer_token(request: web.Request) -> str:
     return secret if scheme.lower() == "bearer" else ""
 
 
-def _check_scope(request: web.Request, scope: Scope) -> None:
+def check_scope(request: web.Request, scope: Scope) -> None:
     if (token := request[TOKEN_KEY]).scope not in (scope, "all"):
         raise web.HTTPForbidden(
             text=f"the admin token {token.name} has the scope `{token.scope}`, expected `{scope}`"

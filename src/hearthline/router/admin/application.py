@@ -7,7 +7,7 @@ from importlib import resources
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
-from prometheus_client import ProcessCollector
+from prometheus_client import Gauge, ProcessCollector
 from prometheus_client.aiohttp import make_aiohttp_handler
 
 from hearthline.archive.usage import CursorDeletedError, CursorMismatchError
@@ -19,6 +19,7 @@ from hearthline.protocol.request_ids import parse_metro
 from hearthline.registry.entries import MAX_ENTRY_BYTES
 from hearthline.registry.state import RegistryError, UnauthorizedChangeError
 from hearthline.router.admin.access import create_access_middleware, describe_caller
+from hearthline.router.admin.ledger_routes import LedgerRoutes
 from hearthline.router.admin.registry_routes import RegistryRoutes, hash_admin_token
 from hearthline.router.admin.schema import ForwardingState, RouterRemoval
 from hearthline.router.admin.usage_routes import list_usage_routes
@@ -70,6 +71,11 @@ class _Endpoints:
         self._monitor = views.monitor
         registry = router.metrics.registry
         registry.register(self._monitor)
+        Gauge(
+            "hearthline_ledger_unwritten_bytes",
+            "Observations of homes that this router has yet to write to a ledger.",
+            registry=registry,
+        ).set_function(views.ledger.count_queued_bytes)
         registry.register(AuditCollector(router.auditor))
         ProcessCollector(namespace="hearthline", registry=registry)
         self._render_metrics = make_aiohttp_handler(registry)
@@ -83,7 +89,9 @@ class _Endpoints:
             web.get("/overview", self._get_overview),
             web.get("/metro", self._get_metro),
             web.get("/fleet", self._get_fleet),
+            web.get("/clean-history", self._get_clean_history),
             web.get("/homes", self._search_homes),
+            *LedgerRoutes(self._router, self._views.ledger, self._monitor).list_routes(),
             web.post("/routers/forget", self._forget_router),
             web.get("/models", self._get_models),
             web.get("/quarantines", self._get_quarantines),
@@ -112,6 +120,10 @@ class _Endpoints:
 
     async def _get_fleet(self, request: web.Request) -> web.Response:
         return _create_response(await self._views.describe_fleet(self._parse_metro(request)))
+
+    async def _get_clean_history(self, request: web.Request) -> web.Response:
+        metro = self._parse_metro(request)
+        return _create_response(await self._views.describe_clean_history(metro))
 
     async def _search_homes(self, request: web.Request) -> web.Response:
         text, metro = request.query.get("search", ""), self._parse_metro(request)

@@ -42,6 +42,7 @@ _REASON_BY_LIMIT = {
 _TRAFFIC_METRICS = (
     *((name, "_total") for name in ("accepted", "outcomes", "refusals", "moves", "unauthorized")),
     *((name, "_total") for name in ("capacity_refusals", "client_refusals", "late_first_tokens")),
+    ("stream_results", "_total"),
     ("first_token", "_bucket"),
 )
 
@@ -128,6 +129,8 @@ class Monitor(Collector):
             _read_counts(metrics.moves, "_total"),
             _read_counts(metrics.first_token, "_bucket"),
             get_release(),
+            _read_counts(metrics.stream_results, "_total"),
+            self.count_flex_requests(),
         )
 
     @property
@@ -145,6 +148,9 @@ class Monitor(Collector):
             for gpu in node.gpus
             if not gpu.is_withheld
         )
+
+    def count_flex_requests(self) -> int:
+        return sum(each.state.policy.is_flex for each in self._router.requests.by_id.values())
 
     def list_homes(self, *, includes_neighbours: bool = False) -> list[Home]:
         """Return each unrevoked home that is enrolled, has a token or has had a link."""
@@ -242,6 +248,9 @@ class Monitor(Collector):
             home.slots += gpu.info.slots
             home.allowed_slots += gpu.state.allowed_slots
             home.used_slots += gpu.state.used_slots
+            home.flex_slots += gpu.state.flex_slots
+        if node.hello and node.hello.profile is not None:
+            home.profile = escape_text(node.hello.profile)
         home.rtt_ms = round(1000 * node.health.rtt_s, 1)
         if quarantine := router.auditor.quarantines.by_home.get(node_id):
             home.reason = quarantine.reason
@@ -253,11 +262,19 @@ class Monitor(Collector):
         return home
 
 
+def escape_text(text: str) -> str:
+    """Replace each character of a home's `text` that could control a terminal by its escape."""
+    if text.isprintable():
+        return text
+    return "".join(each if each.isprintable() else ascii(each)[1:-1] for each in text)
+
+
 def _list_scalars(overview: Overview) -> Iterator[tuple[str, str, float]]:
     readiness = overview.readiness
     yield "ready", "1 while /readyz answers 200.", readiness.is_ready
     yield "routers", "Routers with a session in this metro.", readiness.router_count
     yield "requests", "Unfinished requests that this router owns.", readiness.request_count
+    yield "flex_requests", "Those of them that are flex work.", overview.flex_request_count
     yield "streams", "Open streams of the requests that this router owns.", overview.stream_count
     yield "journal_available", "1 if the last heartbeat committed.", overview.is_journal_available
     if journal := overview.journal:

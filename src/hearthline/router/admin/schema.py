@@ -1,20 +1,24 @@
 """The JSON bodies of the admin port, which the commands decode too."""
 
-from typing import Annotated, Generic, TypeVar
+from typing import Annotated, Generic, Literal, TypeAlias, TypeVar
 
 import msgspec
 
 from hearthline.billing.usage import UsageRecord
 from hearthline.journal.records import AbandonedAttempt
+from hearthline.protocol.home_calls import Statement
 from hearthline.registry.entries import Position
 from hearthline.registry.routing import Routing
 from hearthline.registry.state import ApiKey, Tenant
+from hearthline.router.ledger.recent import HomeFigures
 
 MAX_USAGE_PAGE_RECORDS = 30_000
 MAX_LISTED_HOMES = 50
 MAX_PAGE_ROWS = 1000
+MAX_SHOWN_HOURS = 168
 
 UsageCursor = Annotated[int, msgspec.Meta(ge=0, lt=10**16)]
+HomeOrder: TypeAlias = Literal["missed", "first-token", "rtt"]
 _V = TypeVar("_V")
 
 
@@ -43,6 +47,59 @@ class Home(msgspec.Struct):
     """Why it is gone, quarantined or capped."""
     release: str = ""
     """Empty if it has not linked since this router started."""
+    flex_slots: int = 0
+    """In use by flex work, beside `used_slots`."""
+    profile: str | None = None
+    """As in `Hello`."""
+
+
+class RankedHome(msgspec.Struct):
+    home: Home
+    figures: HomeFigures
+
+
+class GpuDetails(msgspec.Struct):
+    """As its home reports it."""
+
+    model: str
+    model_version: str
+    context_tokens: int
+    slots: int
+    allowed_slots: int
+    used_slots: int
+    flex_slots: int
+    active_watts: int
+    prefill_tokens_per_s: int
+    decode_tokens_per_s: int
+
+
+class GpuHourView(msgspec.Struct):
+    started_at: int
+    gpu_index: int
+    prompt_tokens: int
+    completion_tokens: int
+    busy_s: float
+    available_s: float
+    paid_available_s: float
+    energy_wh: float
+    attempts: int
+    missed: int
+    reclaimed: int
+
+
+class HomeDetails(RankedHome):
+    gpus: list[GpuDetails]
+    hours: list[GpuHourView] = []
+    ledger_error: str = ""
+    """Why `hours` could not be read."""
+
+
+class PayoutReport(msgspec.Struct):
+    month: str
+    statements: list[Statement]
+    has_ended: bool
+    problems: list[str]
+    """Why the statements may be incomplete."""
 
 
 class HomePage(msgspec.Struct):
@@ -56,7 +113,7 @@ class HomeTotals(msgspec.Struct):
     states: dict[str, int] = {}
     releases: dict[str, int] = {}
     slots: dict[str, int] = {}
-    """`installed`, `allowed` and `used`."""
+    """`installed`, `allowed`, `used` by interactive work, and `flex`."""
 
 
 class JournalUsage(msgspec.Struct):
@@ -85,10 +142,33 @@ class Overview(msgspec.Struct):
     first_token_buckets: dict[str, int]
     """Cumulative counts, by upper bound in seconds."""
     release: str
+    stream_results: dict[str, int] = {}
+    """By `StreamResult`."""
+    flex_request_count: int = 0
 
     @property
     def local_homes(self) -> list[Home]:
         return [home for home in self.homes if home.metro == self.readiness.metro]
+
+
+class CleanShare(msgspec.Struct):
+    """Of the offered streams, those that started within 800 ms and then completed."""
+
+    stream_count: float = 0.0
+    """Per second in a `Traffic`."""
+    share: float | None = None
+    miss_shares: dict[str, float] = {}
+    """By `StreamResult`, largest first."""
+
+
+class CleanHistory(msgspec.Struct):
+    last_hour: int
+    """The current one, counted from the epoch."""
+    hours: list[CleanShare]
+    """Newest first."""
+    last_day: CleanShare
+    last_30_days: CleanShare
+    unreachable_metros: list[str]
 
 
 class Traffic(msgspec.Struct):
@@ -104,6 +184,7 @@ class Traffic(msgspec.Struct):
     """Of the streams' first tokens, those that met their request's deadline."""
     first_token_p50_ms: float | None
     first_token_p99_ms: float | None
+    clean: CleanShare = msgspec.field(default_factory=CleanShare)
 
 
 class RouterView(msgspec.Struct):
@@ -131,6 +212,8 @@ class MetroView(msgspec.Struct):
     """Events per second in the last minute, by counter. Unlike `traffic`, they can be added."""
     history: list[dict[str, float] | None] = []
     """The `rates` of each interval, newest first. Empty unless it was asked for."""
+    flex_request_count: int = 0
+    """Unfinished, whether they wait or run."""
 
 
 class FleetView(msgspec.Struct):
@@ -142,6 +225,7 @@ class FleetView(msgspec.Struct):
     rates: dict[str, float]
     history: list[Traffic | None]
     history_interval_s: float
+    flex_request_count: int = 0
 
 
 class MirrorRange(msgspec.Struct):

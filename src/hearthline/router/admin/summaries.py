@@ -12,9 +12,11 @@ from hearthline.router.admin.schema import (
     MAX_LISTED_HOMES,
     FleetView,
     Home,
+    HomeOrder,
     HomeTotals,
     JournalUsage,
     MetroView,
+    RankedHome,
     RouterView,
 )
 from hearthline.router.admin.traffic import INTERVAL_S, Counts, sum_counts, summarize_rates
@@ -42,6 +44,7 @@ class RouterReport(msgspec.Struct):
     registry_problem: str = ""
     history: list[Counts | None] = []
     """Only for a router that has just started."""
+    flex_request_count: int = 0
 
 
 def sum_homes(homes: Sequence[Home]) -> HomeTotals:
@@ -53,6 +56,7 @@ def sum_homes(homes: Sequence[Home]) -> HomeTotals:
             "installed": sum(home.slots for home in homes),
             "allowed": sum(home.allowed_slots for home in homes),
             "used": sum(home.used_slots for home in homes),
+            "flex": sum(home.flex_slots for home in homes),
         },
     )
 
@@ -69,6 +73,17 @@ def select_listed_homes(homes: Iterable[Home]) -> list[Home]:
         return _STATE_RANKS.get(state, len(HomeState)), home.node_id
 
     return sorted(homes, key=rank_home)[:MAX_LISTED_HOMES]
+
+
+def rank_homes(homes: Iterable[RankedHome], order: HomeOrder) -> list[RankedHome]:
+    """Return the worst first. Of two with equal values, that with fewer attempts is worse."""
+
+    def get_rank(each: RankedHome) -> tuple[float, int, str]:
+        value = each.figures.missed if order == "missed" else each.figures.mean_first_token_ms
+        rank = each.home.rtt_ms if order == "rtt" else value
+        return -(rank or 0), each.figures.attempts if rank else 0, each.home.node_id
+
+    return sorted(homes, key=get_rank)
 
 
 def summarize_metro(
@@ -91,6 +106,7 @@ def summarize_metro(
         max(report.voter_count for report in reports),
         summarize_rates(rates, is_fleet=False),
         rates,
+        flex_request_count=sum(report.flex_request_count for report in reports),
     )
     return replace(view, problems=list(_list_problems(view, reports)))
 
@@ -129,4 +145,5 @@ def summarize_fleet(metros: Sequence[MetroView], selected_name: str = "") -> Fle
         rates,
         history,
         INTERVAL_S,
+        sum(metro.flex_request_count for metro in selected),
     )

@@ -6,8 +6,9 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import TypeAlias, TypeVar
 
+from hearthline.router.admin.clean_share import summarize_results
 from hearthline.router.admin.schema import Traffic
-from hearthline.router.metrics import FIRST_TOKEN_BUCKETS_S
+from hearthline.router.metrics import FIRST_TOKEN_BUCKETS_S, StreamResult
 
 INTERVAL_S = 5.0
 _INTERVAL_COUNT = 120
@@ -105,6 +106,9 @@ def summarize_rates(rates: Counts, *, is_fleet: bool) -> Traffic:
         1 - rates.get("late_first_tokens", 0.0) / started if started else None,
         _estimate_first_token_ms(rates, 0.5 * started) if started else None,
         _estimate_first_token_ms(rates, 0.99 * started) if started else None,
+        summarize_results(
+            {each.value: rates.get(f"stream_results:{each}", 0.0) for each in StreamResult}
+        ),
     )
 
 

@@ -13,14 +13,19 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from hearthline.archive.concurrency import map_concurrently
+from hearthline.billing.totals import HOUR_S
 from hearthline.journal.checked_store import CheckedStore
 from hearthline.journal.stores import get_witness
+from hearthline.ledger.records import format_month
 from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.router.admin import summaries
+from hearthline.router.admin.clean_share import HISTORY_HOURS, StreamsByHour, summarize_history
 from hearthline.router.admin.history import read_history
 from hearthline.router.admin.monitor import Monitor
 from hearthline.router.admin.roster import Roster, RosterEntry
 from hearthline.router.admin.schema import (
+    CleanHistory,
     FleetView,
     Home,
     HomePage,
@@ -32,6 +37,7 @@ from hearthline.router.admin.stored_roster import StoredRoster
 from hearthline.router.admin.summaries import RouterReport
 from hearthline.router.admin.traffic import INTERVAL_S, TrafficHistory
 from hearthline.router.core import Router
+from hearthline.router.ledger.service import LedgerService
 from hearthline.router.rpc.methods import Method, PeerUnavailableError
 from hearthline.runtime import get_release
 from hearthline.store.interface import StoreUnavailableError
@@ -46,6 +52,7 @@ _MEMBER_CHECK_INTERVAL_S = 0.5
 _POLLING_ROUTER_COUNT = 5
 """Only these keep a history unasked, or links would grow with the square of the router count."""
 _VIEWER_TIMEOUT_S = 60.0
+_MAX_HISTORY_AGE_S = 10.0
 
 _T = TypeVar("_T")
 
@@ -75,7 +82,14 @@ class _FindRequest(msgspec.Struct):
     request_id: str
 
 
-_Query = TypeVar("_Query", _GetRouter, _GetMetro, _FindHomes, _FindRequest)
+class _GetStreams(msgspec.Struct):
+    metro: str
+
+
+_Query = TypeVar("_Query", _GetRouter, _GetMetro, _FindHomes, _FindRequest, _GetStreams)
+_GET_STREAMS = Method[_GetStreams, StreamsByHour](
+    "get_streams", _GetStreams, StreamsByHour, is_fleet_wide=True
+)
 _GET_ROUTER = Method[_GetRouter, RouterReport]("get_router", _GetRouter, RouterReport)
 _GET_METRO = Method[_GetMetro, MetroView]("get_metro", _GetMetro, MetroView, is_fleet_wide=True)
 _FIND_HOMES = Method[_FindHomes, HomePage]("find_homes", _FindHomes, HomePage, is_fleet_wide=True)
@@ -88,6 +102,7 @@ class Views:
     def __init__(self, router: Router) -> None:
         config = router.config
         self.monitor = Monitor(router)
+        self.ledger = LedgerService(router)
         self._router = router
         self._metro, self._router_id = config.metro, config.router_id
         self._get_time = router.runtime.get_time
@@ -102,6 +117,7 @@ class Views:
         self._history = TrafficHistory(self._started_at)
         self._register_handler(_GET_ROUTER, self._report_router)
         self._register_handler(_GET_METRO, self._report_metro)
+        self._register_handler(_GET_STREAMS, self._read_streams)
         self._register_handler(_FIND_HOMES, self._find_homes)
         self._register_handler(_FIND_REQUEST, self._list_histories)
 
@@ -160,6 +176,19 @@ class Views:
         )
         view.history = self._history.list_rates(self._get_time()) if has_history else []
         return view
+
+    async def describe_clean_history(self, metro: str) -> CleanHistory:
+        async def fetch_streams(name: str) -> StreamsByHour | None:
+            with contextlib.suppress(StoreUnavailableError, ObjectStoreUnavailableError):
+                call = self._ask_metro(_GET_STREAMS, _GetStreams(name), self._read_streams)
+                return await _try_call(call, _METRO_TIMEOUT_S)
+            return None
+
+        names = [metro] if metro else self.list_metros()
+        results = dict(zip(names, await asyncio.gather(*map(fetch_streams, names)), strict=True))
+        unreachable_names = [name for name in names if results[name] is None]
+        now = self._router.runtime.get_wall_time()
+        return summarize_history(filter(None, results.values()), now, unreachable_names)
 
     async def search_homes(self, text: str, metro: str) -> HomePage:
         names = [metro] if metro else self.list_metros()
@@ -237,6 +266,7 @@ class Views:
             self._witness.replica_count,
             sum(status.phase is Phase.VOTER for status in self._witness.statuses.values()),
             registry_problem=router.registry.find_problem(),
+            flex_request_count=monitor.count_flex_requests() if has_homes else 0,
         )
 
     async def _find_homes(self, query: _FindHomes) -> HomePage:
@@ -262,6 +292,14 @@ class Views:
 
         matches = list(filter(is_match, homes))
         return HomePage(summaries.select_listed_homes(matches), len(matches))
+
+    async def _read_streams(self, query: _GetStreams) -> StreamsByHour:
+        """If the merge of the newest counts is slow, answer without them."""
+        await _try_call(self.ledger.open_current_store(_MAX_HISTORY_AGE_S), _HEDGE_DELAY_S / 2)
+        store, now = await self.ledger.open_store(), self._router.runtime.get_wall_time()
+        months = {format_month(now - age * HOUR_S) for age in range(0, HISTORY_HOURS + 1, 24)}
+        indexes = await map_concurrently(store.read_index, months)
+        return {hour: counts for index in indexes for hour, counts in index.streams.items()}
 
     async def _report_router(self, query: _GetRouter) -> RouterReport:
         if query.router_id != self._router_id:

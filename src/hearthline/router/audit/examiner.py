@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
+from typing import Any
 
 import msgspec
 
@@ -95,15 +96,27 @@ class Examiner:
                 return f"{failure_count} of {index + 1} canaries failed; the last {failure}"
         raise InconclusiveError
 
+    async def probe_gpu(self, gpu: Gpu, text: str) -> bool:
+        """Return whether `gpu` starts a request with the prompt `text` in time and completes it."""
+        canary, tenant = (
+            Canary(text, pattern="^"),
+            self._runtime.generate_secret(SECRET_BYTES).hex(),
+        )
+        prompt = self._build_prompt(gpu, canary, tenant)[1]
+        try:
+            offer = await self._reserve_slot(gpu, tenant, prompt, should_wait=False)
+            result, _ = await self._run_attempt(offer, tenant, prompt, canary)
+        except InconclusiveError:
+            return False
+        return isinstance(result, Completed)
+
     async def find_anomaly(
         self, model: Model, answer: Answer, known_prompt_tokens: int | None = None
     ) -> str | None:
         recount = await recount_answer(self.token_counter, model.tokenizer_path, answer)
         return evidence.find_anomaly(model, answer, recount, known_prompt_tokens)
 
-    async def _score_canary(
-        self, gpu: Gpu, model: Model, canary: Canary, tenant: str, *, should_wait: bool
-    ) -> tuple[int, str | None]:
+    def _build_prompt(self, gpu: Gpu, canary: Canary, tenant: str) -> tuple[dict[str, Any], Prompt]:
         fields = {
             "model": gpu.info.model,
             "messages": [{"role": "user", "content": canary.prompt}],
@@ -111,7 +124,12 @@ class Examiner:
             "max_tokens": self._runtime.rng.choice(_TOKEN_LIMITS),
         }
         request = rebuild_request(fields, ())
-        prompt = build_prompt(tenant, request, msgspec.json.encode(request))
+        return request, build_prompt(tenant, request, msgspec.json.encode(request))
+
+    async def _score_canary(
+        self, gpu: Gpu, model: Model, canary: Canary, tenant: str, *, should_wait: bool
+    ) -> tuple[int, str | None]:
+        request, prompt = self._build_prompt(gpu, canary, tenant)
         offer = await self._reserve_slot(gpu, tenant, prompt, should_wait=should_wait)
         result, duration_s = await self._run_attempt(offer, tenant, prompt, canary)
         if isinstance(result, AttemptLost):

@@ -8,9 +8,10 @@ from typing import NamedTuple
 from hearthline.protocol import parameters
 from hearthline.protocol.link import Link
 from hearthline.protocol.messages import PROTOCOL_VERSION, Directory, Welcome
+from hearthline.protocol.peer_messages import Call, Reply
 from hearthline.router.decay import DecayingSum
 from hearthline.router.fleet.loop_lag import LoopLag
-from hearthline.router.fleet.node_link import Gpu, GpuKind, NodeLink
+from hearthline.router.fleet.node_link import Gpu, GpuKind, NodeLink, WorkObserver
 from hearthline.router.fleet.pools import Pool
 from hearthline.router.fleet.prefixes import PrefixIndex
 from hearthline.router.fleet.reputation import Reputation
@@ -59,6 +60,9 @@ class Fleet:
         """Links that have turned gray or healed."""
         self.list_enrolled_ids: Callable[[], Iterable[str]] = tuple
         """Returns the unrevoked homes that have ever linked to a router of this metro."""
+        self.observer: WorkObserver | None = None
+        self.handle_call: Callable[[NodeLink, Call | Reply], None] | None = None
+        """This and `observer` apply to the links that open afterwards."""
         self._started_at = runtime.get_time()
         self._metro = metro
         self._runtime = runtime
@@ -82,6 +86,7 @@ class Fleet:
             self.loop_lag.get_input_wait_s,
             is_local=link.peer.metro == self._metro,
         )
+        node.observer, node.handle_call = self.observer, self.handle_call
         self._links[node] = None
         return node
 
@@ -220,7 +225,9 @@ class Fleet:
 
     def build_welcome(self, node: NodeLink) -> Welcome:
         bit_counts = tuple(self._kv_cache_bits.get(gpu.info.model, 0) for gpu in node.gpus)
-        return Welcome(PROTOCOL_VERSION, bit_counts if self._kv_cache_bits else ())
+        return Welcome(
+            PROTOCOL_VERSION, bit_counts if self._kv_cache_bits else (), bool(self.handle_call)
+        )
 
     def close_links(self, reason: str) -> None:
         for node in self._links:

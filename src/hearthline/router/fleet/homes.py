@@ -117,4 +117,5 @@ class Homes:
             return HomeState.CAPPED
         if node.health.is_gray:
             return HomeState.GRAY
-        return HomeState.BUSY if any(gpu.state.used_slots for gpu in node.gpus) else HomeState.IDLE
+        is_busy = any(gpu.state.used_slots or gpu.state.flex_slots for gpu in node.gpus)
+        return HomeState.BUSY if is_busy else HomeState.IDLE

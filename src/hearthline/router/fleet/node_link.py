@@ -162,6 +162,7 @@ class NodeLink:
         "link",
         "node_id",
         "observer",
+        "opened_at",
         "receivers",
         "reputation",
         "silent_tick_count",
@@ -203,7 +204,7 @@ class NodeLink:
         self._kept_alive_at = 0.0
         self._last_handle = 0
         self._message_count = 0
-        self._counted_since = get_time()
+        self._counted_since = self.opened_at = get_time()
 
     def allocate_handle(self) -> int:
         self._last_handle += 1

@@ -128,6 +128,10 @@ class Attempt:
         return self._relayed_event_count > 0
 
     @property
+    def output_bytes(self) -> int:
+        return self._output_bytes
+
+    @property
     def has_large_output(self) -> bool:
         return self._output_bytes > MAX_OUTPUT_BYTES // 2
 

@@ -14,6 +14,7 @@ from hearthline.journal.records import Prompt
 from hearthline.protocol.events import Event, TokenCounts, get_message_text
 from hearthline.router.catalogue import Catalogue
 from hearthline.router.placement.prompts import MEDIA_TOKENS, estimate_text_tokens
+from hearthline.router.requests.output_tokens import estimate_output_tokens
 from hearthline.router.requests.token_counter import TokenCounter
 
 RECOUNT_TIMEOUT_S = 0.25
@@ -37,7 +38,7 @@ class _Output(msgspec.Struct):
 
 class Recount(msgspec.Struct, frozen=True, gc=False):
     texts: TokenCounts
-    """Of the prompt's and the output's texts alone. A home is paid for these."""
+    """Of the texts alone, for the home's pay. Without a tokenizer, the output's count errs low."""
     limits: TokenCounts
     """With the allowances for the chat template and for an estimate's error."""
 
@@ -62,24 +63,21 @@ class Recounter:
         ):
             return estimate_tokens(prompt, events)
         prompt_tokens = counts[0] + MEDIA_TOKENS * prompt.features.media_count
-        return _build_recount(prompt, prompt_tokens, counts[1], output.marker_tokens)
+        return _build_recount(prompt, prompt_tokens, counts[1], counts[1] + output.marker_tokens)
 
 
 def estimate_tokens(prompt: Prompt, events: Sequence[Event]) -> Recount:
     output = _extract_output(events)
-    extra_tokens = output.marker_tokens + _ESTIMATE_MARGIN_TOKENS
-    output_tokens = estimate_text_tokens(output.text)
-    return _build_recount(prompt, prompt.token_count, output_tokens, extra_tokens)
+    limit = estimate_text_tokens(output.text) + output.marker_tokens + _ESTIMATE_MARGIN_TOKENS
+    return _build_recount(prompt, prompt.token_count, estimate_output_tokens([output.text]), limit)
 
 
 def _build_recount(
-    prompt: Prompt, prompt_tokens: int, output_tokens: int, extra_output_tokens: int
+    prompt: Prompt, prompt_tokens: int, output_tokens: int, output_limit: int
 ) -> Recount:
     return Recount(
         TokenCounts(prompt_tokens, prompt.features.limit_tokens(output_tokens)),
-        TokenCounts(
-            prompt_tokens + count_marker_tokens(prompt), output_tokens + extra_output_tokens
-        ),
+        TokenCounts(prompt_tokens + count_marker_tokens(prompt), output_limit),
     )
 
 

@@ -4,11 +4,29 @@
 const POLL_INTERVAL_MS = 1500;
 const FETCH_TIMEOUT_MS = 4500;
 const MAX_AGE_MS = POLL_INTERVAL_MS + FETCH_TIMEOUT_MS;
+const HISTORY_POLL_INTERVAL_MS = 30000;
 const SEARCH_DELAY_MS = 200;
 const PLOT = { left: 44, top: 8, bottom: 148 };
 const NO_VALUE = "–";
 
+const MISS_CAUSES = {
+  busy: "Refused: no GPU in time",
+  unavailable: "Refused: 503",
+  tenant_limit: "Refused: tenant's limit",
+  long_deadline: "Late, within its deadline",
+  late_router: "Late: router",
+  late_placement: "Late: placement",
+  late_network: "Late: home's link",
+  late_home: "Late: queue and prefill",
+  late_journal: "Late: journal",
+  late_move: "Late: moved",
+  late_other: "Late: other",
+  cut: "Cut: moved",
+  failed: "Failed",
+};
+
 let updatedAt = 0;
+let cleanHistory = null;
 
 const getElement = (id) => document.getElementById(id);
 const main = document.querySelector("main");
@@ -67,38 +85,65 @@ function updateChildren(id, children) {
   });
 }
 
-function renderChart(name, fleet, keysByLabel) {
-  const points = fleet.history;
+// Points are newest first. An axis of percentages ends at 100, and any other starts at 0.
+function renderChart(name, points, intervalS, keysByLabel, isPercent = false) {
   const series = Object.entries(keysByLabel);
-  const values = points.flatMap((point) => series.map(([, key]) => point?.[key] ?? 0));
-  const quarter = Math.max(4, ...values) / 4;
+  const values = points.flatMap((point) => series.map(([, key]) => point?.[key] ?? NaN));
+  const distances = values.filter(Number.isFinite).map((value) => (isPercent ? 100 - value : value));
+  const quarter = Math.max(isPercent ? 1 : 4, ...distances) / 4;
   const magnitude = 10 ** Math.floor(Math.log10(quarter));
-  const step = magnitude * [1, 2, 3, 5, 10].find((factor) => factor * magnitude >= quarter);
+  const factors = isPercent ? [1, 2.5, 5, 10] : [1, 2, 3, 5, 10];
+  const step = magnitude * factors.find((factor) => factor * magnitude >= quarter);
+  const lowest = isPercent ? 100 - 4 * step : 0;
   const right = getElement(`${name}-chart`).clientWidth - 8;
-  const sampledS = fleet.history_interval_s * points.findLastIndex(Boolean);
-  const windowS = Math.max(1, Math.ceil(sampledS / 120)) * 120;
+  const sampledS = intervalS * points.findLastIndex(Boolean);
+  const [unitS, unit] = intervalS < 60 ? [60, "min"] : sampledS < 172800 ? [3600, "h"] : [86400, "d"];
+  const windowS = Math.max(1, Math.ceil(sampledS / (2 * unitS))) * 2 * unitS;
   const getX = (ageS) => right - ((right - PLOT.left) * ageS) / windowS;
-  const getY = (value) => PLOT.bottom - ((PLOT.bottom - PLOT.top) * value) / (4 * step);
+  const getY = (value) => PLOT.bottom - ((PLOT.bottom - PLOT.top) * (value - lowest)) / (4 * step);
   const createLabel = (x, y, text) => createElement("text", { x, y, "text-anchor": "end" }, text);
   const grid = [0, 1, 2, 3, 4].flatMap((index) => {
-    const [y, ageS] = [getY(index * step), (index * windowS) / 4];
+    const [y, ageS] = [getY(lowest + index * step), (index * windowS) / 4];
     return [
       createElement("line", { x1: PLOT.left, x2: right, y1: y, y2: y }),
-      createLabel(PLOT.left - 6, y + 4, formatNumber(index * step)),
-      createLabel(getX(ageS) + 6, PLOT.bottom + 18, ageS ? `−${ageS / 60} min` : "now"),
+      createLabel(PLOT.left - 6, y + 4, formatNumber(lowest + index * step, 2)),
+      createLabel(getX(ageS) + 6, PLOT.bottom + 18, ageS ? `−${ageS / unitS} ${unit}` : "now"),
     ];
   });
   const paths = series.map(([label, key]) => {
     const commands = points.map((point, index) => {
       if (!Number.isFinite(point?.[key])) return "";
-      const position = `${getX(index * fleet.history_interval_s)} ${getY(point[key])}`;
+      const position = `${getX(index * intervalS)} ${getY(point[key])}`;
       return Number.isFinite(points[index - 1]?.[key]) ? `L${position}` : `M${position}h0`;
     });
     return createElement("path", { class: label, d: commands.join("") });
   });
   updateChildren(`${name}-chart`, [...grid, ...paths]);
   const legend = series.map(([label]) => createElement("li", { class: label }, label));
-  updateChildren(`${name}-legend`, legend);
+  if (!isPercent) updateChildren(`${name}-legend`, legend);
+}
+
+function renderCleanShare(fleet) {
+  const createPoint = (clean) => (clean?.stream_count ? { percent: 100 * clean.share } : null);
+  const keys = { clean: "percent" };
+  const points = fleet.history.map((traffic) => createPoint(traffic?.clean));
+  renderChart("clean", points, fleet.history_interval_s, keys, true);
+  renderChart("history", (cleanHistory?.hours ?? []).map(createPoint), 3600, keys, true);
+  const missing = cleanHistory?.unreachable_metros.join(", ");
+  setText("history-note", cleanHistory ? missing && `without ${missing}` : "no data");
+  const periods = [fleet.traffic?.clean, cleanHistory?.last_day, cleanHistory?.last_30_days];
+  setText("clean", formatShare(periods[0]?.share));
+  setText("clean-periods", `${formatShare(periods[2]?.share)} in 30 days`);
+  const causes = new Set(periods.flatMap((period) => Object.keys(period?.miss_shares ?? {})));
+  const createShareRow = (label, getShare) =>
+    createRow([label, ...periods.map((each) => formatShare(each?.stream_count ? getShare(each) : null))]);
+  updateChildren("misses", [
+    createRow(["", "1 min", "24 h", "30 d"]),
+    ...[...causes].map((cause) =>
+      createShareRow(MISS_CAUSES[cause] ?? cause, (period) => period.miss_shares[cause] ?? 0),
+    ),
+    createShareRow("All causes", (period) => 1 - period.share),
+  ]);
 }
 
 function createMetroPanel(metro) {
@@ -116,6 +161,9 @@ function createMetroPanel(metro) {
     rows.unshift(createRow(["Journal", text], hasFailed ? "failed" : ""));
   } else {
     rows.push(createRow(["Routers", "no answer"], "failed"));
+  }
+  if (traffic?.clean.stream_count) {
+    rows.unshift(createRow(["Clean", `${formatShare(traffic.clean.share)} of its clients' streams`]));
   }
   if (traffic && (!metro.is_entry || Object.values(homes.states).some(Boolean))) {
     const rate = formatNumber(traffic.accepted_per_s, 1);
@@ -177,12 +225,17 @@ function renderFleet(fleet) {
   const selected = metros.filter(({ name }) => ["", name].includes(getMetro()));
   selected.sort((left, right) => right.problems.length - left.problems.length);
   updateChildren("metros", selected.map(createMetroPanel));
-  renderChart("rate", fleet, {
+  setText("flex", formatNumber(fleet.flex_request_count));
+  setText("flex-slots", `unfinished, in ${formatNumber(fleet.homes.slots.flex)} slots`);
+  renderCleanShare(fleet);
+  const { history: points, history_interval_s: intervalS } = fleet;
+  renderChart("rate", points, intervalS, {
     moved: "moved_per_s",
     refused: "refused_per_s",
     accepted: "accepted_per_s",
   });
-  renderChart("latency", fleet, { p50: "first_token_p50_ms", p99: "first_token_p99_ms" });
+  const latencyKeys = { p50: "first_token_p50_ms", p99: "first_token_p99_ms" };
+  renderChart("latency", points, intervalS, latencyKeys);
   renderHomeTotals(fleet.homes);
   for (const id of ["outcomes", "refusals", "moves"]) {
     const rows = Object.entries(fleet.rates)
@@ -208,7 +261,8 @@ function renderResults(note, rows = [], className = "") {
 function renderHomes(page) {
   const rows = page.homes.map((home) => {
     const isLinked = home.rtt_ms !== null;
-    const slots = `${home.used_slots} used, ${home.allowed_slots} of ${home.slots} allowed`;
+    const flex = home.flex_slots ? ` ${home.flex_slots} flex,` : "";
+    const slots = `${home.used_slots} used,${flex} ${home.allowed_slots} of ${home.slots} allowed`;
     const link = isLinked ? [slots, `${formatNumber(home.rtt_ms)} ms`] : ["", ""];
     const cells = [home.node_id, home.state, home.reason, home.metro, home.release, ...link];
     return createRow(cells, home.state);
@@ -237,7 +291,7 @@ function renderRequest(request) {
 }
 
 // Returns a function that polls after delayMs, and discards the results of earlier polls.
-function createPoller(fetchResult, renderResult, renderError) {
+function createPoller(fetchResult, renderResult, renderError, intervalMs = POLL_INTERVAL_MS) {
   let timer;
   let generation = 0;
   async function runPoll() {
@@ -252,7 +306,7 @@ function createPoller(fetchResult, renderResult, renderError) {
       const cause = error instanceof ResponseError ? error.message : "this router is unreachable";
       if (ownGeneration === generation) renderError(cause);
     }
-    if (ownGeneration === generation) schedulePoll(POLL_INTERVAL_MS);
+    if (ownGeneration === generation) schedulePoll(intervalMs);
   }
   function schedulePoll(delayMs) {
     generation += 1;
@@ -266,6 +320,12 @@ const scheduleFleetPoll = createPoller(
   () => fetchJson("fleet", { metro: getMetro() }),
   renderFleet,
   hideFigures,
+);
+const scheduleHistoryPoll = createPoller(
+  () => fetchJson("clean-history", { metro: getMetro() }),
+  (result) => (cleanHistory = result),
+  () => (cleanHistory = null),
+  HISTORY_POLL_INTERVAL_MS,
 );
 const scheduleSearchPoll = createPoller(
   () => {
@@ -299,6 +359,7 @@ function refreshPage() {
   }
   expireFigures();
   scheduleFleetPoll(0);
+  scheduleHistoryPoll(0);
   scheduleSearchPoll(0);
 }
 

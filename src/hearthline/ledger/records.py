@@ -1,0 +1,122 @@
+"""The ledger's values. Counts are added and intervals are united, so their order is irrelevant."""
+
+import bisect
+import time
+from collections.abc import Mapping
+from typing import TypeAlias, TypeVar
+
+import msgspec
+
+from hearthline.billing.totals import HOUR_S
+
+TICKS_PER_S = 10
+TICKS_PER_HOUR = HOUR_S * TICKS_PER_S
+
+GpuKey: TypeAlias = tuple[str, int]
+"""A home's ID, and the GPU's index in it."""
+Counts: TypeAlias = dict[str, int]
+"""By `NAME` or `NAME:LABEL`. A missing name is 0.
+
+| Name                                             | Meaning                                   |
+|--------------------------------------------------|-------------------------------------------|
+| `prompt_tokens:MODEL`, `completion_tokens:MODEL` | As routers counted them                   |
+| `attempts`, `missed`, `late`, `lost:CAUSE`       | `missed` attempts were late, lost or both |
+| `busy_ticks`, `available_ticks`, `paid_ticks`    | The lengths of `GpuHour`'s intervals      |
+| `energy_j`                                       | The busy time at the claimed watts        |
+"""
+Intervals: TypeAlias = list[int]
+"""Ascending ticks since the hour's start: the start and the end of each interval."""
+
+_Number = TypeVar("_Number", int, float)
+
+
+class GpuHour(msgspec.Struct, omit_defaults=True, gc=False):
+    counts: Counts = {}
+    busy: Intervals = []
+    """An attempt was running."""
+    paid: Intervals = []
+    """It served an attempt, or it offered a slot and had passed its latest probe."""
+    unprobed: Intervals = []
+    """It offered a slot, and had no probe's result. With `paid`, this is its available time."""
+    watts: int = 0
+    """The home's claim."""
+
+    def merge_row(self, other: "GpuHour") -> None:
+        add_counts(self.counts, other.counts)
+        self.watts = max(self.watts, other.watts)
+        add_intervals(self.busy, other.busy)
+        add_intervals(self.paid, other.paid)
+        add_intervals(self.unprobed, other.unprobed)
+
+    def compute_totals(self) -> Counts:
+        busy_ticks, available = measure_intervals(self.busy), self.paid.copy()
+        add_intervals(available, self.unprobed)
+        return self.counts | {
+            "busy_ticks": busy_ticks,
+            "available_ticks": measure_intervals(available),
+            "paid_ticks": measure_intervals(self.paid),
+            "energy_j": busy_ticks * self.watts // TICKS_PER_S,
+        }
+
+
+class Delta(msgspec.Struct, omit_defaults=True):
+    """What one router has observed of one metro in a part of one hour."""
+
+    gpus: dict[GpuKey, GpuHour] = {}
+    streams: dict[str, float] = {}
+    """By `StreamResult`."""
+
+
+class Hour(Delta, omit_defaults=True):
+    delta_names: set[str] = set()
+    """Of the deltas that it includes."""
+
+
+class MonthIndex(msgspec.Struct, omit_defaults=True):
+    """The part of a `Month` whose size does not depend on the number of homes."""
+
+    hour_paths: dict[int, str] = {}
+    """The current version of each `Hour`. Hours count from the epoch."""
+    streams: dict[int, dict[str, float]] = {}
+    """By hour."""
+
+
+class Month(MonthIndex, omit_defaults=True):
+    gpus: dict[GpuKey, Counts] = {}
+    """The totals of the versions in `hour_paths`."""
+
+
+def add_interval(bounds: Intervals, start: int, end: int) -> None:
+    if start >= end:
+        return
+    if not bounds or start > bounds[-1]:
+        bounds += start, end
+        return
+    first, last = bisect.bisect_left(bounds, start), bisect.bisect_right(bounds, end)
+    bounds[first:last] = [start] * (first % 2 == 0) + [end] * (last % 2 == 0)
+
+
+def add_intervals(bounds: Intervals, added: Intervals) -> None:
+    for index in range(0, len(added), 2):
+        add_interval(bounds, added[index], added[index + 1])
+
+
+def measure_intervals(bounds: Intervals) -> int:
+    return sum(bounds[1::2]) - sum(bounds[::2])
+
+
+def add_counts(sums: dict[str, _Number], counts: Mapping[str, _Number], factor: int = 1) -> None:
+    for name, count in counts.items():
+        sums[name] = sums.get(name, 0) + factor * count
+
+
+def sum_labels(counts: Counts, name: str) -> int:
+    return sum(count for key, count in counts.items() if key.startswith(f"{name}:"))
+
+
+def format_month(wall_time: float) -> str:
+    return time.strftime("%Y-%m", time.gmtime(wall_time))
+
+
+def format_previous_month(wall_time: float) -> str:
+    return format_month(wall_time - 24 * HOUR_S * time.gmtime(wall_time).tm_mday)

@@ -1,0 +1,74 @@
+"""Each home's attempts in the last minutes, from the memory of the metro's routers."""
+
+import asyncio
+from collections import defaultdict
+
+import msgspec
+
+from hearthline.ledger.records import add_counts
+
+MAX_WINDOW_S = 900.0
+_BUCKET_S = 10.0
+
+
+class HomeFigures(msgspec.Struct, omit_defaults=True, gc=False):
+    """Of the attempts that have ended, with canaries and probes."""
+
+    attempts: int = 0
+    completed: int = 0
+    late: int = 0
+    """Their first token missed the deadline of an interactive stream."""
+    missed: int = 0
+    """Late, or lost for a cause other than the request itself, a preemption or a handover."""
+    lost: dict[str, int] | None = None
+    """By `LossCause`."""
+    started: int = 0
+    """Those with a first token, unless they were adopted."""
+    first_token_ms: int = 0
+    """The sum over `started`, from the grant."""
+    decode_ms: int = 0
+    """The sum over `started`, from the first token to the end."""
+    output_tokens: int = 0
+    """The sum over `started`, as the home reported them."""
+
+    def add_figures(self, other: "HomeFigures") -> None:
+        self.attempts += other.attempts
+        self.completed += other.completed
+        self.late += other.late
+        self.missed += other.missed
+        self.started += other.started
+        self.first_token_ms += other.first_token_ms
+        self.decode_ms += other.decode_ms
+        self.output_tokens += other.output_tokens
+        if other.lost:
+            self.lost = self.lost or {}
+            add_counts(self.lost, other.lost)
+
+    @property
+    def mean_first_token_ms(self) -> int | None:
+        return round(self.first_token_ms / self.started) if self.started else None
+
+
+class RecentFigures:
+    def __init__(self) -> None:
+        self._buckets: dict[float, defaultdict[str, HomeFigures]] = {}
+        """By their start, oldest first."""
+        self._current = defaultdict[str, HomeFigures](HomeFigures)
+        self._current_ends_at = 0.0
+
+    def get_current(self, node_id: str, now: float) -> HomeFigures:
+        if now >= self._current_ends_at:
+            self._current, self._current_ends_at = defaultdict(HomeFigures), now + _BUCKET_S
+            self._buckets = {at: b for at, b in self._buckets.items() if at > now - MAX_WINDOW_S}
+            self._buckets[now] = self._current
+        return self._current[node_id]
+
+    async def sum_window(self, window_s: float, now: float) -> dict[str, HomeFigures]:
+        """The result can include up to `_BUCKET_S` before the window."""
+        sums = defaultdict[str, HomeFigures](HomeFigures)
+        for started_at, bucket in list(self._buckets.items()):
+            if started_at + _BUCKET_S > now - window_s:
+                for node_id, figures in bucket.items():
+                    sums[node_id].add_figures(figures)
+                await asyncio.sleep(0)
+        return sums

@@ -1,0 +1,233 @@
+"""Writes this router's observations to the ledger of each home's metro, and reads its own."""
+
+import asyncio
+import contextlib
+import logging
+import math
+from collections import defaultdict, deque
+from collections.abc import Awaitable
+from typing import Annotated, Any, TypeVar
+
+import msgspec
+
+from hearthline.archive.encoding import encode_object
+from hearthline.billing.totals import HOUR_S
+from hearthline.journal.archive_position import open_archive
+from hearthline.ledger.pay import Schedule, TermsChange
+from hearthline.ledger.records import format_month
+from hearthline.ledger.store import DELTA_NAME_PATTERN, LedgerStore, format_delta_name, parse_hour
+from hearthline.objects.interface import ObjectStoreUnavailableError
+from hearthline.router.core import Router
+from hearthline.router.ledger.availability import AvailabilityMonitor
+from hearthline.router.ledger.recent import HomeFigures
+from hearthline.router.ledger.recorder import Recorder
+from hearthline.router.rpc.methods import Method, PeerUnavailableError
+from hearthline.store.interface import StoreUnavailableError
+
+WRITE_INTERVAL_S = 30.0
+"""A router's crash loses the observations of at most this long, while the store is available."""
+MAX_QUEUED_BYTES = 64 << 20
+"""For each metro. Beyond it, the oldest unwritten deltas are dropped."""
+
+_MERGE_INTERVAL_S = 300.0
+_ROUTER_TIMEOUT_S = 1.5
+_STOP_TIMEOUT_S = 2.0
+_OUTAGES = (ObjectStoreUnavailableError, StoreUnavailableError, PeerUnavailableError)
+
+_T = TypeVar("_T")
+_logger = logging.getLogger(__name__)
+
+
+class _EncodedDelta(msgspec.Struct, frozen=True):
+    metro: str
+    name: Annotated[str, msgspec.Meta(pattern=DELTA_NAME_PATTERN)]
+    data: bytes
+
+
+_WRITE_DELTA = Method[_EncodedDelta, bool]("write_delta", _EncodedDelta, bool, is_fleet_wide=True)
+_FLUSH = Method[None, bool]("flush_ledger", None, bool)
+_SUM_RECENT = Method[float, dict[str, HomeFigures]]("sum_recent", float, dict[str, HomeFigures])
+
+
+class LedgerService:
+    def __init__(self, router: Router) -> None:
+        self.recorder = router.fleet.observer = Recorder(
+            router.config.metro, router.fleet, router.runtime
+        )
+        self.availability = AvailabilityMonitor(router, self.recorder)
+        self._unmerged_paths: list[str] = []
+        """The deltas that the last merge left, because they or their hours are damaged."""
+        self._unflushed_ids: list[str] = []
+        """The routers that did not confirm their writes before the last merge."""
+        self._router = router
+        self._store: LedgerStore | None = None
+        self._queues = defaultdict[str, deque[_EncodedDelta]](deque)
+        """By metro, oldest first."""
+        self._writes: dict[str, asyncio.Task[bool]] = {}
+        self._recorded_streams: dict[str, float] = {}
+        self._merge: asyncio.Task[ObjectStoreUnavailableError | None] | None = None
+        self._merged_at = -math.inf
+        """The start of the last merge that succeeded."""
+        router.peers.register_handler(_WRITE_DELTA, self._accept_delta)
+        router.peers.register_handler(_FLUSH, lambda _: self._flush_and_read_rates())
+        router.peers.register_handler(_SUM_RECENT, self._sum_own_figures)
+
+    async def run(self) -> None:
+        runtime = self._router.runtime
+        merge_at = runtime.get_time() + _MERGE_INTERVAL_S
+        runtime.spawn_task(self._read_rates())
+        while True:
+            await asyncio.sleep(WRITE_INTERVAL_S)
+            runtime.spawn_task(self._flush_and_read_rates())
+            if runtime.get_time() >= merge_at and self._router.membership.is_first_member:
+                merge_at = runtime.get_time() + _MERGE_INTERVAL_S
+                self._start_merge()
+
+    async def stop(self) -> None:
+        """Write the remaining observations, for at most `_STOP_TIMEOUT_S`."""
+        self._start_writes()
+        if self._writes:
+            await asyncio.wait(self._writes.values(), timeout=_STOP_TIMEOUT_S)
+
+    def count_queued_bytes(self) -> int:
+        return sum(len(delta.data) for queue in self._queues.values() for delta in queue)
+
+    def list_problems(self, month: str) -> list[str]:
+        """Return why the last merge may have left `month` incomplete."""
+        problems = [f"the router {each} may have unwritten work" for each in self._unflushed_ids]
+        paths = [p for p in self._unmerged_paths if format_month(parse_hour(p) * HOUR_S) == month]
+        if paths:
+            problems.append(f"{len(paths)} deltas or their hours are damaged, such as {paths[0]}")
+        return problems
+
+    async def open_store(self) -> LedgerStore:
+        """The ledger has the archive's name, which a renamed metro keeps."""
+        router = self._router
+        if not self._store:
+            archive, _ = await open_archive(router.store, router.objects)
+            self._store = LedgerStore(router.objects, archive.name, router.runtime.generate_secret)
+        return self._store
+
+    async def open_current_store(self, max_age_s: float) -> LedgerStore:
+        """First merge what the metro's routers had observed `max_age_s` ago.
+
+        The merge continues if the caller is cancelled, so a repeated call makes progress.
+        """
+        oldest_at = self._router.runtime.get_time() - max_age_s
+        while self._merged_at < oldest_at:
+            if error := await asyncio.shield(self._start_merge()):
+                raise error
+        return await self.open_store()
+
+    async def change_terms(self, change: TermsChange) -> Schedule:
+        month = change.month or format_month(self._router.runtime.get_wall_time())
+        schedule = await (await self.open_store()).change_terms(change, month)
+        await self._call_routers(_FLUSH, None, self._flush_and_read_rates())
+        return schedule
+
+    async def read_recent_figures(self, window_s: float) -> dict[str, HomeFigures]:
+        """Return the figures of this metro's homes, from those of its routers that answer."""
+        sums = defaultdict[str, HomeFigures](HomeFigures)
+        own_call = self._sum_own_figures(window_s)
+        for result in (await self._call_routers(_SUM_RECENT, window_s, own_call)).values():
+            for node_id, figures in (result or {}).items():
+                sums[node_id].add_figures(figures)
+        return dict(sums)
+
+    def _sum_own_figures(self, window_s: float) -> Awaitable[dict[str, HomeFigures]]:
+        return self.recorder.recent.sum_window(window_s, self._router.runtime.get_time())
+
+    def _start_merge(self) -> asyncio.Task[ObjectStoreUnavailableError | None]:
+        if not self._merge or self._merge.done():
+            self._merge = self._router.runtime.spawn_task(self._merge_deltas())
+        return self._merge
+
+    async def _merge_deltas(self) -> ObjectStoreUnavailableError | None:
+        started_at = self._router.runtime.get_time()
+        results = await self._call_routers(_FLUSH, None, self._flush_and_read_rates())
+        self._unflushed_ids = [name for name, is_written in results.items() if not is_written]
+        try:
+            self._unmerged_paths = await (await self.open_store()).merge_deltas()
+        except _OUTAGES as error:
+            return ObjectStoreUnavailableError(str(error))
+        self._merged_at = started_at
+        return None
+
+    async def _flush_and_read_rates(self) -> bool:
+        """Return whether this metro's deltas are written."""
+        self._start_writes()
+        if write := self._writes.get(self._router.config.metro):
+            await asyncio.wait([write])
+        await self._read_rates()
+        return not write or write.result()
+
+    async def _read_rates(self) -> None:
+        with contextlib.suppress(*_OUTAGES):
+            schedule = await (await self.open_store()).read_schedule()
+            terms = schedule.find_terms(format_month(self._router.runtime.get_wall_time()))
+            self.availability.is_probing = bool(terms and terms.available_hour)
+
+    def _start_writes(self) -> None:
+        runtime, totals = self._router.runtime, dict(self._router.metrics.stream_results.counts)
+        increases = {name: n - self._recorded_streams.get(name, 0) for name, n in totals.items()}
+        if any(increases.values()):
+            self.recorder.record_streams({name: n for name, n in increases.items() if n})
+        self._recorded_streams = totals
+        for (metro, hour), delta in self.recorder.take_deltas().items():
+            name = format_delta_name(hour, runtime.generate_secret(16))
+            self._queues[metro].append(_EncodedDelta(metro, name, encode_object(delta)))
+        for metro, queue in self._queues.items():
+            excess_bytes = sum(len(delta.data) for delta in queue) - MAX_QUEUED_BYTES
+            while excess_bytes > 0:
+                excess_bytes -= len((dropped := queue.popleft()).data)
+                _logger.error("ledger delta dropped", extra={"metro": metro, "delta": dropped.name})
+            if queue and (metro not in self._writes or self._writes[metro].done()):
+                self._writes[metro] = runtime.spawn_task(self._write_queue(queue))
+
+    async def _write_queue(self, queue: deque[_EncodedDelta]) -> bool:
+        """After a failure, the next flush repeats the delta under the same name."""
+        while queue:
+            try:
+                await self._write_delta(delta := queue[0])
+            except _OUTAGES:
+                return False
+            if queue and queue[0] is delta:
+                queue.popleft()
+        return True
+
+    async def _write_delta(self, delta: _EncodedDelta) -> None:
+        """A router's credential for the object store covers only its own metro."""
+        router = self._router
+        if delta.metro == router.config.metro:
+            await (await self.open_store()).write_delta(delta.name, delta.data)
+            return
+        metros = (metro for metro in router.config.metros if metro.name == delta.metro)
+        for address in (address for metro in metros for address in metro.link_addresses):
+            with contextlib.suppress(PeerUnavailableError):
+                await router.peers.call(address, _WRITE_DELTA, delta)
+                return
+        raise PeerUnavailableError
+
+    async def _accept_delta(self, delta: _EncodedDelta) -> bool:
+        if delta.metro == self._router.config.metro:
+            with contextlib.suppress(*_OUTAGES):
+                await self._write_delta(delta)
+                return True
+        raise PeerUnavailableError
+
+    async def _call_routers(
+        self, method: Method[Any, _T], request: object, own_call: Awaitable[_T]
+    ) -> dict[str, _T | None]:
+        """Return the result of each of the metro's routers, or None after `_ROUTER_TIMEOUT_S`."""
+
+        async def try_call(call: Awaitable[_T]) -> _T | None:
+            with contextlib.suppress(PeerUnavailableError, TimeoutError):
+                return await asyncio.wait_for(call, _ROUTER_TIMEOUT_S)
+            return None
+
+        router = self._router
+        addresses = {m.router_id: m.link_address for m in router.membership.members.values()}
+        calls = {router.config.router_id: own_call}
+        for router_id in addresses.keys() - calls.keys():
+            calls[router_id] = router.peers.call(addresses[router_id], method, request)
+        return dict(zip(calls, await asyncio.gather(*map(try_call, calls.values())), strict=True))
