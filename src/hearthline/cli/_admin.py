@@ -78,6 +78,8 @@ class MetroClient:
     config: AdminConfig | None = None
     signing_key: SigningKey | None = None
     """With it, the command signs its changes, and `token` is a stand-in that cannot."""
+    local_directory: Path | None = None
+    """The state directory of a local cluster, which holds its root's key."""
 
     def call_any_router(self, path: str, reply_type: type[_T], body: object = None) -> _T:
         """Try the routers in turn. Every route is idempotent, so a repeat is safe."""
@@ -235,4 +237,7 @@ def _load_cluster(state_directory: Path) -> list[MetroClient]:
     for router in description.routers:
         urls_by_metro.setdefault(router.metro, []).append(router.admin_url)
     token = description.admin_token
-    return [MetroClient(name, urls, token) for name, urls in urls_by_metro.items()]
+    return [
+        MetroClient(name, urls, token, local_directory=state_directory)
+        for name, urls in urls_by_metro.items()
+    ]

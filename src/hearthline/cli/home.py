@@ -30,6 +30,7 @@ from hearthline.node.enrolment import decode_token, enrol_home
 from hearthline.protocol.enrolment import Token
 from hearthline.protocol.home_calls import MAX_LOG_RECORDS, LogRecord
 from hearthline.protocol.pki.credentials import hash_secret
+from hearthline.protocol.pki.trust import TrustStore
 from hearthline.registry.changes import AddToken, DrainHome, ReleaseHome, RevokeHome
 from hearthline.registry.models import Quarantine
 from hearthline.router.admin.schema import MAX_SHOWN_HOURS, HomeOrder, Overview, RankedHome
@@ -62,12 +63,19 @@ def create_token(
     fields = {"node_id": node_id, "token_hash": hash_secret(secret), "lifetime_s": lifetime_s}
     change = load_config(None, AddToken, fields | {"metro": metro.name})
     node_config = _build_node_config(metro, node_id, hardware)
-    roots = x509.load_pem_x509_certificates(metro.call_any_router("/authority", str).encode())
+    roots = x509.load_pem_x509_certificates(_read_roots(metro).encode())
     authority, *others = (root.public_bytes(Encoding.DER) for root in roots)
     apply_change(metros, change)
     click.echo(
         Token(node_id, metro.name, secret, authority, tuple(others), node_config).encode_text()
     )
+
+
+def _read_roots(metro: MetroClient) -> str:
+    """A root signs the home's software, so a stolen router must not be able to add its own."""
+    if metro.config and metro.config.trust_directory:
+        return TrustStore(metro.config.trust_directory).authority_pem
+    return metro.call_any_router("/authority", str)
 
 
 def _build_node_config(metro: MetroClient, node_id: str, name: str | None) -> str:

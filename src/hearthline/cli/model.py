@@ -60,6 +60,9 @@ def command() -> None:
 )
 @click.option("--canaries", type=Path, help="The file from `model record`. It turns audits on.")
 @click.option(
+    "--version", help="--canaries is only for this version. Without it, removes that version's."
+)
+@click.option(
     "--tokenizer", "tokenizer_path", metavar="PATH", help="tokenizer.json, on the routers."
 )
 @click.option("--max-tokens-per-s", type=float, help="The highest possible rate.  [default: 2000]")
@@ -68,7 +71,9 @@ def command() -> None:
 )
 @click.option("--replace", is_flag=True, help="Reset the settings that have no flag.")
 @_admin.metro_options
-def add_model(metros: list[MetroClient], name: str, replace: bool, **flags: Any) -> None:
+def add_model(
+    metros: list[MetroClient], name: str, replace: bool, version: str | None, **flags: Any
+) -> None:
     """Catalogue the model NAME, or change those of its settings that have a flag."""
     if flags["canaries"]:
         flags["canaries"] = _read_canaries(flags["canaries"])
@@ -79,7 +84,13 @@ def add_model(metros: list[MetroClient], name: str, replace: bool, **flags: Any)
     flags["allowed_fields"] = flags["allowed_fields"] or None
     flags = {key: value for key, value in flags.items() if value is not None}
     fleet = FleetClient(metros)
-    model, claimed_names = load_config(None, Model, flags), _fetch_catalogue(fleet)[1]
+    entries, claimed_names = _fetch_catalogue(fleet)
+    if version:
+        entry, canaries = entries.get(name), flags.pop("canaries", None)
+        versions = entry.version_canaries if entry and not replace else {}
+        versions = {key: each for key, each in (versions | {version: canaries}).items() if each}
+        flags["version_canaries"] = versions
+    model = load_config(None, Model, flags)
     _set_model(fleet, name, model, claimed_names, None if replace else [*flags])
 
 

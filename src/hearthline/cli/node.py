@@ -1,6 +1,5 @@
 """`hearthline node`, and its subcommands."""
 
-import functools
 import signal
 from pathlib import Path
 
@@ -13,6 +12,8 @@ from hearthline.node.earnings import fetch_earnings, format_earnings
 from hearthline.node.main import serve_node
 from hearthline.node.pauses import set_paused
 from hearthline.node.status import format_status, read_status
+from hearthline.node.updates.launch import launch_installation
+from hearthline.node.updates.state import apply_installation
 from hearthline.node.watchdog.main import serve_watchdog_until_stopped
 from hearthline.process import STOP_SIGNALS, run_until_signal
 
@@ -44,7 +45,8 @@ def command(routers: tuple[str, ...], **overrides: object) -> None:
     if click.get_current_context().invoked_subcommand is None:
         config = _load_node_config(overrides | {"routers": routers or None})
         signal.signal(signal.SIGHUP, signal.SIG_IGN)
-        run_until_signal(serve_node(config), max_cancel_count=2)
+        with launch_installation(config, "agent"):
+            run_until_signal(serve_node(apply_installation(config)), max_cancel_count=2)
 
 
 @command.command("status")
@@ -92,13 +94,26 @@ def run_watchdog() -> None:
     # A terminal that suspends or hangs up on the agent must not take the watchdog with it.
     for terminal_signal in (signal.SIGHUP, signal.SIGTSTP, signal.SIGTTOU):
         signal.signal(terminal_signal, signal.SIG_IGN)
-    load_config = functools.partial(_load_node_config, {})
-    stop_signals = list(STOP_SIGNALS)
-    if load_config().watchdog == "spawn":
+    config, stop_signals = _load_node_config({}), list(STOP_SIGNALS)
+    if config.watchdog == "spawn":
         # Ctrl-C reaches the agent too, which stops the watchdog once its streams have finished.
         signal.signal(signal.SIGINT, signal.SIG_IGN)
         stop_signals.remove(signal.SIGINT)
-    run_until_signal(serve_watchdog_until_stopped(load_config), stop_signals, max_cancel_count=2)
+    with launch_installation(config, "watchdog"):
+        serving = serve_watchdog_until_stopped(lambda: apply_installation(_load_node_config({})))
+        run_until_signal(serving, stop_signals, max_cancel_count=2)
+
+
+@command.command("updater")
+@_config_option
+@click.option("--enrolment-address", "addresses", multiple=True, metavar="HOST:PORT")
+def run_updater(addresses: tuple[str, ...]) -> None:
+    """Install the operator's rollouts. A service manager must restart all three processes."""
+    config = _load_node_config({"enrolment_addresses": addresses or None})
+    with launch_installation(config, "updater"):
+        from hearthline.node.updates.updater import serve_updater  # Only this process needs `tuf`.
+
+        run_until_signal(serve_updater(config))
 
 
 def _load_node_config(overrides: dict[str, object]) -> NodeConfig:

@@ -19,7 +19,12 @@ HAPROXY_UNIT = "hearthline-haproxy.service"
 STANDBY_UNIT = "hearthline-standby.service"
 JOURNAL_UNIT = "hearthline-journal.service"
 USAGE_UNIT = "hearthline-usage.timer"
-HOME_UNITS = ("hearthline-watchdog.service", "hearthline-node.service")
+HOME_UNITS = (
+    "hearthline-watchdog.service",
+    "hearthline-node.service",
+    "hearthline-updater.service",
+)
+RELEASES_DIRECTORY = "/var/lib/hearthline-releases"
 
 Bundle: TypeAlias = dict[
     Annotated[str, msgspec.Meta(pattern=r"^\w[\w.@-]*(/\w[\w.@-]*)*\Z")], bytes
@@ -50,6 +55,7 @@ def build_systemd_files(units: Sequence[str], state_directory: str) -> Bundle:
         ]
         directories += [
             "d /var/lib/hearthline-engine 0755 hearthline-engine hearthline-engine",
+            f"d {RELEASES_DIRECTORY} 0755 hearthline hearthline",
             f"Z {state_directory}/credentials - hearthline hearthline",
         ]
     lines = {UNITS_FILE: units, USERS_FILE: users, DIRECTORIES_FILE: directories}

@@ -59,7 +59,7 @@ from hearthline.runtime import Runtime, get_release
 DRAIN_TIMEOUT_S = 60.0
 """The time that running requests get to finish before a pause, a stop or an announced cut."""
 
-_STOPPING_REASON = "the agent is stopping"
+STOPPING_REASON = "the agent is stopping"
 _PING_STATES_MAX_AGE_S = 0.1
 _MAX_PROBE_DELAY_S = 0.01
 """A router times a reservation as a probe of the link, so a `Report` precedes a later pull."""
@@ -122,7 +122,7 @@ class Agent:
 
     def set_pause_reason(self, reason: str | None) -> None:
         """Take no work while there is a `reason`. What runs `DRAIN_TIMEOUT_S` later is moved."""
-        if self.pause_reason in (reason, _STOPPING_REASON):
+        if self.pause_reason in (reason, STOPPING_REASON):
             return
         now, self.pause_reason = self._runtime.get_time(), reason
         self._drain_ends_at = (
@@ -135,7 +135,7 @@ class Agent:
 
     async def drain(self) -> None:
         """Take no more work, and return when the running requests have finished or moved."""
-        self.set_pause_reason(_STOPPING_REASON)
+        self.set_pause_reason(STOPPING_REASON)
         get_time = self._runtime.get_time
         while get_time() < self._drain_ends_at and not self._attempts.is_drained(get_time()):
             await asyncio.sleep(_STOP_POLL_INTERVAL_S)
@@ -149,7 +149,7 @@ class Agent:
             self._timer.cancel()
         for gpu in self.ledger.gpus:
             gpu.is_healthy = False
-        self._attempts.stop_attempts(_STOPPING_REASON)
+        self._attempts.stop_attempts(STOPPING_REASON)
         self._publish_changes(self._runtime.get_time())
         for _ in range(round(STOP_TIMEOUT_S / _STOP_POLL_INTERVAL_S) + 1):
             if not any(gpu.jobs for gpu in self.ledger.gpus):

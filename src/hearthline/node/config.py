@@ -141,7 +141,7 @@ class NodeConfig(Config, frozen=True, omit_defaults=True):
     releases_limit_gib: PositiveFloat = 100.0
     """The most that the running, the previous and the next installation may take together."""
     download_mbit_s: PositiveFloat = 50.0
-    hardware: _OptionalName = ""
+    hardware: Annotated[str, msgspec.Meta(max_length=63)] = ""
     """The kind of home, by which a rollout can select it."""
     profile: _OptionalName = ""
     """Not for the file: the newest profile that has been applied to this configuration."""

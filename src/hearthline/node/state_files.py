@@ -81,17 +81,22 @@ def lock_pid_file(path: Path) -> Iterator[Callable[[], bool]]:
 
     Yields a function that returns whether `path` is still the file that was locked.
     """
-    with open_state_file(path) as file:
-        for _ in range(_LOCK_ATTEMPT_COUNT):  # `find_process` holds a shared lock for an instant.
-            if _try_lock(file, fcntl.LOCK_EX):
-                break
-            time.sleep(_LOCK_RETRY_INTERVAL_S)
-        else:
-            raise ConfigError(f"{path} is locked: this home's {path.stem} is running")
-        with contextlib.suppress(OSError):  # The lock alone excludes a second process.
-            file.write(b"%d\n" % os.getpid())
-            file.truncate()
+    with open_locked_pid_file(path) as file:
         yield lambda: _is_same_file(path, file)
+
+
+def open_locked_pid_file(path: Path) -> BinaryIO:
+    """Like `lock_pid_file`. The lock lasts until the result is closed."""
+    file = open_state_file(path)
+    for _ in range(_LOCK_ATTEMPT_COUNT):  # `find_process` holds a shared lock for an instant.
+        if _try_lock(file, fcntl.LOCK_EX):
+            with contextlib.suppress(OSError):  # The lock alone excludes a second process.
+                file.write(b"%d\n" % os.getpid())
+                file.truncate()
+            return file
+        time.sleep(_LOCK_RETRY_INTERVAL_S)
+    file.close()
+    raise ConfigError(f"{path} is locked: this home's {path.stem} is running")
 
 
 def is_locked(pid_path: Path) -> bool:

@@ -10,6 +10,7 @@ from hearthline.protocol.normalization import DEFAULT_SAMPLING, Sampling
 from hearthline.store.values import Stored
 
 MAX_CANARY_COUNT = 200
+MAX_VERSION_COUNT = 8
 
 Capability: TypeAlias = Literal[
     "tools", "structured_output", "logprobs", "reasoning", "image", "audio", "video"
@@ -38,6 +39,9 @@ class Canary(Stored, frozen=True):
             raise ValueError(f"`pattern` is not a regular expression: {error}") from None
 
 
+_Canaries: TypeAlias = Annotated[tuple[Canary, ...], Meta(max_length=MAX_CANARY_COUNT)]
+
+
 class Model(Stored, frozen=True, kw_only=True):
     context_tokens: Annotated[int, Meta(ge=1, lt=1 << 31)] | None = None
     """With None, the largest context among the linked homes applies."""
@@ -48,8 +52,10 @@ class Model(Stored, frozen=True, kw_only=True):
     sampling: Sampling = DEFAULT_SAMPLING
     tokenizer_path: Annotated[str, Meta(pattern=r"\A/", max_length=1000)] | None = None
     """The model's `tokenizer.json`, at this absolute path on every router."""
-    canaries: Annotated[tuple[Canary, ...], Meta(max_length=MAX_CANARY_COUNT)] = ()
+    canaries: _Canaries = ()
     """With none, the model is not audited."""
+    version_canaries: Annotated[dict[str, _Canaries], Meta(max_length=MAX_VERSION_COUNT)] = {}
+    """They replace `canaries` on a GPU with that `model_version`. No other version is exempt."""
     max_tokens_per_s: Annotated[float, Meta(gt=0, le=1e9)] = 2000.0
     """No home GPU generates one stream of this model faster."""
     kv_cache_bits: Literal[8, 16] | None = None

@@ -37,6 +37,8 @@ from hearthline.router.core import Router
 from hearthline.router.memory import manage_garbage
 from hearthline.router.placement.placer import Placer
 from hearthline.router.polling import moderate_polling
+from hearthline.router.rollouts.driver import RolloutDriver
+from hearthline.router.rollouts.routes import HomeRoutes, OperatorRoutes
 from hearthline.runtime import Runtime
 
 _HTTP_SHUTDOWN_TIMEOUT_S = 1.5
@@ -90,7 +92,8 @@ async def serve_router(
             )
             router.homes.is_trust_revoked = network.trust.is_revoked
             views = Views(router)
-            await _serve_admin_ports(stack, router, views, network)
+            driver = RolloutDriver(router, network.trust, views.ledger.read_recent_figures)
+            await _serve_admin_ports(stack, router, views, network, driver)
             link_listener = network.listen(config.link_address, router.accept_link)
         except (OSError, ValueError) as error:
             raise ConfigError(f"router {config.router_id} cannot start: {error}") from error
@@ -101,6 +104,7 @@ async def serve_router(
             *serve_batches(api_server, router),
             views.ledger.run(),
             views.ledger.availability.run(),
+            driver.run(),
             *(
                 [moderate_polling(config.poll_interval_ms / 1000)]
                 if config.poll_interval_ms
@@ -184,16 +188,22 @@ async def _serve_api(stack: contextlib.AsyncExitStack, router: Router) -> ApiSer
 
 
 async def _serve_admin_ports(
-    stack: contextlib.AsyncExitStack, router: Router, views: Views, network: TlsNetwork
+    stack: contextlib.AsyncExitStack,
+    router: Router,
+    views: Views,
+    network: TlsNetwork,
+    driver: RolloutDriver,
 ) -> None:
     config, application = router.config, create_admin_application(router, views, network.trust)
+    application.add_routes(OperatorRoutes(router, network.trust).list_routes())
     listener = await _serve_http(stack, application, config.admin_address)
     if config.admin_tls:
         network.secure_listener(listener, ssl.CERT_NONE)
     if config.enrolment:
         application = create_enrolment_application(router, config.enrolment, network.trust)
+        application.add_routes(HomeRoutes(router, network.trust, driver).list_routes())
         listener = await _serve_http(stack, application, config.enrolment.address)
-        network.secure_listener(listener, ssl.CERT_NONE)
+        network.secure_listener(listener, ssl.CERT_OPTIONAL)  # Only an updater presents one.
 
 
 async def _serve_http(

@@ -169,9 +169,12 @@ class Authority:
 
     def sign_content(self, content: bytes) -> tuple[bytes, ...]:
         """Return a signature by each root, so that a reader needs to know only one of them."""
-        self._check_root()
         algorithm = certificates.SIGNATURE_ALGORITHM
-        return tuple(key.sign(content, algorithm) for key, _ in self._read_roots())
+        return tuple(key.sign(content, algorithm) for key in self.list_root_keys())
+
+    def list_root_keys(self) -> list[ec.EllipticCurvePrivateKey]:
+        self._check_root()
+        return [key for key, _ in self._read_roots()]
 
     def rotate_root(self, step: RotationStep) -> None:
         self._check_root()

@@ -13,6 +13,7 @@ import zlib
 from dataclasses import dataclass
 
 import msgspec
+from msgspec.structs import replace
 
 from hearthline.journal.records import Work
 from hearthline.journal.sessions import Membership
@@ -52,6 +53,8 @@ _logger = logging.getLogger(__name__)
 class _GpuAudit:
     gpu: Gpu
     model: Model
+    name: str
+    """The model's name, with the version if that has its own canaries. Controls must share it."""
     due_at: float = -math.inf
     examined_at: float = -math.inf
     inconclusive_since: float = math.inf
@@ -127,7 +130,7 @@ class Auditor:
             for gpu in node.gpus:
                 is_unverified = is_node_unverified or gpu.info.model in new_names
                 audit = self._audits.get((node.node_id, gpu.index))
-                if is_unverified or not audit or audit.model != self._models.get(gpu.info.model):
+                if is_unverified or not audit or not self._is_current(audit, gpu):
                     self._reset_audit(gpu, is_withheld=is_unverified or gpu.is_withheld)
 
     def sample_completion(self, attempt: Attempt, work: Work, completion: Completed) -> None:
@@ -163,12 +166,25 @@ class Auditor:
             if audit and not audit.is_running and _is_same_agent(audit.gpu, gpu):
                 gpu.is_withheld, audit.gpu = audit.gpu.is_withheld, gpu
             else:
-                self._reset_audit(gpu, is_withheld=gpu.info.model not in self.suspended_models)
+                name, _ = self._find_entry(gpu)
+                self._reset_audit(gpu, is_withheld=name not in self.suspended_models)
+
+    def _find_entry(self, gpu: Gpu) -> tuple[str, Model | None]:
+        """Return the `name` and the `model` of the audit that `gpu` should have."""
+        name, version = gpu.info.model, gpu.info.model_version
+        if not (model := self._catalogue.entries.get(name)) or not model.version_canaries:
+            return name, model
+        if canaries := model.version_canaries.get(version):
+            return f"{name}@{version}", replace(model, canaries=canaries, version_canaries={})
+        return name, replace(model, version_canaries={})
+
+    def _is_current(self, audit: _GpuAudit, gpu: Gpu) -> bool:
+        return (audit.name, audit.model) == self._find_entry(gpu)
 
     def _reset_audit(self, gpu: Gpu, *, is_withheld: bool) -> None:
-        key, model = (gpu.node.node_id, gpu.index), self._catalogue.entries.get(gpu.info.model)
+        key, (name, model) = (gpu.node.node_id, gpu.index), self._find_entry(gpu)
         if model and model.canaries:
-            audit = self._audits[key] = _GpuAudit(gpu, model)
+            audit = self._audits[key] = _GpuAudit(gpu, model, name)
             self._set_withheld(gpu, is_withheld)
             if is_withheld:
                 self._start_examination(audit)
@@ -226,8 +242,8 @@ class Auditor:
             should_wait = audit.is_unconfirmed or is_overdue
             failure = failure or await self._examine_gpu(audit, should_wait=should_wait)
             if failure and await self._confirm_with_controls(audit, started_at):
-                if audit.model == self._catalogue.entries.get(audit.gpu.info.model):
-                    reason = f"GPU {audit.gpu.index} with {audit.gpu.info.model}: {failure}"
+                if self._is_current(audit, audit.gpu):
+                    reason = f"GPU {audit.gpu.index} with {audit.name}: {failure}"
                     quarantine = Quarantine(reason, self._runtime.get_wall_time())
                     self.quarantines.add_home(audit.gpu.node.node_id, quarantine)
             elif self._audits.get((audit.gpu.node.node_id, audit.gpu.index)) is audit:
@@ -247,20 +263,20 @@ class Auditor:
         )
         audit.examined_at, audit.has_served = self._runtime.get_time(), False
         if not audit.failure:
-            self._passed_models.add(audit.gpu.info.model)
-            self.unconfirmed_models.discard(audit.gpu.info.model)
-            self.suspended_models.discard(audit.gpu.info.model)
+            self._passed_models.add(audit.name)
+            self.unconfirmed_models.discard(audit.name)
+            self.suspended_models.discard(audit.name)
         return audit.failure
 
     async def _confirm_with_controls(self, audit: _GpuAudit, started_at: float) -> bool:
         """Return whether the home is at fault, and not the catalogue's entry."""
-        name, node_id = audit.gpu.info.model, audit.gpu.node.node_id
+        name, node_id = audit.name, audit.gpu.node.node_id
         if name in self.suspended_models:
             return False
         controls_by_home = {
             key[0]: other
             for key, other in self._audits.items()
-            if other.gpu.info.model == name and key[0] != node_id and self._can_examine(other)
+            if other.name == name and key[0] != node_id and self._can_examine(other)
         }
         # Homes that have passed come first, so that many bad homes cannot suspend the audit.
         controls = sorted(
@@ -274,7 +290,9 @@ class Auditor:
                 if not control.failure:
                     return True
                 failure_count += 1
-        if failure_count < _MIN_FAILED_CONTROLS:
+        # A few homes must not escape their audits by claiming a version that no other runs.
+        names = [a.name for a in self._audits.values() if a.gpu.info.model == audit.gpu.info.model]
+        if failure_count < _MIN_FAILED_CONTROLS or 2 * names.count(name) < len(names):
             # The controls are too few or too busy.
             if len(controls) < _MIN_FAILED_CONTROLS and name in self._passed_models:
                 self._passed_models.remove(name)  # The canaries may have become outdated since.
@@ -313,7 +331,7 @@ class Auditor:
         results = [
             is_anomalous
             for other in self._audits.values()
-            if other.gpu.info.model == audit.gpu.info.model and other.gpu.node is not audit.gpu.node
+            if other.name == audit.name and other.gpu.node is not audit.gpu.node
             for name, is_anomalous in other.samples
             if name == tenant
         ]

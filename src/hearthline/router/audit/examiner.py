@@ -42,18 +42,30 @@ _REFUSALS = (
     LossCause.INVALID_OUTPUT,
 )
 _QUOTE_LENGTH = 80
+_TIMED_CANARY = Canary("Continue the list: " + ", ".join(map(str, range(1, 101))), pattern="^")
+_MIN_TIMED_TOKENS = 8
 
 
 class InconclusiveError(Exception):
     """The GPU was busy, or lost its power, engine or link. That shows nothing about its answers."""
 
 
+@dataclasses.dataclass(frozen=True, slots=True)
+class Timing:
+    first_token_s: float
+    """From the reservation."""
+    token_s: float
+    """The mean after the first token, or 0 if the answer was too short to tell."""
+    other_stream_count: int
+
+
 class _Listener:
     def __init__(self) -> None:
+        self.first_event_at = 0.0
         self.result = asyncio.Future[Completed | AttemptLost]()
 
     def handle_first_event(self, now: float) -> None:
-        pass
+        self.first_event_at = now
 
     def handle_attempt_end(self, attempt: Attempt, result: Completed | AttemptLost) -> None:
         if not self.result.done():
@@ -146,6 +158,21 @@ class Examiner:
         anomaly = await self.find_anomaly(model, answer, canary.prompt_tokens)
         return evidence.ANOMALY_SCORE if anomaly else score, anomaly
 
+    async def time_request(self, gpu: Gpu) -> Timing:
+        """Time one answer, which no cached prefix shortens. Raises `InconclusiveError`."""
+        tenant, listener = self._runtime.generate_secret(SECRET_BYTES).hex(), _Listener()
+        prompt = self._build_prompt(gpu, _TIMED_CANARY, tenant)[1]
+        offer = await self._reserve_slot(gpu, tenant, prompt, should_wait=True)
+        stream_count = gpu.state.used_slots + gpu.state.flex_slots
+        result, _ = await self._run_attempt(offer, tenant, prompt, _TIMED_CANARY, listener)
+        if isinstance(result, AttemptLost):
+            raise InconclusiveError
+        ended_at, token_count = self._runtime.get_time(), result.counts.completion_tokens
+        first_at = listener.first_event_at or ended_at
+        is_timed = token_count >= _MIN_TIMED_TOKENS
+        token_s = (ended_at - first_at) / (token_count - 1) if is_timed else 0.0
+        return Timing(first_at - offer.sent_at, token_s, stream_count)
+
     async def _reserve_slot(
         self, gpu: Gpu, tenant: str, prompt: Prompt, *, should_wait: bool
     ) -> Reservation:
@@ -185,10 +212,15 @@ class Examiner:
         return None if results.empty() else results.get_nowait()
 
     async def _run_attempt(
-        self, offer: Reservation, tenant: str, prompt: Prompt, canary: Canary
+        self,
+        offer: Reservation,
+        tenant: str,
+        prompt: Prompt,
+        canary: Canary,
+        listener: _Listener | None = None,
     ) -> tuple[Completed | AttemptLost, float]:
         """Return the attempt's result and duration in seconds. A wrong answer is cut short."""
-        runtime, node, listener = self._runtime, offer.gpu.node, _Listener()
+        runtime, node, listener = self._runtime, offer.gpu.node, listener or _Listener()
         if not node.is_open:
             raise InconclusiveError
         secret = runtime.generate_secret(SECRET_BYTES)

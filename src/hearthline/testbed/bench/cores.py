@@ -15,7 +15,7 @@ from hearthline.testbed.cluster.launcher import Cluster
 from hearthline.testbed.cluster.processes import ProcessSpec, ProcessTable
 from hearthline.testbed.priorities import LOAD_WORKER_PRIORITY, set_realtime_priority
 
-_HOME_ROLES = ("agent", "watchdog", "engine")
+_HOME_ROLES = ("agent", "watchdog", "updater", "engine")
 _HOME_CORE_SHARE = 0.6
 _PACKED_HOME_CORE_SHARE = 0.47
 """Homes that share processes need less, and in an overload etcd needs the difference."""

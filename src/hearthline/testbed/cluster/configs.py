@@ -126,6 +126,8 @@ class ConfigBuilder:
             source_host=layout.endpoint.host,
             coalesce_ms=scenario.coalesce_ms,
             watchdog="off" if is_packed else "external",
+            releases_directory=None if is_packed else self.state.path / home.node_id / "releases",
+            hardware=home.gpus[0].name,
         )
         return self._adjust_config(home.node_id, config)
 

@@ -105,7 +105,8 @@ class Deployment:
                     str(path),
                 ]
             identity = Identity(Role.ROUTER, member_id, config.metro)
-            self._authority.issue_credentials(config.credentials_directory, identity)
+            hosts = [router.endpoint.host] * router.has_admin_tls
+            self._authority.issue_credentials(config.credentials_directory, identity, hosts)
             if directory := config.journal.credentials_directory:
                 issue_journal_credentials(self._state.path, directory, member_id, config.metro, [])
         main = self._create_main(command)

@@ -33,7 +33,7 @@ _STOP_TIMEOUT_S = 2.0
 _REAP_INTERVAL_S = 0.1
 # Routers hand their requests over while the journal is still up.
 _STOP_ORDER: tuple[tuple[ProcessRole, ...], ...] = (
-    ("router", "agent", "watchdog"),
+    ("router", "agent", "watchdog", "updater"),
     ("engine", "panel", "journal", "standby", "load_balancer", "object_store"),
 )
 

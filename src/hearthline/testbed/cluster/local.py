@@ -1,6 +1,8 @@
 """A cluster on loopback that publishes `cluster.json`: what `hearthline up` and the tests run."""
 
+import asyncio
 import contextlib
+import functools
 from collections.abc import AsyncIterator
 from pathlib import Path
 
@@ -9,11 +11,12 @@ from msgspec.structs import replace
 from hearthline.testbed.cluster import description
 from hearthline.testbed.cluster.allocation import create_loopback_allocator
 from hearthline.testbed.cluster.configs import get_home_panel_url
+from hearthline.testbed.cluster.home_services import run_home_services
 from hearthline.testbed.cluster.launcher import Cluster, run_cluster
 from hearthline.testbed.cluster.layout import HomeLayout, build_layout
 from hearthline.testbed.cluster.managed_engines import wait_for_managed_engines
 from hearthline.testbed.cluster.ports import LOOPBACK_HOST, PortReservations
-from hearthline.testbed.cluster.processes import ProcessRole
+from hearthline.testbed.cluster.processes import Process, ProcessRole
 from hearthline.testbed.cluster.readiness import wait_for_journal
 from hearthline.testbed.cluster.settings import ClusterSettings
 from hearthline.testbed.cluster.state import open_state_directory
@@ -68,7 +71,23 @@ async def run_local_cluster(
         async with run_cluster(layout, state, settings) as cluster:
             published = await describe_cluster(cluster)
             state.publish_description(published)
-            yield cluster, published
+            publish_pid = functools.partial(_publish_pid, cluster, published)
+            services = asyncio.create_task(run_home_services(cluster, publish_pid))
+            try:
+                yield cluster, published
+            finally:
+                services.cancel()
+
+
+def _publish_pid(
+    cluster: Cluster, published: description.ClusterDescription, process: Process
+) -> None:
+    node = published.find_node(process.spec.member_id)
+    if process.spec.role == "agent":
+        node.pid = process.pid
+    elif process.spec.role == "watchdog":
+        node.watchdog_pid = process.pid
+    cluster.state.publish_description(published)
 
 
 async def describe_cluster(cluster: Cluster) -> description.ClusterDescription:

@@ -20,6 +20,7 @@ ProcessRole: TypeAlias = Literal[
     "journal",
     "agent",
     "watchdog",
+    "updater",
     "engine",
     "panel",
     "standby",

@@ -1,0 +1,1 @@
+"""The updater, a process that installs signed profiles and reverts one that fails."""

@@ -1,0 +1,340 @@
+"""The updater's loop: check in, download, switch, and judge the trial.
+
+It shares no link with the agent, so a rollback also reaches a home whose agent is broken.
+"""
+
+import asyncio
+import contextlib
+import logging
+import math
+import os
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from hearthline.config import ConfigError
+from hearthline.node.config import NodeConfig
+from hearthline.node.interfaces import Announcement
+from hearthline.node.panels.kinds import create_panel
+from hearthline.node.pauses import read_pause_reason
+from hearthline.node.power import compute_spare_watts
+from hearthline.node.time_budget import LEASE_DURATION_S
+from hearthline.node.updates.client import CallError, RouterClient
+from hearthline.node.updates.download import CorruptArtifactError, Downloader
+from hearthline.node.updates.launch import UPDATER_START_FILE, Role, get_pid_path, is_launched
+from hearthline.node.updates.state import (
+    PLAN_FILE,
+    SWITCH_LOCK_FILE,
+    TrialRecord,
+    UpdateState,
+    load_state,
+    restrict_installation,
+    save_state,
+)
+from hearthline.node.updates.switch import switch_installation, try_read_status
+from hearthline.node.updates.trial import LaunchMonitor, Trial
+from hearthline.protocol.files import write_private_file
+from hearthline.protocol.pki.trust import TrustStore
+from hearthline.release.messages import (
+    LONG_POLL_S,
+    MAX_REASON_LENGTH,
+    TRIAL_POLL_S,
+    CheckIn,
+    CheckInReply,
+    Directive,
+    Failure,
+    HomeReport,
+)
+from hearthline.release.plan import HomeTraits, Installation, Plan, SignedPlan
+from hearthline.release.signing import verify_plan
+from hearthline.runtime import Runtime
+
+_TICK_INTERVAL_S = 0.25
+_RETRY_DELAY_S = 2.0
+_MIN_CHECK_IN_INTERVAL_S = 0.1
+_ERROR_DELAY_S = 30.0
+_CONTACT_TIMEOUT_S = 600.0
+"""A profile's updater that no router has answered by then gives way to the first installation's."""
+_PERCENT_STEP = 10
+_NO_REPLY = CheckInReply(None, plan_version=-1)
+"""No router has this version, so the check-in that follows it is answered at once."""
+_logger = logging.getLogger(__name__)
+
+
+async def serve_updater(config: NodeConfig) -> None:
+    """Return when another installation has the updater's code, for its service manager to start."""
+    if not (config.releases_directory and config.enrolment_addresses):
+        raise ConfigError("the updater needs `releases_directory` and `enrolment_addresses`")
+    os.umask(0o022)  # Engines run as another user.
+    runtime = Runtime()
+    try:
+        updater = Updater(config, config.releases_directory, runtime)
+    except OSError as error:
+        raise ConfigError(f"releases_directory is unusable: {error}") from error
+    try:
+        await updater.run()
+    finally:
+        await runtime.cancel_tasks()
+
+
+class Updater:
+    def __init__(self, config: NodeConfig, directory: Path, runtime: Runtime) -> None:
+        self._config = config
+        self._directory = directory
+        self._runtime = runtime
+        self._downloader = Downloader(config, directory, runtime)
+        (directory / SWITCH_LOCK_FILE).touch()
+        self._state = load_state(directory)
+        self._trial: Trial | None = None
+        self._launches: dict[Role, LaunchMonitor] = {}
+        self._reset_observations()
+        self._set_plan(Plan())
+        with contextlib.suppress(FileNotFoundError, ValueError):
+            content = (directory / PLAN_FILE).read_bytes()
+            self._set_plan(msgspec.json.decode(content, type=SignedPlan).decode_plan())
+        self._directives: dict[str, tuple[Directive, float]] = {}
+        """By router address, each with the time of its reply."""
+        self._report = HomeReport()
+        self._report_changed = asyncio.Event()
+        self._has_contact = False
+        self._disk_error = ""
+        self._retry_at = -math.inf
+        self._download: tuple[str, asyncio.Task[None]] | None = None
+        self._panel_task: asyncio.Task[None] | None = None
+        self._powered_until = -math.inf
+
+    async def run(self) -> None:
+        get_time, own_code = self._runtime.get_time, self._state.proven.profile.agent
+        if trial := self._state.trial:
+            trial = replace(trial, resume_count=trial.resume_count + 1)
+            with contextlib.suppress(OSError):
+                await self._save_state(replace(self._state, trial=trial))
+        self._publish_report(self._find_obstacle(), None)
+        addresses = self._config.enrolment_addresses
+        polls = [self._runtime.spawn_task(self._poll_router(each)) for each in addresses]
+        started_at = get_time()
+        while self._state.proven.profile.agent == own_code:
+            if any(poll.done() for poll in polls):
+                raise RuntimeError("a check-in loop has failed")
+            is_overdue = get_time() > started_at + _CONTACT_TIMEOUT_S
+            if is_overdue and is_launched() and not self._has_contact:
+                return
+            try:
+                await self._run_tick()
+            except OSError as error:
+                _logger.error("update postponed", extra={"error": str(error)})
+                self._disk_error, self._retry_at = str(error), get_time() + _ERROR_DELAY_S
+            await asyncio.sleep(_TICK_INTERVAL_S)
+
+    async def _run_tick(self) -> None:
+        now, directive = self._runtime.get_time(), self._get_directive()
+        for monitor in self._launches.values():
+            monitor.observe_file(now)
+        target = self._select_target(directive)
+        is_final = self._new.id in (self._old.id, self._state.final_id)
+        is_settled = is_final and self._state.running.id == self._new.id and not self._trial
+        self._watch_panel(is_needed=not is_settled)
+        obstacle = "" if is_settled else self._find_obstacle()
+        is_staged = target is not None and not self._downloader.list_missing(target)
+        self._publish_report(obstacle, target.id if target and is_staged else None)
+        if self._trial and await self._judge_trial(self._trial, None if obstacle else directive):
+            return
+        is_paused = bool(read_pause_reason(self._config, self._runtime.get_wall_time()))
+        await self._manage_download(None if is_staged or is_paused else target)
+        if not directive or now < self._retry_at:
+            return
+        state = self._state
+        if target and is_staged and directive.may_switch and not obstacle:
+            await self._start_trial(target)
+        elif directive.is_final and state.final_id != state.proven.id == self._new.id:
+            await self._save_state(replace(state, final_id=self._new.id))
+
+    def _get_directive(self) -> Directive | None:
+        """Return the newest, unless its router's next reply is overdue."""
+        directive, replied_at = max(
+            self._directives.values(), key=lambda each: each[1], default=(None, 0.0)
+        )
+        timeout_s = 2 * (TRIAL_POLL_S if self._trial else LONG_POLL_S)
+        return directive if self._runtime.get_time() < replied_at + timeout_s else None
+
+    def _select_target(self, directive: Directive | None) -> Installation | None:
+        """Return the installation to which `directive` leads, if the plan allows it."""
+        state = self._state
+        allowed = [self._new] if state.final_id == self._new.id else [self._old, self._new]
+        excluded_ids = state.running.id, state.failure and state.failure.installation_id
+        for installation in allowed:
+            if directive and installation.id == directive.installation_id not in excluded_ids:
+                return installation
+        return None
+
+    def _find_obstacle(self) -> str:
+        now, wall_time = self._runtime.get_time(), self._runtime.get_wall_time()
+        if reason := read_pause_reason(self._config, wall_time):
+            return reason
+        if now > self._powered_until:
+            return "the panel grants no power for a request"
+        for role, monitor in self._launches.items():
+            if monitor.is_stopped(now):
+                return f"the {role} is not running"
+        if self._trial:
+            return ""
+        if wall_time > self._plan.expires_at:
+            return "the plan has expired by this home's clock; run `hearthline release renew`"
+        return self._disk_error if now < self._retry_at else ""
+
+    def _publish_report(self, obstacle: str, staged_id: str | None) -> None:
+        now, state = self._runtime.get_time(), self._state
+        report = HomeReport(
+            self._plan.version,
+            self._config.hardware,
+            state.running.id,
+            state.trial is not None,
+            staged_id,
+            self._downloader.downloaded_percent // _PERCENT_STEP * _PERCENT_STEP,
+            obstacle[:MAX_REASON_LENGTH],
+            state.failure,
+            max(monitor.count_restarts(now) for monitor in self._launches.values()),
+        )
+        if report != self._report:
+            self._report = report
+            self._report_changed.set()
+            self._report_changed = asyncio.Event()
+
+    async def _manage_download(self, target: Installation | None) -> None:
+        if self._download:
+            installation_id, task = self._download
+            if not task.done() and target and target.id == installation_id:
+                return
+            self._download = None
+            task.cancel()
+            await asyncio.wait([task])
+            error = None if task.cancelled() else task.exception()
+            if isinstance(error, CorruptArtifactError):
+                failure = Failure(installation_id, f"the download failed: {error}")
+                await self._save_state(replace(self._state, failure=failure))
+            elif error:
+                raise error
+        elif target and self._runtime.get_time() >= self._retry_at:
+            kept = self._state.running, self._state.proven, target
+            await asyncio.to_thread(self._downloader.remove_unused, kept)
+            await asyncio.to_thread(self._downloader.check_space, kept)
+            task = self._runtime.spawn_task(self._downloader.download_installation(target))
+            self._download = target.id, task
+
+    async def _start_trial(self, target: Installation) -> None:
+        state, status = self._state, try_read_status(self._config)
+        if target.profile == state.running.profile and not state.trial:
+            await self._save_state(replace(state, running=target, final_id=None))
+            return
+        gpus = status.gpus if status else []
+        failed_indexes = tuple(index for index, gpu in enumerate(gpus) if gpu.has_failed)
+        trial = TrialRecord(self._plan.rollouts[-1].trial_s, failed_indexes)
+        await self._switch(UpdateState(target, state.proven, trial, state.failure))
+
+    async def _judge_trial(self, trial: Trial, directive: Directive | None) -> bool:
+        """Return whether the trial has ended. Without `directive`, its timeouts do not advance."""
+        state, status, now = self._state, try_read_status(self._config), self._runtime.get_time()
+        if directive:
+            trial.record_time(_TICK_INTERVAL_S, status, directive)
+        if trial.has_passed(status):
+            await self._save_state(replace(state, trial=None))
+            self._trial = None
+            _logger.info("trial passed", extra={"profile": state.running.name})
+            return True
+        counts = {str(role): each.count_restarts(now) for role, each in self._launches.items()}
+        if (reason := trial.find_failure(status, counts)) and now >= self._retry_at:
+            _logger.error("trial failed", extra={"profile": state.running.name, "reason": reason})
+            failure = Failure(state.running.id, reason[:MAX_REASON_LENGTH])
+            await self._switch(UpdateState(state.previous, state.previous, failure=failure))
+            return True
+        return False
+
+    async def _switch(self, state: UpdateState) -> None:
+        _logger.info("switching", extra={"profile": state.running.name})
+        await switch_installation(self._config, self._directory, state)
+        self._state = state
+        self._reset_observations()
+
+    def _reset_observations(self) -> None:
+        config, now = self._config, self._runtime.get_time()
+        roles: list[Role] = ["agent", "watchdog"] if config.watchdog == "external" else ["agent"]
+        self._launches = {role: LaunchMonitor(get_pid_path(config, role), now) for role in roles}
+        self._trial = Trial(self._state.trial) if self._state.trial else None
+
+    async def _save_state(self, state: UpdateState) -> None:
+        await asyncio.to_thread(save_state, self._directory, state)
+        self._state = state
+
+    def _watch_panel(self, *, is_needed: bool) -> None:
+        """The agent's lease would not tell a power cut from a release that loses the panel."""
+        engines = self._config.engines
+
+        def record_budget(watts: float, asked_at: float, _: Announcement | None = None) -> None:
+            indexes = range(len(engines))
+            slot_counts = ([int(index == busy) for index in indexes] for busy in indexes)
+            has_power = any(compute_spare_watts(engines, each, watts) >= 0 for each in slot_counts)
+            self._powered_until = asked_at + LEASE_DURATION_S if has_power else -math.inf
+
+        if is_needed and not self._panel_task:
+            panel = create_panel(self._config, self._runtime)
+            self._panel_task = self._runtime.spawn_task(panel.watch_budget(record_budget))
+        elif self._panel_task and not is_needed:
+            self._panel_task.cancel()
+            self._panel_task = None
+
+    def _set_plan(self, plan: Plan) -> None:
+        config, self._plan = self._config, plan
+        choice = plan.resolve_choice(HomeTraits(config.node_id, config.metro, config.hardware))
+        self._old, self._new = (restrict_installation(each, config) for each in choice)
+
+    async def _poll_router(self, address: str) -> None:
+        """Every router is asked, so that a stolen one cannot withhold a newer plan."""
+        client, reply = RouterClient(self._config, address), _NO_REPLY
+        last_error = ""
+        async with contextlib.aclosing(client):
+            while True:
+                check_in = CheckIn(self._report, reply.directive, reply.plan_version)
+                try:
+                    reply = await self._wait_for_reply(client, check_in) or reply
+                    last_error = ""
+                except CallError as error:
+                    if str(error) != last_error:
+                        _logger.warning("no check-in", extra={"error": (last_error := str(error))})
+                    reply = _NO_REPLY
+                    self._directives.pop(address, None)
+                    await asyncio.sleep(self._runtime.add_jitter(_RETRY_DELAY_S))
+                await asyncio.sleep(_MIN_CHECK_IN_INTERVAL_S)
+
+    async def _wait_for_reply(self, client: RouterClient, check_in: CheckIn) -> CheckInReply | None:
+        """Return None if the report has changed first."""
+        call = asyncio.create_task(client.check_in(check_in))
+        change = asyncio.create_task(self._report_changed.wait())
+        try:
+            await asyncio.wait([call, change], return_when=asyncio.FIRST_COMPLETED)
+            reply = call.result() if call.done() else None
+        finally:
+            call.cancel()
+            change.cancel()
+        if reply:
+            self._handle_reply(client.address, reply)
+        return reply
+
+    def _handle_reply(self, address: str, reply: CheckInReply) -> None:
+        if not self._has_contact:
+            self._has_contact = True
+            (self._directory / UPDATER_START_FILE).unlink(missing_ok=True)
+        if reply.plan:
+            self._accept_plan(reply.plan)
+        self._directives.pop(address, None)
+        if reply.directive:
+            self._directives[address] = reply.directive, self._runtime.get_time()
+
+    def _accept_plan(self, signed: SignedPlan) -> None:
+        try:
+            plan = verify_plan(signed, TrustStore(self._config.credentials_directory).authority_pem)
+            if plan.version > self._plan.version:
+                write_private_file(self._directory / PLAN_FILE, msgspec.json.encode(signed))
+                self._set_plan(plan)
+        except (OSError, ValueError) as error:
+            _logger.error("plan refused", extra={"error": str(error)})

@@ -1,0 +1,1 @@
+"""What the operator signs for homes, and what homes and routers exchange about it."""

@@ -1,0 +1,1 @@
+"""Rollouts: when each home may switch to a signed profile, and whether a phase has passed."""

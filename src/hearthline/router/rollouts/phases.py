@@ -1,0 +1,302 @@
+"""The decisions of a metro's driver: which homes download and switch, and when a phase ends.
+
+Everything that a later driver needs is in `Progress`. It repeats only probes and the soak.
+"""
+
+import collections
+import math
+import zlib
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from hearthline.release.messages import MAX_RESTART_COUNT, Directive, HomeReport
+from hearthline.release.plan import Choice, Plan
+from hearthline.router.rollouts import gate
+from hearthline.router.rollouts.records import (
+    MAX_NOTE_COUNT,
+    Counts,
+    FleetState,
+    HomeResult,
+    Progress,
+    Stage,
+)
+
+TOLERATED_FAILURE_SHARE = 0.05
+"""Of a phase's homes, rounded down. So one failure stops a phase of under 20."""
+
+_MAX_BASELINE_ROUND_COUNT = 5
+_MIN_PASSED_SHARE = 0.5
+"""Of a phase's homes. The others may be unavailable, and switch when they return."""
+
+
+@dataclass(frozen=True, slots=True)
+class HomeView:
+    """A home whose updater is checking in."""
+
+    report: HomeReport
+    choice: Choice
+    is_linked: bool = True
+    is_serving: bool = True
+    is_unexamined: bool = False
+    is_quarantined: bool = False
+
+    @property
+    def is_selected(self) -> bool:
+        return self.choice.old.id != self.choice.new.id
+
+    def has_failed(self, installation_id: str) -> bool:
+        failure = self.report.failure
+        return failure is not None and failure.installation_id == installation_id
+
+
+class Coordinator:
+    def __init__(self, progress: Progress) -> None:
+        self.progress = progress
+        self.directives: dict[str, Directive] = {}
+        """They may be sent once `progress` is stored."""
+        self.measurements: dict[str, gate.Measurement] = {}
+        """Of the homes that the driver should probe."""
+        self.stop_reason: str | None = None
+        self.soak_ends_at = math.inf
+        self.counts_read_at = -math.inf
+        self._counts: Mapping[str, Counts] = {}
+
+    def record_counts(self, counts: Mapping[str, Counts], read_at: float) -> None:
+        self._counts, self.counts_read_at = counts, read_at
+
+    def update(
+        self, plan: Plan, state: FleetState, homes: Mapping[str, HomeView], now: float
+    ) -> None:
+        """`plan` must have a rollout."""
+        self._plan, self._rollout, self._homes, self._now = plan, plan.rollouts[-1], homes, now
+        self._apply_commands(state)
+        progress = self.progress
+        self._is_paused = state.paused_number == progress.number
+        selected = {node_id: home for node_id, home in homes.items() if home.is_selected}
+        progress.selected_count = max(progress.selected_count, len(selected))
+        self._quota = self._compute_quota()
+        cohort: list[str] = []
+        self.stop_reason = None
+        if not progress.is_reverting:
+            for node_id, home in selected.items():
+                self._judge_home(node_id, home)
+            self.stop_reason = None if progress.is_complete else self._find_stop_reason()
+            if not (self._is_paused or self.stop_reason):
+                cohort = self._select_cohort(selected)
+                self._advance_phase(cohort)
+        targets = {node_id: home.choice.old.id for node_id, home in homes.items()}
+        active_ids = [i for i, r in progress.results.items() if r.state in ("pending", "passed")]
+        for node_id in () if progress.is_reverting else selected.keys() & [*cohort, *active_ids]:
+            targets[node_id] = homes[node_id].choice.new.id
+        self._update_permits(targets)
+        self._publish_directives(targets)
+
+    def _apply_commands(self, state: FleetState) -> None:
+        number, progress = len(self._plan.rollouts), self.progress
+        if progress.number != number:
+            progress = Progress(progress.driver_session, number, permits=progress.permits)
+            self.progress, self.soak_ends_at = progress, math.inf
+            progress.resume_count = -1
+        is_stopped = state.stopped_number == number and not progress.is_complete
+        commands = self._rollout.is_withdrawn or is_stopped, state.resume_count
+        if commands != (progress.is_reverting, progress.resume_count):
+            progress.is_reverting, progress.resume_count = commands
+            progress.permits = [each for each in progress.permits if each in self._homes]
+            for node_id in self._list_lost_ids():
+                progress.results[node_id].state = "skipped"
+
+    def _list_lost_ids(self) -> list[str]:
+        """Return the homes that fell silent during their switch. A power cut can cause that too."""
+        results = self.progress.results
+        return [i for i in results if results[i].state == "pending" and i not in self._homes]
+
+    def _compute_quota(self) -> int:
+        share = self._rollout.phases[self.progress.phase_index]
+        return math.ceil(round(share * self.progress.selected_count, 6))
+
+    def _judge_home(self, node_id: str, home: HomeView) -> None:
+        report, results = home.report, self.progress.results
+        is_new = report.installation_id == home.choice.new.id
+        result = results.get(node_id)
+        if result and result.state == "skipped" and not result.reason:
+            result.state = "pending"  # It was lost, and has returned.
+        if result and result.state in ("failed", "skipped"):
+            return
+        if report.failure and home.has_failed(home.choice.new.id):
+            is_blamed = result is None or bool(result.baseline)  # Without one, it is the download.
+            reason = report.failure.reason
+            results[node_id] = HomeResult("failed" if is_blamed else "skipped", reason=reason)
+        elif not is_new:
+            if result and node_id not in self.progress.permits:
+                del results[node_id]
+        elif not report.is_on_trial:
+            result = results.setdefault(node_id, HomeResult())
+            if result.state == "pending" or not self.progress.is_complete:
+                self._judge_updated_home(node_id, home, result)
+
+    def _judge_updated_home(self, node_id: str, home: HomeView, result: HomeResult) -> None:
+        measurement, rollout = self.measurements.get(node_id), self._rollout
+        if home.report.restart_count > MAX_RESTART_COUNT:
+            result.reason = f"its agent or watchdog exited {home.report.restart_count} times"
+        elif home.is_quarantined and result.baseline:
+            result.reason = "it failed an audit"
+        elif measurement and measurement.installation_id == home.report.installation_id:
+            slowdown = gate.find_slowdown(result.baseline, measurement.speeds, rollout.max_slowdown)
+            is_unexamined = home.is_unexamined and not home.is_quarantined
+            if slowdown and measurement.answered_count >= gate.SLOW_PROBE_COUNT:
+                result.reason = slowdown
+            elif measurement.speeds and not (slowdown or is_unexamined):
+                result.state = "passed"
+            elif self._now > measurement.started_at + rollout.trial_s:
+                cause = "passed no audit" if is_unexamined else "completed too few probes"
+                result.reason = slowdown or f"it {cause} in {rollout.trial_s:g} s"
+        if result.reason:
+            result.state = "failed" if result.baseline else "skipped"
+
+    def _find_stop_reason(self) -> str | None:
+        results, counts = self.progress.results, self._counts
+        failed_ids = [node_id for node_id in results if results[node_id].state == "failed"]
+        if len(failed_ids) > self._count_tolerated():
+            others = f" (and {len(failed_ids) - 1} other homes)" * (len(failed_ids) > 1)
+            return f"{failed_ids[-1]}{others}: {results[failed_ids[-1]].reason}"
+        passed_ids = [node_id for node_id in results if results[node_id].state == "passed"]
+        return gate.find_excess_misses(
+            (counts[node_id] for node_id in passed_ids if node_id in counts),
+            (results[node_id].earlier_counts for node_id in passed_ids),
+            (counts[node_id] for node_id in counts if node_id not in results),
+        )
+
+    def _count_tolerated(self) -> int:
+        return int(TOLERATED_FAILURE_SHARE * self._quota)
+
+    def _select_cohort(self, selected: Mapping[str, HomeView]) -> list[str]:
+        """Return the homes that this phase still has to switch."""
+        results = self.progress.results
+
+        def rank_home(node_id: str) -> tuple[bool, bool, int]:
+            home = selected[node_id]
+            is_started = home.report.staged_id is not None or home.report.downloaded_percent > 0
+            order = zlib.crc32(f"{node_id}/{self.progress.number}".encode())
+            return not is_started, not home.is_serving, order
+
+        member_count = sum(
+            result.state == "passed" or (result.state == "pending" and not self._is_deferred(i))
+            for i, result in results.items()
+        )
+        candidates = [i for i in selected if i not in results and not self._is_deferred(i)]
+        if self._quota == self.progress.selected_count:
+            return candidates
+        return sorted(candidates, key=rank_home)[: max(0, self._quota - member_count)]
+
+    def _is_deferred(self, node_id: str) -> bool:
+        home = self._homes.get(node_id)
+        return home is not None and bool(home.report.obstacle)
+
+    def _advance_phase(self, cohort: list[str]) -> None:
+        progress, results = self.progress, self.progress.results
+        if progress.is_complete or len(self._list_lost_ids()) > self._count_tolerated():
+            return
+        passed_count = sum(result.state == "passed" for result in results.values())
+        is_switching = any(
+            results[i].state == "pending" and not self._is_deferred(i)
+            for i in results.keys() & self._homes.keys()
+        )
+        if not (cohort or is_switching) and passed_count >= max(1, _MIN_PASSED_SHARE * self._quota):
+            self.soak_ends_at = min(self.soak_ends_at, self._now + self._rollout.soak_s)
+        if self.counts_read_at >= self.soak_ends_at:
+            self.soak_ends_at = math.inf
+            progress.is_complete = progress.phase_index == len(self._rollout.phases) - 1
+            progress.phase_index += not progress.is_complete
+
+    def _update_permits(self, targets: Mapping[str, str]) -> None:
+        progress, homes, measurements = self.progress, self._homes, {}
+        permits = dict.fromkeys(i for i in progress.permits if i not in homes)
+        held_ids, ready_ids = set(progress.permits), []
+        for node_id, home in homes.items():
+            report, result = home.report, progress.results.get(node_id)
+            is_moving = report.installation_id != targets[node_id]
+            is_judged = not progress.is_reverting and result and result.state == "pending"
+            if report.obstacle or (is_moving and home.has_failed(targets[node_id])):
+                continue
+            if not is_moving and (report.is_on_trial or is_judged):
+                permits[node_id] = None
+                measurements[node_id] = self._get_measurement(node_id, home)
+            elif is_moving and (report.is_on_trial or node_id in held_ids):
+                permits[node_id] = None
+            elif is_moving and report.staged_id == targets[node_id]:
+                ready_ids.append(node_id)
+        home_count = progress.selected_count or len(homes)
+        limit = max(1, int(round(self._rollout.max_unavailable * home_count, 6)))
+        # The next homes are probed while the present ones switch.
+        ready_ids.sort(key=lambda node_id: node_id not in self.measurements)
+        for node_id in ready_ids[:limit]:
+            home, result = homes[node_id], None
+            if home.is_selected and targets[node_id] == home.choice.new.id:
+                measurement = self._get_measurement(node_id, home)
+                is_measured = measurement.answered_count >= gate.BASELINE_PROBE_COUNT
+                is_measured |= measurement.round_count >= _MAX_BASELINE_ROUND_COUNT
+                measurements[node_id] = measurement
+                if home.is_serving and not is_measured:
+                    continue
+                baseline = {} if home.is_quarantined else dict(measurement.speeds)
+                result = HomeResult("pending", baseline, self._counts.get(node_id, Counts()))
+            if len(permits) < limit:
+                permits[node_id] = None
+                if result:
+                    progress.results[node_id] = result
+        progress.permits, self.measurements = sorted(permits), measurements
+
+    def _get_measurement(self, node_id: str, home: HomeView) -> gate.Measurement:
+        measurement, installation_id = self.measurements.get(node_id), home.report.installation_id
+        if not measurement or measurement.installation_id != installation_id:
+            measurement = gate.Measurement(installation_id, self._now)
+        if home.report.is_on_trial:
+            measurement.started_at = self._now  # The updater has its own timeout.
+        return measurement
+
+    def _publish_directives(self, targets: Mapping[str, str]) -> None:
+        progress, permits = self.progress, set(self.progress.permits)
+        stage_counts = collections.Counter[Stage]()
+        notes = {i: result.reason for i, result in progress.results.items() if result.reason}
+        for node_id in sorted(permits - self._homes.keys()):
+            notes[node_id] = "silent since its switch; `rollout resume` goes on without it"
+            stage_counts["switching"] += 1
+        self.directives = {}
+        for node_id, home in self._homes.items():
+            result = progress.results.get(node_id)
+            is_final = progress.is_complete and result is not None and result.state == "passed"
+            self.directives[node_id] = Directive(
+                targets[node_id], node_id in permits, is_final, home.is_linked
+            )
+            stage, note = self._describe_home(home, result, targets[node_id], node_id in permits)
+            if stage:
+                stage_counts[stage] += 1
+            if note:
+                notes.setdefault(node_id, note)
+        progress.stage_counts = dict(sorted(stage_counts.items()))
+        progress.notes = dict(list(notes.items())[:MAX_NOTE_COUNT])
+
+    def _describe_home(
+        self, home: HomeView, result: HomeResult | None, target_id: str, has_permit: bool
+    ) -> tuple[Stage | None, str]:
+        report, is_moving = home.report, home.report.installation_id != target_id
+        if report.failure and is_moving and home.has_failed(target_id):
+            return "failed", report.failure.reason
+        if report.plan_version < self._plan.version and is_moving:
+            return "waiting", "it has not accepted the newest plan"
+        is_backward = self.progress.is_reverting or bool(result and result.reason)
+        if is_backward and (is_moving or report.is_on_trial):
+            return "reverting", report.obstacle
+        if result and result.reason:
+            return "failed", ""
+        if self.progress.is_reverting or not (home.is_selected or is_moving or has_permit):
+            return None, ""
+        if has_permit:
+            return "switching", ""
+        if result and result.state == "passed":
+            return "updated", ""
+        if report.obstacle:
+            return "unavailable", report.obstacle
+        if is_moving and report.staged_id != target_id:
+            return "downloading", f"{report.downloaded_percent}% downloaded"
+        return "waiting", ""
