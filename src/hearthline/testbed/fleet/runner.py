@@ -84,6 +84,8 @@ def _prepare_directories(run: MachineRun, launch: records.Launch) -> None:
     for directory in (run.state_directory, run.data_directory):
         if directory and any(directory.glob("*")):
             raise ConfigError(f"{directory} is not empty, and holds no run to continue")
+    if run.data_directory:
+        run.data_directory.mkdir(parents=True, exist_ok=True)
     run.bundle.copy_credentials(run.state_directory)
 
 
