@@ -74,6 +74,13 @@ def print_screening(duration_s: float) -> None:
     type=_DIRECTORY,
     help="The disks of replicas and agents.  [default: in --state-dir]",
 )
+@click.option(
+    "--fetch-every",
+    type=click.IntRange(min=1),
+    default=1,
+    show_default=True,
+    help="After the load, fetch one request in this many again.",
+)
 @links_option
 @homes_per_process_option
 def run_part(
@@ -84,12 +91,15 @@ def run_part(
     data_directory: Path | None,
     backend: Backend | None,
     homes_per_process: int,
+    fetch_every: int,
 ) -> None:
     """Run this machine's part until SIGINT or SIGTERM. Repeat the command after a crash."""
     bundle = Bundle(bundle_path)
     own = find_assignment(bundle.assignments, address)
     directories = state_directory, data_directory
-    run_machine(MachineRun(bundle, own, started_at, *directories, backend, homes_per_process))
+    run_machine(
+        MachineRun(bundle, own, started_at, *directories, backend, homes_per_process, fetch_every)
+    )
 
 
 @command.command("collect")

@@ -54,6 +54,7 @@ class MachineRun:
     data_directory: Path | None
     backend: Backend | None
     homes_per_process: int
+    fetch_every: int
 
 
 def run_machine(run: MachineRun) -> None:
@@ -181,7 +182,9 @@ class _Machine:
         }
         path = cluster.state.path / records.REQUEST_LOG_FILE
         worker_count = None if cluster.specs else len(os.sched_getaffinity(0))
-        async with LoadGenerator(requests, target, worker_count, path) as load:
+        async with LoadGenerator(
+            requests, target, worker_count, path, self._run.fetch_every
+        ) as load:
             await load.replay(self._run.started_at, print_progress)
             request_records = await load.fetch_again()
         with open_record_writer(path) as write_record:

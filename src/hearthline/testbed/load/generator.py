@@ -72,7 +72,9 @@ class LoadGenerator:
         target: Target,
         worker_count: int | None = None,
         record_path: Path | None = None,
+        fetch_every: int = 1,
     ) -> None:
+        self._fetch_every = fetch_every
         self._record_path = str(record_path) if record_path else None
         self._requests = requests
         self._target = target
@@ -92,7 +94,10 @@ class LoadGenerator:
                 self._workers.append(_Worker(process))
             await self._run_phase(
                 lambda index: Job(
-                    self._target, self._requests[index :: self._worker_count], self._record_path
+                    self._target,
+                    self._requests[index :: self._worker_count],
+                    self._record_path,
+                    self._fetch_every,
                 )
             )
         except BaseException:

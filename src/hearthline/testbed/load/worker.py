@@ -30,6 +30,8 @@ class Job(msgspec.Struct):
     requests: Sequence[Request]
     record_path: str | None = None
     """A file that gets each request's record as soon as its client has finished."""
+    fetch_every: int = 1
+    """The final fetches read one request in this many."""
 
 
 class Counts(msgspec.Struct):
@@ -96,7 +98,7 @@ async def _run_job(lines: asyncio.Queue[bytes]) -> None:
     records = replay.result()
 
     await lines.get()
-    await client.fetch_again(records)
+    await client.fetch_again(records[:: job.fetch_every])
     _send_update(Update(counts, is_phase_done=True, records=records))
 
 
