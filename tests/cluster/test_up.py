@@ -120,7 +120,8 @@ def test_dead_process_is_reported_and_not_restarted(tmp_path):
                 model=up.description.model, messages=MESSAGES
             )
         assert completion.choices[0].finish_reason == "stop"
-        assert len(up.list_descendants()) == process_count - 1
+        other_pid = up.description.routers[1].pid  # Its first bill has started its tokenizer.
+        assert sum(each.ppid() != other_pid for each in up.list_descendants()) == process_count - 1
 
 
 @pytest.mark.parametrize(

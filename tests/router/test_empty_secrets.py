@@ -24,7 +24,7 @@ async def test_admin_port_refuses_an_empty_token():
 
 def test_api_refuses_an_empty_key():
     (registry := Registry()).add_key(hash_secret(""), ApiKey("acme"))
-    tenants = Tenants("metro", mock.Mock(current=registry), lambda: True)
+    tenants = Tenants("metro", mock.Mock(current=registry), lambda: True, float)
     with pytest.raises(RequestError) as refusal:
         tenants.authenticate("")
     assert refusal.value.failure.status == 401

@@ -116,7 +116,7 @@ class ScriptedService:
     def select_turn_metro(self, tenant: str, model: str, parent_metro: str) -> str | None:
         return parent_metro
 
-    def authenticate(self, api_key: str) -> str:
+    def authenticate(self, api_key: str, is_admin: bool = False) -> str:
         if api_key not in (API_KEY, OTHER_API_KEY):
             raise RequestError(failures.INVALID_API_KEY)
         return "tenant" if api_key == API_KEY else "other"

@@ -59,6 +59,11 @@ class RunningCluster:
             max_retries=0,
         )
 
+    def create_admin_client(self, router_index: int = 0, tenant_index: int = 0) -> openai.OpenAI:
+        """Return a client that also has the tenant's admin key. It needs `has_accounts`."""
+        admin_key = self.description.tenant_admin_keys[tenant_index]
+        return self.create_client(router_index, tenant_index).with_options(admin_api_key=admin_key)
+
     def read_engine_stats(self, node: NodeDescription) -> list[dict[str, int]]:
         return [fetch_json(f"{engine.url}/stats") for engine in node.engines]
 
@@ -122,11 +127,16 @@ def start_cluster(
     scenario: Scenario = DEFAULT_SCENARIO,
     adjust_config: ConfigAdjuster = lambda member_id, config: config,
     tenant_count: int = 2,
+    has_accounts: bool = False,
 ) -> Iterator[RunningCluster]:
-    """Run what `hearthline up --port 0` runs: by default 2 routers and 4 homes."""
+    """Run what `hearthline up --port 0` runs: by default 2 routers and 4 homes, but no price."""
     scenario = resize_scenario(scenario, node_count, router_count)
     settings = ClusterSettings(
-        journal=journal, adjust_config=adjust_config, tenant_count=tenant_count, forks_servers=True
+        journal=journal,
+        adjust_config=adjust_config,
+        tenant_count=tenant_count,
+        forks_servers=True,
+        has_accounts=has_accounts,
     )
     stack = contextlib.AsyncExitStack()
     with _run_background_loop() as run_coroutine, open_links("none", []) as links:

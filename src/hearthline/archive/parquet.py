@@ -23,6 +23,7 @@ _COLUMN_TYPES = {
     "is_adjustment": DataType.bool(),
     "cost_nano_usd": DataType.int64(),
     **dict.fromkeys(("project_id", "batch_id"), DataType.string()),
+    "is_flex": DataType.bool(),
 }
 
 

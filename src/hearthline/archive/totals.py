@@ -21,6 +21,7 @@ from hearthline.archive.concurrency import MAX_CONCURRENT_CALLS, map_concurrentl
 from hearthline.archive.encoding import DamagedObjectError, decode_object, encode_object
 from hearthline.archive.log import LogEntry
 from hearthline.archive.parquet import ParquetWriter
+from hearthline.archive.tenant_rows import TenantRows
 from hearthline.billing.totals import HOUR_S, TotalsPage, TotalsRow, UsageTotals
 from hearthline.billing.usage import UsageRecord
 from hearthline.objects.interface import MAX_LIST_COUNT
@@ -30,7 +31,7 @@ MERGED_RANGE_COUNT = 24
 MAX_FILE_RECORDS = 250_000
 """A Parquet file ends with the log entry that reaches this count, at about 9 MB."""
 
-_HOURLY, _DAILY = "totals", "daily-totals"
+_HOURLY, DAILY = "totals", "daily-totals"
 _DAY_HOURS = 24
 _PAUSE_PER_RECORD_S = 1e-4
 """A record takes a tenth of this in CPU time, so a busy router keeps the rest for its streams."""
@@ -77,7 +78,7 @@ class Totals:
             number = ranges[-1].end_number
         while numbers := await self._log.list_numbers(number, limit=1):
             start_number = number or numbers[0]
-            first = await self._read_intact_entry(start_number)
+            first = await self.read_intact_entry(start_number)
             if first and first.written_at // HOUR_S == wall_time // HOUR_S:
                 break
             number = await self._choose_end_number(start_number)
@@ -96,7 +97,7 @@ class Totals:
         totals, damaged_count = UsageTotals(), 0
         ranges = await self._list_ranges(cursor or 0)
         has_more_ranges = len(ranges) == MAX_LIST_COUNT
-        daily_ranges = await self._list_ranges(cursor or 0, _DAILY)
+        daily_ranges = await self._list_ranges(cursor or 0, DAILY)
         merged = {each.start_number: each for each in daily_ranges if each.can_select(hours)}
         if cursor is None:
             numbers = [each.start_number for each in ranges] or await self._log.list_numbers(0, 1)
@@ -126,11 +127,23 @@ class Totals:
     async def create_totals(self, log_range: LogRange, totals: RangeTotals) -> None:
         await self._objects.create_object(self._get_totals_path(log_range), encode_object(totals))
 
+    async def list_all_ranges(self, start_number: int, kind: str = _HOURLY) -> list[LogRange]:
+        ranges: list[LogRange] = []
+        while page := await self._list_ranges(start_number, kind):
+            ranges += page
+            start_number = page[-1].end_number
+        return ranges
+
+    def get_tenant_rows_path(self, log_range: LogRange) -> str:
+        """They are by minute in an hourly range, and by hour in a merged one."""
+        name = f"{log_range.directory}-{log_range.start_number:016}"
+        return f"tenant-rows/{self._name}/{name}"
+
     async def _add_ranges(self, totals: UsageTotals, ranges: list[LogRange], hours: range) -> int:
         """Return the number of damaged entries."""
 
         async def add_range(log_range: LogRange) -> int:
-            range_totals = await self._read_totals(log_range)
+            range_totals = await self.read_totals(log_range)
             for hour, rows in range_totals.rows_by_hour.items():
                 if hour in hours:
                     totals.add_rows(rows)
@@ -145,7 +158,7 @@ class Totals:
         """Add a few entries. Return the next number, or None at the end, and the damaged count."""
         numbers = await self._log.list_numbers(start_number, MAX_CONCURRENT_CALLS)
         numbers = [each for each in numbers if end_number is None or each < end_number]
-        entries = [*filter(None, await map_concurrently(self._read_intact_entry, numbers))]
+        entries = [*filter(None, await map_concurrently(self.read_intact_entry, numbers))]
         for entry in entries:
             await asyncio.sleep(0)  # Lets streams proceed.
             for record in entry.usage:
@@ -166,12 +179,14 @@ class Totals:
         """The totals are created last, so they show that the range's files are complete."""
         totals_by_hour = collections.defaultdict[int, UsageTotals](UsageTotals)
         writer, entry_hours, damaged_count = ParquetWriter(self._name), set(), 0
+        tenant_rows = TenantRows()
         async for number, entry in self._iterate_entries(start_number, end_number):
             if entry:
                 entry_hours.add(int(entry.written_at // HOUR_S))
                 writer.add_records(entry.usage)
                 for record in entry.usage:
                     totals_by_hour[_get_hour(record)].add_record(record)
+                    tenant_rows.add_record(record)
             else:
                 damaged_count += 1
             if writer.record_count >= (1 if number == end_number - 1 else MAX_FILE_RECORDS):
@@ -181,12 +196,13 @@ class Totals:
         hours = [*totals_by_hour, *(entry_hours if damaged_count else ())] or [0]
         log_range = LogRange(start_number, end_number, min(hours), max(hours) + 1)
         rows_by_hour = {hour: each.list_rows() for hour, each in totals_by_hour.items()}
+        await self._create_tenant_rows(log_range, tenant_rows)
         await self.create_totals(log_range, RangeTotals(rows_by_hour, damaged_count))
 
     async def _merge_ranges(self) -> None:
         """Each merged range starts at the end of the previous one, so every router agrees."""
         number = 0
-        while daily_ranges := await self._list_ranges(number, _DAILY):
+        while daily_ranges := await self._list_ranges(number, DAILY):
             number = daily_ranges[-1].end_number
         while len(ranges := await self._list_ranges(number, limit=MERGED_RANGE_COUNT)) == (
             MERGED_RANGE_COUNT
@@ -199,20 +215,28 @@ class Totals:
 
     async def _create_daily_totals(self, ranges: list[LogRange]) -> None:
         totals_by_hour, damaged_count = collections.defaultdict[int, UsageTotals](UsageTotals), 0
-        start_hour = min(each.start_hour for each in ranges)
+        start_hour, tenant_rows = min(each.start_hour for each in ranges), TenantRows()
         for log_range in ranges:
-            range_totals = await self._read_totals(log_range)
+            range_totals = await self.read_totals(log_range)
             damaged_count += range_totals.damaged_entry_count
             for hour, rows in range_totals.rows_by_hour.items():
+                for row in rows:
+                    if row.node_id is None:
+                        tenant_rows.add_totals(hour, row)
                 totals_by_hour[max(start_hour, hour - hour % _DAY_HOURS)].add_rows(rows)
         numbers = ranges[0].start_number, ranges[-1].end_number
-        merged = LogRange(*numbers, start_hour, max(each.end_hour for each in ranges), _DAILY)
+        merged = LogRange(*numbers, start_hour, max(each.end_hour for each in ranges), DAILY)
         rows_by_hour = {hour: each.list_rows() for hour, each in totals_by_hour.items()}
+        await self._create_tenant_rows(merged, tenant_rows)
         await self.create_totals(merged, RangeTotals(rows_by_hour, damaged_count))
 
-    async def _read_totals(self, log_range: LogRange) -> RangeTotals:
+    async def read_totals(self, log_range: LogRange) -> RangeTotals:
         stored = await self._objects.get_object(path := self._get_totals_path(log_range))
         return decode_object(path, stored.data if stored else None, RangeTotals)
+
+    async def _create_tenant_rows(self, log_range: LogRange, rows: TenantRows) -> None:
+        path = self.get_tenant_rows_path(log_range)
+        await self._objects.create_object(path, await rows.encode_object())
 
     async def _create_file(self, writer: ParquetWriter, end_number: int) -> None:
         path = f"parquet/{self._name}/{writer.format_last_date()}/{end_number:016}.parquet"
@@ -223,12 +247,12 @@ class Totals:
     ) -> AsyncIterator[tuple[int, LogEntry | None]]:
         for first_number in range(start_number, end_number, MAX_CONCURRENT_CALLS):
             numbers = range(first_number, min(end_number, first_number + MAX_CONCURRENT_CALLS))
-            entries = await map_concurrently(self._read_intact_entry, numbers)
+            entries = await map_concurrently(self.read_intact_entry, numbers)
             for number, entry in zip(numbers, entries, strict=True):
                 await asyncio.sleep(len(entry.usage) * _PAUSE_PER_RECORD_S if entry else 0)
                 yield number, entry
 
-    async def _read_intact_entry(self, number: int) -> LogEntry | None:
+    async def read_intact_entry(self, number: int) -> LogEntry | None:
         try:
             return await self._log.read_entry(number)
         except DamagedObjectError:

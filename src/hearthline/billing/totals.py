@@ -33,7 +33,8 @@ class TotalsRow(msgspec.Struct, array_like=True, gc=False):
     cost_nano_usd: int = 0
     project_id: str = ""
     is_batch: bool = False
-    """This and `project_id` are set only in a tenant's row."""
+    is_flex: bool = False
+    """These three are set only in a tenant's row."""
 
 
 class TotalsPage(msgspec.Struct, frozen=True):
@@ -45,13 +46,13 @@ class TotalsPage(msgspec.Struct, frozen=True):
 
 
 class UsageTotals:
-    """Usage by tenant, key, model and `is_batch`, and separately by home and model.
+    """Usage by tenant, key, model and service tier, and separately by home and model.
 
     Rows for all four names together would be nearly as many as the records.
     """
 
     def __init__(self) -> None:
-        self._rows: dict[tuple[str, str, str | None, str, bool], TotalsRow] = {}
+        self._rows: dict[tuple[str, str, str | None, str, bool, bool], TotalsRow] = {}
 
     def list_rows(self) -> list[TotalsRow]:
         return list(self._rows.values())
@@ -73,6 +74,7 @@ class UsageTotals:
             *counts,
             record.project_id,
             bool(record.batch_id),
+            record.is_flex,
         )
         self.add_rows((tenant_row, TotalsRow("", "", record.node_id or "", record.model, *counts)))
 
@@ -80,7 +82,9 @@ class UsageTotals:
         """The caller must not use `rows` afterwards."""
         set_default = self._rows.setdefault
         for row in rows:
-            total = set_default((row.tenant, row.key_id, row.node_id, row.model, row.is_batch), row)
+            total = set_default(
+                (row.tenant, row.key_id, row.node_id, row.model, row.is_batch, row.is_flex), row
+            )
             if total is not row:
                 total.requests += row.requests
                 total.prompt_tokens += row.prompt_tokens

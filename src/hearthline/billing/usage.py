@@ -45,6 +45,8 @@ class UsageRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     project_id: str = ""
     """That of the key. Empty for the tenant's default project."""
     batch_id: str = ""
+    is_flex: bool = False
+    """The price's `batch_multiplier` applies. Every line of a batch is flex."""
 
     @property
     def has_counts(self) -> bool:

@@ -8,7 +8,7 @@ from hearthline.cli import _admin
 from hearthline.cli._admin import MetroClient
 from hearthline.cli._registry import FleetClient, apply_change
 from hearthline.config import load_config
-from hearthline.protocol.pki.credentials import generate_api_key, hash_secret
+from hearthline.protocol.pki.credentials import generate_admin_key, generate_api_key, hash_secret
 from hearthline.registry.changes import AddKey, RevokeKey
 from hearthline.registry.key_proofs import derive_public_key
 from hearthline.registry.state import KEY_ID_LENGTH
@@ -18,6 +18,9 @@ _key_hash_option = click.option(
 )
 _public_key_option = click.option(
     "--public-key", default="", help="With --key-hash: the value that a failed command printed."
+)
+_admin_key_option = click.option(
+    "--admin", "is_admin", is_flag=True, help="An admin key, for the tenant's /v1/organization."
 )
 
 
@@ -30,12 +33,13 @@ def command() -> None:
 @click.argument("tenant")
 @_key_hash_option
 @_public_key_option
+@_admin_key_option
 @_admin.metro_options
 def create_key(
-    metros: list[MetroClient], tenant: str, key_hash: str | None, public_key: str
+    metros: list[MetroClient], tenant: str, key_hash: str | None, public_key: str, is_admin: bool
 ) -> None:
     """Print a new key for TENANT. It cannot be shown again."""
-    _add_key(metros, tenant, key_hash, public_key, revokes_others=False)
+    _add_key(metros, tenant, key_hash, public_key, is_admin, revokes_others=False)
 
 
 @command.command("rotate")
@@ -47,6 +51,7 @@ def create_key(
     type=click.FloatRange(1, 1e10),
     help="Repeat the rotation of this Unix time. Needs --key-hash.",
 )
+@_admin_key_option
 @_admin.metro_options
 def rotate_key(
     metros: list[MetroClient],
@@ -54,11 +59,14 @@ def rotate_key(
     key_hash: str | None,
     public_key: str,
     issued_at: float | None,
+    is_admin: bool,
 ) -> None:
-    """Print a new key for TENANT, and revoke all its other keys in the same step."""
+    """Print a new key for TENANT, and revoke all its other keys of that kind in the same step."""
     if issued_at and key_hash is None:
         raise click.UsageError("--issued-at needs --key-hash")
-    _add_key(metros, tenant, key_hash, public_key, revokes_others=True, issued_at=issued_at)
+    _add_key(
+        metros, tenant, key_hash, public_key, is_admin, revokes_others=True, issued_at=issued_at
+    )
 
 
 @command.command("revoke")
@@ -74,6 +82,7 @@ def _add_key(
     tenant: str,
     key_hash: str | None,
     public_key: str,
+    is_admin: bool,
     *,
     revokes_others: bool,
     issued_at: float | None = None,
@@ -82,9 +91,14 @@ def _add_key(
     if key_hash is None:
         if public_key:
             raise click.UsageError("--public-key needs --key-hash")
-        api_key = generate_api_key()
+        api_key = generate_admin_key() if is_admin else generate_api_key()
         key_hash, public_key = hash_secret(api_key), derive_public_key(api_key).hex()
-    fields = {"tenant": tenant, "key_hash": key_hash, "public_key": public_key}
+    fields = {
+        "tenant": tenant,
+        "key_hash": key_hash,
+        "public_key": public_key,
+        "is_admin": is_admin,
+    }
     options = {"revokes_others": revokes_others, "issued_at": issued_at or time.time()}
     change = load_config(None, AddKey, fields | options)
     if api_key:

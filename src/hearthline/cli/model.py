@@ -5,11 +5,12 @@ import http.client
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any, get_args
+from typing import Any, TypeVar, get_args
 
 import click
 import msgspec
 
+from hearthline.billing.prices import Price
 from hearthline.cli import _admin
 from hearthline.cli._admin import MetroClient
 from hearthline.cli._registry import FleetClient
@@ -21,7 +22,7 @@ from hearthline.protocol.engine_request import rebuild_request
 from hearthline.protocol.events import get_message_text
 from hearthline.protocol.normalization import Sampling
 from hearthline.registry.changes import SetModel
-from hearthline.registry.models import MAX_CANARY_COUNT, Canary, Capability, Model
+from hearthline.registry.models import MAX_CANARY_COUNT, Canary, Capability, Model, Quantization
 from hearthline.router.audit.evidence import CANARY_TOKENS
 from hearthline.router.catalogue import ModelList
 
@@ -30,6 +31,7 @@ _VARIANT_TEMPERATURE = 0.15
 """Sampling at this temperature takes the branches that rounding errors take at temperature 0."""
 _RECORDING_THREAD_COUNT = 4
 _RECORDING_TIMEOUT_S = 120.0
+_T = TypeVar("_T")
 
 
 @click.group()
@@ -69,6 +71,16 @@ def command() -> None:
 @click.option(
     "--kv-cache-bits", type=int, help="8 or 16.  [default: 16 on vLLM, 8 on the other engines]"
 )
+@click.option(
+    "--price",
+    metavar="LIST",
+    help="'none', or USD per million tokens, such as input=0.02,cached_input=0.01,output=0.04,"
+    "batch_multiplier=0.5. It needs a tokenizer.",
+)
+@click.option("--alias", "aliases", multiple=True, help="A further name. Repeatable; '' for none.")
+@click.option("--display-name", help="For /v1/models.")
+@click.option("--hugging-face-id", help="For /v1/models.")
+@click.option("--quantization", type=click.Choice(get_args(Quantization)), help="For /v1/models.")
 @click.option("--replace", is_flag=True, help="Reset the settings that have no flag.")
 @_admin.metro_options
 def add_model(
@@ -80,17 +92,21 @@ def add_model(
     if (names := flags["capabilities"]) is not None:
         flags["capabilities"] = [] if names == "none" else names.replace(",", " ").split()
     if flags["sampling"] is not None:
-        flags["sampling"] = _parse_sampling(flags["sampling"])
+        flags["sampling"] = _parse_numbers("--sampling", flags["sampling"], Sampling)
     flags["allowed_fields"] = flags["allowed_fields"] or None
+    flags["aliases"] = [*filter(None, flags["aliases"])] if flags["aliases"] else None
     flags = {key: value for key, value in flags.items() if value is not None}
-    fleet = FleetClient(metros)
-    entries, claimed_names = _fetch_catalogue(fleet)
+    if (text := flags.get("price")) is not None:
+        flags["price"] = None if text == "none" else _parse_numbers("--price", text, Price)
+    entries, claimed_names = _fetch_catalogue(fleet := FleetClient(metros))
     if version:
         entry, canaries = entries.get(name), flags.pop("canaries", None)
         versions = entry.version_canaries if entry and not replace else {}
         versions = {key: each for key, each in (versions | {version: canaries}).items() if each}
         flags["version_canaries"] = versions
-    model = load_config(None, Model, flags)
+    # A price is valid only with a tokenizer, which an earlier command may have set.
+    kept = {} if replace else {"tokenizer_path": entries.get(name, Model()).tokenizer_path}
+    model = load_config(None, Model, kept | flags)
     _set_model(fleet, name, model, claimed_names, None if replace else [*flags])
 
 
@@ -136,12 +152,12 @@ def record_canaries(name: str, prompts_path: Path, engine_url: str) -> None:
         _admin.print_json(list(executor.map(functools.partial(_record_canary, url, name), prompts)))
 
 
-def _parse_sampling(text: str) -> Sampling:
+def _parse_numbers(option: str, text: str, struct_type: type[_T]) -> _T:
     pairs = (each.partition("=") for each in text.replace(",", " ").split())
     try:
-        return msgspec.convert({name: value for name, _, value in pairs}, Sampling, strict=False)
+        return msgspec.convert({name: value for name, _, value in pairs}, struct_type, strict=False)
     except msgspec.ValidationError as error:
-        raise ConfigError(f"--sampling {text!r} is no list of NAME=NUMBER: {error}") from error
+        raise ConfigError(f"{option} {text!r} is no valid list of NAME=NUMBER: {error}") from error
 
 
 def _record_canary(root_url: str, name: str, prompt: str) -> Canary:
@@ -236,7 +252,17 @@ def _set_model(
 
 def _print_models(lists: dict[str, ModelList]) -> None:
     rows: list[tuple[object, ...]] = [
-        ("METRO", "MODEL", "SOURCE", "CONTEXT", "CAPABILITIES", "CANARIES", "ALLOWED FIELDS")
+        (
+            "METRO",
+            "MODEL",
+            "SOURCE",
+            "CONTEXT",
+            "CAPABILITIES",
+            "CANARIES",
+            "ALLOWED FIELDS",
+            "PRICE",
+            "ALIASES",
+        )
     ]
     for metro, item in lists.items():
         source = "catalogue" if item.has_entries else "homes"
@@ -248,5 +274,8 @@ def _print_models(lists: dict[str, ModelList]) -> None:
                 len(model.canaries),
             )
             label = name if name.isprintable() else ascii(name)
-            rows.append((metro, label, source, *settings, " ".join(model.allowed_fields)))
+            numbers = msgspec.to_builtins(model.price) or {}
+            price = ",".join(f"{key}={value:g}" for key, value in numbers.items())
+            lists_text = " ".join(model.allowed_fields), price, " ".join(model.aliases)
+            rows.append((metro, label, source, *settings, *lists_text))
     _admin.print_table(rows)

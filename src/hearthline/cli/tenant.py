@@ -70,7 +70,8 @@ def list_tenants(metros: list[MetroClient], after: str, limit: int | None) -> No
     for page in FleetClient(metros).read_pages("/registry", TenantPage, after):
         tenants |= page.tenants
         for key_hash, key in page.api_keys.items():
-            key_ids.setdefault(key.tenant, []).append(key_hash[:KEY_ID_LENGTH])
+            key_id = key_hash[:KEY_ID_LENGTH] + "(admin)" * key.is_admin
+            key_ids.setdefault(key.tenant, []).append(key_id)
         if limit and len(tenants) > limit:  # The last tenant's keys may continue on the next page.
             break
     rows = [("TENANT", "WEIGHT", "REQUESTS/S", "RETENTION S", "KEY IDS")]

@@ -1,5 +1,6 @@
 """`hearthline up`."""
 
+import dataclasses
 import json
 import shlex
 from functools import partial
@@ -67,12 +68,12 @@ def command(
     demo: bool,
 ) -> None:
     """Run a local cluster until SIGINT or SIGTERM. Its engines are fake, except with --model."""
-    settings = ClusterSettings(journal=journal)
+    settings = ClusterSettings(journal=journal, has_accounts=True)
     if model_path:
         if demo:
             raise click.UsageError("--demo needs fake engines, so it excludes --model.")
         engine = build_model_engine(engine_kind, model_path.absolute(), engine_arguments)
-        settings = ClusterSettings(journal, adjust_config=partial(substitute_engine, engine))
+        settings = dataclasses.replace(settings, adjust_config=partial(substitute_engine, engine))
         nodes = nodes or 1
     scenario = load_scenario(scenario_path) if scenario_path else DEFAULT_SCENARIO
     if scenario.events or scenario.needs_link_emulation:

@@ -20,6 +20,7 @@ _METRO_DIRECTORIES = (
     "outcomes",
     "parquet",
     "ranges",
+    "tenant-rows",
     "totals",
     "usage",
 )

@@ -5,6 +5,7 @@ same result. Each is idempotent and holds no secret. Revocations and deletions a
 """
 
 import abc
+import collections
 from typing import Annotated, ClassVar, Literal, NamedTuple, TypeAlias
 
 import msgspec
@@ -42,10 +43,12 @@ class Author(NamedTuple):
     metro: str
     """A router's. Empty for an admin token."""
     wall_time: float
+    tenant: str = ""
+    """An admin key's."""
 
 
 class BaseChange(msgspec.Struct, frozen=True, tag=True, forbid_unknown_fields=True):
-    required_scope: ClassVar[Scope | Literal["router"]] = "all"
+    required_scope: ClassVar[Scope | Literal["router", "account"]] = "all"
 
     def check_author(self, author: Author) -> None:
         if self.required_scope not in author.scopes:
@@ -67,6 +70,8 @@ class _TenantChange(BaseChange, frozen=True):
     weight: _Weight | None = None
     requests_per_s: _Limit | None = None
     retention_s: _Limit | None = None
+    tokens_per_minute: Annotated[int, msgspec.Meta(ge=0, lt=10**12)] | None = None
+    spend_limit_cents: Annotated[int, msgspec.Meta(ge=0, le=10**11)] | None = None
 
     def __post_init__(self) -> None:
         if self.retention_s and self.retention_s < MIN_RETENTION_S:
@@ -104,6 +109,9 @@ class DeleteTenant(BaseChange, frozen=True):
         for key_hash in registry.list_key_hashes(self.name):
             registry.revoke_key(key_hash)
         registry.tenants[self.name] = registry.key_rotations[self.name] = None
+        registry.own_limits[self.name] = registry.change_budgets[self.name] = None
+        for table in (registry.projects, registry.service_accounts, registry.reached_limits):
+            table.delete_values(f"{self.name}/")
         registry.deleted_tenants[self.name] = True
         if (routing := registry.routing) and self.name in routing.tenant_metros:
             remaining = {k: metro for k, metro in routing.tenant_metros.items() if k != self.name}
@@ -120,21 +128,31 @@ class AddKey(BaseChange, frozen=True):
     """Identifies a rotation, whose repeat then revokes no later key."""
     public_key: Annotated[str, msgspec.Meta(pattern=r"^([0-9a-f]{64})?\Z")] = ""
     """In hexadecimal. Without it, a router must show the key itself to another metro."""
+    is_admin: bool = False
+    """A rotation revokes only the keys of the same kind."""
+
+    def __post_init__(self) -> None:
+        if self.is_admin and not self.public_key:
+            raise ValueError("an admin key needs its `public_key`, which verifies its changes")
 
     def apply(self, registry: Registry, author: Author) -> None:
         registry.get_tenant(self.tenant)
-        key = registry.api_keys.get(self.key_hash) or ApiKey(self.tenant, author.wall_time)
+        new_key = ApiKey(self.tenant, author.wall_time, is_admin=self.is_admin)
+        key, key_id = registry.api_keys.get(self.key_hash, new_key), self.key_hash[:KEY_ID_LENGTH]
         if key.tenant != self.tenant or self.key_hash in registry.revoked_keys:
-            key_id = self.key_hash[:KEY_ID_LENGTH]
             raise RegistryError(f"key {key_id} was revoked, or belongs to another tenant")
+        if key.is_admin != self.is_admin:
+            raise RegistryError(f"key {key_id} exists with `is_admin` {key.is_admin}")
         public_key = key.public_key or bytes.fromhex(self.public_key)
         registry.add_key(self.key_hash, replace(key, public_key=public_key))
         rotation = KeyRotation(self.key_hash, self.issued_at or 0.0)
-        is_repeat = self.issued_at and registry.key_rotations.get(self.tenant) == rotation
+        name = f"{self.tenant}/admin" if self.is_admin else self.tenant
+        is_repeat = self.issued_at and registry.key_rotations.get(name) == rotation
         if self.revokes_others and not is_repeat:
-            registry.key_rotations[self.tenant] = rotation
+            registry.key_rotations[name] = rotation
             for key_hash in registry.list_key_hashes(self.tenant):
-                if key_hash != self.key_hash:
+                is_same_kind = registry.api_keys[key_hash].is_admin == self.is_admin
+                if is_same_kind and key_hash != self.key_hash:
                     registry.revoke_key(key_hash)
 
 
@@ -214,6 +232,14 @@ class SetModel(BaseChange, frozen=True):
             except ValueError as error:
                 raise RegistryError(f"model {self.name}: {error}") from error
         registry.models[self.name] = model
+        names = collections.Counter(
+            each
+            for name, entry in registry.models.items()
+            if not entry.is_removed
+            for each in (name, *entry.aliases)
+        )
+        if repeated := [each for each in (self.name, *model.aliases) if names[each] > 1]:
+            raise RegistryError(f"{repeated[0]} is already a model's name or alias")
 
 
 class SetRouting(BaseChange, frozen=True):

@@ -17,6 +17,8 @@ from cryptography.hazmat.primitives.serialization import Encoding
 
 from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.pki.certificates import SIGNATURE_ALGORITHM, verify_chain
+from hearthline.protocol.pki.credentials import hash_secret
+from hearthline.registry.account_changes import AccountChange
 from hearthline.registry.changes import Author, OperatorChange
 from hearthline.registry.home_changes import HomeChange
 from hearthline.registry.imports import FinishImport, ImportEntries
@@ -30,8 +32,11 @@ OPERATOR_SCOPES = ("tenants", "homes", "all")
 
 _SIGNATURE_PREFIX = b"hearthline registry entry\0"
 _PUBLIC_KEY_BYTES = 32
+_ADMIN_KEY_SIGNER_BYTES = 64
 
-Change: TypeAlias = OperatorChange | HomeChange | TrustChange | ImportEntries | FinishImport
+Change: TypeAlias = (
+    OperatorChange | AccountChange | HomeChange | TrustChange | ImportEntries | FinishImport
+)
 
 
 class Position(Stored, frozen=True):
@@ -54,7 +59,9 @@ class Position(Stored, frozen=True):
 
 class SigningKey(NamedTuple):
     signer: bytes
-    """An admin token's public key, or the certificate of a router or a root in DER."""
+    """An admin token's public key, a tenant's admin key's public key and hash, or the certificate
+    of a router or a root in DER.
+    """
     sign_content: Callable[[bytes], bytes]
 
 
@@ -90,6 +97,12 @@ def derive_signing_key(secret: str) -> SigningKey:
     seed = hashlib.sha256(b"hearthline signing key\0" + secret.encode(errors="replace"))
     key = ed25519.Ed25519PrivateKey.from_private_bytes(seed.digest())
     return SigningKey(key.public_key().public_bytes_raw(), key.sign)
+
+
+def derive_account_key(admin_key: str) -> SigningKey:
+    """Return the key of a tenant's admin key. A router that has only its hash cannot sign."""
+    key = derive_signing_key(admin_key)
+    return key._replace(signer=key.signer + bytes.fromhex(hash_secret(admin_key)))
 
 
 def create_certified_key(
@@ -138,6 +151,11 @@ def find_author(signer: bytes, registry: Registry, wall_time: float) -> Author:
             scopes = OPERATOR_SCOPES if token.scope == "all" else (token.scope,)
             return Author(token.name, scopes, "", wall_time)
         return Author("an admin token that is not in the signer list", (), "", wall_time)
+    if len(signer) == _ADMIN_KEY_SIGNER_BYTES:
+        key = registry.api_keys.get(signer[_PUBLIC_KEY_BYTES:].hex())
+        if key and key.is_admin and key.public_key == signer[:_PUBLIC_KEY_BYTES]:
+            return Author(f"tenant {key.tenant}", ("account",), "", wall_time, key.tenant)
+        return Author("an admin key that is unknown or revoked", (), "", wall_time)
     if trust and _is_root(signer, trust.authority_pem):
         return Author("the root", ("router", *OPERATOR_SCOPES), "", wall_time)
     router = verify_router(signer, trust.authority_pem) if trust else None
@@ -180,8 +198,9 @@ def _is_root(certificate_der: bytes, authority_pem: str) -> bool:
 def is_signed(signer: bytes, signature: bytes, content: bytes) -> bool:
     """`signer` is a public key or a certificate that the caller trusts."""
     try:
-        if len(signer) == _PUBLIC_KEY_BYTES:
-            ed25519.Ed25519PublicKey.from_public_bytes(signer).verify(signature, content)
+        if len(signer) in (_PUBLIC_KEY_BYTES, _ADMIN_KEY_SIGNER_BYTES):
+            public_key = ed25519.Ed25519PublicKey.from_public_bytes(signer[:_PUBLIC_KEY_BYTES])
+            public_key.verify(signature, content)
         else:
             key = x509.load_der_x509_certificate(signer).public_key()
             assert isinstance(key, ec.EllipticCurvePublicKey)

@@ -6,6 +6,7 @@ from typing import Annotated, Literal, TypeAlias
 from msgspec import Meta
 
 from hearthline.billing.prices import Price
+from hearthline.protocol.engine_request import ModelName
 from hearthline.protocol.normalization import DEFAULT_SAMPLING, Sampling
 from hearthline.store.values import Stored
 
@@ -14,6 +15,9 @@ MAX_VERSION_COUNT = 8
 
 Capability: TypeAlias = Literal[
     "tools", "structured_output", "logprobs", "reasoning", "image", "audio", "video"
+]
+Quantization: TypeAlias = Literal[
+    "int4", "int8", "fp4", "mxfp4", "nvfp4", "fp6", "fp8", "mxfp8", "fp16", "bf16", "fp32"
 ]
 _Answer: TypeAlias = Annotated[str, Meta(pattern=r"\S", max_length=1000)]
 _FieldPattern: TypeAlias = Annotated[str, Meta(pattern=r"\A[\w*?.-]{1,100}\Z")]
@@ -62,8 +66,21 @@ class Model(Stored, frozen=True, kw_only=True):
     """Of managed engines. With None, vLLM has 16 bits, and the engines for GGUF files have 8."""
     price: Price | None = None
     """With None, its requests cost nothing."""
+    aliases: Annotated[tuple[ModelName, ...], Meta(max_length=32)] = ()
+    """Further names in requests. Homes, replies and usage records have the model's own."""
+    display_name: ModelName | None = None
+    hugging_face_id: ModelName | None = None
+    quantization: Quantization | None = None
+    """These three only describe the model in `/v1/models`."""
     is_removed: bool = False
     """The entry stays, so that neither a router's file nor a home's claim restores the model."""
+
+    def __post_init__(self) -> None:
+        if self.price and not self.tokenizer_path:
+            raise ValueError(
+                "a `price` needs a `tokenizer_path` (--tokenizer), because without the router's "
+                "own count a home could raise a bill"
+            )
 
 
 class Quarantine(Stored, frozen=True):

@@ -5,11 +5,13 @@ derive from the annotations, so a table's name is part of the stored format.
 """
 
 import contextlib
+import math
 import typing
 from collections.abc import Iterator
 from typing import Annotated, Any, Literal, TypeAlias
 
 import msgspec
+from msgspec.structs import replace
 
 from hearthline.protocol.link import GENERATIONS_PER_ENROLMENT, SERIAL_RANDOM_BITS, Identity
 from hearthline.registry.models import Model, Quarantine
@@ -20,6 +22,7 @@ from hearthline.store.values import Stored
 KEY_ID_LENGTH = 12
 """A key's ID is this many leading digits of its hash."""
 FIRST_IMPORT_VERSION = 1
+_NANO_USD_PER_CENT = 10**7
 CURRENT = "current"
 """The name of the entry in a table that has only one."""
 
@@ -36,12 +39,66 @@ class UnauthorizedChangeError(RegistryError):
     """The entry's signer may not make this change."""
 
 
+class RateLimit(Stored, frozen=True, gc=False):
+    """0 is no limit."""
+
+    requests_per_minute: int = 0
+    tokens_per_minute: int = 0
+
+
 class Tenant(Stored, frozen=True, gc=False):
+    """What the operator sets. Each limit is for the whole fleet, and 0 is no limit."""
+
     weight: float = 1.0
     requests_per_s: float = 0.0
-    """0 is no limit."""
     retention_s: float = 0.0
     """How long its outcomes are kept, if that is less than the default. 0 is the default."""
+    tokens_per_minute: int = 0
+    spend_limit_cents: int = 0
+    """For each calendar month in UTC."""
+
+    def compute_rate_limit(self) -> RateLimit:
+        return RateLimit(math.ceil(60 * self.requests_per_s), self.tokens_per_minute)
+
+
+class OwnLimits(Stored, frozen=True):
+    """What a tenant sets for itself. The operator's limits apply too."""
+
+    spend_cents: dict[str, int] = {}
+    """By scope: see `get_project_scope`."""
+    rates: dict[str, RateLimit] = {}
+    """By PROJECT_ID/MODEL."""
+
+
+_NO_LIMITS = OwnLimits()
+
+
+class ReachedLimit(Stored, frozen=True, gc=False):
+    month: int
+    billed_nano_usd: int
+
+
+class ChangeBudget(Stored, frozen=True, gc=False):
+    used_count: float = 0.0
+    updated_at: float = 0.0
+
+
+class Project(Stored, frozen=True, gc=False):
+    name: str
+    created_at: float = 0.0
+    archived_at: float = 0.0
+
+
+class ServiceAccount(Stored, frozen=True, gc=False):
+    name: str
+    created_at: float
+
+
+class KeyDetails(Stored, frozen=True, gc=False):
+    name: str
+    account_id: str
+    suffix: str
+    """The key's last characters, by which its owner recognizes it."""
 
 
 class ApiKey(Stored, frozen=True, gc=False):
@@ -52,6 +109,12 @@ class ApiKey(Stored, frozen=True, gc=False):
     """Verifies a `KeyProof`. Empty if only the key's hash was registered."""
     project_id: str = ""
     """Empty for the tenant's default project."""
+    expires_at: float = 0.0
+    """Wall time, or 0 for never."""
+    is_admin: bool = False
+    """An admin key manages its tenant's account, and cannot submit or read requests."""
+    details: KeyDetails | None = None
+    """Only of a key that its tenant has created."""
 
 
 class KeyRotation(Stored, frozen=True, gc=False):
@@ -129,9 +192,19 @@ class Registry:
     revoked_keys: Table[ApiKey]
     """By hash, so that nothing adds one again, and the requests that it began can finish."""
     key_rotations: Table[KeyRotation]
-    """By tenant: the latest."""
+    """By tenant, and by TENANT/admin for admin keys: the latest."""
     imported_rotations: Table[KeyRotation]
     """By tenant: the latest that an earlier release made."""
+    projects: Table[Project]
+    """By TENANT/PROJECT_ID. The default project is here only if it was renamed."""
+    service_accounts: Table[ServiceAccount]
+    """By TENANT/PROJECT_ID/ID."""
+    own_limits: Table[OwnLimits]
+    """By tenant, unless it has none."""
+    reached_limits: Table[ReachedLimit]
+    """By TENANT/SCOPE, as in `OwnLimits.spend_cents`. A hint for routers that have no lease yet."""
+    change_budgets: Table[ChangeBudget]
+    """By tenant."""
     tokens: Table[EnrolmentToken]
     """By hash."""
     homes: Table[EnrolledHome]
@@ -212,11 +285,36 @@ class Registry:
 
     def revoke_key(self, key_hash: str) -> None:
         key = self.api_keys.get(key_hash)
-        self.revoked_keys.add_value(key_hash, key or ApiKey(""))
+        self.revoked_keys.add_value(key_hash, replace(key, details=None) if key else ApiKey(""))
         if key:
+            self.set_spend_limit(key.tenant, key_hash[:KEY_ID_LENGTH], None)
             self.api_keys[key_hash] = None
             if not self.list_indexed_hashes(name := f"{key.tenant}/{key_hash[:KEY_ID_LENGTH]}"):
                 self.tenant_keys[name] = None
+
+    def set_spend_limit(self, tenant: str, scope: str, cents: int | None) -> None:
+        limits = self.own_limits.get(tenant, _NO_LIMITS)
+        if limits.spend_cents.get(scope) != cents:
+            updated = limits.spend_cents | {scope: cents}
+            remaining = {name: each for name, each in updated.items() if each is not None}
+            self.set_own_limits(tenant, replace(limits, spend_cents=remaining))
+            if self.get_spend_limit(tenant, scope) is None:
+                self.reached_limits[f"{tenant}/{scope}"] = None
+
+    def get_spend_limit(self, tenant: str, scope: str) -> int | None:
+        """Return nano-USD. A whole tenant has the lower of its own and the operator's."""
+        limits = [self.own_limits.get(tenant, _NO_LIMITS).spend_cents.get(scope)]
+        if not scope and (settings := self.tenants.get(tenant)):
+            limits.append(settings.spend_limit_cents or None)
+        return min((_NANO_USD_PER_CENT * each for each in limits if each is not None), default=None)
+
+    def get_reached_cost(self, tenant: str, scope: str, month: int) -> int:
+        """Return what was billed in `month` when a limit of `scope` was last reached, or 0."""
+        reached = self.reached_limits.get(f"{tenant}/{scope}")
+        return reached.billed_nano_usd if reached and reached.month == month else 0
+
+    def set_own_limits(self, tenant: str, limits: OwnLimits) -> None:
+        self.own_limits[tenant] = limits if limits.spend_cents or limits.rates else None
 
     def revoke_home(self, node_id: str, metro: str = "") -> None:
         home = self.homes.get(node_id)

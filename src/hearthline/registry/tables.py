@@ -49,6 +49,10 @@ class Table(Mapping[str, _V], Generic[_V]):
         if name not in self._values:
             self[name] = value
 
+    def delete_values(self, prefix: str) -> None:
+        for name in self.list_names(prefix):
+            self[name] = None
+
     def load_value(self, name: str, value: _V | None) -> None:
         """Like an assignment, but without a record."""
         if value is not None:

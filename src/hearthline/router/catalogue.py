@@ -28,6 +28,8 @@ class Catalogue:
     def __init__(self, fleet: Fleet) -> None:
         self.entries: dict[str, Model] = {}
         """Without the removed models."""
+        self.aliases: dict[str, str] = {}
+        """The name of each alias's model."""
         self.has_entries = False
         self.list_remote_models: Callable[[], set[str]] = set
         """Returns the claims of homes in the metros to which this router forwards."""
@@ -38,6 +40,12 @@ class Catalogue:
     def set_entries(self, entries: Mapping[str, Model]) -> None:
         self.has_entries = bool(entries)
         self.entries = {name: model for name, model in entries.items() if not model.is_removed}
+        self.aliases = {
+            alias: name
+            for name, model in self.entries.items()
+            for alias in model.aliases
+            if alias not in self.entries  # Only a command checks that, and an import does not.
+        }
         self._fleet.add_known_models(self.entries)
         self._fleet.set_kv_cache_bits({n: m.kv_cache_bits or 0 for n, m in self.entries.items()})
 
@@ -50,16 +58,19 @@ class Catalogue:
         models = {name: self.entries.get(name, _CLAIMED_MODEL) for name in self.list_names()}
         return ModelList(models, self.has_entries)
 
+    def resolve_alias(self, name: str) -> str:
+        return self.aliases.get(name, name)
+
     def get_model(self, name: str) -> Model:
         """Return the entry of `name`, or raise `RequestError`."""
         if not self.has_entries:
             return _CLAIMED_MODEL
-        if name not in self.entries:
+        if not (model := self.entries.get(self.resolve_alias(name))):
             raise RequestError(self.describe_unknown_model(name))
-        return self.entries[name]
+        return model
 
     def get_sampling(self, name: str) -> Sampling:
-        return self.entries.get(name, _CLAIMED_MODEL).sampling
+        return self.entries.get(self.resolve_alias(name), _CLAIMED_MODEL).sampling
 
     def get_rates(self, name: str, is_flex: bool) -> Rates | None:
         price = self.entries.get(name, _CLAIMED_MODEL).price
@@ -71,5 +82,5 @@ class Catalogue:
         return failures.describe_unknown_model(name, self.list_names())
 
     def get_context_tokens(self, name: str) -> int | None:
-        pool = self._fleet.get_pool(name)
+        pool = self._fleet.get_pool(self.resolve_alias(name))
         return self.get_model(name).context_tokens or (pool.max_context_tokens if pool else None)

@@ -12,6 +12,13 @@ _RETRY_AFTER_S = 0.8
 UNSUPPORTED_CODE = "unsupported_parameter"
 
 INVALID_API_KEY = Failure(401, "invalid_api_key", "The API key is unknown or was revoked.")
+EXPIRED_API_KEY = Failure(401, "invalid_api_key", "The API key has expired.")
+ADMIN_KEY_NEEDED = Failure(
+    403, "insufficient_permissions", "/v1/organization needs an admin key, not an API key."
+)
+API_KEY_NEEDED = Failure(
+    403, "insufficient_permissions", "An admin key opens only /v1/organization. Use an API key."
+)
 NOT_FOUND = Failure(404, "request_not_found", "No request of this tenant has this ID.")
 DELETED = Failure(410, "request_deleted", "The request was deleted.")
 EXPIRED = Failure(410, "request_expired", "The request is past the retention period.")

@@ -28,6 +28,7 @@ from hearthline.router.admin.application import create_admin_application
 from hearthline.router.admin.enrolment import create_enrolment_application
 from hearthline.router.admin.views import Views
 from hearthline.router.api.batches.setup import serve_batches
+from hearthline.router.api.organization.routes import build_organization_routes
 from hearthline.router.api.server import ApiServer
 from hearthline.router.api.standby import StandbyClient
 from hearthline.router.api.stream_results import StreamResults
@@ -174,6 +175,7 @@ async def _serve_api(stack: contextlib.AsyncExitStack, router: Router) -> ApiSer
         standby = StandbyClient(path, config.api_address, config.api_connection_limit)
     results = StreamResults(router.metrics.stream_results.counts)
     server = ApiServer(router.service, router.catalogue, router.runtime, *limits, standby, results)
+    server.application.add_routes(build_organization_routes(router))
     server.set_cors_origins(config.cors_origins)
     server.ssl_context = _create_api_context(config)
     if has_collector(config):

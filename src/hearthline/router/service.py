@@ -61,8 +61,8 @@ class RouterService:
     def is_forwarding(self) -> bool:
         return self._forwarder.is_active
 
-    def authenticate(self, api_key: str) -> str:
+    def authenticate(self, api_key: str, is_admin: bool = False) -> str:
         try:
-            return self._tenants.authenticate(api_key)
+            return self._tenants.authenticate(api_key, is_admin)
         except RequestError as error:
             raise failures.create_client_error(error.failure, self._runtime.add_jitter) from None

@@ -5,8 +5,10 @@ Real and simulated clusters both start from these, so that their results are com
 
 import random
 import zlib
+from pathlib import Path
 from typing import get_args
 
+from hearthline.billing.prices import Price
 from hearthline.node.config import EngineConfig
 from hearthline.registry.models import Canary, Capability
 from hearthline.router.config import ModelConfig
@@ -14,13 +16,19 @@ from hearthline.testbed.fake_engine.config import MODEL, EngineModel, FakeEngine
 from hearthline.testbed.plan import Home
 from hearthline.testbed.scenario import GpuClass, Scenario
 
+FAKE_PRICE = Price(input=2.0, cached_input=1.0, output=8.0, batch_multiplier=0.5)
+FAKE_TOKENIZER_PATH = Path(__file__).with_name("fake_engine") / "tokenizer" / "tokenizer.json"
+"""It counts a token for each four bytes, as the fake engine does."""
 
-def build_catalogue(scenario: Scenario) -> dict[str, ModelConfig]:
+
+def build_catalogue(scenario: Scenario, *, has_price: bool = False) -> dict[str, ModelConfig]:
     canary = Canary("Describe the tides.", pattern=r"^\w+\.0 \w+\.1 ")
     model = ModelConfig(
         capabilities=tuple(name for name in get_args(Capability) if name != "reasoning"),
         allowed_fields=("fake_*",),
         canaries=(canary,) if scenario.audits else (),
+        price=FAKE_PRICE if has_price else None,
+        tokenizer_path=str(FAKE_TOKENIZER_PATH) if has_price else None,
     )
     return {MODEL: model}
 

@@ -64,6 +64,11 @@ def generate_api_key() -> str:
     return f"hl-{secrets.token_hex(24)}"
 
 
+def generate_admin_key() -> str:
+    """Return a key with which a tenant manages its own account."""
+    return f"hl-admin-{secrets.token_hex(24)}"
+
+
 def generate_admin_token() -> str:
     return f"hla-{secrets.token_hex(24)}"
 

@@ -58,7 +58,8 @@ def create_access_middleware(
 
 
 def check_change_scope(request: web.Request, change: BaseChange) -> None:
-    check_scope(request, "all" if change.required_scope == "router" else change.required_scope)
+    scope = change.required_scope
+    check_scope(request, "all" if scope == "router" or scope == "account" else scope)
 
 
 def describe_caller(request: web.Request) -> dict[str, object]:

@@ -27,9 +27,14 @@ class Tenants:
     """Authenticates this router's clients, and those of other metros, from the registry."""
 
     def __init__(
-        self, metro: str, registry: RegistryCopy, is_journal_available: Callable[[], bool]
+        self,
+        metro: str,
+        registry: RegistryCopy,
+        is_journal_available: Callable[[], bool],
+        get_wall_time: Callable[[], float],
     ) -> None:
         self._metro = metro
+        self._get_wall_time = get_wall_time
         self._registry = registry
         self._is_journal_available = is_journal_available
 
@@ -37,13 +42,13 @@ class Tenants:
         """Until the registry is loaded, any key might be a revoked one."""
         return self._registry.is_loaded
 
-    def authenticate(self, api_key: str) -> str:
+    def authenticate(self, api_key: str, is_admin: bool = False) -> str:
         if not api_key:
             raise RequestError(failures.INVALID_API_KEY)
-        return self.authenticate_hash(hash_secret(api_key))
+        return self.authenticate_hash(hash_secret(api_key), is_admin)
 
-    def authenticate_hash(self, key_hash: str) -> str:
-        if tenant := self._find_tenant(key_hash):
+    def authenticate_hash(self, key_hash: str, is_admin: bool = False) -> str:
+        if tenant := self._find_tenant(key_hash, is_admin):
             return tenant
         is_complete = self._registry.is_complete
         raise RequestError(failures.INVALID_API_KEY if is_complete else failures.REGISTRY_STALE)
@@ -54,7 +59,13 @@ class Tenants:
         return create_proof(api_key, key.public_key if key else b"", self._metro)
 
     def check_key_proof(
-        self, proof: KeyProof, tenant: str, caller_metro: str, *, is_continuation: bool = False
+        self,
+        proof: KeyProof,
+        tenant: str,
+        caller_metro: str,
+        *,
+        is_continuation: bool = False,
+        is_admin: bool = False,
     ) -> None:
         """Raise `RequestError` unless a client of `tenant` has sent its key to `caller_metro`.
 
@@ -62,10 +73,12 @@ class Tenants:
         A revoked key may continue a call that it began.
         """
         if not is_continuation:
-            self._find_tenant(proof.key_hash)
+            self._find_tenant(proof.key_hash, is_admin)
         if not (key := self._find_key(proof.key_hash)):
             raise RequestError(failures.REGISTRY_STALE)
-        if key.tenant != tenant or not verify_proof(proof, key, caller_metro):
+        if (key.tenant, key.is_admin) != (tenant, is_admin) or not verify_proof(
+            proof, key, caller_metro
+        ):
             raise RequestError(failures.INVALID_API_KEY)
 
     def _find_key(self, key_hash: str) -> ApiKey | None:
@@ -73,8 +86,8 @@ class Tenants:
         registry = self._registry.current
         return registry.api_keys.get(key_hash) or registry.revoked_keys.get(key_hash)
 
-    def _find_tenant(self, key_hash: str) -> str | None:
-        """Return None for an unknown key. Raises `RequestError` for a revoked one."""
+    def _find_tenant(self, key_hash: str, is_admin: bool) -> str | None:
+        """Return None for an unknown key. Raises `RequestError` for any other invalid one."""
         registry = self._registry.current
         key = registry.api_keys.get(key_hash)
         if not key and key_hash in registry.revoked_keys:
@@ -82,7 +95,13 @@ class Tenants:
         if not self._registry.is_loaded:
             has_journal = self._is_journal_available()
             raise RequestError(failures.NOT_READY if has_journal else failures.JOURNAL_UNAVAILABLE)
-        return key.tenant if key else None
+        if not key:
+            return None
+        if key.is_admin != is_admin:
+            raise RequestError(failures.ADMIN_KEY_NEEDED if is_admin else failures.API_KEY_NEEDED)
+        if key.expires_at and key.expires_at <= self._get_wall_time():
+            raise RequestError(failures.EXPIRED_API_KEY)
+        return key.tenant
 
     def get_project_id(self, key_hash: str) -> str:
         key = self._find_key(key_hash)

@@ -3,18 +3,17 @@
 import logging
 import re
 
-import msgspec
-
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.router.api.chat import ChatEndpoints
 from hearthline.router.api.connection import Request
 from hearthline.router.api.conversations.access import Conversations
 from hearthline.router.api.conversations.endpoints import ConversationEndpoints
 from hearthline.router.api.cors import build_preflight_headers
-from hearthline.router.api.endpoints import REQUEST_ID_PATTERN, Handler, Routes, authenticate
+from hearthline.router.api.endpoints import REQUEST_ID_PATTERN, Handler, Routes
 from hearthline.router.api.errors import INTERNAL_ERROR, qualify_busy_reply
 from hearthline.router.api.gate import Gate
 from hearthline.router.api.messages import parse_target
+from hearthline.router.api.models import ModelEndpoints
 from hearthline.router.api.response import Response, create_error_response
 from hearthline.router.api.responses.endpoints import ResponsesEndpoints
 from hearthline.router.api.responses.prompt_sizes import PromptSizes
@@ -29,8 +28,6 @@ _logger = logging.getLogger(__name__)
 class Application:
     def __init__(self, gate: Gate, catalogue: Catalogue, runtime: Runtime) -> None:
         self._gate = gate
-        self._catalogue = catalogue
-        self._started_at = int(runtime.get_wall_time())
         self._prompt_sizes = PromptSizes(catalogue)
         chat = ChatEndpoints(gate.service, catalogue, runtime)
         conversations = Conversations(gate.service, runtime)
@@ -42,8 +39,7 @@ class Application:
         routes: Routes = {
             **chat.get_routes(),
             **responses.get_routes(),
-            "/v1/models": {b"GET": self._list_models, b"HEAD": self._list_models},
-            "/v1/models/(.+)": {b"GET": self._retrieve_model, b"HEAD": self._retrieve_model},
+            **ModelEndpoints(gate.service, catalogue, int(runtime.get_wall_time())).get_routes(),
             **conversation_endpoints.get_routes(),
         }
         for path in self.endpoints:
@@ -113,27 +109,6 @@ class Application:
     async def _answer_preflight(self, request: Request) -> Response:
         headers = build_preflight_headers(request.call.head.headers, self._gate.cors_origins)
         return Response(b"", 204, headers)
-
-    async def _list_models(self, request: Request) -> Response:
-        authenticate(self._gate.service, request)
-        models = [self._render_model(name) for name in self._catalogue.list_names()]
-        return Response(msgspec.json.encode({"object": "list", "data": models}))
-
-    async def _retrieve_model(self, request: Request) -> Response:
-        authenticate(self._gate.service, request)
-        if (name := request.path_parameter) not in self._catalogue.list_names():
-            raise RequestError(self._catalogue.describe_unknown_model(name))
-        return Response(msgspec.json.encode(self._render_model(name)))
-
-    def _render_model(self, name: str) -> dict[str, object]:
-        return {
-            "id": name,
-            "object": "model",
-            "created": self._started_at,
-            "owned_by": "system",
-            "context_length": self._catalogue.get_context_tokens(name),
-            "capabilities": self._catalogue.get_model(name).capabilities,
-        }
 
 
 def _create_method_refusal(handlers: dict[bytes, Handler]) -> Handler:

@@ -344,8 +344,10 @@ class Endpoints(abc.ABC):
         return submission, is_streaming
 
     def _build_prompt(self, tenant: str, parsed: ParsedRequest) -> Prompt:
-        model = self._catalogue.get_model(parsed.options.model)
+        parsed.options.model = name = self._catalogue.resolve_alias(parsed.options.model)
+        model = self._catalogue.get_model(name)
         engine_request = build_engine_request(parsed.chat_fields, model)
+        engine_request["model"] = name
         if is_prewarm := parsed.options.is_prewarm:
             limit_to_prefill(engine_request)
         prompt = build_prompt(tenant, engine_request, msgspec.json.encode(engine_request))

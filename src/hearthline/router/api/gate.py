@@ -72,7 +72,8 @@ class Gate:
             call.reply = "ok" if path == b"/healthz" else readiness
             return call
         try:
-            tenant = self.service.authenticate(get_api_key(head.headers))
+            is_admin = path.startswith(b"/v1/organization/")
+            tenant = self.service.authenticate(get_api_key(head.headers), is_admin)
         except RequestError as error:
             call = Call(head, ANONYMOUS, self.accounts)
             if head.body_bytes != 0 or (path.startswith(b"/v1/") and head.method != b"OPTIONS"):

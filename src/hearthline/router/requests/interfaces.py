@@ -142,8 +142,8 @@ class RequestService(Protocol):
     def is_forwarding(self) -> bool:
         """Whether a submission needs its `Route.digest` even without an idempotency key."""
 
-    def authenticate(self, api_key: str) -> str:
-        """Return the tenant of `api_key`."""
+    def authenticate(self, api_key: str, is_admin: bool = False) -> str:
+        """Return the tenant of `api_key`, which must be an admin key exactly if `is_admin`."""
 
     def prove_key(self, api_key: str) -> KeyProof:
         """Return the `key` for the calls of the client that has sent `api_key`."""

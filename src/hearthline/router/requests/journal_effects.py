@@ -178,17 +178,20 @@ class JournalEffects:
         elif state.policy.is_keyed and state.needs_confirmation:
             outcome = replace(outcome, key_status=KeyStatus.UNKNOWN)
         summary, attempt, prompt = settlement.summary, attempts.current, context.work.prompt
-        if not (attempt and summary.total.has_counts) or attempt.may_have_been_streamed:
+        if not (attempt and summary.total.has_counts) or (
+            attempt.may_have_been_streamed and outcome.failure
+        ):
             self._write_outcome(outcome, summary)  # The router lacks the text that was streamed.
             return
         output = attempt.events if outcome.failure else outcome.events
+        is_priced = summary.rates is not None
         if path := dependencies.recounter.get_tokenizer_path(outcome.info.model):
-            recount = dependencies.recounter.count_tokens(path, prompt, output)
+            recount = dependencies.recounter.count_tokens(path, prompt, output, is_priced)
             self._recount, context.has_write = dependencies.runtime.spawn_task(recount), True
             finish = functools.partial(self._finish_recount, outcome, summary)
             self._recount.add_done_callback(finish)
         else:
-            self._write_outcome(outcome, summary, estimate_tokens(prompt, output))
+            self._write_outcome(outcome, summary, estimate_tokens(prompt, output, is_priced))
 
     @contain_errors
     def _finish_recount(

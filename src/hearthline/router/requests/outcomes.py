@@ -108,6 +108,7 @@ def settle_request(
             key_id=info.key_id,
             project_id=info.project_id,
             batch_id=info.batch_id,
+            is_flex=info.is_flex,
         )
         condition = _find_failure_condition(
             result, info.mode, progress, has_reader=has_reader, is_adopted=is_adopted
@@ -142,6 +143,7 @@ def settle_request(
         gpu_ms=progress.gpu_ms,
         project_id=info.project_id,
         batch_id=info.batch_id,
+        is_flex=info.is_flex,
     )
     outcome = Outcome(
         *common,

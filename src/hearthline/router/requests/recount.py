@@ -15,10 +15,13 @@ from hearthline.protocol.events import Event, TokenCounts, get_message_text
 from hearthline.router.catalogue import Catalogue
 from hearthline.router.placement.prompts import MEDIA_TOKENS, estimate_text_tokens
 from hearthline.router.requests.output_tokens import estimate_output_tokens
+from hearthline.router.requests.prompt_tokens import estimate_billed_tokens
 from hearthline.router.requests.token_counter import TokenCounter
 
 RECOUNT_TIMEOUT_S = 0.25
 """The longest that an outcome waits for the tokenizer, before the estimate applies."""
+PRICED_RECOUNT_TIMEOUT_S = 3.0
+"""For a request with a price, whose estimate is low. It includes the worker's start."""
 
 # Tokens without text in the request or the reply, which only the chat template knows.
 _PROMPT_TOKENS = 48
@@ -53,23 +56,27 @@ class Recounter:
         return model.tokenizer_path if model else None
 
     async def count_tokens(
-        self, tokenizer_path: str, prompt: Prompt, events: Sequence[Event]
+        self, tokenizer_path: str, prompt: Prompt, events: Sequence[Event], is_priced: bool = False
     ) -> Recount:
-        """Return `estimate_tokens` if the tokenizer fails, or takes over `RECOUNT_TIMEOUT_S`."""
+        """Return `estimate_tokens` if the tokenizer fails, or times out."""
         request, output = msgspec.json.decode(prompt.body), _extract_output(events)
         texts = ["\n".join(_list_prompt_texts(request)), output.text]
-        if not (
-            counts := await self._counter.count_texts(tokenizer_path, texts, RECOUNT_TIMEOUT_S)
-        ):
-            return estimate_tokens(prompt, events)
+        timeout_s = PRICED_RECOUNT_TIMEOUT_S if is_priced else RECOUNT_TIMEOUT_S
+        if not (counts := await self._counter.count_texts(tokenizer_path, texts, timeout_s)):
+            return estimate_tokens(prompt, events, is_priced)
         prompt_tokens = counts[0] + MEDIA_TOKENS * prompt.features.media_count
         return _build_recount(prompt, prompt_tokens, counts[1], counts[1] + output.marker_tokens)
 
 
-def estimate_tokens(prompt: Prompt, events: Sequence[Event]) -> Recount:
+def estimate_tokens(prompt: Prompt, events: Sequence[Event], is_priced: bool = False) -> Recount:
+    """With `is_priced` the estimate errs low, so that no claim of a home can raise a cost."""
     output = _extract_output(events)
+    word_count = estimate_output_tokens([output.text])
+    if is_priced:
+        limit = word_count + output.marker_tokens
+        return _build_recount(prompt, estimate_billed_tokens(prompt), word_count, limit)
     limit = estimate_text_tokens(output.text) + output.marker_tokens + _ESTIMATE_MARGIN_TOKENS
-    return _build_recount(prompt, prompt.token_count, estimate_output_tokens([output.text]), limit)
+    return _build_recount(prompt, prompt.token_count, word_count, limit)
 
 
 def _build_recount(

@@ -104,7 +104,7 @@ class TokenCounter:
                 with contextlib.suppress(ProcessLookupError):
                     worker.kill()
         except (OSError, ValueError, RuntimeError) as error:
-            cause = f"{_WORKER_MODULE} failed; is hearthline[audit] installed? {error!r}"
+            cause = f"{_WORKER_MODULE} failed: {error!r}"
             while self._jobs:
                 self._finish_job(cause)
         finally:

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from hearthline.claims.table import ClaimTable
+from hearthline.router.billing.metering import Metering
 from hearthline.router.claims.arrivals import KeyArrivals
 from hearthline.router.claims.maintenance import ClaimMaintenance
 from hearthline.router.claims.voting import Voting
@@ -11,7 +12,9 @@ from hearthline.router.forwarding.owner import Owner
 from hearthline.router.limits import TenantLimits
 from hearthline.router.lookup.reader import RequestReader
 from hearthline.router.lookup.resolver import Resolver
+from hearthline.router.metros.first_routers import FirstRouters
 from hearthline.router.metros.metros import RemoteMetros
+from hearthline.router.registry.account_writer import AccountWriter
 from hearthline.router.rpc.queries import serve_queries
 from hearthline.router.service import RouterService
 from hearthline.router.submission.local import LocalSubmitter
@@ -53,6 +56,13 @@ class Intake:
             metros,
             execution.recovery,
             storage.conversation_objects,
+        )
+        first_routers = FirstRouters(
+            metro, storage.membership, peers, metros, list_metro_names, get_routing
+        )
+        self.account_writer = AccountWriter(storage.registry, first_routers, runtime)
+        self.metering = Metering(
+            runtime, storage.membership, storage.store, storage.objects, tenants, first_routers
         )
         limits = TenantLimits(
             storage.link_address, storage.membership, peers, capacity.rate_limits, tenants, runtime

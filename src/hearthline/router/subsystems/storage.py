@@ -73,7 +73,12 @@ class Storage:
             self.peers,
             runtime,
         )
-        self.tenants = Tenants(config.metro, self.registry, lambda: membership.is_journal_available)
+        self.tenants = Tenants(
+            config.metro,
+            self.registry,
+            lambda: membership.is_journal_available,
+            runtime.get_wall_time,
+        )
         self.journal = RequestJournal(
             self.store, self.objects, state, config.journal.retention, runtime.get_wall_time
         )

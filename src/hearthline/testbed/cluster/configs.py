@@ -81,7 +81,7 @@ class ConfigBuilder:
                 {name: _list_link_addresses(each) for name, each in self.layout.metros.items()},
                 metro.plan.neighbours,
             ),
-            models=build_catalogue(self.layout.plan.scenario),
+            models=build_catalogue(self.layout.plan.scenario, has_price=self.settings.has_accounts),
             forwarding_weights=self.layout.plan.forwarding_weights,
             prefix_affinity=self.layout.plan.scenario.prefix_affinity,
             save_energy=self.layout.plan.scenario.save_energy,

@@ -54,6 +54,8 @@ class ClusterDescription(msgspec.Struct):
     """Empty with SQLite, which runs inside the routers."""
     nodes: list[NodeDescription]
     admin_token: str
+    tenant_admin_keys: list[str] = []
+    """One for each of `api_keys`."""
 
     def find_node(self, node_id: str) -> NodeDescription:
         for node in self.nodes:

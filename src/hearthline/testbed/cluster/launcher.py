@@ -21,7 +21,11 @@ from hearthline.testbed.cluster.managed_engines import wait_for_managed_engines
 from hearthline.testbed.cluster.object_store import prepare_server
 from hearthline.testbed.cluster.ports import PortReservations
 from hearthline.testbed.cluster.processes import ProcessRole, ProcessSpec, ProcessTable
-from hearthline.testbed.cluster.registry_updates import check_forwarding_metros, update_catalogue
+from hearthline.testbed.cluster.registry_updates import (
+    add_admin_keys,
+    check_forwarding_metros,
+    update_catalogue,
+)
 from hearthline.testbed.cluster.settings import ClusterSettings
 from hearthline.testbed.cluster.state import StateDirectory
 from hearthline.testbed.peers.proxies import wait_until_proxy_ready
@@ -187,6 +191,8 @@ async def run_cluster(
         await cluster.wait_until_ready()
         if not settings.uses_proxies:
             await update_catalogue(cluster.configs)
+        if settings.has_accounts:
+            await add_admin_keys(cluster.configs)
         state.finish_bootstrap()
         yield cluster
 

@@ -123,7 +123,10 @@ async def describe_cluster(cluster: Cluster) -> description.ClusterDescription:
     model = next((e.model for config in configs for e in config.engines if e.is_managed), MODEL)
     nodes = [await _describe_node(cluster, home) for home in homes]
     api_keys, admin_token = list(cluster.configs.api_keys), cluster.state.saved.admin_token
-    return description.ClusterDescription(model, api_keys, routers, replicas, nodes, admin_token)
+    admin_keys = cluster.state.saved.tenant_admin_keys[: len(api_keys)]
+    return description.ClusterDescription(
+        model, api_keys, routers, replicas, nodes, admin_token, admin_keys
+    )
 
 
 async def _describe_node(cluster: Cluster, layout: HomeLayout) -> description.NodeDescription:

@@ -3,11 +3,15 @@
 Routers import an entry of their files only if the registry has never had it.
 """
 
+from collections.abc import Sequence
+
 import aiohttp
 import msgspec
 
 from hearthline.config import ConfigError
-from hearthline.registry.changes import SetModel
+from hearthline.protocol.pki.credentials import generate_admin_key, hash_secret
+from hearthline.registry.changes import AddKey, OperatorChange, SetModel
+from hearthline.registry.key_proofs import derive_public_key
 from hearthline.registry.models import Model
 from hearthline.router.registry.files import build_seeds
 from hearthline.testbed.cluster.configs import ConfigBuilder
@@ -39,12 +43,27 @@ async def update_catalogue(configs: ConfigBuilder) -> None:
     state.saved.file_models = models
 
 
-async def _post_changes(address: str, token: str, changes: list[SetModel]) -> None:
+async def add_admin_keys(configs: ConfigBuilder) -> None:
+    """Give an admin key to each tenant that no earlier run has given one."""
+    saved, changes = configs.state.saved, []
+    for number in range(1 + len(saved.tenant_admin_keys), 1 + len(configs.api_keys)):
+        saved.tenant_admin_keys.append(key := generate_admin_key())
+        tenant, public_key = f"tenant-{number}", derive_public_key(key).hex()
+        changes.append(AddKey(tenant, hash_secret(key), public_key=public_key, is_admin=True))
+    for metro in configs.layout.metros.values():
+        for change in changes:  # One is refused with 409 if its tenant has been deleted.
+            await _post_changes(metro.routers[0].admin_address, saved.admin_token, [change], 409)
+
+
+async def _post_changes(
+    address: str, token: str, changes: Sequence[OperatorChange], ignored_status: int = 0
+) -> None:
     headers, body = {"Authorization": f"Bearer {token}"}, msgspec.json.encode(changes)
     try:
         async with aiohttp.request(
-            "POST", f"http://{address}/registry", data=body, headers=headers, raise_for_status=True
-        ):
-            pass
+            "POST", f"http://{address}/registry", data=body, headers=headers
+        ) as response:
+            if response.status != ignored_status:
+                response.raise_for_status()
     except aiohttp.ClientError as error:
-        raise ConfigError(f"cannot update the catalogue of an earlier run: {error}") from error
+        raise ConfigError(f"cannot update the registry: {error}") from error

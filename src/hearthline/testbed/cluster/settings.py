@@ -29,6 +29,10 @@ class ClusterSettings:
     """Routers and replicas share the fork server's imports, which saves each 0.5 s of CPU time. It
     is off by default because their measured memory and restart times are then not their own. Turn
     it on where neither is measured. See journal/test-suite.md."""
+    has_accounts: bool = False
+    """The fake model gets a price and a tokenizer, and each tenant an admin key, as under `up`.
+    It is off by default because each router then runs a tokenizer's process, which the figures of
+    a scenario do not include. Turn it on to test billing. See journal/prices.md."""
 
     @property
     def uses_proxies(self) -> bool:

@@ -30,6 +30,7 @@ _LOCK_POLL_INTERVAL_S = 0.05
 
 class SavedState(msgspec.Struct):
     api_keys: list[str] = []
+    tenant_admin_keys: list[str] = []
     admin_token: str = msgspec.field(default_factory=generate_admin_token)
     replica_counts: dict[str, int] = {}
     """By metro, from its first start on. 0 is SQLite."""

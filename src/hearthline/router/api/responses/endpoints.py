@@ -202,7 +202,7 @@ class ResponsesEndpoints(Endpoints):
             if kept_messages:
                 parsed.chat_fields["messages"] = kept_messages
             if conversation.metro and self._service.select_turn_metro(
-                tenant, parsed.options.model, conversation.metro
+                tenant, self._catalogue.resolve_alias(parsed.options.model), conversation.metro
             ):
                 parsed.metro = conversation.metro
             if parsed.options.store is not False:

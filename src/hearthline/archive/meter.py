@@ -1,0 +1,166 @@
+"""A metro's usage by tenant, up to the end of its log: for usage queries and for spend limits.
+
+It follows the log, and holds in memory only the entries that no range has yet, and each month's
+costs. All of that derives from the object store, so any router can rebuild it.
+"""
+
+import asyncio
+import collections
+from collections.abc import Callable
+
+from hearthline.archive.archive import Archive
+from hearthline.archive.concurrency import MAX_CONCURRENT_CALLS, map_concurrently
+from hearthline.archive.months import get_month
+from hearthline.archive.tenant_rows import TenantRows, decode_chunks, read_chunks
+from hearthline.archive.totals import DAILY, LogRange, Totals
+from hearthline.billing.buckets import (
+    MINUTE_S,
+    Counts,
+    Group,
+    Row,
+    UsageQuery,
+    add_results,
+    get_project_scope,
+)
+from hearthline.billing.totals import HOUR_S, TotalsRow
+from hearthline.billing.usage import UsageRecord
+
+_HOUR_MINUTES = HOUR_S // MINUTE_S
+_RANGE_CHECK_INTERVAL_S = 60.0
+_PAUSE_PER_ROW_S = 5e-6
+"""About the CPU time of a row, so that a load or a query takes at most half of the core."""
+_MIN_PAUSE_S = 0.002
+
+
+class UsageMeter:
+    """Call `refresh` from one task, and the other methods only after it has returned once."""
+
+    def __init__(self, archive: Archive, get_wall_time: Callable[[], float]) -> None:
+        self.archive = archive
+        self._totals = Totals(archive)
+        self._get_wall_time = get_wall_time
+        self._ranges: list[LogRange] = []
+        self._merged_ranges: list[LogRange] = []
+        self._ranges_listed_at: float | None = None
+        self._tail = TenantRows()
+        """The entries from the end of `_ranges` up to `_next_number`."""
+        self._next_number = 0
+        self._costs = collections.defaultdict[int, collections.Counter[str]](collections.Counter)
+        """In nano-USD, by month and by TENANT/SCOPE."""
+        self._owed_pause_s = 0.0
+
+    def get_cost(self, month: int, name: str) -> int:
+        return self._costs[month][name] if month in self._costs else 0
+
+    async def refresh(self) -> None:
+        """After an error, the state is consistent, and the next call continues."""
+        now, listed_at = self._get_wall_time(), self._ranges_listed_at
+        if listed_at is None:
+            await self._load_ranges(now)
+        elif abs(now - listed_at) > _RANGE_CHECK_INTERVAL_S:
+            await self._take_new_ranges()
+            self._ranges_listed_at = now
+            for month in [each for each in self._costs if each < get_month(now) - 1]:
+                del self._costs[month]
+        await self._follow_log()
+
+    async def read_usage(self, tenant: str, query: UsageQuery) -> list[Row]:
+        """Raises `TooManyResultsError`."""
+        sums: dict[Group, Counts] = {}
+
+        async def add_chunks(chunks: list[bytes]) -> None:
+            for rows in decode_chunks(chunks):
+                add_results(sums, query.select_rows(rows))
+                await self._pause(len(rows))
+
+        async def add_range(log_range: LogRange) -> None:
+            path = self._totals.get_tenant_rows_path(log_range)
+            await add_chunks(await read_chunks(self.archive.objects, path, tenant))
+
+        def has_whole_hours(merged: LogRange) -> bool:
+            bounds = query.start_minute, query.end_minute
+            minutes = range(merged.start_hour * _HOUR_MINUTES, merged.end_hour * _HOUR_MINUTES)
+            is_split = any(each % _HOUR_MINUTES and each in minutes for each in bounds)
+            return not (is_split or query.bucket_minutes % _HOUR_MINUTES)
+
+        hours = range(query.start_minute // _HOUR_MINUTES, -(-query.end_minute // _HOUR_MINUTES))
+        ranges = _select_ranges(self._ranges, self._merged_ranges, hours, has_whole_hours)
+        await add_chunks(self._tail.list_chunks(tenant))
+        await map_concurrently(add_range, ranges)
+        return list(sums.items())
+
+    async def _load_ranges(self, now: float) -> None:
+        merged_ranges = await self._totals.list_all_ranges(0, DAILY)
+        ranges = await self._totals.list_all_ranges(0)
+        self._costs.clear()
+        hours = range(int(now // HOUR_S) - 31 * 24, 1 << 40)
+        for log_range in _select_ranges(ranges, merged_ranges, hours, lambda _: True):
+            for hour, rows in (await self._totals.read_totals(log_range)).rows_by_hour.items():
+                if (month := get_month(hour * HOUR_S)) >= get_month(now):
+                    for row in rows:
+                        self._add_cost(month, row)
+                        await self._pause(1)
+        self._ranges, self._merged_ranges, self._ranges_listed_at = ranges, merged_ranges, now
+        self._next_number = _get_end_number(ranges)
+
+    async def _take_new_ranges(self) -> None:
+        """Replace the tail with one that starts after them. `_costs` has their entries already."""
+        totals = self._totals
+        merged_ranges = await totals.list_all_ranges(_get_end_number(self._merged_ranges), DAILY)
+        if ranges := await totals.list_all_ranges(_get_end_number(self._ranges)):
+            await self._follow_log()
+            tail, end_number = TenantRows(), self._next_number
+            for number in range(_get_end_number(ranges), end_number):
+                if entry := await totals.read_intact_entry(number):
+                    for record in entry.usage:
+                        tail.add_record(record)
+                    await self._pause(len(entry.usage))
+            self._ranges, self._tail = self._ranges + ranges, tail
+        self._merged_ranges += merged_ranges
+
+    async def _follow_log(self) -> None:
+        log, read_entry = self.archive.log, self._totals.read_intact_entry
+        while numbers := await log.list_numbers(self._next_number, MAX_CONCURRENT_CALLS):
+            entries = await map_concurrently(read_entry, numbers)
+            for number, entry in zip(numbers, entries, strict=True):
+                for record in entry.usage if entry else ():
+                    self._tail.add_record(record)
+                    if record.cost_nano_usd:
+                        self._add_cost(get_month(record.finished_at), record)
+                self._next_number = number + 1
+                await self._pause(len(entry.usage) if entry else 0)
+            if len(numbers) < MAX_CONCURRENT_CALLS:
+                return
+
+    def _add_cost(self, month: int, row: TotalsRow | UsageRecord) -> None:
+        if row.tenant and row.cost_nano_usd:
+            for scope in {"", get_project_scope(row.project_id), row.key_id}:
+                self._costs[month][f"{row.tenant}/{scope}"] += row.cost_nano_usd
+
+    async def _pause(self, row_count: int) -> None:
+        self._owed_pause_s += row_count * _PAUSE_PER_ROW_S
+        if self._owed_pause_s >= _MIN_PAUSE_S:
+            pause_s, self._owed_pause_s = self._owed_pause_s, 0.0
+            await asyncio.sleep(pause_s)
+
+
+def _get_end_number(ranges: list[LogRange]) -> int:
+    return ranges[-1].end_number if ranges else 0
+
+
+def _select_ranges(
+    ranges: list[LogRange],
+    merged_ranges: list[LogRange],
+    hours: range,
+    is_usable: Callable[[LogRange], bool],
+) -> list[LogRange]:
+    """Return those that overlap `hours`. A usable merged range replaces the ones that it has."""
+    merged = {each.start_number: each for each in merged_ranges if is_usable(each)}
+    selected, end_number = [], 0
+    for each in ranges:
+        if each.start_number >= end_number:
+            selected.append(merged.get(each.start_number, each))
+            end_number = selected[-1].end_number
+    return [
+        each for each in selected if each.start_hour < hours.stop and hours.start < each.end_hour
+    ]

@@ -1,0 +1,89 @@
+"""One tenant's usage by time, as its admin key reads it."""
+
+import enum
+import operator
+from collections.abc import Iterable
+
+import msgspec
+
+MINUTE_S = 60
+MAX_RESULT_COUNT = 20_000
+"""Of one query, over all of its buckets."""
+
+
+class Tier(enum.IntEnum):
+    DEFAULT = 0
+    FLEX = 1
+    BATCH = 2
+
+
+class Group(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """In a query's result, None is a field that the query does not group by."""
+
+    minute: int
+    """Since the epoch. In a result, the first minute of the bucket."""
+    key_id: str | None
+    project_id: str | None
+    model: str | None
+    tier: Tier | None
+
+
+class Counts(msgspec.Struct, array_like=True, gc=False):
+    requests: int = 0
+    prompt_tokens: int = 0
+    cached_tokens: int = 0
+    completion_tokens: int = 0
+    cost_nano_usd: int = 0
+
+
+Row = tuple[Group, Counts]
+
+
+class UsageQuery(msgspec.Struct, frozen=True):
+    start_minute: int
+    end_minute: int
+    """Exclusive."""
+    bucket_minutes: int
+    group_fields: frozenset[str] = frozenset()
+    """Of `Group`."""
+    filters: dict[str, frozenset[str | int]] = {}
+    """The permitted values, by the field of `Group`."""
+
+    def select_rows(self, rows: Iterable[Row]) -> Iterable[Row]:
+        """Yield the rows that match, each with its group in the result."""
+        for group, counts in rows:
+            if self.start_minute <= group.minute < self.end_minute and all(
+                getattr(group, name) in values for name, values in self.filters.items()
+            ):
+                minute = max(self.start_minute, group.minute - group.minute % self.bucket_minutes)
+                names = Group.__struct_fields__[1:]
+                fields = (getattr(group, n) if n in self.group_fields else None for n in names)
+                yield Group(minute, *fields), counts
+
+
+class TooManyResultsError(Exception):
+    """A query has more than `MAX_RESULT_COUNT` results."""
+
+
+def add_rows(sums: dict[Group, Counts], rows: Iterable[Row]) -> None:
+    astuple = msgspec.structs.astuple
+    for group, counts in rows:
+        total = sums.get(group)
+        sums[group] = (
+            Counts(*map(operator.add, astuple(total), astuple(counts))) if total else counts
+        )
+
+
+def add_results(sums: dict[Group, Counts], rows: Iterable[Row]) -> None:
+    add_rows(sums, rows)
+    if len(sums) > MAX_RESULT_COUNT:
+        raise TooManyResultsError
+
+
+def get_tier(*, is_batch: bool, is_flex: bool) -> Tier:
+    return Tier.BATCH if is_batch else Tier(is_flex)
+
+
+def get_project_scope(project_id: str) -> str:
+    """A spend limit's scope is this, a key's ID, or empty for the whole tenant."""
+    return project_id or "default"

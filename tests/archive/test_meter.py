@@ -1,0 +1,81 @@
+"""A meter's usage and costs, against sums of the records themselves."""
+
+import collections
+import contextlib
+import random
+
+import msgspec
+import pytest
+
+from hearthline.archive import meter as meter_module
+from hearthline.archive import tenant_rows
+from hearthline.archive import totals as totals_module
+from hearthline.archive.archive import Archive
+from hearthline.archive.meter import UsageMeter
+from hearthline.archive.months import get_month
+from hearthline.archive.totals import Totals
+from hearthline.billing.buckets import UsageQuery
+from hearthline.objects.interface import ObjectStoreUnavailableError
+from tests.support.usage_log import FaultyObjectStore, UsageLog
+
+MONTH_START_HOUR = 500_400
+
+
+def draw_query(rng, start_minute, end_minute):
+    alignment = rng.choice([1, 60])
+    start, end = sorted(
+        rng.randrange(start_minute, end_minute) // alignment * alignment for _ in range(2)
+    )
+    filters = {"key_id": frozenset("k")} if rng.random() < 0.3 else {}
+    return UsageQuery(start, end, rng.choice([1, 60, 1440]), frozenset(["model", "tier"]), filters)
+
+
+def sum_records(records, query):
+    sums = collections.defaultdict(lambda: [0] * 5)
+    for each in records:
+        minute, width = int(each.finished_at // 60), query.bucket_minutes
+        is_selected = each.tenant == "acme" and (not query.filters or each.key_id == "k")
+        if is_selected and query.start_minute <= minute < query.end_minute:
+            tier = 2 if each.batch_id else int(each.is_flex)
+            group = max(query.start_minute, minute // width * width), None, None, each.model, tier
+            tokens = each.prompt_tokens, each.cached_tokens, each.completion_tokens
+            counts = not each.is_adjustment, *tokens, each.cost_nano_usd
+            sums[group] = [a + b for a, b in zip(sums[group], counts, strict=True)]
+    return sums
+
+
+async def repeat_call(call, *arguments):
+    while True:
+        with contextlib.suppress(ObjectStoreUnavailableError):
+            return await call(*arguments)
+
+
+@pytest.mark.parametrize("seed", range(8))
+async def test_each_record_counts_once_through_failures_restarts_and_a_new_month(seed, monkeypatch):
+    monkeypatch.setattr(totals_module, "MERGED_RANGE_COUNT", 3)
+    monkeypatch.setattr(tenant_rows, "_MAX_OPEN_ADDITIONS", 7)
+    monkeypatch.setattr(meter_module, "_PAUSE_PER_ROW_S", 0)
+    rng, astuple = random.Random(seed), msgspec.structs.astuple
+    log = UsageLog(rng, first_number=rng.choice([0, 77]))
+    log.now = (MONTH_START_HOUR - 8) * 3600
+    archive, meter = Archive(FaultyObjectStore(log.archive.objects.database, rng), "denver"), None
+    months = set()
+    for _ in range(20):
+        await log.append_entries(rng.randrange(15))
+        if rng.random() < 0.7:
+            await Totals(log.archive).total_finished_hours(0, log.now)
+        if not meter or rng.random() < 0.2:
+            meter = UsageMeter(archive, lambda: log.now)
+        await repeat_call(meter.refresh)
+        query = draw_query(rng, (MONTH_START_HOUR - 20) * 60, log.now // 60 + 60)
+        rows = await repeat_call(meter.read_usage, "acme", query)
+        observed = {astuple(group): list(astuple(counts)) for group, counts in rows}
+        assert observed == sum_records(log.records, query)
+        months.add(month := get_month(log.now))
+        records = [
+            r for r in log.records if (r.tenant, get_month(r.finished_at)) == ("acme", month)
+        ]
+        for scope in ("", "project-k", "k"):
+            expected = sum(r.cost_nano_usd for r in records if not scope or r.key_id == "k")
+            assert meter.get_cost(month, f"acme/{scope}") == expected
+    assert len(months) == 2
