@@ -49,7 +49,7 @@ def post_file(client, **arguments):
     return httpx2.post(f"{client.base_url}files", headers=headers, timeout=60, **arguments)
 
 
-def test_each_line_is_answered_and_billed_once(cluster, client, tmp_path):
+def test_each_line_is_answered_and_billed_once(cluster, client):
     lines = [build_line(index, 1 + index % 5) for index in range(150)]
     expiry = {"anchor": "created_at", "seconds": 7200}
     created = create_batch(client, lines, metadata={"job": "night"}, output_expires_after=expiry)
@@ -66,7 +66,7 @@ def test_each_line_is_answered_and_billed_once(cluster, client, tmp_path):
         assert_single_run(completion.choices[0].message.content, line["body"]["fake_output_tokens"])
     file = FileObject.model_validate(client.files.retrieve(batch.output_file_id).to_dict())
     assert (file.purpose, file.expires_at - file.created_at) == ("batch_output", 7200)
-    assert_billed_once(cluster, client, batch, tmp_path / "usage.jsonl")
+    assert_billed_once(cluster, client, batch)
     with expect_error(409, "batch_not_cancellable"):
         client.batches.cancel(batch.id)
     with expect_error(400, "invalid_request"):
@@ -129,7 +129,7 @@ def test_windows_file_gives_the_same_results(client):
     assert sorted(read_results(client, batch.output_file_id)) == ["line-0", "line-1", "line-2"]
 
 
-def test_long_batch_starves_no_other_and_can_be_cancelled(cluster, client, tmp_path):
+def test_long_batch_starves_no_other_and_can_be_cancelled(cluster, client):
     long_batch = create_batch(client, [build_line(index, 20) for index in range(5000)])
     wait_for_progress(client, long_batch)
     client.files.delete(long_batch.input_file_id)
@@ -143,7 +143,7 @@ def test_long_batch_starves_no_other_and_can_be_cancelled(cluster, client, tmp_p
     assert sorted([*results, *errors]) == sorted(f"line-{index}" for index in range(5000))
     assert {each["error"]["code"] for each in errors.values()} == {"batch_cancelled"}
     assert len(errors) == batch.request_counts.failed > 3000
-    assert_billed_once(cluster, client, batch, tmp_path / "usage.jsonl")
+    assert_billed_once(cluster, client, batch)
 
 
 def test_other_tenant_gets_404(cluster, client):

@@ -6,6 +6,7 @@ from contextlib import closing
 
 from hearthline.objects.config import DEFAULT_SQLITE_NAME
 from hearthline.testbed.fake_engine.config import MODEL
+from tests.support.operations import read_metrics
 from tests.support.usage_files import export_usage
 from tests.support.waiting import wait_until
 
@@ -58,13 +59,15 @@ def read_results(client, file_id):
     return results
 
 
-def assert_billed_once(cluster, client, batch, output_path):
+def assert_billed_once(cluster, client, batch):
     """The batch's usage records must be exactly those of its output file."""
     responses = [row["response"] for row in read_results(client, batch.output_file_id).values()]
     expected = sorted(
         (each["request_id"], "completed", each["body"]["usage"]["completion_tokens"])
         for each in responses
     )
+
+    output_path = cluster.state_directory / "exported-usage.jsonl"
 
     def list_records():
         records = map(json.loads, export_usage(cluster, output_path).splitlines())
@@ -77,6 +80,16 @@ def assert_billed_once(cluster, client, batch, output_path):
     wait_until(lambda: len(list_records()) >= len(expected), interval_s=0.5)
     assert list_records() == expected
     assert batch.usage.output_tokens == sum(count for _, _, count in expected)
+
+
+def find_feeder_index(cluster):
+    """Return the index of the only router that feeds a batch."""
+
+    def list_indexes():
+        counts = [read_metrics(each)["hearthline_batches",] for each in cluster.description.routers]
+        return [index for index, count in enumerate(counts) if count]
+
+    return wait_until(lambda: len(indexes := list_indexes()) == 1 and indexes)[0]
 
 
 def connect_object_store(cluster):

@@ -12,6 +12,7 @@ import weakref
 from collections.abc import AsyncIterator
 
 import msgspec
+from prometheus_client import Gauge
 
 from hearthline.router.batches.pacing import CpuPacer
 from hearthline.router.batches.run import BatchRun, RunContext
@@ -67,6 +68,13 @@ class Feeder:
         router.peers.register_handler(_GET_REPORT, self._build_report)
         router.peers.register_handler(_WAKE, self._wake_batch)
         router.storage.member_listeners.append(self._wakeup.set)
+        registry, runs = router.metrics.registry, self._runs.values()
+        text = "Batches that this router feeds."
+        Gauge("hearthline_batches", text, registry=registry).set_function(runs.__len__)
+        text = "Their lines without a result."
+        Gauge("hearthline_batch_lines", text, registry=registry).set_function(
+            lambda: sum(run.unanswered_count for run in runs)
+        )
 
     def announce_change(self, batch_key: str) -> None:
         """Have the metro's routers look at a batch now. Otherwise their next poll does."""
@@ -124,6 +132,7 @@ class Feeder:
 
     async def _run_batch(self, queued: QueuedBatch) -> None:
         """After an error, a later poll claims the batch again."""
+        _logger.info("batch claimed", extra={"batch": queued.key, "tenant": queued.tenant})
         try:
             await self._runs[queued.key].run()
         except OUTAGE_ERRORS as error:

@@ -75,6 +75,10 @@ def is_batch_key(key: str) -> bool:
     return bool(re.fullmatch(_BATCH_KEY, key))
 
 
+def is_file_key(key: str) -> bool:
+    return bool(re.fullmatch(_FILE_KEY, key))
+
+
 def parse_created_at(key: str) -> int:
     """Return the wall time of a file's or a batch's creation, in whole seconds."""
     return int(key[:_TIME_DIGITS], 16) // 1000

@@ -58,10 +58,12 @@ class Janitor:
         for check in (each for each in checks if each.key not in used_keys):
             if ids.is_batch_key(check.key):
                 await store.delete_state(tenant, check.key)
+            elif ids.is_file_key(check.key):
+                await store.delete_tombstone(tenant, check.key)
             elif not (file_key := file_keys.get(check.key)):
                 await store.delete_data(tenant, check.key)
             elif not await store.read_file(tenant, file_key):
-                await store.delete_file(tenant, file_key)
+                await store.delete_record(tenant, file_key)
                 continue  # A batch may have started since the listing.
             await store.delete_check(check)
 

@@ -42,9 +42,6 @@ class LineRequest(msgspec.Struct):
 
 def parse_line(data: bytes) -> LineRequest:
     """Raises `RequestError`."""
-    if data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
-        message = "The file is encoded in UTF-16. Save it as UTF-8."
-        raise create_invalid_request_error(message, code="invalid_json_line")
     try:
         fields = decode_object(data)
     except RequestError as error:
@@ -93,6 +90,9 @@ class InputValidator:
 
     def check_line(self, line: Line) -> bool:
         """Return whether later lines are worth checking."""
+        if line.data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
+            self._add_error(line, "invalid_json_line", "The file is UTF-16. Save it as UTF-8.")
+            return False
         if len(line.data) > MAX_LINE_BYTES:
             self._add_error(line, "request_too_large", f"It exceeds {MAX_LINE_BYTES} bytes.")
             return False

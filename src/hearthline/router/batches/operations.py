@@ -123,11 +123,12 @@ class Operations:
 
     async def delete_file(self, tenant: str, key: str) -> None:
         """The first check covers a crash after the deletion, and the second has no delay."""
-        await self.read_file(tenant, key)
+        file = await self.read_file(tenant, key)
         data_key, time_s = ids.parse_data_key(key), await self._store.read_time_s()
         await self._store.create_check(tenant, data_key, time_s + _DELETION_TIMEOUT_S)
-        await self._store.delete_file(tenant, key)
+        await self._store.create_tombstone(tenant, file)
         with contextlib.suppress(*OUTAGE_ERRORS):
+            await self._store.delete_record(tenant, key)
             await self._store.create_check(tenant, data_key, math.floor(time_s))
 
     async def list_file_keys(self, tenant: str, query: KeyQuery) -> list[str]:

@@ -92,6 +92,8 @@ class RunContext:
 
 class BatchRun:
     def __init__(self, context: RunContext, queued: QueuedBatch) -> None:
+        self.unanswered_count = 0
+        """Of a validated input, as of the last commit."""
         self._context = context
         self._store = context.store
         self._queued = queued
@@ -137,7 +139,8 @@ class BatchRun:
             return replace(state, epoch=state.epoch + (not is_repeat), feeder_token=feeder_token)
 
         if state := await self._store.update_state(self._tenant, key, claim):
-            self._state, self._unbilled_ids = state, state.unbilled_ids
+            self._set_state(state)
+            self._unbilled_ids = state.unbilled_ids
         return state is not None
 
     async def _advance_batch(self) -> None:
@@ -346,8 +349,7 @@ class BatchRun:
     async def _decide_ending(self, errors: list[BatchError]) -> None:
         archive_s = await self._retry_call(self._store.read_time_s)
         wall_time = self._context.runtime.get_wall_time()
-        totals, line_count = self._state.batch.totals, self._state.batch.line_count
-        is_complete = 0 < line_count == totals.completed_count + totals.failed_count
+        is_complete = self._state.blocks and not self.unanswered_count
 
         def add_ending(state: BatchState) -> BatchState:
             if state.ending:
@@ -417,7 +419,14 @@ class BatchRun:
         state = await self._retry_call(self._store.update_state, *location, update_own_state)
         if not state:
             raise _BatchLostError
+        self._set_state(state)
+
+    def _set_state(self, state: BatchState) -> None:
         self._state, self._read_at = state, self._context.runtime.get_time()
+        totals = state.batch.totals
+        self.unanswered_count = (
+            state.batch.line_count - totals.completed_count - totals.failed_count
+        )
 
     async def _retry_call(self, call: Callable[..., Awaitable[_T]], *arguments: object) -> _T:
         """Wait for the end of an outage. The results stay in memory, within `LineMemory`."""

@@ -1,12 +1,13 @@
 """One metro's files and batches in the object store, below `batches/METRO/`.
 
-| Path                              | Content                                              |
-|-----------------------------------|------------------------------------------------------|
-| `files/TENANT/KEY`                | A `FileRecord`                                       |
-| `data/TENANT/DATA_KEY/EPOCH-N`    | A part of a file                                     |
-| `states/TENANT/KEY`               | A `BatchState`                                       |
-| `queue/TENANT/KEY-INPUT_DATA_KEY` | A `QueueEntry`                                       |
-| `checks/TIME-KEY-TENANT`          | Nothing. At that archive time, `Janitor` checks `KEY` |
+| Path                              | Content                                                |
+|-----------------------------------|--------------------------------------------------------|
+| `files/TENANT/KEY`                | A `FileRecord`                                         |
+| `deleted/TENANT/KEY`              | Nothing. It hides a record that a late write restores  |
+| `data/TENANT/DATA_KEY/EPOCH-N`    | A part of a file                                       |
+| `states/TENANT/KEY`               | A `BatchState`                                         |
+| `queue/TENANT/KEY-INPUT_DATA_KEY` | A `QueueEntry`                                         |
+| `checks/TIME-KEY-TENANT`          | Nothing. At that archive time, `Janitor` checks `KEY`  |
 
 A check is created before what it refers to, so no crash leaves an object that is never deleted.
 """
@@ -52,7 +53,7 @@ class QueuedBatch(NamedTuple):
 class Check(NamedTuple):
     due_archive_s: int
     key: str
-    """A batch's key or a data key."""
+    """Of a batch, of a deleted file, or of data."""
     tenant: str
 
 
@@ -112,14 +113,24 @@ class BatchStore:
         await self._objects.create_object(path, encode_value(file))
 
     async def read_file(self, tenant: str, key: str) -> FileRecord | None:
-        """Return None for a file that is absent or has expired."""
-        file = await self._read_value(FileRecord, "files", tenant, key)
+        """Return None for a file that is absent, deleted or expired."""
+        directories = "files", "deleted"
+        paths = [await self._locate(directory, tenant, key) for directory in directories]
+        stored, tombstone = await map_concurrently(self._objects.get_object, paths)
+        file = decode_value(stored.data, FileRecord) if stored and not tombstone else None
         return file if file and file.expires_archive_s > await self.read_time_s() else None
+
+    async def create_tombstone(self, tenant: str, file: FileRecord) -> None:
+        await self.create_check(tenant, file.key, file.expires_archive_s)
+        await self._objects.create_object(await self._locate("deleted", tenant, file.key), b"")
+
+    async def delete_tombstone(self, tenant: str, key: str) -> None:
+        await self._objects.delete_object(await self._locate("deleted", tenant, key))
 
     async def list_file_keys(self, tenant: str) -> list[str]:
         return [name async for name in self._iterate_names("files", tenant)]
 
-    async def delete_file(self, tenant: str, key: str) -> None:
+    async def delete_record(self, tenant: str, key: str) -> None:
         await self._objects.delete_object(await self._locate("files", tenant, key))
 
     async def create_state(self, tenant: str, state: BatchState) -> None:

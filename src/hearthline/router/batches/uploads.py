@@ -61,7 +61,7 @@ class FileWriter:
         )
         await self._store.create_file(self._tenant, file)
         if self._runtime.get_time() > self._timeout_at:
-            await self._store.delete_file(self._tenant, file.key)
+            await self._store.delete_record(self._tenant, file.key)
             raise RequestError(_TIMED_OUT)
         self._is_committed = True
         return file

@@ -145,7 +145,7 @@ class Process:
         _set_running_loop(self)
         for task in list(self._tasks):
             if not task.done():
-                with contextlib.suppress(Exception, asyncio.CancelledError):
+                with contextlib.suppress(Exception, asyncio.CancelledError, BaseExceptionGroup):
                     task.get_coro().close()
 
     # The methods below are the part of `asyncio.AbstractEventLoop` that needs no I/O.

@@ -1,0 +1,195 @@
+"""Feeders that are killed, paused and duplicated at random, on a simulated object store."""
+
+import asyncio
+import contextlib
+import json
+
+import pytest
+
+from hearthline.journal.state import JournalState
+from hearthline.protocol.errors import RequestError
+from hearthline.registry.key_proofs import KeyProof
+from hearthline.router.batches import ids
+from hearthline.router.batches.ids import FileKind
+from hearthline.router.batches.janitor import Janitor
+from hearthline.router.batches.operations import BatchRequest, Operations, PartQuery
+from hearthline.router.batches.pacing import CpuPacer
+from hearthline.router.batches.records import COMPLETION_WINDOW_S, MAX_RETENTION_S, Status
+from hearthline.router.batches.results import LineResponse
+from hearthline.router.batches.run import BatchRun, RunContext
+from hearthline.router.batches.store import OUTAGE_ERRORS, BatchStore
+from hearthline.router.batches.uploads import FileWriter
+from hearthline.router.batches.window import LineMemory
+from hearthline.router.config import BatchLimits
+from hearthline.router.fleet.loop_lag import LoopLag
+from hearthline.testbed.simulator.network import Host
+from hearthline.testbed.simulator.objects import (
+    MemoryObjectStore,
+    SimulatedObjectService,
+    SimulatedObjectStore,
+)
+from hearthline.testbed.simulator.scheduler import Process, Scheduler
+from tests.support.batches import CHAT_PATH, build_line, encode_lines
+
+TENANT, LINE_COUNT = "tenant", 150
+
+
+class ClockedStore(BatchStore):
+    def __init__(self, objects, world):
+        super().__init__(objects, None, JournalState())
+        self._archive_name, self._world = "metro", world
+
+    async def read_time_s(self):
+        return self._world.scheduler.now + self._world.skipped_s
+
+
+class World:
+    """It is also the feeders' `LineRunner`."""
+
+    def __init__(self, seed):
+        self.scheduler = Scheduler(seed)
+        self.rng = self.scheduler.create_rng("test")
+        self.service = SimulatedObjectService(self.scheduler)
+        self.store = ClockedStore(MemoryObjectStore(self.service.database), self)
+        self.runtime = self.scheduler.main_process.runtime
+        self.operations = Operations(self.store, None, self.runtime, BatchLimits(), print)
+        self.skipped_s = 0
+        self.billed_ids = set()
+        self.feeders = []
+
+    async def run_line(self, source, body, handle_start):
+        await asyncio.sleep(self.rng.random())
+        handle_start()
+        await asyncio.sleep(self.rng.random())
+        request_id, body_text = self.rng.randbytes(8).hex(), json.dumps(body).encode()
+        if body["fake_output_tokens"] == 0:
+            return LineResponse(400, request_id, body_text)
+        return LineResponse(
+            200, request_id, body_text, b'{"prompt_tokens":1,"completion_tokens":2}'
+        )
+
+    async def commit_receipt(self, source, request_id):
+        await asyncio.sleep(self.rng.random())
+        if self.rng.random() < 0.9:
+            self.billed_ids.add(request_id)
+        return request_id in self.billed_ids
+
+    async def upload_file(self, content):
+        writer = FileWriter(TENANT, self.store, self.operations, self.runtime)
+        await writer.write_data(content)
+        return await writer.commit_file("input.jsonl", 3600)
+
+    async def create_batch(self, lines):
+        file = await self.upload_file(encode_lines(lines))
+        request = BatchRequest(file.key, CHAT_PATH, None, 7200, KeyProof("hash", b"signature"))
+        return await self.operations.create_batch(TENANT, request)
+
+    def start_feeder(self, queued):
+        self.feeders.append(process := Process(self.scheduler, "feeder"))
+        store = ClockedStore(SimulatedObjectStore(self.service, Host("a", metro=""), process), self)
+        pacer = CpuPacer(LoopLag(), process.time)
+        slot = contextlib.nullcontext
+        context = RunContext("metro", process.runtime, None, store, self, LineMemory(), pacer, slot)
+
+        async def run_batch():
+            with contextlib.suppress(*OUTAGE_ERRORS):
+                await BatchRun(context, queued).run()
+
+        process.start_task(run_batch())
+
+    async def read_rows(self, file_key):
+        parts = (await self.operations.read_file(TENANT, file_key)).parts
+        queries = [PartQuery(file_key, part_id) for part_id in parts.iterate_ids()]
+        content = b"".join([await self.operations.read_part(TENANT, each) for each in queries])
+        assert len(content) == parts.size_bytes == ids.parse_size_bytes(file_key)
+        return list(map(json.loads, content.splitlines()))
+
+    async def run_janitor(self):
+        for _ in range(2):
+            await Janitor(self.store, None).run_checks()
+
+    def list_paths(self, directory=""):
+        return [
+            p for p in self.service.database.objects if p.startswith(f"batches/metro/{directory}")
+        ]
+
+
+async def run_faults(world, batch, ending):
+    rng, ending_at = world.rng, world.scheduler.now + 12 * world.rng.random()
+    world.service.fault_probability = rng.choice((0, 0.1))
+    while queue := await world.store.list_queue():
+        if world.feeders:
+            rng.choice((world.feeders[-1].kill, world.feeders[-1].pause, tuple))()
+            rng.choice(world.feeders).resume()
+        world.start_feeder(queue[0])
+        await asyncio.sleep(rng.uniform(0, 4))
+        if world.scheduler.now > ending_at and ending is Status.EXPIRED:
+            world.skipped_s = COMPLETION_WINDOW_S
+        elif world.scheduler.now > ending_at and ending is Status.CANCELLED:
+            with contextlib.suppress(RequestError):
+                await world.operations.cancel_batch(TENANT, batch.key)
+        await world.run_janitor()
+
+
+@pytest.mark.parametrize("ending", [Status.COMPLETED, Status.CANCELLED, Status.EXPIRED])
+@pytest.mark.parametrize("seed", range(12))
+def test_each_line_has_one_result_and_one_bill_and_nothing_remains(seed, ending):
+    world, lines = World(seed), [build_line(index, index % 20) for index in range(LINE_COUNT)]
+    operations = world.operations
+
+    async def run_test():
+        batch = await world.create_batch(lines)
+        await operations.delete_file(TENANT, batch.input_file_key)
+        await run_faults(world, batch, ending)
+        batch = await operations.read_batch(TENANT, batch.key)
+        assert batch.status in (ending, Status.COMPLETED)
+        rows = {kind: await world.read_rows(key) for kind, key in batch.result_file_keys.items()}
+        outputs, errors = rows.get(FileKind.OUTPUT, []), rows.get(FileKind.ERRORS, [])
+        assert (len(outputs), len(errors)) == (
+            batch.totals.completed_count,
+            batch.totals.failed_count,
+        )
+        bodies = {line["custom_id"]: line["body"] for line in lines if batch.line_count}
+        assert sorted(row["custom_id"] for row in outputs + errors) == sorted(bodies)
+        assert all(row["response"]["body"] == bodies[row["custom_id"]] for row in outputs)
+        for key in batch.result_file_keys.values():
+            await operations.delete_file(TENANT, key)
+        await world.run_janitor()
+        for feeder in world.feeders:
+            feeder.resume()
+        await asyncio.sleep(100)
+        assert world.billed_ids == {row["response"]["request_id"] for row in outputs}
+        assert await operations.read_batch(TENANT, batch.key) == batch
+        for key in batch.result_file_keys.values():
+            assert not await world.store.read_file(TENANT, key)
+        await world.run_janitor()
+        assert not world.list_paths("data")
+        world.skipped_s += MAX_RETENTION_S + COMPLETION_WINDOW_S
+        await world.run_janitor()
+        assert not world.list_paths()
+
+    world.scheduler.run(run_test())
+
+
+def test_file_lasts_until_its_expiry_and_an_abandoned_upload_is_erased():
+    world = World(0)
+
+    async def run_test():
+        abandoned = FileWriter(TENANT, world.store, world.operations, world.runtime)
+        await abandoned.write_data(bytes(1 << 20))
+        await asyncio.sleep(100)
+        file = await world.upload_file(b"{}")
+        assert len(world.list_paths("data")) == 2
+        await asyncio.sleep(3590)
+        await world.run_janitor()
+        assert len(world.list_paths("data")) == 1
+        assert await world.read_rows(file.key) == [{}]
+        with pytest.raises(RequestError, match="took over"):
+            await abandoned.commit_file("late.jsonl", 3600)
+        await asyncio.sleep(20)
+        assert not await world.store.read_file(TENANT, file.key)
+        world.skipped_s = 3600
+        await world.run_janitor()
+        assert not world.list_paths()
+
+    world.scheduler.run(run_test())
