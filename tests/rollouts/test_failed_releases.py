@@ -1,8 +1,16 @@
-"""Each faulty release stops in the first phase, and its home reverts."""
+"""Faulty releases and commands. `scripts/rollout-benchmark --release` has further faults."""
+
+import contextlib
+import http.client
+import ssl
 
 import pytest
 
+from hearthline.protocol.link import Identity, Role
+from hearthline.protocol.pki.authority import Authority
+from hearthline.testbed.fake_engine.config import MODEL
 from tests.support.rollouts import build_agent_wheel, corrupt_chunks, start_updated_fleet
+from tests.support.waiting import wait_until
 
 
 @pytest.fixture(scope="module")
@@ -22,18 +30,12 @@ def check_stop(fleet, agents, expected_cause, expected_restart_count):
     assert expected_cause in fleet.run_command("rollout", "status", exit_code=1)
 
 
-@pytest.mark.parametrize(
-    ("fault", "trial_s", "expected_cause"),
-    [
-        ("crashing", 60, "the agent exited 3 times"),
-        ("unable-to-dial", 5, "the agent had no link for 5 s"),
-        ("slow", 60, "is slow: first token"),
-    ],
-)
-def test_faulty_agent_reverts(fleet, tmp_path, fault, trial_s, expected_cause):
+def test_crashing_agent_reverts_although_its_updater_is_killed(fleet, tmp_path):
     agents = [fleet.find_process(node_id, "agent") for node_id in fleet.node_ids]
-    fleet.start_rollout("--agent", build_agent_wheel(tmp_path, "99.0", fault), trial_s=trial_s)
-    check_stop(fleet, agents, expected_cause, 1)
+    fleet.start_rollout("--agent", build_agent_wheel(tmp_path, "99.0", "crashing"))
+    (node_id,) = wait_until(lambda: [i for i in fleet.node_ids if fleet.read_state(i).trial])
+    fleet.find_process(node_id, "updater").kill()
+    check_stop(fleet, agents, "the agent exited 3 times", 1)
 
 
 def test_corrupt_download_restarts_no_agent(fleet, tmp_path):
@@ -43,3 +45,54 @@ def test_corrupt_download_restarts_no_agent(fleet, tmp_path):
     corrupt_chunks(fleet.cluster.state_directory)
     fleet.run_command("rollout", "start", profile)
     check_stop(fleet, agents, "is corrupt", 0)
+
+
+def test_chunks_are_only_for_this_metros_homes(fleet, tmp_path):
+    directory, router = fleet.cluster.state_directory, fleet.cluster.description.routers[0]
+    authority = Authority.load(directory)
+    for identity, expected_status in (
+        (None, 403),
+        (Identity(Role.NODE, "stranger", "elsewhere"), 403),
+        (Identity(Role.ROUTER, "router", "local"), 403),
+        (Identity(Role.NODE, "neighbour", "local"), 404),
+    ):
+        context = ssl.create_default_context(cadata=authority.certificate_pem.decode())
+        context.check_hostname = False
+        if identity:
+            authority.issue_credentials(tmp_path, identity)
+            context.load_cert_chain(tmp_path / "credential.pem")
+        connection = http.client.HTTPSConnection(router.enrolment_address, context=context)
+        with contextlib.closing(connection):
+            connection.request("GET", f"/updates/chunks/{'0' * 64}")
+            assert connection.getresponse().status == expected_status
+
+
+def test_commands_name_the_cause_of_bad_input(fleet, tmp_path):
+    (settings := tmp_path / "settings.toml").write_text("idle_watts = 0")
+    (other_model := tmp_path / "other.gguf").write_text("other")
+    (canaries := tmp_path / "canaries.json").write_text('[{"prompt": "Hi", "pattern": "."}]')
+    publish, start = ("release", "publish"), ("rollout", "start")
+    fleet.run_command(*publish, "--name", "v2", "--model", f"{MODEL}@v2", settings)
+    fleet.run_command("model", "add", MODEL, "--canaries", canaries)
+    stranger = "--authority-directory", Authority.create(tmp_path / "stranger").directory
+    for arguments, exit_code, cause in (
+        ((*publish, "--settings", settings), 2, "cannot set `idle_watts`"),
+        ((*publish, "--agent", tmp_path), 2, "has 0 hearthline-*.whl"),
+        ((*publish, "--engine", tmp_path), 2, "has no executable llama-server"),
+        ((*publish, "--model", MODEL, settings), 2, "expected NAME@VERSION"),
+        ((*publish, "--model", f"{MODEL}@v2", other_model), 2, "is another file in v2"),
+        ((*start, "v3"), 1, "there is no profile v3"),
+        ((*start, "v2", "--phases", "10%,50%"), 2, "end with 100%"),
+        ((*start, "v2", "--max-unavailable", "5"), 2, "such as 5%"),
+        ((*start, "v2", "--select", "metro=locl"), 2, "expected one of ['local']"),
+        ((*start, "v2", *stranger), 1, "no root of this fleet has signed"),
+        ((*start, "v2"), 1, "--version v2 --canaries FILE"),
+    ):
+        assert cause in fleet.run_command(*arguments, exit_code=exit_code)
+    fleet.run_command("model", "add", MODEL, "--version", "v2", "--canaries", canaries)
+    fleet.run_command(*start, "v2")
+    assert "is not complete" in fleet.run_command(*start, "v2", exit_code=1)
+    fleet.run_command("rollout", "pause")
+    assert fleet.fetch_status()["state"] == "paused"
+    fleet.run_command("rollout", "rollback")
+    assert fleet.wait_for_end()["state"] == "rolled back"

@@ -87,9 +87,9 @@ class UpdatedFleet:
     def run_command(self, *arguments, exit_code=0):
         return administer_cluster(self.cluster, *arguments, exit_code=exit_code).output
 
-    def start_rollout(self, *publish_flags, phases="1%,100%", trial_s=60):
+    def start_rollout(self, *publish_flags):
         profile = self.run_command("release", "publish", *publish_flags).strip()
-        flags = "--phases", phases, "--soak-s", 0, "--trial-s", trial_s, "--max-slowdown", 2
+        flags = "--phases", "1%,100%", "--soak-s", 0, "--max-slowdown", 2
         self.run_command("rollout", "start", profile, *flags)
         return profile
 

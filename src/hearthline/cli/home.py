@@ -11,6 +11,7 @@ import typing
 from pathlib import Path
 
 import click
+import tomli_w
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
 from msgspec.structs import replace
@@ -21,7 +22,7 @@ from hearthline.cli._errors import convert_errors
 from hearthline.cli._registry import apply_change
 from hearthline.cli.deploy import root_option
 from hearthline.config import ConfigError, load_config
-from hearthline.deployment.bundle import HOME_UNITS, build_systemd_files
+from hearthline.deployment.bundle import HOME_UNITS, RELEASES_DIRECTORY, build_systemd_files
 from hearthline.deployment.configs import format_node_config
 from hearthline.deployment.fleet_file import DEFAULT_STATE_DIRECTORY
 from hearthline.deployment.installer import Installer
@@ -62,12 +63,12 @@ def create_token(
     (metro,), secret = metros, secrets.token_hex(24)
     fields = {"node_id": node_id, "token_hash": hash_secret(secret), "lifetime_s": lifetime_s}
     change = load_config(None, AddToken, fields | {"metro": metro.name})
-    node_config = _build_node_config(metro, node_id, hardware)
+    settings = _build_node_config(metro, node_id, hardware)
     roots = x509.load_pem_x509_certificates(_read_roots(metro).encode())
     authority, *others = (root.public_bytes(Encoding.DER) for root in roots)
     apply_change(metros, change)
     click.echo(
-        Token(node_id, metro.name, secret, authority, tuple(others), node_config).encode_text()
+        Token(node_id, metro.name, secret, authority, tuple(others), *settings).encode_text()
     )
 
 
@@ -78,18 +79,19 @@ def _read_roots(metro: MetroClient) -> str:
     return metro.call_any_router("/authority", str)
 
 
-def _build_node_config(metro: MetroClient, node_id: str, name: str | None) -> str:
+def _build_node_config(metro: MetroClient, node_id: str, name: str | None) -> tuple[str, str]:
+    """Return the file, and the name of its hardware."""
     tables = metro.config.hardware if metro.config else {}
     if name is None and len(tables) <= 1:
         name = next(iter(tables), "")
         if not name:
-            return ""
+            return "", ""
     if not metro.config or name is None or name not in tables:
         raise ConfigError(f"--hardware is {name or 'missing'}, expected one of {list(tables)}")
     addresses = next(each for each in metro.config.metros if each.name == metro.name)
     if not addresses.enrolment_addresses:
         raise ConfigError(f"{metro.name} has no machine with `enrols_homes`")
-    return format_node_config(node_id, addresses, name, tables[name]).decode()
+    return format_node_config(node_id, addresses, name, tables[name]).decode(), name
 
 
 def _read_token() -> str:
@@ -101,10 +103,12 @@ def _read_token() -> str:
 def install_home(root: Path) -> None:
     """On the home, as root: read a token, and enrol, configure and start the home with it."""
     text, installer = _read_token(), Installer(root, "home")
-    if not (node_config := decode_token(text).node_config):
+    if not (token := decode_token(text)).node_config:
         raise ConfigError("the token has no configuration; add `[hardware.NAME]` to the fleet file")
     with convert_errors("cannot install the home"):
-        config = load_config(None, NodeConfig, tomllib.loads(node_config))
+        table = {"releases_directory": RELEASES_DIRECTORY, "hardware": token.hardware}
+        node_config = tomli_w.dumps(table := table | tomllib.loads(token.node_config))
+        config = load_config(None, NodeConfig, table)
         directory = installer.resolve_path(config.credentials_directory)
         asyncio.run(enrol_home(replace(config, credentials_directory=directory), text, Runtime()))
         files = build_systemd_files(HOME_UNITS, DEFAULT_STATE_DIRECTORY)

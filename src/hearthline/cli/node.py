@@ -1,5 +1,6 @@
 """`hearthline node`, and its subcommands."""
 
+import functools
 import signal
 from pathlib import Path
 
@@ -109,11 +110,11 @@ def run_watchdog() -> None:
 @click.option("--enrolment-address", "addresses", multiple=True, metavar="HOST:PORT")
 def run_updater(addresses: tuple[str, ...]) -> None:
     """Install the operator's rollouts. A service manager must restart all three processes."""
-    config = _load_node_config({"enrolment_addresses": addresses or None})
-    with launch_installation(config, "updater"):
+    load_config = functools.partial(_load_node_config, {"enrolment_addresses": addresses or None})
+    with launch_installation(load_config(), "updater"):
         from hearthline.node.updates.updater import serve_updater  # Only this process needs `tuf`.
 
-        run_until_signal(serve_updater(config))
+        run_until_signal(serve_updater(load_config))
 
 
 def _load_node_config(overrides: dict[str, object]) -> NodeConfig:

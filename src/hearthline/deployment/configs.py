@@ -9,7 +9,6 @@ import tomli_w
 
 from hearthline.config import Config, ConfigError, load_config
 from hearthline.deployment.admin_config import AdminConfig, MetroAddresses
-from hearthline.deployment.bundle import RELEASES_DIRECTORY
 from hearthline.deployment.fleet_file import (
     DEFAULT_STATE_DIRECTORY,
     Entry,
@@ -147,8 +146,6 @@ def format_node_config(
         "enrolment_addresses": metro.enrolment_addresses,
         "watchdog": "external",
         "engine_user": "hearthline-engine",
-        "releases_directory": RELEASES_DIRECTORY,
-        "hardware": hardware_name,
     }
     return _format_config(NodeConfig, table, hardware, f"hardware.{hardware_name}")
 

@@ -68,6 +68,8 @@ class Token(msgspec.Struct, frozen=True, array_like=True):
     """Likewise, while authorities overlap."""
     node_config: str = ""
     """The home's TOML file, for `hearthline home install`."""
+    hardware: str = ""
+    """Not in `node_config`, which a home of release 0.8.0 must be able to install."""
 
     @property
     def authority_pem(self) -> str:

@@ -115,6 +115,7 @@ class Installation(msgspec.Struct, frozen=True):
     name: str = ""
     """Of the newest profile."""
     profile: Profile = msgspec.field(default_factory=Profile)
+    rollout_numbers: tuple[int, ...] = ()
 
 
 class Choice(NamedTuple):
@@ -140,6 +141,10 @@ class Plan(msgspec.Struct, frozen=True):
         final_numbers = [number for number in numbers if number < len(self.rollouts)]
         return Choice(self._merge_rollouts(final_numbers), self._merge_rollouts(numbers))
 
+    def is_withdrawn(self, installation: Installation) -> bool:
+        numbers = enumerate(self.rollouts, start=1)
+        return any(each.is_withdrawn and n in installation.rollout_numbers for n, each in numbers)
+
     def _merge_rollouts(self, numbers: Sequence[int]) -> Installation:
         if not numbers:
             return Installation()
@@ -147,7 +152,7 @@ class Plan(msgspec.Struct, frozen=True):
         for name in names:
             profile = profile.merge_profile(self.profiles[name])
         digest = hashlib.sha256(msgspec.json.encode((numbers, names))).hexdigest()
-        return Installation(f"{numbers[-1]}-{digest[:12]}", names[-1], profile)
+        return Installation(f"{numbers[-1]}-{digest[:12]}", names[-1], profile, tuple(numbers))
 
 
 class SignedPlan(msgspec.Struct, frozen=True):

@@ -52,6 +52,12 @@ class Downloader:
                 # An interrupted removal must not look like a complete artifact.
                 shutil.rmtree(path.rename(path.with_suffix(_PARTIAL_SUFFIX)))
 
+    def distrust_artifacts(self, failed: Installation, running: Installation) -> None:
+        """Have a later download verify them again, since the disk may have caused the failure."""
+        for artifact in {*failed.profile.list_artifacts()} - {*running.profile.list_artifacts()}:
+            path = self._directory / artifact.name
+            path.rename(path.with_suffix(_PARTIAL_SUFFIX))
+
     def check_space(self, kept: Iterable[Installation]) -> None:
         """Raise `OSError` unless the artifacts of `kept` fit the limit and the disk."""
         artifacts = {each for item in kept for each in item.profile.list_artifacts()}

@@ -52,6 +52,9 @@ class Trial:
     def __init__(self, record: TrialRecord) -> None:
         self._record = record
         self._started_at = time.time()
+        self.reset_timeouts()
+
+    def reset_timeouts(self) -> None:
         self._unlinked_s = self._waiting_s = 0.0
 
     def has_passed(self, status: NodeStatus | None) -> bool:
@@ -66,7 +69,7 @@ class Trial:
     def record_time(
         self, duration_s: float, status: NodeStatus | None, directive: Directive
     ) -> None:
-        """Call this for time in which the home had power, was not paused, and reached a driver."""
+        """Call this for time in which the updater has reached a driver."""
         if not (status and status.linked_routers):
             self._unlinked_s += duration_s
         elif directive.is_linked:

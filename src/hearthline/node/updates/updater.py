@@ -8,6 +8,7 @@ import contextlib
 import logging
 import math
 import os
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -51,6 +52,7 @@ from hearthline.release.signing import verify_plan
 from hearthline.runtime import Runtime
 
 _TICK_INTERVAL_S = 0.25
+_CONFIG_INTERVAL_S = 5.0
 _RETRY_DELAY_S = 2.0
 _MIN_CHECK_IN_INTERVAL_S = 0.1
 _ERROR_DELAY_S = 30.0
@@ -62,8 +64,16 @@ _NO_REPLY = CheckInReply(None, plan_version=-1)
 _logger = logging.getLogger(__name__)
 
 
-async def serve_updater(config: NodeConfig) -> None:
-    """Return when another installation has the updater's code, for its service manager to start."""
+async def serve_updater(load_config: Callable[[], NodeConfig]) -> None:
+    """Return when its code or its configuration has changed, for a service manager to restart."""
+    config = load_config()
+
+    def is_config_current() -> bool:
+        try:
+            return load_config() == config
+        except ConfigError:
+            return True
+
     if not (config.releases_directory and config.enrolment_addresses):
         raise ConfigError("the updater needs `releases_directory` and `enrolment_addresses`")
     os.umask(0o022)  # Engines run as another user.
@@ -73,7 +83,7 @@ async def serve_updater(config: NodeConfig) -> None:
     except OSError as error:
         raise ConfigError(f"releases_directory is unusable: {error}") from error
     try:
-        await updater.run()
+        await updater.run(is_config_current)
     finally:
         await runtime.cancel_tasks()
 
@@ -102,24 +112,28 @@ class Updater:
         self._retry_at = -math.inf
         self._download: tuple[str, asyncio.Task[None]] | None = None
         self._panel_task: asyncio.Task[None] | None = None
-        self._powered_until = -math.inf
+        self._powered_until = runtime.get_time() + LEASE_DURATION_S
 
-    async def run(self) -> None:
+    async def run(self, is_config_current: Callable[[], bool]) -> None:
         get_time, own_code = self._runtime.get_time, self._state.proven.profile.agent
-        if trial := self._state.trial:
+        if (trial := self._state.trial) and not self._find_obstacle():
             trial = replace(trial, resume_count=trial.resume_count + 1)
             with contextlib.suppress(OSError):
                 await self._save_state(replace(self._state, trial=trial))
         self._publish_report(self._find_obstacle(), None)
         addresses = self._config.enrolment_addresses
         polls = [self._runtime.spawn_task(self._poll_router(each)) for each in addresses]
-        started_at = get_time()
+        started_at = config_read_at = get_time()
         while self._state.proven.profile.agent == own_code:
             if any(poll.done() for poll in polls):
                 raise RuntimeError("a check-in loop has failed")
             is_overdue = get_time() > started_at + _CONTACT_TIMEOUT_S
             if is_overdue and is_launched() and not self._has_contact:
                 return
+            if get_time() > config_read_at + _CONFIG_INTERVAL_S:
+                config_read_at = get_time()
+                if not is_config_current():
+                    return
             try:
                 await self._run_tick()
             except OSError as error:
@@ -138,7 +152,9 @@ class Updater:
         obstacle = "" if is_settled else self._find_obstacle()
         is_staged = target is not None and not self._downloader.list_missing(target)
         self._publish_report(obstacle, target.id if target and is_staged else None)
-        if self._trial and await self._judge_trial(self._trial, None if obstacle else directive):
+        if self._trial and obstacle:
+            self._trial.reset_timeouts()  # The model's load may have to start again.
+        if self._trial and await self._judge_trial(self._trial, directive):
             return
         is_paused = bool(read_pause_reason(self._config, self._runtime.get_wall_time()))
         await self._manage_download(None if is_staged or is_paused else target)
@@ -227,6 +243,7 @@ class Updater:
         if target.profile == state.running.profile and not state.trial:
             await self._save_state(replace(state, running=target, final_id=None))
             return
+        await self._save_state(state)  # A full disk must fail before the agent is stopped.
         gpus = status.gpus if status else []
         failed_indexes = tuple(index for index, gpu in enumerate(gpus) if gpu.has_failed)
         trial = TrialRecord(self._plan.rollouts[-1].trial_s, failed_indexes)
@@ -238,15 +255,19 @@ class Updater:
         if directive:
             trial.record_time(_TICK_INTERVAL_S, status, directive)
         if trial.has_passed(status):
-            await self._save_state(replace(state, trial=None))
-            self._trial = None
+            await self._save_state(replace(state, trial=None, failure=None))
             _logger.info("trial passed", extra={"profile": state.running.name})
             return True
         counts = {str(role): each.count_restarts(now) for role, each in self._launches.items()}
         if (reason := trial.find_failure(status, counts)) and now >= self._retry_at:
             _logger.error("trial failed", extra={"profile": state.running.name, "reason": reason})
             failure = Failure(state.running.id, reason[:MAX_REASON_LENGTH])
-            await self._switch(UpdateState(state.previous, state.previous, failure=failure))
+            # A router can make a trial fail, and must not get a withdrawn profile back that way.
+            if state.previous == state.running or self._plan.is_withdrawn(state.previous):
+                await self._save_state(replace(state, trial=None, failure=failure))
+            else:
+                await self._switch(UpdateState(state.previous, state.previous, failure=failure))
+                self._downloader.distrust_artifacts(state.running, state.previous)
             return True
         return False
 
@@ -264,7 +285,7 @@ class Updater:
 
     async def _save_state(self, state: UpdateState) -> None:
         await asyncio.to_thread(save_state, self._directory, state)
-        self._state = state
+        self._state, self._trial = state, self._trial if state.trial else None
 
     def _watch_panel(self, *, is_needed: bool) -> None:
         """The agent's lease would not tell a power cut from a release that loses the panel."""
@@ -277,6 +298,7 @@ class Updater:
             self._powered_until = asked_at + LEASE_DURATION_S if has_power else -math.inf
 
         if is_needed and not self._panel_task:
+            self._powered_until = self._runtime.get_time() + LEASE_DURATION_S  # Until it answers.
             panel = create_panel(self._config, self._runtime)
             self._panel_task = self._runtime.spawn_task(panel.watch_budget(record_budget))
         elif self._panel_task and not is_needed:

@@ -183,7 +183,8 @@ class Coordinator:
             result.state == "passed" or (result.state == "pending" and not self._is_deferred(i))
             for i, result in results.items()
         )
-        candidates = [i for i in selected if i not in results and not self._is_deferred(i)]
+        busy_ids = {*results, *self.progress.permits}
+        candidates = [i for i in selected if i not in busy_ids and not self._is_deferred(i)]
         if self._quota == self.progress.selected_count:
             return candidates
         return sorted(candidates, key=rank_home)[: max(0, self._quota - member_count)]
