@@ -76,11 +76,11 @@ async def send_requests(address: str, requests: list[tuple[float, bytes]]) -> li
 
 
 def encode_requests(
-    requests: list[Request], api_keys: Sequence[str], *, is_keyed: bool = False
+    requests: list[Request], api_keys: Sequence[str], *, key_share: float = 0.0
 ) -> list[tuple[float, bytes]]:
     keys_by_tenant, encoded = dict(zip(list_tenants(requests), api_keys, strict=True)), []
-    for request in requests:
-        row = request.row
+    for index, request in enumerate(requests):
+        row, is_keyed = request.row, index * key_share % 1 < key_share
         message = {"role": "user", "content": build_text(request.text_key, 4 * row.prompt_tokens)}
         body = msgspec.json.encode(
             {"model": MODEL, "messages": [message], "stream": True, "max_tokens": row.output_tokens}
