@@ -68,6 +68,9 @@ class Link(Protocol):
     def defer(self, message: Message) -> None:
         """Send `message` before the next one passed to `send`, which saves a system call."""
 
+    def set_polled(self, is_polled: bool) -> None:
+        """While `is_polled`, input and the peer's close wait for `Network.poll_links`."""
+
     def close(self, reason: str) -> None:
         """Deliver no more messages. `handle_close` follows in a later loop iteration."""
 
@@ -89,3 +92,6 @@ class Network(Protocol):
 
         `create_handler` is called before this returns, and may already send.
         """
+
+    def poll_links(self) -> None:
+        """Deliver the input that polled links have received."""

@@ -21,7 +21,7 @@ _ABORT_DELAY_S = 0.01
 """For the transports to read the end of their streams."""
 _ERROR_PAUSE_S = 0.1
 _LOG_INTERVAL_S = 1.0
-_HANDSHAKE_TIMEOUT_S = 10.0
+HANDSHAKE_TIMEOUT_S = 10.0
 MAX_HANDSHAKE_COUNT = 2048
 """Beyond this many unfinished TLS handshakes, a new connection replaces the oldest."""
 
@@ -113,14 +113,17 @@ class Listener:
             if accepted_count + 1 > accept_limit:
                 return
 
+    async def _start_protocol(self, connection: socket.socket) -> None:
+        await self._loop.connect_accepted_socket(
+            self._create_protocol,
+            connection,
+            ssl=self.ssl_context,
+            ssl_handshake_timeout=HANDSHAKE_TIMEOUT_S if self.ssl_context else None,
+        )
+
     async def _open_transport(self, connection: socket.socket, host: str) -> None:
         try:
-            await self._loop.connect_accepted_socket(
-                self._create_protocol,
-                connection,
-                ssl=self.ssl_context,
-                ssl_handshake_timeout=_HANDSHAKE_TIMEOUT_S if self.ssl_context else None,
-            )
+            await self._start_protocol(connection)
         except OSError as error:
             # The client left, or failed the TLS handshake. The traceback holds the transport,
             # which holds the error: a cycle with the TLS buffers.

@@ -140,10 +140,6 @@ class RouterConfig(Config, frozen=True):
     """
     chunk_interval_ms: Annotated[int, msgspec.Meta(ge=100, le=1000)] = 100
     """Between the chunks of a stream, while the router uses less than half of its core."""
-    poll_interval_ms: Annotated[int, msgspec.Meta(ge=0, le=10)] = 0
-    """8 saves a tenth of the CPU time at 60 requests/s. It is off because it delays each first
-    token, and adds no capacity. Set it where CPU time is billed. See journal/router-cpu.md.
-    """
 
     def __post_init__(self) -> None:
         if bool(self.api_certificate_path) != bool(self.api_key_path):

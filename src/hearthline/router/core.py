@@ -65,6 +65,7 @@ class Router:
         self.readiness, self.requests = capacity.readiness, execution.requests
         self.claims, self.local_submitter = intake.claims, intake.local_submitter
         self.service = intake.service
+        self._poll_links = network.poll_links
         self._loops: list[asyncio.Task[None]] = []
         self.apply_config(config)
 
@@ -145,7 +146,7 @@ class Router:
         pinged_at, session_reports = self.runtime.get_time(), SessionReports(self.membership)
         while True:
             slept_at = self.runtime.get_time()
-            await asyncio.sleep(TICK_INTERVAL_S)
+            await self.fleet.poller.wait_for_tick(len(self.requests), self._poll_links)
             now = self.runtime.get_time()
             if now - slept_at > SESSION_TIMEOUT_S:
                 self.readiness.resumed_at = now

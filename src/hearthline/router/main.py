@@ -37,7 +37,6 @@ from hearthline.router.config import RouterConfig
 from hearthline.router.core import Router
 from hearthline.router.memory import manage_garbage
 from hearthline.router.placement.placer import Placer
-from hearthline.router.polling import moderate_polling
 from hearthline.router.rollouts.driver import RolloutDriver
 from hearthline.router.rollouts.routes import HomeRoutes, OperatorRoutes
 from hearthline.runtime import Runtime
@@ -106,11 +105,6 @@ async def serve_router(
             views.ledger.run(),
             views.ledger.availability.run(),
             driver.run(),
-            *(
-                [moderate_polling(config.poll_interval_ms / 1000)]
-                if config.poll_interval_ms
-                else ()
-            ),
         )
         stack.push_async_callback(router.stop)
         stack.callback(api_server.announce_exit)

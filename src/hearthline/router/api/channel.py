@@ -12,7 +12,8 @@ import struct
 from collections.abc import Callable
 from typing import NamedTuple, TypeAlias, cast
 
-from hearthline.router.api.tls import TlsSession
+from hearthline.protocol.tls_session import TlsSession
+from hearthline.router.fleet.polling import get_next_step
 
 WRITE_TIMEOUT_S = 30.0
 """A client that does not accept one write within this time is disconnected."""
@@ -22,8 +23,6 @@ MAX_UNACKNOWLEDGED_REPLY_COUNT = 16
 
 _POLL_DELAY_S = 0.04
 """Linux delays an acknowledgement by 40 ms, and signals none to the event loop."""
-_POLL_STEP_S = 0.05
-"""Open connections are polled together at multiples of this, when frames arrive anyway."""
 _CLOSING_POLL_DELAY_S = 0.002
 _MAX_POLL_DELAY_S = 1.0
 """Up to this, the delay doubles after each poll that leaves a reply unacknowledged."""
@@ -218,7 +217,7 @@ class Channel(asyncio.Protocol, abc.ABC):
         loop = asyncio.get_running_loop()
         due_at = loop.time() + delay_s
         if not self.is_closing:
-            due_at += -due_at % _POLL_STEP_S
+            due_at = get_next_step(due_at)
         self._poll_timer = loop.call_at(due_at, self._poll_socket, delay_s)
 
     def _poll_socket(self, delay_s: float) -> None:

@@ -40,14 +40,19 @@ class LinkHealth:
         self.is_unresponsive = self.is_gray = True
         return True
 
-    def finish_probe(self, now: float, input_wait_s: float = 0.0) -> bool:
+    def finish_probe(
+        self, now: float, input_wait_s: float = 0.0, *, was_polled: bool = False
+    ) -> bool:
         """Take a sample, and return whether it is so far from `rtt_s` that another should follow.
 
         `input_wait_s` is the longest that the reply may have waited for the router's event loop.
         It neither raises `rtt_s` above `HEALTHY_RTT_S`, nor lowers a higher one.
+        A reply that `was_polled` has arrived at any time since the probe, and raises nothing.
         """
         elapsed_s, rtt_s, healthy_s = now - self.probe_sent_at, self.rtt_s, parameters.HEALTHY_RTT_S
         sample_s = min(elapsed_s, max(elapsed_s - input_wait_s, rtt_s, healthy_s))
+        if was_polled:
+            sample_s = min(sample_s, rtt_s)
         is_first = self.last_sample_s == math.inf
         # The lower of two samples ignores a single retransmission or scheduling delay.
         filtered_s = min(sample_s, self.last_sample_s)

@@ -52,6 +52,9 @@ NodeReply: TypeAlias = Pull | Decline | Events | Finish | Stopped
 class Receiver(Protocol):
     """A reservation or an attempt that waits for a node's replies on a handle."""
 
+    is_urgent: bool
+    """Whether its next reply must not wait for a poll. It never becomes true again."""
+
     def handle_reply(self, reply: NodeReply) -> None: ...
 
     def handle_link_close(self, reason: str) -> None: ...
@@ -67,7 +70,15 @@ class WorkObserver(Protocol):
         """Record the router's own `counts` of an attempt whose outcome is committed."""
 
 
+class PollerListener(Protocol):
+    watched_links: dict["NodeLink", None]
+    pinged_links: list["NodeLink"]
+
+
 class FleetListener(Protocol):
+    @property
+    def poller(self) -> PollerListener: ...
+
     def build_welcome(self, node: "NodeLink") -> Welcome: ...
 
     def add_node(self, node: "NodeLink") -> None: ...
@@ -159,6 +170,7 @@ class NodeLink:
         "hello",
         "is_local",
         "is_open",
+        "is_polled",
         "link",
         "node_id",
         "observer",
@@ -187,6 +199,8 @@ class NodeLink:
         self.gpus: list[Gpu] = []
         self.receivers: dict[int, Receiver] = {}
         self.is_open = True
+        self.is_polled = False
+        """Whether its input waits for the next step of the `LinkPoller`."""
         self.was_silent = False
         """Whether the link has closed in an outage, which the home's attempts may outlast."""
         self.is_local = is_local
@@ -209,6 +223,23 @@ class NodeLink:
     def allocate_handle(self) -> int:
         self._last_handle += 1
         return self._last_handle
+
+    def add_receiver(self, handle: int, receiver: Receiver) -> None:
+        self.receivers[handle] = receiver
+        self.watch_input()
+
+    def watch_input(self) -> None:
+        """Read each message as it arrives, for as long as `has_urgent_input`."""
+        if self.is_polled:
+            self.is_polled = False
+            self._fleet.poller.watched_links[self] = None
+            self.link.set_polled(False)
+
+    def has_urgent_input(self) -> bool:
+        for receiver in self.receivers.values():
+            if receiver.is_urgent:
+                return True
+        return self.health.probe_handle is not None or not self.gpus
 
     def send_grant(self, grant: Grant) -> None:
         self.link.send(compress_grant(grant))
@@ -233,11 +264,18 @@ class NodeLink:
             if self.gpus and not self.receivers:
                 # An idle link skips its ticks, and times out as long after the ping as any other.
                 self.silent_tick_count = _PING_TICK_COUNT
-            self.send_ping(now)
+            self.send_ping(now, may_be_polled=True)
 
-    def send_ping(self, now: float) -> None:
-        """Measure the link, unless a probe is already on its way."""
+    def send_ping(self, now: float, *, may_be_polled: bool = False) -> None:
+        """Measure the link, unless a probe is already on its way.
+
+        With `may_be_polled`, a reply that precedes the next poll only confirms `LinkHealth.rtt_s`.
+        """
         if self.gpus and self.health.probe_handle is None:
+            if may_be_polled and self.is_polled:
+                self._fleet.poller.pinged_links.append(self)
+            else:
+                self.watch_input()
             self.link.send(Ping(self.start_probe(now)))
 
     def start_probe(self, now: float) -> int:
@@ -266,7 +304,7 @@ class NodeLink:
         health = self.health
         # The end of an outage can deliver a late reply just before the home's `Goodbye`.
         self.was_silent = health.is_unresponsive or health.last_sample_s > _PING_INTERVAL_S
-        self.is_open, health.is_unresponsive = False, True
+        self.is_open, self.is_polled, health.is_unresponsive = False, False, True
         self._fleet.remove_node(self)
         receivers, self.receivers = self.receivers, {}
         for receiver in receivers.values():
@@ -359,7 +397,9 @@ class NodeLink:
     def _finish_probe(self, now: float) -> None:
         health = self.health
         was_gray, was_unresponsive = health.is_gray, health.is_unresponsive
-        needs_confirmation = health.finish_probe(now, self._get_input_wait_s(now))
+        needs_confirmation = health.finish_probe(
+            now, self._get_input_wait_s(now), was_polled=self.is_polled
+        )
         self.tick_at = now + IDLE_PING_INTERVAL_S
         if was_unresponsive or was_gray != health.is_gray:
             self._fleet.update_node(self)

@@ -36,6 +36,8 @@ class Reservation:
         "sent_at",
     )
 
+    is_urgent = True
+
     def __init__(self, owner: ReservationOwner, gpu: Gpu, due_at: float, now: float) -> None:
         """The caller sends the `Reserve` with `handle`."""
         self.gpu = gpu
@@ -50,7 +52,7 @@ class Reservation:
         self.first_token_s = 0.0
         """Predicted time from the grant's arrival to the engine's first token."""
         self._owner = owner
-        gpu.node.receivers[self.handle] = self
+        gpu.node.add_receiver(self.handle, self)
 
     def predict_first_token(self, granted_at: float) -> float:
         """Return when the first token would reach the router."""

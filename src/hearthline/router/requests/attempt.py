@@ -69,6 +69,7 @@ class Attempt:
         "has_schema",
         "is_grant_late",
         "is_late",
+        "is_urgent",
         "may_have_been_streamed",
         "node",
         "number",
@@ -104,6 +105,7 @@ class Attempt:
         self.is_late = False
         """Whether its first token missed the deadline of an interactive stream."""
         self.first_event_at = math.inf
+        self.is_urgent = True
         self._is_provisional = False
         self.age_at_adoption_s = 0.0
         self.may_have_been_streamed = False
@@ -121,7 +123,7 @@ class Attempt:
         self._received_bytes = 0
         """As the node counts the output. The re-encoding can lengthen a chunk."""
         self._relayed_event_count = self._relayed_token_count = 0
-        node.receivers[handle] = self
+        node.add_receiver(handle, self)
 
     @property
     def was_relayed(self) -> bool:
@@ -217,6 +219,7 @@ class Attempt:
         self.relay_events()
         if events and not sequence and self._listener:
             self.first_event_at = now = self._get_time()
+            self.is_urgent = False
             self.stall_detector.record_first_event(now)
             self._listener.handle_first_event(now)
 
@@ -247,6 +250,8 @@ class Attempt:
 class Cancellation:
     """Tells a node to stop an attempt, and calls `handle_stop` once there is no use in waiting."""
 
+    is_urgent = True
+
     def __init__(
         self,
         node: NodeLink,
@@ -258,7 +263,7 @@ class Cancellation:
         self._node = node
         self._handle = node.allocate_handle()
         self._handle_stop = handle_stop
-        node.receivers[self._handle] = self
+        node.add_receiver(self._handle, self)
         node.link.send(Cancel(self._handle, request_id, attempt, revision))
         self._check_timeout(_CANCEL_TIMEOUT_S)
 

@@ -8,11 +8,11 @@ import bisect
 import math
 from collections.abc import Callable
 
+from hearthline.router.fleet.polling import STEP_S
+
 GROUP_SIZE = 64
 """One frame from each stream of a group occupies the event loop for a few milliseconds."""
 
-_STEP_S = 0.05
-"""Periods start at multiples of this, so that those of several groups coincide."""
 _MAX_GROUP_AGE_S = 2.0
 _BUSY_CORE_FRACTIONS = (0.5, 0.7, 0.8)
 _BUSY_INTERVALS_MS = (0, 250, 500, 750)
@@ -30,12 +30,12 @@ class FlushSchedule:
     def assign_stream(self, rtt_s: float, now: float) -> tuple[int, int]:
         """Return `flush_interval_ms` and `flush_offset_ms` for a grant that is sent at `now`."""
         age_s = now - self._started_at
-        if age_s > (_MAX_GROUP_AGE_S if self._remaining_count > 0 else _STEP_S):
+        if age_s > (_MAX_GROUP_AGE_S if self._remaining_count > 0 else STEP_S):
             cpu_s = self._get_cpu_time()
             level = bisect.bisect(_BUSY_CORE_FRACTIONS, (cpu_s - self._started_cpu_s) / age_s)
             self._interval_ms = max(self._min_interval_ms, _BUSY_INTERVALS_MS[level])
             self._remaining_count = GROUP_SIZE
             self._started_at, self._started_cpu_s = now, cpu_s
         self._remaining_count -= 1
-        offset_s = self._started_at - self._started_at % _STEP_S - now - rtt_s
+        offset_s = self._started_at - self._started_at % STEP_S - now - rtt_s
         return self._interval_ms, round(1000 * offset_s) % self._interval_ms

@@ -167,6 +167,9 @@ class SimulatedLink:
         self._channel = Channel(owner.fabric, owner.host, peer.host, peer.process)
         self._decoder = FrameDecoder()
         self._deferred: list[Message] = []
+        self._is_polled = False
+        self._unread: list[tuple[Callable[[Any], None], object]] = []
+        """The arrivals that wait for a poll."""
         self._is_open = False
 
     def open(self, create_handler: HandlerFactory) -> None:
@@ -179,14 +182,25 @@ class SimulatedLink:
             return
         if self._deferred:
             self._send_deferred()
-        frame = encode_frame(message)
+        frame, remote = encode_frame(message), self.remote
         if self._fabric.uses_codec:
-            self._channel.transmit(len(frame), self.remote._receive_frame, frame)
+            self._channel.transmit(len(frame), remote._arrive, remote._receive_frame, frame)
         else:
-            self._channel.transmit(len(frame), self.remote._receive_message, message)
+            self._channel.transmit(len(frame), remote._arrive, remote._receive_message, message)
 
     def defer(self, message: Message) -> None:
         self._deferred.append(message)
+
+    def set_polled(self, is_polled: bool) -> None:
+        self._is_polled = is_polled
+        if self._unread and not is_polled:
+            self.owner.process.call_soon(self.read_input)
+
+    def read_input(self) -> None:
+        self.owner.unread_links.pop(self, None)
+        unread, self._unread = self._unread, []
+        for receive, argument in unread:
+            receive(argument)
 
     def close(self, reason: str) -> None:
         self._send_deferred()
@@ -195,7 +209,8 @@ class SimulatedLink:
     def close_socket(self, reason: str) -> None:
         """Close as the kernel does for a dead process, which loses its deferred messages."""
         if self._is_open:
-            self._channel.transmit(0, self.remote.end_link, f"closed by peer: {reason}")
+            remote = self.remote
+            self._channel.transmit(0, remote._arrive, remote.end_link, f"closed by peer: {reason}")
             self.end_link(reason)
 
     def reset(self) -> None:
@@ -216,6 +231,13 @@ class SimulatedLink:
         deferred, self._deferred = self._deferred, []
         for message in deferred:
             self.send(message)
+
+    def _arrive(self, receive: Callable[[Any], None], argument: object) -> None:
+        if self._is_polled or self._unread:
+            self._unread.append((receive, argument))
+            self.owner.unread_links[self] = None
+        else:
+            receive(argument)
 
     def _receive_frame(self, frame: bytes) -> None:
         for message in self._decoder.decode_messages(frame):
@@ -272,12 +294,17 @@ class SimulatedNetwork:
         self.process = process
         self.identity = identity
         self.links: dict[SimulatedLink, None] = {}
+        self.unread_links: dict[SimulatedLink, None] = {}
         self.is_listening = False
         process.exit_callbacks[self._close_links] = None
 
     def listen(self, address: str, create_handler: HandlerFactory) -> None:
         self.is_listening = True
         self.fabric.listeners[address] = _Listener(self, create_handler)
+
+    def poll_links(self) -> None:
+        for link in list(self.unread_links):
+            link.read_input()
 
     async def dial(self, address: str, create_handler: HandlerFactory) -> None:
         async with asyncio.timeout(CONNECT_TIMEOUT_S):

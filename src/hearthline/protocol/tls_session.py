@@ -1,7 +1,7 @@
-"""The server's side of a TLS connection, without any input or output of its own.
+"""One side of a TLS connection, without any input or output of its own.
 
-The event loop's TLS transport hides how many bytes it has passed to the socket, so the client's
-acknowledgements could not be related to replies.
+The event loop's TLS transport hides its socket. A client's acknowledgements could not be related to
+replies, and a link could not be polled.
 """
 
 import contextlib
@@ -12,14 +12,20 @@ _RECORD_BYTES = 16 << 10
 
 
 class TlsSession:
-    __slots__ = ("_incoming", "_outgoing", "_ssl_object", "has_input_ended", "is_established")
+    __slots__ = ("_incoming", "_outgoing", "has_input_ended", "is_established", "ssl_object")
 
-    def __init__(self, context: ssl.SSLContext) -> None:
+    def __init__(self, context: ssl.SSLContext, server_hostname: str | None = None) -> None:
+        """With `server_hostname` it is a client, whose first `take_output` has its greeting."""
         self.is_established = False
         self.has_input_ended = False
-        """Whether the client has sent `close_notify`."""
+        """Whether the peer has sent `close_notify`."""
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
-        self._ssl_object = context.wrap_bio(self._incoming, self._outgoing, server_side=True)
+        self.ssl_object = context.wrap_bio(
+            self._incoming, self._outgoing, not server_hostname, server_hostname
+        )
+        if server_hostname:
+            with contextlib.suppress(ssl.SSLWantReadError):
+                self.ssl_object.do_handshake()
 
     def decrypt(self, data: bytes) -> bytes:
         """Return the plaintext that `data` completes, or raise `ssl.SSLError`.
@@ -31,10 +37,10 @@ class TlsSession:
             self._incoming.write(data[start : start + _RECORD_BYTES])
             try:
                 if not self.is_established:
-                    self._ssl_object.do_handshake()
+                    self.ssl_object.do_handshake()
                     self.is_established = True
                 while self._incoming.pending:
-                    parts.append(self._ssl_object.read(_RECORD_BYTES))
+                    parts.append(self.ssl_object.read(_RECORD_BYTES))
                     if not parts[-1]:
                         self.has_input_ended = True
                         return b"".join(parts)
@@ -45,7 +51,7 @@ class TlsSession:
     def encrypt(self, data: bytes) -> bytes:
         records = []
         for start in range(0, len(data), _RECORD_BYTES):
-            self._ssl_object.write(data[start : start + _RECORD_BYTES])
+            self.ssl_object.write(data[start : start + _RECORD_BYTES])
             records.append(self._outgoing.read())
         return b"".join(records)
 
@@ -55,6 +61,6 @@ class TlsSession:
 
     def encode_close(self) -> bytes:
         """Return `close_notify`, or nothing if the handshake has not succeeded."""
-        with contextlib.suppress(ssl.SSLError):  # The client's `close_notify` is not awaited.
-            self._ssl_object.unwrap()
+        with contextlib.suppress(ssl.SSLError):  # The peer's `close_notify` is not awaited.
+            self.ssl_object.unwrap()
         return self._outgoing.read()
