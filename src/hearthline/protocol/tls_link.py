@@ -57,7 +57,7 @@ class LinkTable:
             self._epoll.unregister(descriptor)
 
     def poll_links(self) -> None:
-        """Run each stage for all links before the next, which keeps its code in the CPU's caches."""
+        """Run each stage for all links before the next, so that its code stays cached."""
         if not self._epoll:
             return
         links = [self._polled_links[descriptor] for descriptor, _ in self._epoll.poll(0)]

@@ -32,28 +32,26 @@ class TlsSession:
 
         Either way, the caller must then send the result of `take_output`.
         """
-        parts = []
-        for start in range(0, len(data), _RECORD_BYTES):
-            self._incoming.write(data[start : start + _RECORD_BYTES])
-            try:
-                if not self.is_established:
-                    self.ssl_object.do_handshake()
-                    self.is_established = True
-                while self._incoming.pending:
-                    parts.append(self.ssl_object.read(_RECORD_BYTES))
-                    if not parts[-1]:
-                        self.has_input_ended = True
-                        return b"".join(parts)
-            except ssl.SSLWantReadError:
-                pass
-        return b"".join(parts)
+        if len(data) > _RECORD_BYTES:
+            return b"".join(map(self.decrypt, _split_records(data)))
+        incoming, plaintext = self._incoming, b""
+        incoming.write(data)
+        try:
+            if not self.is_established:
+                self.ssl_object.do_handshake()
+                self.is_established = True
+            while incoming.pending and not self.has_input_ended:
+                plaintext += (part := self.ssl_object.read(_RECORD_BYTES))
+                self.has_input_ended = not part
+        except ssl.SSLWantReadError:
+            pass
+        return plaintext
 
     def encrypt(self, data: bytes) -> bytes:
-        records = []
-        for start in range(0, len(data), _RECORD_BYTES):
-            self.ssl_object.write(data[start : start + _RECORD_BYTES])
-            records.append(self._outgoing.read())
-        return b"".join(records)
+        if len(data) > _RECORD_BYTES:
+            return b"".join(map(self.encrypt, _split_records(data)))
+        self.ssl_object.write(data)
+        return self._outgoing.read()
 
     def take_output(self) -> bytes:
         """Return the handshake's messages and the alerts that are waiting to be sent."""
@@ -64,3 +62,7 @@ class TlsSession:
         with contextlib.suppress(ssl.SSLError):  # The peer's `close_notify` is not awaited.
             self.ssl_object.unwrap()
         return self._outgoing.read()
+
+
+def _split_records(data: bytes) -> list[bytes]:
+    return [data[start : start + _RECORD_BYTES] for start in range(0, len(data), _RECORD_BYTES)]
