@@ -122,17 +122,17 @@ async def test_closed_link_frees_its_tls_buffers_without_the_collector(
                 connection.sendall(b"GET / HTTP/1.1\r\n\r\n")
                 time.sleep(0.2)
 
-    def count_transports():
-        return sum(type(item).__name__ == "SSLProtocol" for item in gc.get_objects())
+    def count_sessions():
+        return sum(type(item).__name__ == "TlsSession" for item in gc.get_objects())
 
     listener = TlsNetwork(tmp_path / "r").listen("{}:{}".format(*address), Handler)
     gc.collect()
     gc.disable()
     try:
-        initial_count = count_transports()
+        initial_count = count_sessions()
         await asyncio.to_thread(connect_and_close)
         async with asyncio.timeout(5):
-            while count_transports() > initial_count:
+            while count_sessions() > initial_count:
                 await asyncio.sleep(0.2)
     finally:
         gc.enable()

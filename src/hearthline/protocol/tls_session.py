@@ -41,8 +41,8 @@ class TlsSession:
                 self.ssl_object.do_handshake()
                 self.is_established = True
             while incoming.pending and not self.has_input_ended:
-                plaintext += (part := self.ssl_object.read(_RECORD_BYTES))
-                self.has_input_ended = not part
+                part = self.ssl_object.read(_RECORD_BYTES)
+                plaintext, self.has_input_ended = plaintext + part, not part
         except ssl.SSLWantReadError:
             pass
         return plaintext

@@ -1,0 +1,140 @@
+"""The input of a link on real sockets, whether it is polled or not."""
+
+import asyncio
+import contextlib
+import random
+import ssl
+
+import pytest
+import uvloop
+
+from hearthline.process import create_loop
+from hearthline.protocol.link import Identity, Role
+from hearthline.protocol.messages import Grant, Ping
+from hearthline.protocol.pki.authority import Authority
+from hearthline.protocol.tls_link import MAX_POLLED_BYTES
+from hearthline.protocol.tls_network import TlsNetwork
+from hearthline.testbed.cluster.ports import LOOPBACK_HOST, PortReservations
+
+
+class RecordingHandler:
+    def __init__(self, link):
+        self.link, self.messages, self.close_reasons = link, [], []
+        self.handle_message, self.handle_close = self.messages.append, self.close_reasons.append
+
+
+class Pair:
+    """The two ends of one link."""
+
+    def __init__(self, directory):
+        authority = Authority.create(directory)
+        for role in (Role.NODE, Role.ROUTER):
+            authority.issue_credentials(directory / role, Identity(role, role, "denver"))
+        self.node_network = TlsNetwork(directory / Role.NODE)
+        self.router_network = TlsNetwork(directory / Role.ROUTER)
+        self.home = self.router = None
+
+    def accept_link(self, link):
+        handler = RecordingHandler(link)
+        setattr(self, "router" if link.peer.role is Role.NODE else "home", handler)
+        return handler
+
+    async def wait_until(self, predicate, *, should_poll=False):
+        async with asyncio.timeout(10):
+            while not predicate():
+                await asyncio.sleep(0.001)
+                if should_poll:
+                    self.router_network.poll_links()
+
+    def run_script(self, script):
+        async def run_on_link():
+            with contextlib.closing(PortReservations()) as ports:
+                address = f"{LOOPBACK_HOST}:{ports.reserve_free_port()}"
+                with contextlib.closing(self.router_network.listen(address, self.accept_link)):
+                    await self.node_network.dial(address, self.accept_link)
+                    await self.wait_until(lambda: self.router)
+                    await script()
+                    await self.node_network.abort_connections()
+                    await self.router_network.abort_connections()
+
+        uvloop.run(run_on_link(), loop_factory=create_loop)
+
+
+@pytest.fixture
+def pair(tmp_path):
+    return Pair(tmp_path)
+
+
+def test_polled_link_delivers_only_at_a_poll(pair):
+    async def send_ping():
+        pair.router.link.set_polled(True)
+        pair.home.link.send(Ping(1))
+        await asyncio.sleep(0.05)
+        assert pair.router.messages == []
+        pair.router_network.poll_links()
+        assert pair.router.messages == [Ping(1)]
+        pair.home.link.send(Ping(2))
+        pair.router.link.set_polled(False)
+        await pair.wait_until(lambda: pair.router.messages == [Ping(1), Ping(2)])
+
+    pair.run_script(send_ping)
+
+
+def test_one_poll_suffices_for_a_large_message(pair):
+    async def send_grant():
+        pair.router.link.set_polled(True)
+        pair.home.link.send(grant := Grant(1, "id", 1, bytes(100 * MAX_POLLED_BYTES), True))
+        await asyncio.sleep(0.05)
+        pair.router_network.poll_links()
+        await pair.wait_until(lambda: pair.router.messages == [grant])
+
+    pair.run_script(send_grant)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_messages_keep_their_order_and_precede_the_close_across_mode_changes(pair, seed):
+    rng, expected, is_aborted = random.Random(seed), [], seed % 2
+
+    async def send_messages():
+        for handle in range(200):
+            size_bytes = rng.choice((10, 10, 10, 1000, MAX_POLLED_BYTES, 70_000))
+            expected.append(Grant(handle, "id", 1, rng.randbytes(size_bytes), True))
+            pair.home.link.send(expected[-1])
+            pair.router.link.set_polled(rng.random() < 0.8)
+            if rng.random() < 0.3:
+                pair.router_network.poll_links()
+            if rng.random() < 0.3:
+                await asyncio.sleep(0)
+        if is_aborted:
+            await pair.wait_until(lambda: pair.router.messages == expected, should_poll=True)
+            pair.router.link.set_polled(True)
+            await pair.node_network.abort_connections()
+        else:
+            pair.router.link.send(Ping(1))  # Unread input must not reset the connection.
+            pair.home.link.close("done")
+        await pair.wait_until(lambda: pair.router.close_reasons, should_poll=True)
+        await pair.wait_until(lambda: not pair.router_network.links)
+
+    pair.run_script(send_messages)
+    assert pair.router.messages == expected
+    reason = "connection lost: end of stream" if is_aborted else "closed by peer: done"
+    assert pair.router.close_reasons == [reason]
+
+
+def test_bytes_that_are_not_tls_close_a_polled_link(pair):
+    async def send_garbage():
+        pair.router.link.set_polled(True)
+        (transport,) = pair.node_network.links.values()
+        transport.write(b"\x17\x03\x03\x00\x20" + bytes(32))
+        await pair.wait_until(lambda: pair.router.close_reasons, should_poll=True)
+        await pair.wait_until(lambda: pair.home.close_reasons)
+
+    pair.run_script(send_garbage)
+    assert "BAD_RECORD_MAC" in pair.router.close_reasons[0]
+
+
+def test_dial_raises_the_verification_error_of_another_authority(pair, tmp_path):
+    pair.node_network = Pair(tmp_path / "other").node_network
+    with pytest.raises(ssl.SSLCertVerificationError):
+        pair.run_script(pytest.fail)
+    assert pair.home is pair.router is None
