@@ -231,6 +231,27 @@ def test_earlier_homes_are_dropped_soon_after_their_last_key_has_expired():
     fleet.run(add_metros)
 
 
+def test_homes_that_no_key_used_are_dropped_although_settlements_were_delayed(monkeypatch):
+    fleet, write_homes = Fleet(5, 3), maintenance.write_homes
+
+    async def write_only_new_sets(objects, homes, object_version):
+        is_new_set = homes.version > max(fleet.get_homes(name).version for name in fleet.names)
+        return is_new_set and await write_homes(objects, homes, object_version)
+
+    async def add_metros():
+        monkeypatch.setattr(maintenance, "write_homes", write_only_new_sets)
+        await fleet.set_weights(**dict.fromkeys(fleet.names[:4], 1.0))
+        await fleet.set_weights(**dict.fromkeys(fleet.names, 1.0))
+        first_ids = await fleet.submit_new()
+        assert len(fleet.get_homes().sets) == 3
+        monkeypatch.undo()
+        await asyncio.sleep(15)
+        assert [len(each.metros) for each in fleet.get_homes().sets.values()] == [5]
+        assert await fleet.submit() == first_ids
+
+    fleet.run(add_metros)
+
+
 def test_metro_of_weight_0_settles_soon_after_its_last_key_has_expired():
     fleet = Fleet(2, journal=Journal(retention_s=60))
 

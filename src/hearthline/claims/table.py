@@ -41,6 +41,13 @@ class TableState(Stored, frozen=True):
     """When each claim from before `homes.version` has expired, or None until that is computed."""
     has_run_margin: bool = True
     """Whether `settled_journal_s` allows for requests that are still running."""
+    settled_version: int = 0
+    """The latest version of `homes` that was settled before the next one arrived."""
+
+    def get_settled_version(self, time_s: float) -> int:
+        """Return a version from before which this journal has no claim at journal time `time_s`."""
+        is_settled = self.settled_journal_s is not None and time_s >= self.settled_journal_s
+        return self.homes.version if is_settled else self.settled_version
 
 
 @dataclass(frozen=True, slots=True)

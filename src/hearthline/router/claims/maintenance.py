@@ -26,6 +26,7 @@ from hearthline.store.values import encode_value
 
 _CHECK_INTERVAL_S = 0.1
 _SYNC_INTERVAL_S = 2.0
+_CONFLICT_DELAY_S = 2.0
 _CHANGE_DURATION_S = 5.0
 """For this long after a change of the table or the homes, a metro syncs at each check."""
 
@@ -57,6 +58,7 @@ class ClaimMaintenance:
         self._get_routing = get_routing
         self._list_known_metros = list_known_metros
         self._rebuild: ClaimRebuild | None = None
+        self._next_settlement_at = -math.inf
         self._sweeper = ClaimSweeper(store, objects, runtime)
 
     async def follow_homes(self) -> None:
@@ -116,7 +118,13 @@ class ClaimMaintenance:
             time_s = decode_journal_time(await self._table.read_state())
             updated = TableState(homes, result.cluster_id, time_s + MAX_LIFETIME_S)
         elif state.homes.version != homes.version:
-            updated = replace(state, homes=homes, settled_journal_s=None, has_run_margin=True)
+            updated = replace(
+                state,
+                homes=homes,
+                settled_journal_s=None,
+                has_run_margin=True,
+                settled_version=state.get_settled_version(time_s),
+            )
         elif state.settled_journal_s is None:
             # A later restore may return claims that a recovered journal lacks.
             expiry_s = max(await self._sweeper.find_latest_expiry(), state.reliable_journal_s)
@@ -144,16 +152,24 @@ class ClaimMaintenance:
     async def _publish_homes(
         self, state: TableState | None, cluster_id: int, time_s: float
     ) -> KeyHomes | None:
-        """Return the stored value, or None after a conflict with another metro."""
+        """Return the stored value, or None if a conflict kept this metro's journal or table out.
+
+        Every metro settles every version, so that write yields to the others after a conflict.
+        """
         stored, object_version = await read_homes(self._objects, self._runtime)
         homes = stored.register_journal(self._metro, cluster_id)
         homes = homes.apply_routing(self._get_routing(), [self._metro, *self._list_known_metros()])
-        settled_version = 0
-        if state and state.cluster_id == cluster_id and state.settled_journal_s is not None:
-            settled_version = state.homes.version if time_s >= state.settled_journal_s else 0
-        homes = homes.settle_metro(self._metro, settled_version)
-        is_stored = homes == stored or await write_homes(self._objects, homes, object_version)
-        return homes if is_stored else None
+        is_usable = homes == stored
+        if is_usable and self._runtime.get_time() < self._next_settlement_at:
+            return stored
+        is_current = state and state.cluster_id == cluster_id
+        version = state.get_settled_version(time_s) if state and is_current else 0
+        homes = homes.settle_metro(self._metro, version)
+        if homes == stored or await write_homes(self._objects, homes, object_version):
+            return homes
+        delay_s = self._runtime.add_jitter(_CONFLICT_DELAY_S)
+        self._next_settlement_at = self._runtime.get_time() + delay_s
+        return stored if is_usable else None
 
     async def _write_state(self, state: TableState, read: Result) -> None:
         condition = keys.CLAIM_STATE, read.get_revision(keys.CLAIM_STATE)
