@@ -228,7 +228,9 @@ class Scenario:
 
 
 ONE_METRO = (Metro("denver", 3, 3, 5),)
-SHORT_RETENTION = (Metro("denver", 3, 3, 4, journal_settings={"retention_s": 30}),)
+SHORT_RETENTION = (
+    Metro("denver", 3, 3, 4, journal_settings={"retention_s": 30, "stored_retention_s": 30}),
+)
 NEIGHBOURS = (Metro("denver", 3, 3, 1, "boulder"), Metro("boulder", 2, 1, 4, "denver"))
 ONE_URL = (
     Metro("entry", 2, 1, 0),

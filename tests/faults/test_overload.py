@@ -37,7 +37,7 @@ def test_full_journal_refuses_requests_until_outcomes_expire(tmp_path):
         bursts=({"at_s": 0, "count": 120, "over_s": 5},),
         duration_s=20,
         metros=[{"name": "m", "nodes": 10, "routers": 2, "journal_replicas": 1}],
-        journal={"quota_bytes": 200_000, "retention_s": 5},
+        journal={"quota_bytes": 200_000, "retention_s": 5, "stored_retention_s": 5},
     )
     report, history = run_bench(path, *LOOPBACK, "--homes-per-process", 10)
     assert report["accepted"] == report["completed"]

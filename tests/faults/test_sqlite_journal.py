@@ -26,7 +26,7 @@ def move_journal(_, config):
     if not isinstance(config, RouterConfig):
         return config
     path = pathlib.Path(sys.argv[1]) / "journal.db"
-    journal = replace(config.journal, sqlite_path=path, retention_s=15)
+    journal = replace(config.journal, sqlite_path=path, retention_s=15, stored_retention_s=15)
     return replace(config, journal=journal, object_store=None)  # By default on the same disk.
 
 def get_status(call):

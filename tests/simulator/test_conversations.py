@@ -142,7 +142,9 @@ def test_conversation_lasts_as_long_as_its_first_turn_whatever_the_clock(monkeyp
     """With `skew_s`, every turn looks expired to the router that reads the copy."""
     monkeypatch.setattr(ServiceReader, "clock_skew_s", skew_s)
     chat = Chat(
-        cluster := create_fleet(journal=Journal(retention_s=300)), monkeypatch, [ENTRY_ROUTER]
+        cluster := create_fleet(journal=Journal(retention_s=300, stored_retention_s=300)),
+        monkeypatch,
+        [ENTRY_ROUTER],
     )
 
     async def run_steps():
@@ -155,7 +157,7 @@ def test_conversation_lasts_as_long_as_its_first_turn_whatever_the_clock(monkeyp
 
 @pytest.mark.parametrize("entry_retention_s", [15.0, 3600.0])
 def test_retention_of_the_entry_does_not_affect_a_conversation(monkeypatch, entry_retention_s):
-    cluster = create_fleet(journal=Journal(retention_s=300))
+    cluster = create_fleet(journal=Journal(retention_s=300, stored_retention_s=300))
     chat, entry = Chat(cluster, monkeypatch, [ENTRY_ROUTER]), cluster.routers[ENTRY_ROUTER].router
     entry.journal.retention = Retention(entry_retention_s, entry_retention_s)
 
@@ -168,7 +170,10 @@ def test_retention_of_the_entry_does_not_affect_a_conversation(monkeypatch, entr
 
 
 def test_raised_retention_ends_no_conversation_early(monkeypatch):
-    chat = Chat(cluster := create_cluster(journal=Journal(retention_s=300)), monkeypatch)
+    chat = Chat(
+        cluster := create_cluster(journal=Journal(retention_s=300, stored_retention_s=300)),
+        monkeypatch,
+    )
 
     async def run_steps():
         await chat.add_turns(1, interval_s=58)

@@ -17,7 +17,9 @@ SEALING_S = 20
 
 def run_with_owner_fault(fail_owner, later_call=None, seed=1, **options):
     """Fail the owner as its first write commits. Return the records, and the usage after expiry."""
-    cluster = create_cluster(seed=seed, journal=Journal(retention_s=RETENTION_S))
+    cluster = create_cluster(
+        seed=seed, journal=Journal(retention_s=RETENTION_S, stored_retention_s=RETENTION_S)
+    )
     journal, (owner_id, other_id, _) = cluster.journals[METRO], cluster.routers
     owner, records = cluster.routers[owner_id], []
 

@@ -21,7 +21,10 @@ def test_every_outcome_of_a_seed_expires(monkeypatch, seed):
     monkeypatch.setattr("hearthline.claims.table.RUN_MARGIN_S", 30.0)
     monkeypatch.setattr("hearthline.router.claims.maintenance.SWEEP_DURATION_S", 30.0)
     scenario, run_phases = trial.generate_scenario(seed), trial._Trial.run_phases
-    scenario = replace(scenario, journal=replace(scenario.journal, retention_s=RETENTION_S))
+    scenario = replace(
+        scenario,
+        journal=replace(scenario.journal, retention_s=RETENTION_S, stored_retention_s=RETENTION_S),
+    )
 
     async def run_until_expiry(self):
         cluster, client = self._cluster, self._cluster.create_client()

@@ -132,7 +132,9 @@ def test_refused_key_runs_once_for_its_repeats(monkeypatch, step, repeat_delay_s
 
 
 def test_expiry_of_a_refused_request_leaves_the_key_to_its_retry(monkeypatch):
-    cluster = create_stalling_cluster(monkeypatch, "commit", 1.2, journal=Journal(retention_s=30))
+    cluster = create_stalling_cluster(
+        monkeypatch, "commit", 1.2, journal=Journal(retention_s=30, stored_retention_s=30)
+    )
     run, (_, retry, repeat) = run_submissions(cluster, "key", 0, 20, 40)
     stored_keys = cluster.journals[METRO].database.entries
     assert sum(key.startswith(keys.OUTCOME) for key in stored_keys) == 1

@@ -34,7 +34,10 @@ def predict_result(request_id, corrupt_keys):
 
 @pytest.mark.parametrize("name", PREFIXES)
 def test_metro_serves_and_expires_outcomes_after_corruption_of(name):
-    cluster, rng = create_cluster(journal=Journal(retention_s=8)), random.Random(name)
+    cluster, rng = (
+        create_cluster(journal=Journal(retention_s=8, stored_retention_s=8)),
+        random.Random(name),
+    )
     database, (first_id, second_id, _) = cluster.journals[METRO].database, cluster.routers
 
     async def check_service():

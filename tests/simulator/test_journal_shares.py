@@ -24,7 +24,7 @@ def test_flex_batch_with_long_answers_waits_for_its_share(monkeypatch):
     cluster = create_cluster(
         gpu_classes=(GpuClass("fast", 1, 2, 8000, 1000, 0.0, 50, 40),),
         metros=(Metro(METRO, nodes=2, routers=1),),
-        journal=Journal(quota_bytes=QUOTA_BYTES, retention_s=120),
+        journal=Journal(quota_bytes=QUOTA_BYTES, retention_s=120, stored_retention_s=120),
     )
     (router_id,), database = cluster.routers, cluster.journals[METRO].database
 
@@ -129,7 +129,11 @@ def test_queued_prompts_count_until_their_requests_end(is_adopted):
     cluster = create_cluster(
         gpu_classes=(GpuClass("slow", 1, 2, 8000, 10, 0.0, 50, 40),),
         metros=(Metro(METRO, nodes=2, routers=1),),
-        journal=Journal(quota_bytes=QUOTA_BYTES, retention_s=3600 if is_adopted else 10),
+        journal=Journal(
+            quota_bytes=QUOTA_BYTES,
+            retention_s=3600 if is_adopted else 10,
+            stored_retention_s=3600 if is_adopted else 10,
+        ),
     )
     (router_id,), request_ids = cluster.routers, []
 

@@ -21,7 +21,9 @@ def set_clock_offset(cluster, router_id, offset_s):
 @pytest.mark.parametrize("is_corrected", [False, True])
 def test_retention_is_independent_of_a_routers_clock(offset_s, skewed_index, is_corrected):
     """Router 0 maintains the journal, and router 1 accepts the request."""
-    cluster = create_cluster(journal=Journal(retention_s=RETENTION_S))
+    cluster = create_cluster(
+        journal=Journal(retention_s=RETENTION_S, stored_retention_s=RETENTION_S)
+    )
     router_ids = list(cluster.routers)
 
     async def submit_with_key():
@@ -44,7 +46,9 @@ def test_retention_is_independent_of_a_routers_clock(offset_s, skewed_index, is_
 
 
 def test_journal_outage_consumes_no_retention():
-    cluster = create_cluster(journal=Journal(retention_s=RETENTION_S))
+    cluster = create_cluster(
+        journal=Journal(retention_s=RETENTION_S, stored_retention_s=RETENTION_S)
+    )
     router_id, replicas = next(iter(cluster.routers)), cluster.journals[METRO].replicas.values()
 
     async def check_retention():
@@ -62,7 +66,9 @@ def test_journal_outage_consumes_no_retention():
 
 
 def test_outcomes_expire_while_a_full_disk_refuses_every_put():
-    cluster = create_cluster(journal=Journal(retention_s=RETENTION_S))
+    cluster = create_cluster(
+        journal=Journal(retention_s=RETENTION_S, stored_retention_s=RETENTION_S)
+    )
     router_id, database = next(iter(cluster.routers)), cluster.journals[METRO].database
 
     async def check_retention():

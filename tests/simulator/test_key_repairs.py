@@ -106,7 +106,11 @@ def test_recovery_does_not_restore_the_claims_of_refused_requests():
 @pytest.mark.parametrize("is_empty", [False, True])
 def test_rebuild_reads_the_manifests_and_only_the_end_of_the_log(monkeypatch, is_empty):
     monkeypatch.setattr(maintenance, "SWEEP_DURATION_S", 10)
-    fleet, read_numbers, find_entry = Fleet(1, journal=Journal(retention_s=600)), [], Log.find_entry
+    fleet, read_numbers, find_entry = (
+        Fleet(1, journal=Journal(retention_s=600, stored_retention_s=600)),
+        [],
+        Log.find_entry,
+    )
 
     def record_read(log, number):
         read_numbers.append(number)

@@ -12,7 +12,7 @@ from tests.support.simulator import create_cluster, submit_request
 def test_outcomes_expire_although_another_step_always_fails(monkeypatch):
     monkeypatch.setattr(journal_maintenance, "expire_texts", Mock(side_effect=ValueError))
     monkeypatch.setattr(journal_maintenance, "_logger", logger := Mock(), raising=False)
-    cluster = create_cluster(journal=Journal(retention_s=8))
+    cluster = create_cluster(journal=Journal(retention_s=8, stored_retention_s=8))
     router_id = next(iter(cluster.routers))
 
     async def check_expiry():

@@ -40,7 +40,7 @@ class JournalConfig(Config, frozen=True):
     retention_s: PositiveFloat = DEFAULT_RETENTION_S
     quota_bytes: PositiveInt = DEFAULT_QUOTA_BYTES
     stored_retention_s: PositiveFloat | None = None
-    """By default 30 days. A `retention_s` below its default, or above this, replaces that."""
+    """By default 30 days, or `retention_s` if that is longer."""
 
     def __post_init__(self) -> None:
         if bool(self.sqlite_path) == bool(self.etcd_endpoints):
@@ -50,8 +50,7 @@ class JournalConfig(Config, frozen=True):
 
     @property
     def retention(self) -> Retention:
-        is_lowered = self.retention_s < DEFAULT_RETENTION_S
-        default_s = max(self.retention_s, 0.0 if is_lowered else DEFAULT_STORED_RETENTION_S)
+        default_s = max(self.retention_s, DEFAULT_STORED_RETENTION_S)
         durations_s = self.retention_s, self.stored_retention_s or default_s
         return Retention(*(min(each, _MAX_RETENTION_S) for each in durations_s))
 

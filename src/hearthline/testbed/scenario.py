@@ -121,6 +121,7 @@ class Engines(EngineModel, frozen=True):
 class Journal(Config, frozen=True):
     quota_bytes: PositiveInt = DEFAULT_QUOTA_BYTES
     retention_s: Positive = DEFAULT_RETENTION_S
+    stored_retention_s: Positive | None = None
 
 
 class Event(Config, frozen=True):

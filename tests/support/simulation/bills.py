@@ -23,7 +23,7 @@ def create_fleet(seed=1, **fields):
         metros=(Metro("entry", nodes=0, routers=1), Metro(METRO, nodes=8, routers=2)),
         forwarding=True,
         links=Links(rtt_ms=(10, 30), uplink_mbit=20, inter_metro_rtt_ms=20),
-        **{"journal": Journal(retention_s=RETENTION_S)} | fields,
+        **{"journal": Journal(retention_s=RETENTION_S, stored_retention_s=RETENTION_S)} | fields,
     )
 
 
