@@ -68,7 +68,7 @@ def run_streams(cluster, router_indexes):
         list(executor.map(run_stream, router_indexes))
 
 
-def test_work_through_every_router_counts_once(cluster):
+def test_work_through_every_router_counts_once(cluster, tmp_path):
     started_at = time.monotonic()
     run_streams(cluster, [EAST_INDEX, SECOND_EAST_INDEX, WEST_INDEX, ENTRY_INDEX] * 2)
     wall_s = time.monotonic() - started_at
@@ -77,6 +77,14 @@ def test_work_through_every_router_counts_once(cluster):
     assert all(float(row["busy_s"]) <= wall_s + 0.2 for row in report.values())
     assert sum_column(report, "busy_s") > 1
     assert sum_column(report, "energy_wh") > 0
+    path = tmp_path / "usage.jsonl"
+
+    def export_records():
+        administer_cluster(cluster, "usage", "export", path)
+        return len(lines := path.read_text().splitlines()) == 8 and list(map(json.loads, lines))
+
+    gpu_s = sum(record["gpu_ms"] for record in wait_until(export_records, interval_s=0.5)) / 1000
+    assert gpu_s == pytest.approx(float(sum_column(report, "busy_s")), rel=0.25)
     assert {row["pay_usd"] for row in report.values()} == {""}
     for router in cluster.description.routers:
         metrics = read_metrics(router).items()

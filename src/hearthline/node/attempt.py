@@ -90,6 +90,7 @@ class Attempt:
         self._handle_change = handle_change
         self._sent_count = self._sealed_token_count = 0
         self._usage = b""
+        self._start_share_s, self._gpu_share = self.gpu.advance_share_clock(now), 1.0
         self._first_call_cached_tokens = math.inf
         """Estimated at its cancel. The count of a later call includes this attempt's own work."""
         self._last_output_decode_time = 0.0
@@ -146,7 +147,7 @@ class Attempt:
         link, handle = self.route
         sequence, self._sent_count = self._sent_count, len(self.output.events)
         if self.state is State.FINISHED:
-            return link, Finish(handle, sequence, events, self._usage)
+            return link, Finish(handle, sequence, events, self._usage, self._gpu_share)
         return link, Events(
             handle, sequence, events, self._sealed_token_count, self._is_provisional
         )
@@ -226,6 +227,9 @@ class Attempt:
         max_cached_tokens = min(job.match.token_count, self._first_call_cached_tokens)
         self._usage = report.encode_report(max_cached_tokens / max(1, job.prompt_tokens))
         counts, self._body, self.finished_at = report.counts, b"", now
+        if now > self.granted_at:
+            share_s = gpu.advance_share_clock(now) - self._start_share_s
+            self._gpu_share = min(1.0, max(0.0, share_s / (now - self.granted_at)))
         self._end_job(State.FINISHED)
         self.send_updates()
         gpu.record_success(now)
@@ -254,6 +258,7 @@ class Attempt:
             self.gpu.scheduler.learn_cancel_time(self._get_time() - self.waiting_since)
         else:
             self.has_slot = False
+            self.gpu.advance_share_clock(self._get_time())
             self.gpu.jobs.remove(self.job)
             if self.state is State.STOPPING:
                 self._report_stop()

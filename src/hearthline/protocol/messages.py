@@ -408,6 +408,8 @@ class Finish(Fields, frozen=True, tag=13):
     events: Annotated[list[Event], msgspec.Meta(min_length=1)]
     usage: bytes
     """The engine's `usage` JSON object, or the node's own counts if it sent none."""
+    gpu_share: Annotated[float, msgspec.Meta(ge=0, le=1)] | None = None
+    """The time average of 1 / n, with n the attempts on its GPU. None from release 0.8.0."""
 
 
 class Stopped(Fields, frozen=True, tag=14):

@@ -48,6 +48,14 @@ class Gpu:
         self._recovered_at = -math.inf
         self._inflow_tokens_per_s = self._mean_used_slots = self._averaged_at = 0.0
         self._averaged_used_slots = 0
+        self._share_s = self._share_at = 0.0
+
+    def advance_share_clock(self, now: float) -> float:
+        """Return the integral of 1 / `len(jobs)` over time. Call this before `jobs` changes."""
+        if self.jobs:
+            self._share_s += (now - self._share_at) / len(self.jobs)
+        self._share_at = now
+        return self._share_s
 
     def count_slots(self) -> tuple[int, int]:
         """Return the slots of interactive work, orphaned calls included, and those of flex work."""

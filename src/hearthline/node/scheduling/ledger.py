@@ -179,6 +179,7 @@ class SlotLedger:
             else:
                 _check_deadline(reservation, reservation.pulled_at, grant.max_overrun_ms, now)
             job.is_granted = True
+            gpu.advance_share_clock(now)
             gpu.jobs.append(job)
         finally:
             self._remove_reservation(reservation)

@@ -52,6 +52,7 @@ class Attempt:
 
     __slots__ = (
         "_get_time",
+        "_gpu_share",
         "_handle",
         "_inherited_event_count",
         "_is_provisional",
@@ -116,6 +117,7 @@ class Attempt:
         self._handle = handle
         self._listener: AttemptListener | None = listener
         self._get_time = get_time
+        self._gpu_share: float | None = None
         self._sanitizer = ChunkSanitizer()
         self.token_count = 0
         """In `events`. It errs low during a replay."""
@@ -167,7 +169,10 @@ class Attempt:
         if gpu_s > _MAX_REPLAY_S:  # Otherwise it may have ended long before its adoption.
             gpu_s += self.age_at_adoption_s
         counts = self.token_count, self._relayed_token_count, self._output_bytes
-        return Progress(*counts, math.ceil(1000 * gpu_s), self.list_relayed_events())
+        if (share := self._gpu_share) is None:
+            state = self.node.gpus[self.gpu_index or 0].state
+            share = 1 / max(1, state.used_slots + state.flex_slots)
+        return Progress(*counts, math.ceil(1000 * gpu_s), self.list_relayed_events(), share)
 
     def list_relayed_events(self) -> list[Event]:
         """Return nothing during a replay, since a client may have seen more than it has so far."""
@@ -227,7 +232,7 @@ class Attempt:
         last_event = finish.events[-1]
         if not isinstance(last_event, Chunk):
             raise ProtocolError("the last event has no finish_reason")
-        counts = sanitize_usage(finish.usage)
+        counts, self._gpu_share = sanitize_usage(finish.usage), finish.gpu_share
         self._append_events(finish.sequence, finish.events[:-1], counts.completion_tokens)
         if accepted := self._accept_event(last_event, is_last=True):
             self.end(Completed([*self.events, accepted], counts))

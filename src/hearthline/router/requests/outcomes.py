@@ -1,5 +1,6 @@
 """The outcome of a request, and the summary from which its usage is computed."""
 
+import math
 from collections.abc import Sequence
 
 import msgspec
@@ -42,7 +43,14 @@ class Progress(msgspec.Struct, frozen=True, gc=False):
     """Sent toward a client, which need not have received them."""
     output_bytes: int = 0
     gpu_ms: int = 0
+    """The time for which it held its slot."""
     relayed_events: Sequence[Event] = ()
+    gpu_share: float = 1.0
+
+    @property
+    def shared_gpu_ms(self) -> int:
+        """Return its part of the GPU's busy time, which concurrent attempts divide equally."""
+        return math.ceil(self.gpu_ms * self.gpu_share)
 
 
 class Settlement(msgspec.Struct, frozen=True, gc=False):
@@ -86,7 +94,8 @@ def settle_request(
     info, abandoned = work.info, record.abandoned_attempts
     common = (info, record.attempt, record.node_id, finished_at, record.was_restarted)
     if work.prompt.features.is_prewarm:
-        result, progress = _discard_output(result), Progress(gpu_ms=progress.gpu_ms)
+        result = _discard_output(result)
+        progress = Progress(gpu_ms=progress.gpu_ms, gpu_share=progress.gpu_share)
     billed = (info.request_id, info.tenant, info.model, record.node_id, finished_at)
     if isinstance(result, Failure):
         failure = msgspec.structs.replace(
@@ -120,7 +129,7 @@ def settle_request(
             prompt_tokens=estimate_billed_tokens(work.prompt),
             completion_tokens=work.prompt.features.limit_tokens(progress.token_count),
             is_estimated=True,
-            gpu_ms=progress.gpu_ms,
+            gpu_ms=progress.shared_gpu_ms,
         )
         ordered_tokens = total.completion_tokens if info.mode is Mode.BACKGROUND else 0
         # An adopter does not know how much its predecessor relayed.
@@ -140,7 +149,7 @@ def settle_request(
         is_estimated,
         key_id=info.key_id,
         cached_tokens=counts.cached_tokens,
-        gpu_ms=progress.gpu_ms,
+        gpu_ms=progress.shared_gpu_ms,
         project_id=info.project_id,
         batch_id=info.batch_id,
         is_flex=info.is_flex,
