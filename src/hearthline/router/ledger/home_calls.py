@@ -9,6 +9,7 @@ import msgspec
 from hearthline.ledger.pay import Schedule, build_statements
 from hearthline.ledger.records import Month, format_month, format_previous_month
 from hearthline.objects.interface import ObjectStoreUnavailableError
+from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.home_calls import READ_EARNINGS, READ_LOGS, Earnings, LogPage, LogQuery
 from hearthline.protocol.peer_messages import Call, Reply
 from hearthline.router.core import Router
@@ -57,11 +58,9 @@ class HomeCalls:
         if isinstance(message, Reply):
             if (future := self._replies.get((node, message.handle))) and not future.done():
                 future.set_result(message)
-        elif (
-            message.method == READ_EARNINGS
-            and node.is_local
-            and node.node_id not in self._calling_ids
-        ):
+        elif message.method != READ_EARNINGS:
+            raise ProtocolError(f"unexpected Call of {message.method[:40]!r} from a node")
+        elif node.is_local and node.node_id not in self._calling_ids:
             self._calling_ids.add(node.node_id)
             self._router.runtime.spawn_task(self._send_earnings(node, message.handle))
         else:
