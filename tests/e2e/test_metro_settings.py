@@ -5,7 +5,6 @@ import json
 import time
 
 import httpx2
-import openai
 import pytest
 from msgspec.structs import replace
 
@@ -54,9 +53,6 @@ def create_chat(router, api_key, model=MODEL, **headers):
 def test_rate_limit_counts_the_requests_of_an_idle_metro(cluster):
     first, second = cluster.description.routers
     assert create_chat(first, "rare").headers["x-ratelimit-remaining-requests"] == "0"
-    with openai.OpenAI(base_url=f"{second.url}/v1", api_key="rare") as client:
-        list_models = client.models.with_raw_response.list
-        wait_until(lambda: list_models().headers["x-ratelimit-remaining-requests"] == "0")
     refusal = create_chat(second, "rare")
     assert refusal.json()["error"]["code"] == "rate_limit_exceeded"
     assert refusal.headers["x-ratelimit-remaining-requests"] == "0"

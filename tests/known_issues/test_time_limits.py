@@ -4,7 +4,6 @@ from msgspec.structs import replace
 
 from hearthline.journal.records import Mode
 from hearthline.protocol.errors import Failure
-from hearthline.router.admission.rate_limits import UNLIMITED_PERMIT
 from hearthline.router.placement.prompts import build_prompt
 from hearthline.router.policy import build_policy
 from hearthline.testbed.fake_engine.config import MODEL
@@ -83,7 +82,6 @@ def test_admitted_prompts_fit_in_1_gib():
             prompt,
             build_policy(Mode.BACKGROUND, is_flex=True),
             now,
-            UNLIMITED_PERMIT,
         )
         return [
             admission.admit_request(f"t{index % 8}", *arguments, **options) for index in range(300)

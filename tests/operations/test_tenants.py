@@ -51,7 +51,11 @@ def test_one_key_works_in_every_metro_until_it_is_rotated_or_revoked(cluster):
         assert fetch_text(west, completion.id) == completion.choices[0].message.content
 
     listing = administer_cluster(cluster, "tenant", "list").stdout
-    (key_id,) = set(re.findall(r"acme +1 +unlimited +default +(\w+)$", listing, re.MULTILINE))
+    (key_id,) = set(
+        re.findall(
+            r"acme +1 +unlimited +default +unlimited +unlimited +(\w+)$", listing, re.MULTILINE
+        )
+    )
     report = administer_cluster(cluster, "key", "revoke", key_id).stderr
     assert list_key_statuses(cluster, west.api_key) == {401}
     assert report.splitlines() == ["east: applied", "west: applied"]

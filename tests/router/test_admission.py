@@ -9,7 +9,7 @@ import pytest
 from hearthline.budget import SharedBudget
 from hearthline.protocol import parameters
 from hearthline.router.admission.flex import MAX_CONCURRENT_COMMITS, CommitTurns
-from hearthline.router.admission.rate_limits import HedgeBudget, RateLimits
+from hearthline.router.admission.rate_limits import HedgeBudget
 from hearthline.router.admission.refusals import MAX_RETRY_AFTER_S, RefusalHistory
 from hearthline.router.admission.saturation import WorkLimiter
 from hearthline.router.decay import DecayingSums
@@ -180,34 +180,6 @@ def test_lag_limits_no_tenant_of_a_router_with_little_work():
     for step in range(500):
         assert not limiter.is_limited("tenant", 1, 225, step / 50)
         limiter.record_work("tenant", 1, 1, step / 50)
-
-
-@pytest.mark.parametrize(("used_count", "offered_per_s"), [(1, 3.5), (1, 20), (3, 20)])
-def test_rate_limit_holds_for_the_metro_however_requests_spread(used_count, offered_per_s):
-    routers, admitted_count = [RateLimits(lambda tenant: 4.0) for _ in range(3)], 0
-    arrivals = [
-        (index / offered_per_s, index % used_count) for index in range(int(60 * offered_per_s))
-    ]
-    for now, index in sorted(arrivals + [(tick / 5, -1) for tick in range(300)]):
-        if index >= 0 and not routers[index].get_wait_s("tenant", now):
-            routers[index].record_request("tenant", now)
-            admitted_count += 1
-        for sender in routers if index < 0 else ():
-            counts = sender.take_unsent_counts()
-            for receiver in set(routers) - {sender}:
-                receiver.record_remote_requests(counts, now)
-    assert 0 <= admitted_count - 60 * min(offered_per_s, 4) <= 8
-
-
-def test_rate_limit_headers_follow_the_bucket():
-    limits = RateLimits({"limited": 2.0, "free": 0.0}.get)
-    limits.record_request("limited", 10.0)
-    assert limits.build_headers("free", 10.0) == {}
-    assert limits.build_headers("limited", 10.0) == {
-        "x-ratelimit-limit-requests": "120",
-        "x-ratelimit-remaining-requests": "2",
-        "x-ratelimit-reset-requests": "500ms",
-    }
 
 
 def test_retry_delay_grows_with_the_overload_and_starts_anew_after_it():

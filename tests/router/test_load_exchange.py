@@ -9,7 +9,6 @@ from hearthline.journal.sessions import Member
 from hearthline.journal.space import JournalSpace
 from hearthline.journal.state import JournalState
 from hearthline.router.admission.counters import MAX_RECIPIENT_COUNT, MetroCounters
-from hearthline.router.admission.rate_limits import RateLimits
 from hearthline.router.placement.shares import SlotShares
 from hearthline.router.rpc.load_exchange import send_counters
 
@@ -23,7 +22,6 @@ class Metro:
             f"{index:03}": MetroCounters(
                 fleet,
                 defaultdict(SlotShares),
-                RateLimits(lambda _: 0),
                 JournalSpace(JournalState()),
             )
             for index in range(router_count)

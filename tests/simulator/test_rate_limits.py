@@ -7,9 +7,9 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from hearthline.router.admission.rate_limits import RateLimits
 from hearthline.router.admission.tenants import Tenants
 from hearthline.router.failures import ROUTER_BUSY
+from hearthline.router.limits.counters import Bucket
 from hearthline.router.submission.local import LocalSubmitter
 from tests.support.simulation.blame import submit_labelled_request
 from tests.support.simulation.forwarding import (
@@ -131,13 +131,11 @@ def test_request_that_admission_refuses_does_not_count(monkeypatch, router_index
 
 
 def test_lower_limit_does_not_prolong_the_debt_of_earlier_requests():
-    limits = {"tenant": 100.0}
-    rate_limits = RateLimits(limits.get)
-    rate_limits.record_remote_requests({"tenant": 60}, 1.0)
-    limits["tenant"] = 1.0
-    assert rate_limits.get_wait_s("tenant", 1.0) == 0
-    rate_limits.record_remote_requests({"tenant": 2}, 11.0)
-    assert rate_limits.get_wait_s("tenant", 11.0) == 1
+    bucket = Bucket()
+    bucket.add_amount(60, 100.0, 1.0)
+    assert bucket.get_wait_s(1, 1.0, 1.0) == 0
+    bucket.add_amount(2, 1.0, 11.0)
+    assert bucket.get_wait_s(1, 1.0, 11.0) == 1
 
 
 @pytest.mark.parametrize("metro", ["east", "west"])

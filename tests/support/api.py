@@ -130,7 +130,7 @@ class ScriptedService:
     def count_refusal(self, failure: Failure) -> None:
         pass
 
-    def get_rate_limit_headers(self, tenant: str) -> dict[str, str]:
+    def get_rate_limit_headers(self, tenant: str, api_key: str) -> dict[str, str]:
         return {"x-ratelimit-limit-requests": "60"} if tenant == "tenant" else {}
 
     async def submit(self, submission: Submission) -> "ScriptedHandle":

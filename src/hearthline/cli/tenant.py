@@ -14,7 +14,15 @@ from hearthline.router.admin.schema import TenantPage
 
 _weight_option = click.option("--weight", type=float, help="Relative share of an overloaded fleet.")
 _rate_option = click.option(
-    "--requests-per-s", type=float, help="Rate limit in each metro. 0 is no limit."
+    "--requests-per-s", type=float, help="Rate limit in the whole fleet. 0 is no limit."
+)
+_token_option = click.option(
+    "--tokens-per-minute",
+    type=int,
+    help="Of prompts and outputs in the whole fleet. 0 is no limit.",
+)
+_spend_option = click.option(
+    "--spend-limit-cents", type=int, help="For each calendar month in UTC. 0 is no limit."
 )
 _retention_option = click.option(
     "--retention-s", type=float, help="Keep its outcomes at most this long. 0 is the default."
@@ -30,6 +38,8 @@ def command() -> None:
 @click.argument("name")
 @_weight_option
 @_rate_option
+@_token_option
+@_spend_option
 @_retention_option
 @_admin.metro_options
 def create_tenant(metros: list[MetroClient], **fields: object) -> None:
@@ -41,13 +51,15 @@ def create_tenant(metros: list[MetroClient], **fields: object) -> None:
 @click.argument("name")
 @_weight_option
 @_rate_option
+@_token_option
+@_spend_option
 @_retention_option
 @_admin.metro_options
 def update_tenant(metros: list[MetroClient], **fields: object) -> None:
-    """Change a tenant's weight, rate limit or retention."""
+    """Change a tenant's weight, limits or retention."""
     change = load_config(None, UpdateTenant, fields)
     if not change.get_settings():
-        raise click.UsageError("Pass at least one of --weight, --requests-per-s and --retention-s.")
+        raise click.UsageError("Pass at least one setting, such as --weight.")
     apply_change(metros, change)
 
 
@@ -74,9 +86,17 @@ def list_tenants(metros: list[MetroClient], after: str, limit: int | None) -> No
             key_ids.setdefault(key.tenant, []).append(key_id)
         if limit and len(tenants) > limit:  # The last tenant's keys may continue on the next page.
             break
-    rows = [("TENANT", "WEIGHT", "REQUESTS/S", "RETENTION S", "KEY IDS")]
+    rows: list[tuple[str, ...]] = [
+        ("TENANT", "WEIGHT", "REQUESTS/S", "RETENTION S", "TOKENS/MIN", "CENTS/MONTH", "KEY IDS")
+    ]
     for name, tenant in itertools.islice(tenants.items(), limit):
         rate = f"{tenant.requests_per_s:g}" if tenant.requests_per_s else "unlimited"
         retention = f"{tenant.retention_s:.0f}" if tenant.retention_s else "default"
-        rows.append((name, f"{tenant.weight:g}", rate, retention, " ".join(key_ids.get(name, ()))))
+        limits = (
+            str(each or "unlimited")
+            for each in (tenant.tokens_per_minute, tenant.spend_limit_cents)
+        )
+        rows.append(
+            (name, f"{tenant.weight:g}", rate, retention, *limits, " ".join(key_ids.get(name, ())))
+        )
     _admin.print_table(rows)

@@ -57,6 +57,8 @@ class RequestInfo(Stored, frozen=True):
     """From the model's price, if it has one."""
     project_id: str = ""
     batch_id: str = ""
+    reserved_tokens: int = 0
+    """The output that it has reserved of a token or spend limit, or 0 without one."""
 
 
 class Prompt(Stored, frozen=True):

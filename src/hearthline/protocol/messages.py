@@ -258,14 +258,10 @@ class Counters(Fields, frozen=True):
     """What a router tells the others of its metro about its tenants."""
 
     slots: list[SlotCounts]
-    request_counts: dict[str, _Count]
-    """Requests of each tenant with a rate limit, since the previous `Counters`."""
     crash_counts: dict[str, float]
     """Recent engine crashes that each tenant has caused."""
     absent_models: tuple[str, ...] = ()
     """Without a catalogue: the models whose homes have left, which a new router cannot know."""
-    refund_counts: dict[str, _Count] = {}
-    """Requests of earlier `request_counts` that were repeats of an idempotency key."""
     deleted_ids: list[str] = []
     """Of other routers' outcomes that were deleted since the previous `Counters`."""
 

@@ -22,6 +22,7 @@ from hearthline.registry.state import (
     OwnLimits,
     Project,
     RateLimit,
+    ReachedLimit,
     Registry,
     RegistryError,
     ServiceAccount,
@@ -261,6 +262,22 @@ class SetRateLimit(_AccountChange, frozen=True):
         if limit != RateLimit():
             rates[name] = limit
         registry.set_own_limits(tenant, replace(limits, rates=rates))
+
+
+class RecordReachedLimits(BaseChange, frozen=True):
+    """A router's hint. It sets no limit, and the first lease of a quota overrides it."""
+
+    required_scope = "router"
+    month: int
+    billed_costs: dict[str, Annotated[int, msgspec.Meta(ge=0)]]
+    """In nano-USD, by TENANT/SCOPE."""
+
+    def apply(self, registry: Registry, author: Author) -> None:
+        for name, cost in self.billed_costs.items():
+            tenant, separator, scope = name.partition("/")
+            if separator and (limit := registry.get_spend_limit(tenant, scope)) is not None:
+                reached = ReachedLimit(self.month, cost) if cost >= limit else None
+                registry.reached_limits[name] = reached
 
 
 AccountChange: TypeAlias = (

@@ -18,7 +18,7 @@ from cryptography.hazmat.primitives.serialization import Encoding
 from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.pki.certificates import SIGNATURE_ALGORITHM, verify_chain
 from hearthline.protocol.pki.credentials import hash_secret
-from hearthline.registry.account_changes import AccountChange
+from hearthline.registry.account_changes import AccountChange, RecordReachedLimits
 from hearthline.registry.changes import Author, OperatorChange
 from hearthline.registry.home_changes import HomeChange
 from hearthline.registry.imports import FinishImport, ImportEntries
@@ -35,7 +35,13 @@ _PUBLIC_KEY_BYTES = 32
 _ADMIN_KEY_SIGNER_BYTES = 64
 
 Change: TypeAlias = (
-    OperatorChange | AccountChange | HomeChange | TrustChange | ImportEntries | FinishImport
+    OperatorChange
+    | AccountChange
+    | RecordReachedLimits
+    | HomeChange
+    | TrustChange
+    | ImportEntries
+    | FinishImport
 )
 
 

@@ -33,7 +33,7 @@ class TenantConfig(Config, frozen=True):
     weight: Annotated[float, msgspec.Meta(gt=0, le=1e9)] = 1.0
     """Relative share of an overloaded fleet."""
     requests_per_s: Annotated[float, msgspec.Meta(ge=0, le=1e9)] | None = None
-    """Rate limit in one metro. 0 is no limit."""
+    """Rate limit in the whole fleet. 0 is no limit."""
 
 
 class ModelConfig(Model, frozen=True, forbid_unknown_fields=True):

@@ -83,6 +83,12 @@ FLEX_QUEUE_FULL = Failure(
     429, "fleet_busy", "The tenant has its limit of unfinished flex work at this router."
 )
 RATE_LIMITED = Failure(429, "rate_limit_exceeded", "The tenant is above its request rate limit.")
+SPEND_LIMITS_EXCEEDED = {
+    kind: Failure(
+        429, f"{kind}_spend_limit_exceeded", f"The {name} has reached its monthly spend limit."
+    )
+    for kind, name in (("organization",) * 2, ("project",) * 2, ("api_key", "API key"))
+}
 CRASH_LIMIT_EXCEEDED = Failure(
     429,
     "crash_limit_exceeded",

@@ -4,7 +4,7 @@ from hearthline.protocol.errors import RequestError
 from hearthline.router import failures
 from hearthline.router.admission.tenants import Tenants
 from hearthline.router.forwarding.forwarder import Forwarder
-from hearthline.router.limits import TenantLimits
+from hearthline.router.limits.tenant_limits import TenantLimits
 from hearthline.router.lookup.reader import RequestReader
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.submission.repeats import Repeats

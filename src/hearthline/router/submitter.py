@@ -3,7 +3,7 @@
 | Step                                      | Class              |
 |-------------------------------------------|--------------------|
 | Refuse it from its headers, if possible   | `Submitter`        |
-| Take a permit within its tenant's limits  | `TenantLimits`     |
+| Reserve its share of its tenant's limits  | `TenantLimits`     |
 | Choose its metro, and forward it there    | `Forwarder`        |
 | Find an earlier request with the same key | `Repeats`          |
 | Admit it, and wait for its commit         | `LocalSubmitter`   |
@@ -11,9 +11,8 @@
 """
 
 from hearthline.protocol.errors import Failure, RequestError
-from hearthline.router.admission.rate_limits import UNLIMITED_PERMIT
 from hearthline.router.forwarding.forwarder import Forwarder
-from hearthline.router.limits import TenantLimits
+from hearthline.router.limits.tenant_limits import TenantLimits
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.interfaces import RequestHandle, Submission
 from hearthline.router.submission.local import LocalSubmitter
@@ -42,9 +41,10 @@ class Submitter:
     ) -> Failure | None:
         """Return the refusal of a submission whose body need not be read, if there is one."""
         now = self._get_time()
-        if not (
-            failure := self._admission.check_headers(tenant, byte_count, now, is_retry=is_retry)
-        ):
+        failure = self._limits.check_headers(tenant, now) or self._admission.check_headers(
+            tenant, byte_count, now, is_retry=is_retry
+        )
+        if not failure:
             return None
         budget = self._local.repeats.lookup_budget
         if is_keyed and budget.take_reading_budget(tenant, byte_count, is_retry=is_retry):
@@ -64,9 +64,8 @@ class Submitter:
         submit = self._forwarder.submit if self._forwarder.is_active else self._local.submit
         try:
             if not self._limits.is_limited(submission.tenant):
-                return await submit(submission, UNLIMITED_PERMIT)
-            permit = await self._limits.acquire_permit(submission.tenant)
-            return await self._limits.settle_permit(permit, submit(submission, permit))
+                return await submit(submission)
+            return await self._limits.submit(submission, submit)
         except RequestError as error:
             self._metrics.record_reply(error.failure)
             raise

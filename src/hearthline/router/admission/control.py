@@ -20,11 +20,9 @@ from hearthline.router.admission.permits import (
     TenantAllocations,
     compute_work,
 )
-from hearthline.router.admission.rate_limits import TenantPermit
 from hearthline.router.admission.refusals import (
     MAX_FAILURE_COUNT,
     MAX_RETRY_AFTER_S,
-    MIN_RETRY_AFTER_S,
 )
 from hearthline.router.admission.saturation import CommitLag, WorkLimiter
 from hearthline.router.fleet.fleet import Fleet
@@ -83,8 +81,6 @@ class AdmissionControl:
         self, tenant: str, byte_count: int, now: float, *, is_retry: bool = False
     ) -> Failure | None:
         """Return a refusal that needs no body."""
-        if wait_s := self._counters.rate_limits.get_wait_s(tenant, now):
-            return self._describe_rate_limit(wait_s)
         allocations = self._allocations
         if tenant in allocations.flex_memory.amounts and not (
             self._limiter.is_lagging and allocations.refusals.is_overloaded(tenant, now)
@@ -106,7 +102,6 @@ class AdmissionControl:
         prompt: Prompt,
         policy: RequestPolicy,
         received_at: float,
-        permit: TenantPermit,
         *,
         byte_count: int,
         deadline_ms: int | None,
@@ -130,8 +125,6 @@ class AdmissionControl:
         if max(backlog_wait_s, stall_s) > max(deadline_s, TARGET_FIRST_TOKEN_S):
             return failures.ROUTER_STALLED
         now, is_flex = self._allocations.get_time(), policy.is_flex
-        if wait_s := permit.get_wait_s(now):
-            return self._describe_rate_limit(wait_s)
         demand = Demand(
             tenant,
             model,
@@ -154,7 +147,6 @@ class AdmissionControl:
         elif failure := self._check_interactive_load(pool, demand, byte_count, now):
             self._paused_until[tenant] = now + parameters.TARGET_LOOP_LAG_S
             return self._refuse_request(failure, tenant, now)
-        permit.count_request(now)
         if not is_flex:
             self._limiter.record_work(
                 tenant, compute_work(byte_count), self._get_weight(tenant), now
@@ -163,9 +155,7 @@ class AdmissionControl:
         return AdmissionPermit(self._allocations, shares, pool, demand, byte_count)
 
     @contextlib.contextmanager
-    def hold_forwarded(
-        self, tenant: str, byte_count: int, policy: RequestPolicy, permit: TenantPermit
-    ) -> Iterator[None]:
+    def hold_forwarded(self, tenant: str, byte_count: int, policy: RequestPolicy) -> Iterator[None]:
         """Admit a request while it waits for another metro's answer, or raise `RequestError`."""
         allocations, is_flex = self._allocations, policy.is_flex
         self._limiter.unparsed_work = 0
@@ -174,9 +164,6 @@ class AdmissionControl:
         memory = allocations.flex_memory if is_flex else allocations.memory
         if not memory.has_capacity(tenant, byte_count):
             raise RequestError(self._refuse_request(failures.ROUTER_BUSY, tenant, now))
-        if wait_s := permit.get_wait_s(now):
-            raise RequestError(self._describe_rate_limit(wait_s))
-        permit.count_request(now)
         if work:
             self._limiter.record_work(tenant, work, self._get_weight(tenant), now)
         memory.add_amount(tenant, byte_count)
@@ -321,10 +308,6 @@ class AdmissionControl:
     def _draw_delay_ms(self, mean_s: float) -> int:
         """SDKs obey the delay exactly, so it carries the jitter."""
         return round(1000 * mean_s * (0.5 + self._rng.random()))
-
-    def _describe_rate_limit(self, wait_s: float) -> Failure:
-        delay_s = max(wait_s, MIN_RETRY_AFTER_S / 2) + MIN_RETRY_AFTER_S * self._rng.random()
-        return replace(failures.RATE_LIMITED, retry_after_ms=round(1000 * delay_s))
 
 
 def _can_spill(pool: Pool, now: float) -> bool:

@@ -1,4 +1,4 @@
-"""The counts by tenant that a metro's routers share: held slots, request rates and crashes.
+"""The counts by tenant that a metro's routers share: held slots and crashes.
 
 They are hints. A router that receives none judges by its own traffic.
 """
@@ -9,7 +9,6 @@ from collections.abc import Iterator
 
 from hearthline.journal.space import JournalSpace
 from hearthline.protocol.messages import Counters, SlotCounts
-from hearthline.router.admission.rate_limits import RateLimits
 from hearthline.router.decay import DecayingSums
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.placement.shares import SlotShares
@@ -30,12 +29,10 @@ class MetroCounters:
         self,
         fleet: Fleet,
         shares_by_model: defaultdict[str, SlotShares],
-        rate_limits: RateLimits,
         space: JournalSpace,
     ) -> None:
         self.shares_by_model = shares_by_model
         self.flex_shares_by_model = defaultdict[str, SlotShares](SlotShares)
-        self.rate_limits = rate_limits
         self.compute_reservable_bytes = space.compute_reservable_bytes
         self.router_count = 1
         self._fleet = fleet
@@ -75,17 +72,15 @@ class MetroCounters:
         sender_count = max(MAX_RECIPIENT_COUNT, len(self._reports))
         self._remote_scale = max(1.0, (router_count - 1) / sender_count)
         slots = [*self._list_slots(is_flex=False), *self._list_slots(is_flex=True)]
-        counts, crashes = self.rate_limits.take_unsent_counts(), self._crashes.collect_values(now)
-        requests = {tenant: count for tenant, count in counts.items() if count > 0}
-        refunds = {tenant: -count for tenant, count in counts.items() if count < 0}
+        crashes = self._crashes.collect_values(now)
         # The last slots are withdrawn by a report, so that they need not expire.
         has_news, self._has_sent_slots = (
-            slots or requests or refunds or crashes or self._has_sent_slots,
+            slots or crashes or self._has_sent_slots,
             bool(slots),
         )
         models, self._unsent_models = self._unsent_models, ()
         deleted_ids = self._space.take_deleted_ids()
-        counters = Counters(slots, requests, crashes, models, refunds, deleted_ids)
+        counters = Counters(slots, crashes, models, deleted_ids)
         return counters if has_news or models or deleted_ids else None
 
     def record_remote_counters(self, router_id: str, counters: Counters, now: float) -> None:
@@ -95,11 +90,8 @@ class MetroCounters:
         self._add_slots(counters, 1)
         if counters.absent_models:
             self._fleet.add_claimed_models(counters.absent_models)
-        self.rate_limits.record_remote_requests(counters.request_counts, now)
         for request_id in counters.deleted_ids:
             self._space.free_outcome(request_id)
-        for tenant, count in counters.refund_counts.items():
-            self.rate_limits.record_remote_requests({tenant: -count}, now)
 
     def _list_slots(self, *, is_flex: bool) -> Iterator[SlotCounts]:
         for model, shares in (

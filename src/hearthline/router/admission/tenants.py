@@ -112,6 +112,6 @@ class Tenants:
         return tenant.weight if tenant else 1.0
 
     def get_rate_limit(self, name: str) -> float:
-        """Return requests per second in this metro, or 0 for no limit."""
+        """Return requests per second in the whole fleet, or 0 for no limit."""
         tenant = self._registry.current.tenants.get(name)
         return tenant.requests_per_s if tenant else 0.0

@@ -60,6 +60,7 @@ class Call:
         "_query_slot_timer",
         "_queue_entry",
         "account",
+        "api_key",
         "body",
         "head",
         "is_counted",
@@ -73,6 +74,7 @@ class Call:
     def __init__(self, head: RequestHead, tenant: str, accounts: Accounts) -> None:
         self.head = head
         self.tenant = tenant
+        self.api_key = ""
         self.account = accounts.get_account(tenant)
         self.body = bytearray()
         self.reply: Failure | str | None = None

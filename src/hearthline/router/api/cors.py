@@ -8,7 +8,8 @@ from hearthline.protocol.errors import Failure, RequestError
 _EXPOSED_HEADERS = (
     "x-request-id, hearthline-deadline-ms, x-should-retry, retry-after, retry-after-ms, "
     "x-client-request-id, server-timing, "
-    "x-ratelimit-limit-requests, x-ratelimit-remaining-requests, x-ratelimit-reset-requests"
+    "x-ratelimit-limit-requests, x-ratelimit-remaining-requests, x-ratelimit-reset-requests, "
+    "x-ratelimit-limit-tokens, x-ratelimit-remaining-tokens, x-ratelimit-reset-tokens"
 )
 _HEADER_NAME = re.compile(rb"[\w.-]+")
 _ORIGIN_NOT_ALLOWED = Failure(

@@ -73,13 +73,14 @@ class Gate:
             return call
         try:
             is_admin = path.startswith(b"/v1/organization/")
-            tenant = self.service.authenticate(get_api_key(head.headers), is_admin)
+            tenant = self.service.authenticate(api_key := get_api_key(head.headers), is_admin)
         except RequestError as error:
             call = Call(head, ANONYMOUS, self.accounts)
             if head.body_bytes != 0 or (path.startswith(b"/v1/") and head.method != b"OPTIONS"):
                 call.reply = error.failure
             return call
         call = Call(head, tenant, self.accounts)
+        call.api_key = api_key
         if path == b"/v1/files" and _is_large_upload(head):
             call.is_upload, call.reply = True, call.hold_bytes(_UPLOAD_HELD_BYTES)
             return call
@@ -176,7 +177,9 @@ class Gate:
 
     def encode_response(self, call: Call, head: bytes, body: bytes, is_keep_alive: bool) -> bytes:
         """Add the headers that every response has to `head`, and append `body`."""
-        headers = self.service.get_rate_limit_headers(call.tenant) if call.tenant else {}
+        headers = (
+            self.service.get_rate_limit_headers(call.tenant, call.api_key) if call.api_key else {}
+        )
         if self.cors_origins:
             origin = call.head.headers.get(b"origin", b"").decode("latin-1")
             headers |= build_cors_headers(origin, self.cors_origins)

@@ -10,7 +10,6 @@ from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.protocol.request_ids import parse_metro
 from hearthline.registry.routing import Routing
 from hearthline.router import failures
-from hearthline.router.admission.rate_limits import TenantPermit
 from hearthline.router.forwarding.owner import Owner
 from hearthline.router.forwarding.remote import ForwardedCall, RemoteHandle
 from hearthline.router.forwarding.shared_openings import SharedOpenings
@@ -21,7 +20,6 @@ from hearthline.router.metros.metros import RemoteMetros, RemoteRouter
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.interfaces import RequestHandle, Submission, get_info
 from hearthline.router.rpc.methods import PeerReplyLostError, PeerUnavailableError
-from hearthline.router.submission.repeats import Repeats
 
 _ANSWER_TIMEOUT_S = TARGET_FIRST_TOKEN_S - 0.01
 """From the arrival of an interactive request until another metro must have answered it."""
@@ -48,7 +46,6 @@ class Forwarder:
         get_routing: Callable[[], Routing | None],
         metros: RemoteMetros,
         reader: RequestReader,
-        repeats: Repeats,
         owner: Owner,
     ) -> None:
         self.select_less_busy_router = metros.select_less_busy_router
@@ -61,7 +58,6 @@ class Forwarder:
         self._get_routing = get_routing
         self._metros = metros
         self._reader = reader
-        self._repeats = repeats
         self._owner = owner
         self._throttle = ForwardingThrottle()
         self._openings = SharedOpenings(dependencies.runtime)
@@ -74,7 +70,7 @@ class Forwarder:
     def is_ready(self) -> bool:
         return self._metros.has_ready_router
 
-    async def submit(self, submission: Submission, permit: TenantPermit) -> RequestHandle:
+    async def submit(self, submission: Submission) -> RequestHandle:
         get_time, routing = self._runtime.get_time, self._get_routing()
         self._metros.used_at = get_time()
         route = self._openings.select_route(submission.route, submission.idempotency_key)
@@ -83,19 +79,11 @@ class Forwarder:
         while target := decide_next_target(submission, metros, refusals, self, get_time()):
             try:
                 if target.router:
-                    return await self._submit_remotely(target.router, submission, permit)
-                return await self._owner.submit_request(submission, permit)
+                    return await self._submit_remotely(target.router, submission)
+                return await self._owner.submit_request(submission)
             except RequestError as error:
                 is_reply_lost = isinstance(error, _MayBeRunningError)
                 refusals.append(Refusal(target, error.failure, is_reply_lost))
-        # A repeat does not count against the rate limit, which refused it before any lookup.
-        is_limited = any(
-            each.target.router and each.failure.code == failures.RATE_LIMITED.code
-            for each in refusals
-        )
-        may_be_repeat = is_limited and submission.idempotency_key is not None
-        if may_be_repeat and (repeat := await self._repeats.find_refused_repeat(submission)):
-            return repeat
         failure = select_failure(metros, refusals)
         raise failures.create_client_error(failure, self._runtime.add_jitter)
 
@@ -130,9 +118,7 @@ class Forwarder:
             return not self._fleet.get_pool(model)
         return self._metros.lacks_model(metro, model)
 
-    async def _submit_remotely(
-        self, router: RemoteRouter, submission: Submission, permit: TenantPermit
-    ) -> RequestHandle:
+    async def _submit_remotely(self, router: RemoteRouter, submission: Submission) -> RequestHandle:
         if self._readiness.is_draining and not submission.is_drain_exempt:
             raise RequestError(failures.DRAINING)
         submission = replace(submission, is_drain_exempt=False)
@@ -142,7 +128,7 @@ class Forwarder:
         unavailability = failures.describe_unavailable_metro(router.metro)
         try:
             with self._admission.hold_forwarded(
-                submission.tenant, submission.byte_count, submission.policy, permit
+                submission.tenant, submission.byte_count, submission.policy
             ):
                 if self._throttle.is_throttled(router.metro, submission, get_time()):
                     raise RequestError(failures.FLEET_BUSY)

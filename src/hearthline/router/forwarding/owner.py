@@ -10,7 +10,6 @@ from hearthline.journal.requests import OwnershipLostError
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.router import failures
-from hearthline.router.admission.rate_limits import UNLIMITED_PERMIT, TenantPermit
 from hearthline.router.admission.tenants import Tenants
 from hearthline.router.lookup.reader import RequestReader
 from hearthline.router.metros.calls import (
@@ -61,16 +60,15 @@ class Owner:
     async def submit_request(
         self,
         submission: Submission,
-        permit: TenantPermit,
         handle_repeat: Callable[[], None] = lambda: None,
     ) -> RequestHandle:
         """Run a request in this metro."""
         if submission.is_flex:
-            return await self._local.submit(submission, permit)
+            return await self._local.submit(submission)
         meter, get_time = self.load_meter, self._dependencies.runtime.get_time
         started_at = get_time()
         try:
-            handle = await self._local.submit(submission, permit, handle_repeat)
+            handle = await self._local.submit(submission, handle_repeat)
         except RequestError as error:
             meter.record_refusal(submission.model, error.failure, get_time())
             raise
@@ -117,9 +115,7 @@ class Owner:
         submission = replace(forwarded.submission, needs_confirmation=True, is_forwarded=True)
         try:
             self._check_submission(submission, forwarded.clock_id, call.caller_metro)
-            handle = await self.submit_request(
-                submission, UNLIMITED_PERMIT, lambda: call.send_item(RepeatNotice())
-            )
+            handle = await self.submit_request(submission, lambda: call.send_item(RepeatNotice()))
         except RequestError as error:
             return SubmissionAnswer(self._build_report(), error.failure)
         has_outcome = isinstance(handle.state, Outcome)

@@ -22,7 +22,11 @@ _MAX_TRIED_ADDRESSES = 3
 class FirstRouterMethod(Generic[Request, Response]):
     """Any router of the fleet may call it. Another router replies with the first one's address."""
 
-    def __init__(self, name: str, request_type: Any, response_type: Any) -> None:
+    def __init__(
+        self, name: str, request_type: Any, response_type: Any, *, is_stateless: bool = False
+    ) -> None:
+        self.is_stateless = is_stateless
+        """Any router answers, so the call also works until a dead first member has been fenced."""
         self.method = StreamMethod[Request, None, tuple[str, Response | None]](
             name, request_type, None, tuple[str, response_type | None], is_fleet_wide=True
         )
@@ -67,7 +71,7 @@ class FirstRouters:
         async def answer_call(
             request: Request, call: IncomingCall[None]
         ) -> tuple[str, Response | None]:
-            if self._membership.is_first_member:
+            if method.is_stateless or self._membership.is_first_member:
                 return "", await handler(request, call.caller_metro)
             return self._get_own_first_address(), None
 
@@ -82,7 +86,7 @@ class FirstRouters:
             addresses = sorted(self._metros.list_addresses(metro), key=self._peers.is_unreachable)
             if last_address := self._addresses.get(metro):
                 addresses.insert(0, last_address)
-        elif self._membership.is_first_member:
+        elif method.is_stateless or self._membership.is_first_member:
             response: Response = await self._handlers[method.method.name](request, metro)
             return response
         else:
@@ -94,7 +98,8 @@ class FirstRouters:
                         address, method.method, request, lambda _: None
                     )
                     if result is not None:
-                        self._addresses[metro] = address
+                        if not method.is_stateless:
+                            self._addresses[metro] = address
                         return result
                     address = redirect
             self._addresses.pop(metro, None)

@@ -21,7 +21,7 @@ _APPEND_TIMEOUT_S = 20.0
 _CONFIRMATION_TIMEOUT_S = 3.0
 _MIN_ENTRY_INTERVAL_S = 0.1
 """The fleet appends one entry at a time, so tenants must leave gaps for the operator's."""
-_SYNCHRONIZE = FirstRouterMethod[int, bool]("synchronize_registry", int, bool)
+_SYNCHRONIZE = FirstRouterMethod[int, bool]("synchronize_registry", int, bool, is_stateless=True)
 
 _logger = logging.getLogger(__name__)
 

@@ -59,6 +59,8 @@ class Submission(msgspec.Struct, frozen=True):
     """If it was forwarded: how much longer a reply now travels than `received_at` allows for."""
     batch_id: str = ""
     """Of the batch whose line it is. Its usage record has it."""
+    reserved_tokens: int = 0
+    """For `RequestInfo`."""
 
     @property
     def policy(self) -> RequestPolicy:
@@ -160,7 +162,7 @@ class RequestService(Protocol):
     def count_refusal(self, failure: Failure) -> None:
         """Add a refusal that the API itself decided to the metrics."""
 
-    def get_rate_limit_headers(self, tenant: str) -> dict[str, str]: ...
+    def get_rate_limit_headers(self, tenant: str, api_key: str) -> dict[str, str]: ...
 
     async def submit(self, submission: Submission) -> RequestHandle:
         """Admit, place and commit a request. After the return, its ID may go to the client.

@@ -265,6 +265,9 @@ class JournalEffects:
         self.outcome = outcome
         if recount and (attempt := self._attempts.current) and attempt.node.observer:
             attempt.node.observer.record_tokens(attempt, outcome.info.model, recount.texts)
+        if outcome.info.reserved_tokens and self.usage and not was_refused(outcome):
+            for listener in self.context.dependencies.usage_listeners:
+                listener(self.context.work, self.usage)
         if self._creation and was_refused(outcome):
             self._creation.withdraw()
         self.context.handle_event(events.Committed(revision))

@@ -10,7 +10,6 @@ from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.protocol.request_ids import SECRET_BYTES, format_request_id
 from hearthline.registry.state import KEY_ID_LENGTH
 from hearthline.router import failures
-from hearthline.router.admission.rate_limits import TenantPermit
 from hearthline.router.placement.demand import get_deadline_rtt_s
 from hearthline.router.policy import CommitOrder, RequestPolicy, get_policy
 from hearthline.router.requests import events
@@ -50,7 +49,6 @@ class RequestTable:
     def submit_request(
         self,
         submission: Submission,
-        tenant_permit: TenantPermit,
         creation: KeyedCreation | None,
     ) -> OwnedRequest | Failure:
         """Start a request, unless admission refuses it. A refusal writes nothing."""
@@ -72,7 +70,6 @@ class RequestTable:
             submission.prompt,
             policy,
             submission.received_at,
-            tenant_permit,
             byte_count=byte_count,
             deadline_ms=submission.deadline_ms,
             waited_s=submission.waited_s,
@@ -102,6 +99,7 @@ class RequestTable:
             rates=dependencies.catalogue.get_rates(submission.model, submission.is_flex),
             project_id=dependencies.tenants.get_project_id(submission.key.key_hash),
             batch_id=submission.batch_id,
+            reserved_tokens=submission.reserved_tokens,
         )
         record = Record(
             dependencies.membership.session_id or "",

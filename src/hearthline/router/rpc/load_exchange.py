@@ -12,7 +12,7 @@ def send_counters(
 ) -> None:
     """Send to this router's successors in the ring of sessions.
 
-    Crashes and rate-limited requests go to all, since no sample can stand for them.
+    Crashes go to all, since no sample can stand for them.
     """
     members, own_id = membership.members, membership.session_id or ""
     if not (counters := metro_counters.take_local_counters(len(members), now)):
@@ -21,8 +21,7 @@ def send_counters(
     index = bisect.bisect(other_ids, own_id)
     successor_ids = other_ids[index:] + other_ids[:index]
     own_member = members.get(own_id)
-    rate_counts = counters.request_counts or counters.refund_counts
-    is_broadcast = counters.crash_counts or rate_counts
+    is_broadcast = counters.crash_counts
     for session_id in successor_ids[: None if is_broadcast else MAX_RECIPIENT_COUNT]:
         # An earlier session of this router may still be listed.
         if own_member and (address := members[session_id].link_address) != own_member.link_address:

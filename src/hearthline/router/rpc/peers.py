@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import math
-from collections import Counter
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, TypeAlias, TypeVar
@@ -440,6 +439,5 @@ def _decode_payload(decoder: msgspec.msgpack.Decoder[_T], payload: bytes) -> _T:
 def _merge_counters(earlier: Counters | None, later: Counters) -> Counters:
     if not earlier:
         return later
-    request_counts = dict(Counter(earlier.request_counts) + Counter(later.request_counts))
     models = later.absent_models or earlier.absent_models
-    return msgspec.structs.replace(later, request_counts=request_counts, absent_models=models)
+    return msgspec.structs.replace(later, absent_models=models)

@@ -10,7 +10,6 @@ from hearthline.protocol.engine_request import check_extra_fields
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.router import failures
 from hearthline.router.admission.control import check_context
-from hearthline.router.admission.rate_limits import TenantPermit
 from hearthline.router.capabilities import check_capabilities
 from hearthline.router.catalogue import Catalogue
 from hearthline.router.claims.creation import NewClaim
@@ -50,7 +49,6 @@ class LocalSubmitter:
     async def submit(
         self,
         submission: Submission,
-        permit: TenantPermit,
         handle_repeat: Callable[[], None] = lambda: None,
     ) -> LocalHandle:
         """Return once the request is committed or found to be a repeat, or raise its refusal.
@@ -59,8 +57,8 @@ class LocalSubmitter:
         """
         self._readiness.submitted_at = submission.received_at
         if submission.idempotency_key is not None:
-            return await self._submit_keyed(submission, permit, handle_repeat)
-        request = self._admit_request(submission, permit, None)
+            return await self._submit_keyed(submission, handle_repeat)
+        request = self._admit_request(submission, None)
         if isinstance(result := await self._wait_for_answer(request), Failure):
             raise self.repeats.create_refusal(self._delay_retry(result), submission.tenant)
         return result
@@ -72,11 +70,11 @@ class LocalSubmitter:
         return [name for name in names if name in catalogue.entries or not catalogue.has_entries]
 
     async def _submit_keyed(
-        self, submission: Submission, permit: TenantPermit, handle_repeat: Callable[[], None]
+        self, submission: Submission, handle_repeat: Callable[[], None]
     ) -> LocalHandle:
         submission, replaced_ids = replace(submission, needs_confirmation=True), tuple[str, ...]()
         for _ in range(_MAX_CLAIM_COUNT):
-            result = await self._claim_key(submission, permit, replaced_ids, handle_repeat)
+            result = await self._claim_key(submission, replaced_ids, handle_repeat)
             if isinstance(result, LocalHandle):
                 return result
             if isinstance(result, Failure):
@@ -93,13 +91,12 @@ class LocalSubmitter:
     async def _claim_key(
         self,
         submission: Submission,
-        permit: TenantPermit,
         replaced_ids: tuple[str, ...],
         handle_repeat: Callable[[], None],
     ) -> LocalHandle | Vote | Failure:
         """Return a new request that has won the key, the vote for another one, or a refusal."""
         claim = self.repeats.create_claim(submission, replaced_ids)
-        request = self._admit_request(submission, permit, claim)
+        request = self._admit_request(submission, claim)
         refusal = request if isinstance(request, Failure) else None
         lookup = self.repeats.start_lookup(submission, claim.key_hash, refusal)
         try:
@@ -127,10 +124,10 @@ class LocalSubmitter:
         return handle if has_won else vote or failures.KEY_UNAVAILABLE
 
     def _admit_request(
-        self, submission: Submission, permit: TenantPermit, claim: NewClaim | None
+        self, submission: Submission, claim: NewClaim | None
     ) -> OwnedRequest | Failure:
         failure = self._check_catalogue(submission) if submission.is_forwarded else None
-        return failure or self._requests.submit_request(submission, permit, claim)
+        return failure or self._requests.submit_request(submission, claim)
 
     async def _wait_for_answer(self, request: OwnedRequest | Failure) -> LocalHandle | Failure:
         if isinstance(request, Failure):

@@ -3,7 +3,6 @@
 from hearthline.router.admission.control import AdmissionControl
 from hearthline.router.admission.counters import MetroCounters
 from hearthline.router.admission.permits import TenantAllocations
-from hearthline.router.admission.rate_limits import RateLimits
 from hearthline.router.admission.readiness import Readiness
 from hearthline.router.admission.saturation import CommitLag
 from hearthline.router.audit.auditor import Auditor
@@ -30,10 +29,7 @@ class Capacity:
         self.homes = Homes(metro, fleet)
         self.placer = create_placer(fleet, runtime, tenants.get_weight)
         self.placer.saves_energy = config.save_energy
-        self.rate_limits = RateLimits(tenants.get_rate_limit)
-        self.counters = MetroCounters(
-            fleet, self.placer.shares_by_model, self.rate_limits, storage.journal.space
-        )
+        self.counters = MetroCounters(fleet, self.placer.shares_by_model, storage.journal.space)
         self.commit_lag = CommitLag()
         self.readiness = Readiness(runtime, membership, self.commit_lag, fleet, tenants)
         self._allocations = TenantAllocations(runtime.get_time)

@@ -9,7 +9,10 @@ from hearthline.router.claims.maintenance import ClaimMaintenance
 from hearthline.router.claims.voting import Voting
 from hearthline.router.forwarding.forwarder import Forwarder
 from hearthline.router.forwarding.owner import Owner
-from hearthline.router.limits import TenantLimits
+from hearthline.router.limits.coordinator import Coordinator
+from hearthline.router.limits.holder import LeaseHolder
+from hearthline.router.limits.quotas import Quotas
+from hearthline.router.limits.tenant_limits import TenantLimits
 from hearthline.router.lookup.reader import RequestReader
 from hearthline.router.lookup.resolver import Resolver
 from hearthline.router.metros.first_routers import FirstRouters
@@ -64,9 +67,6 @@ class Intake:
         self.metering = Metering(
             runtime, storage.membership, storage.store, storage.objects, tenants, first_routers
         )
-        limits = TenantLimits(
-            storage.link_address, storage.membership, peers, capacity.rate_limits, tenants, runtime
-        )
         reader = RequestReader(metro, dependencies, tenants, self.resolver)
         serve_queries(peers, reader.answer_peer)
         membership = storage.membership
@@ -93,7 +93,13 @@ class Intake:
             dependencies, requests, reader, capacity.catalogue, repeats
         )
         owner = Owner(metro, dependencies, tenants, peers, local, reader)
-        forwarder = Forwarder(metro, dependencies, get_routing, metros, reader, repeats, owner)
+        forwarder = Forwarder(metro, dependencies, get_routing, metros, reader, owner)
+        quotas = Quotas(tenants, storage.registry)
+        coordinator = Coordinator(
+            runtime, membership, storage.registry, quotas, first_routers, self.metering
+        )
+        holder = LeaseHolder(storage.link_address, runtime, quotas, first_routers, coordinator)
+        limits = TenantLimits(storage.link_address, dependencies, peers, quotas, holder, repeats)
         submitter = Submitter(dependencies, limits, forwarder, local)
         self.service = RouterService(
             dependencies, tenants, limits, submitter, forwarder, reader, repeats

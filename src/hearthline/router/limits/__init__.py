@@ -1,0 +1,11 @@
+"""The limits of tenants, projects and keys, for the whole fleet. See journal/fleet-limits.md.
+
+| Role        | Router                                      | Class          |
+|-------------|---------------------------------------------|----------------|
+| Entry       | The one that has the client's connection    | `TenantLimits` |
+| Holder      | One in each metro, by the tenant's name     | `LeaseHolder`  |
+| Coordinator | One in the fleet, by the tenant's name      | `Coordinator`  |
+
+A request waits only for the holder, which decides from its leases and renews them afterwards.
+`hearthline.budget` divides each router's own resources.
+"""

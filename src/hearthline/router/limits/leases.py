@@ -1,0 +1,307 @@
+"""The lease protocol: a holder's `Holding` reports to the coordinator's `Ledger` of one quota."""
+
+import math
+
+import msgspec
+
+from hearthline.router.limits.counters import WINDOW_S, Bucket, Counter, MonthlySpend, Window
+from hearthline.router.limits.quotas import Quota, Unit
+
+DEFAULT_OUTPUT_TOKENS = 256
+"""What a request reserves until one of its quota has finished."""
+MAX_RENEWAL_INTERVAL_S = 2.0
+HOLDER_TIMEOUT_S = 5.0
+IDLE_TIMEOUT_S = 120.0
+
+_FIRST_SPEND_SHARE = 0.1
+"""Of a spend limit, which all metros together may use without a lease."""
+_FIRST_REPORTS_S = 0.5
+"""Until then, other metros may be using their first allowances without having reported."""
+_BUCKET_SLACK_S = 1.5
+"""Further refill that a ledger keeps, because reports come late and small shares go unused."""
+_DEMAND_TIME_CONSTANT_S = 3.0
+_OUTPUT_SAMPLE_COUNT = 50
+_MAX_LEASE_AGE_S = 30.0
+
+
+class Report(msgspec.Struct, array_like=True, gc=False):
+    """What has happened since the last one."""
+
+    quota: Quota
+    used: float = 0.0
+    """With refunds and with the corrections of finished requests, so it can be negative."""
+    offered: float = 0.0
+    """Also counts the refused requests."""
+    finished_count: int = 0
+    output_tokens: int = 0
+    """Of the finished requests."""
+    needs_lease: bool = False
+    month: int = 0
+    known_used: float = 0.0
+    """The fleet's use by the last lease, from which a new coordinator continues."""
+    known_expiry_s: tuple[float, float] = (0.0, 0.0)
+    """Until the first and the last of `known_used` leave a window."""
+
+
+class Lease(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    amount: float
+    """Replaces what remains of the previous lease."""
+    rate_per_s: float
+    threshold: float
+    """The part of a request's amount that must remain.
+
+    A random one rounds a share of less than a request, so that the shares add up to the limit.
+    """
+    used: float
+    """By the whole fleet."""
+    wait_s: float
+    """Until the fleet is below the limit."""
+    expiry_s: tuple[float, float]
+    """Until the first and the last of `used` expire."""
+    output_tokens: int
+    """The mean of the finished requests, or 0 if there was none."""
+    billed: int
+    is_provisional: bool = False
+    """The coordinator may not know every holder yet, so it is small, and is renewed when used."""
+
+
+def get_capacity(unit: Unit, limit: float) -> float:
+    """Return the most that can be used at once."""
+    return limit + 1 if unit is Unit.REQUESTS_PER_S else limit
+
+
+def _create_counter(unit: Unit) -> Counter:
+    return Bucket() if unit is Unit.REQUESTS_PER_S else Window()
+
+
+class Holding:
+    """One router's state of one quota."""
+
+    __slots__ = (
+        "_balance",
+        "_leased_at",
+        "_limit",
+        "_own_counter",
+        "_refilled_at",
+        "_used_since_lease",
+        "is_renewing",
+        "lease",
+        "month",
+        "offered_at",
+        "quota",
+        "report",
+    )
+
+    def __init__(self, quota: Quota, month: int) -> None:
+        self.quota = quota
+        self.month = month
+        self.lease = Lease(0, 0, 0, 0, 0, (0, 0), 0, 0)
+        self.report = Report(quota)
+        self.offered_at = self._leased_at = self._refilled_at = -math.inf
+        self.is_renewing = False
+        self._limit: float | None = None
+        self._balance = self._used_since_lease = 0.0
+        self._own_counter = _create_counter(quota.unit) if quota.unit.is_requests else None
+        """Makes a limit on requests exact within a metro, whatever a coordinator says."""
+
+    def is_active(self, now: float) -> bool:
+        """A bucket with a low rate may need longer than `IDLE_TIMEOUT_S` to refill."""
+        is_bucket = self.quota.unit is Unit.REQUESTS_PER_S
+        return now < self.offered_at + IDLE_TIMEOUT_S or (is_bucket and self.get_used(now) > 0)
+
+    @property
+    def is_running_out(self) -> bool:
+        return self.report.offered > 0 and 10 * self.report.offered > self._balance
+
+    def prepare_offer(self, limit: float, metro_count: int, billed: int, now: float) -> None:
+        """Without a lease for `limit`, start from an allowance. `billed` is the registry's hint."""
+        self.offered_at, unit = now, self.quota.unit
+        if limit != self._limit:
+            self._limit, self._leased_at = limit, -math.inf
+            used, billed = max(self.get_used(now), billed), max(self.lease.billed, billed)
+            rate_per_s, threshold, amount = 0.0, 0.0, limit / metro_count
+            if unit is Unit.REQUESTS_PER_S:
+                rate_per_s, threshold, amount, used = limit, 1.0, limit + 1, 0.0
+            elif unit is Unit.NANO_USD_PER_MONTH:
+                amount *= _FIRST_SPEND_SHARE
+            amount = min(amount, get_capacity(unit, limit) - used)
+            output_tokens = self.lease.output_tokens
+            self.lease = Lease(
+                amount, rate_per_s, threshold, used, 0, (0, 0), output_tokens, billed, True
+            )
+            self._balance, self._used_since_lease, self._refilled_at = amount, 0.0, now
+        refilled = self._balance + self.lease.rate_per_s * (now - self._refilled_at)
+        self._balance, self._refilled_at = min(refilled, get_capacity(unit, limit)), now
+
+    def find_wait_s(self, amount: float, now: float) -> float | None:
+        """Return None if `amount` is available, and 0 if the next lease may have it."""
+        lease, limit = self.lease, self._limit or 0.0
+        if self._own_counter:
+            max_used = get_capacity(self.quota.unit, limit) - 1
+            if wait_s := self._own_counter.get_wait_s(max_used, limit, now):
+                return wait_s
+        if self._balance > 0 and self._balance >= lease.threshold * amount:
+            return None
+        return max(0.0, self._leased_at + lease.wait_s - now)
+
+    def add_amount(self, amount: float, now: float) -> None:
+        """A negative `amount` is a refund."""
+        self.report.used += amount
+        self._balance -= amount
+        self._used_since_lease += amount
+        if self._own_counter and self._limit:
+            self._own_counter.add_amount(amount, self._limit, now)
+
+    def get_used(self, now: float) -> float:
+        """Return the fleet's use, as far as this router knows."""
+        used = self.lease.used + self._used_since_lease
+        if not (self._own_counter and self._limit):
+            return used
+        if self.quota.unit is Unit.REQUESTS_PER_S:
+            used -= self._limit * (now - self._leased_at)
+        return max(used, self._own_counter.get_used(self._limit, now))
+
+    def get_reset_s(self, now: float) -> float:
+        if self.quota.unit is Unit.REQUESTS_PER_S:
+            return self.get_used(now) / (self._limit or 1)
+        has_new_use = self._used_since_lease > 0
+        return WINDOW_S if has_new_use else max(0.0, self._leased_at + self.lease.expiry_s[1] - now)
+
+    def take_report(self, now: float) -> Report:
+        report, self.report = self.report, Report(self.quota)
+        report.needs_lease, report.month = self._limit is not None, self.month
+        if (age_s := now - self._leased_at) < _MAX_LEASE_AGE_S:
+            report.known_used, (first_s, last_s) = self.lease.used, self.lease.expiry_s
+            report.known_expiry_s = first_s - age_s, last_s - age_s
+        return report
+
+    def restore_report(self, report: Report) -> None:
+        """Repeat a report without a reply. A bucket has refilled meanwhile, and needs none."""
+        if self.quota.unit is not Unit.REQUESTS_PER_S:
+            self.report.used += report.used
+
+    def set_lease(self, lease: Lease, now: float) -> None:
+        self.lease, self._leased_at, self._refilled_at = lease, now, now
+        self._used_since_lease = self.report.used
+        self._balance = lease.amount - self.report.used
+
+
+class _Holder(msgspec.Struct, gc=False):
+    reported_at: float
+    demand_per_s: float = 0.0
+    """A moving average."""
+    latest_demand_per_s: float = 0.0
+    amount: float = 0.0
+    rate_per_s: float = 0.0
+
+    def predict_use(self, now: float) -> float:
+        age_s = now - self.reported_at
+        offered = max(self.demand_per_s, self.latest_demand_per_s) * age_s
+        return max(0.0, min(self.amount + self.rate_per_s * age_s, offered))
+
+
+class Ledger:
+    """The coordinator's state of one quota."""
+
+    __slots__ = (
+        "_counter",
+        "_demand_per_s",
+        "_holders",
+        "_output_count",
+        "_output_tokens",
+        "created_at",
+        "is_known",
+        "month",
+        "polled_at",
+        "reported_at",
+        "spend",
+        "unit",
+    )
+
+    def __init__(self, unit: Unit, month: int, billed: int, now: float) -> None:
+        self.unit = unit
+        self.month = month
+        self.spend = MonthlySpend(billed, now) if unit is Unit.NANO_USD_PER_MONTH else None
+        self.is_known = not self.spend
+        """False until it is known what the month has cost so far. No lease is granted before."""
+        self.created_at = self.reported_at = now
+        self.polled_at = -math.inf
+        self._counter = self.spend or _create_counter(unit)
+        self._holders: dict[str, _Holder] = {}
+        self._demand_per_s = 0.0
+        """The sum over `_holders`."""
+        self._output_tokens, self._output_count = 0.0, 0
+
+    def remove_silent_holders(self, now: float) -> None:
+        timeout_at = now - HOLDER_TIMEOUT_S
+        self._holders = {k: e for k, e in self._holders.items() if e.reported_at > timeout_at}
+        self._demand_per_s = sum(each.demand_per_s for each in self._holders.values())
+
+    def add_report(self, holder_name: str, report: Report, limit: float, now: float) -> None:
+        if report.needs_lease and holder_name not in self._holders:
+            self._holders[holder_name] = _Holder(now)
+            self._continue_from(report, limit, now)
+        self.reported_at = now
+        self._counter.add_amount(report.used, limit, now)
+        if count := report.finished_count:
+            self._output_count = max(count, min(self._output_count + count, _OUTPUT_SAMPLE_COUNT))
+            deviation = report.output_tokens - count * self._output_tokens
+            self._output_tokens += deviation / self._output_count
+        if not report.needs_lease:
+            return
+        holder = self._holders[holder_name]
+        elapsed_s = now - holder.reported_at
+        holder.latest_demand_per_s = report.offered / (elapsed_s or MAX_RENEWAL_INTERVAL_S)
+        decay = math.exp(-elapsed_s / _DEMAND_TIME_CONSTANT_S)
+        weight = (1 - decay) / elapsed_s if elapsed_s > 1e-3 else 1 / _DEMAND_TIME_CONSTANT_S
+        demand_per_s = decay * holder.demand_per_s + weight * report.offered
+        self._demand_per_s += demand_per_s - holder.demand_per_s
+        holder.demand_per_s, holder.reported_at = demand_per_s, now
+
+    def grant_lease(
+        self, holder_name: str, limit: float, metro_count: int, random_fraction: float, now: float
+    ) -> Lease:
+        """Divide what remains by the holders' demand. While it is ample, the leases overlap."""
+        holders, holder, unit = self._holders, self._holders[holder_name], self.unit
+        is_bucket, capacity = unit is Unit.REQUESTS_PER_S, get_capacity(unit, limit)
+        used, refill_per_s = self._counter.get_used(limit, now), limit * is_bucket
+        used -= (slack := _BUCKET_SLACK_S * refill_per_s)
+        remaining, expected_use = capacity - used, self._demand_per_s * MAX_RENEWAL_INTERVAL_S
+        if expected_use > remaining / 10:
+            remaining -= sum(e.predict_use(now) for e in holders.values() if e is not holder)
+        share = holder.demand_per_s / self._demand_per_s if self._demand_per_s > 1e-9 else 1.0
+        threshold = float(is_bucket)
+        if expected_use <= remaining + refill_per_s * MAX_RENEWAL_INTERVAL_S and (
+            is_bucket or remaining >= unit.is_requests
+        ):
+            share = 1.0 if is_bucket else max(share, 1 / len(holders))
+        else:
+            threshold = random_fraction if share < 0.99 else float(unit.is_requests)
+        holder.amount, holder.rate_per_s = share * remaining, share * refill_per_s
+        is_new = now < self.created_at + _FIRST_REPORTS_S and metro_count > 1 and not is_bucket
+        if is_new and holder.amount > limit / metro_count:
+            holder.amount, threshold = limit / metro_count, 0.0
+        get_wait_s = self._counter.get_wait_s
+        return Lease(
+            holder.amount,
+            holder.rate_per_s,
+            threshold,
+            max(0.0, used),
+            get_wait_s(capacity - 1 + slack, limit, now),
+            (get_wait_s(used - 1e-3, limit, now), get_wait_s(0, limit, now)),
+            math.ceil(max(1.0, self._output_tokens)) if self._output_count else 0,
+            self.spend.billed if self.spend else 0,
+            is_new,
+        )
+
+    def _continue_from(self, report: Report, limit: float, now: float) -> None:
+        """Take over what an earlier coordinator has told the holder."""
+        if self.spend and report.known_used and report.month == self.month:
+            self.spend.raise_estimate(report.known_used)
+            self.is_known = True
+        elif isinstance(self._counter, Window) and (
+            report.known_used > self._counter.get_used(limit, now)
+        ):
+            self._counter.fill_evenly(
+                report.known_used, *(now + min(WINDOW_S, e) for e in report.known_expiry_s)
+            )

@@ -1,0 +1,111 @@
+"""Which limits apply to a request, and how much of each it uses."""
+
+import enum
+from collections.abc import Iterator
+
+import msgspec
+
+from hearthline.billing.buckets import get_project_scope
+from hearthline.billing.prices import Rates
+from hearthline.registry.state import RateLimit
+from hearthline.router.admission.tenants import RegistryCopy, Tenants
+
+_NO_RATE_LIMIT = RateLimit()
+
+
+class Unit(enum.IntEnum):
+    REQUESTS_PER_S = 0
+    REQUESTS_PER_MINUTE = 1
+    TOKENS_PER_MINUTE = 2
+    NANO_USD_PER_MONTH = 3
+
+    @property
+    def is_requests(self) -> bool:
+        return self <= Unit.REQUESTS_PER_MINUTE
+
+
+class Quota(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    tenant: str
+    unit: Unit
+    scope: str = ""
+    """A name in `OwnLimits`, or empty for the whole tenant."""
+
+
+class Charge(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What the limits need to know of a request. It has no text."""
+
+    tenant: str
+    project_id: str
+    key_id: str
+    model: str
+    prompt_tokens: int
+    rates: Rates | None
+    is_flex: bool
+    is_batch: bool
+
+    def compute_amount(self, unit: Unit, output_tokens: int) -> int:
+        """Return the estimate that the request reserves."""
+        return compute_amount(unit, self.rates, self.prompt_tokens, 0, output_tokens)
+
+
+def compute_amount(
+    unit: Unit, rates: Rates | None, prompt_tokens: int, cached_tokens: int, output_tokens: int
+) -> int:
+    if unit is Unit.NANO_USD_PER_MONTH:
+        return rates.compute_cost(prompt_tokens, cached_tokens, output_tokens) if rates else 0
+    return 1 if unit.is_requests else prompt_tokens + output_tokens
+
+
+class Quotas:
+    def __init__(self, tenants: Tenants, registry: RegistryCopy) -> None:
+        self._tenants = tenants
+        self._registry = registry
+
+    def is_limited(self, tenant: str) -> bool:
+        registry = self._registry.current
+        settings = registry.tenants.get(tenant)
+        return bool(
+            (settings and (settings.tokens_per_minute or settings.spend_limit_cents))
+            or registry.own_limits.get(tenant)
+            or self._tenants.get_rate_limit(tenant)
+        )
+
+    def get_limit(self, quota: Quota) -> float | None:
+        registry, tenant = self._registry.current, quota.tenant
+        if quota.unit is Unit.REQUESTS_PER_S:
+            return self._tenants.get_rate_limit(tenant) or None
+        if quota.unit is Unit.NANO_USD_PER_MONTH:
+            return registry.get_spend_limit(tenant, quota.scope)
+        if not quota.scope:
+            settings = registry.tenants.get(tenant)
+            return (settings.tokens_per_minute or None) if settings else None
+        limits = registry.own_limits.get(tenant)
+        limit = limits.rates.get(quota.scope, _NO_RATE_LIMIT) if limits else _NO_RATE_LIMIT
+        return (
+            limit.requests_per_minute if quota.unit.is_requests else limit.tokens_per_minute
+        ) or None
+
+    def get_reached_cost(self, quota: Quota, month: int) -> int:
+        return self._registry.current.get_reached_cost(quota.tenant, quota.scope, month)
+
+    def list_limits(self, charge: Charge) -> list[tuple[Quota, float]]:
+        """Spend limits come first, because their refusal is final."""
+        limits = ((each, self.get_limit(each)) for each in _iterate_quotas(charge))
+        return [(quota, limit) for quota, limit in limits if limit is not None]
+
+    def list_spend_quotas(self, tenant: str) -> list[Quota]:
+        limits = self._registry.current.own_limits.get(tenant)
+        scopes = dict.fromkeys(["", *(limits.spend_cents if limits else ())])
+        return [Quota(tenant, Unit.NANO_USD_PER_MONTH, each) for each in scopes]
+
+
+def _iterate_quotas(charge: Charge) -> Iterator[Quota]:
+    tenant = charge.tenant
+    if charge.rates:
+        for scope in dict.fromkeys(("", get_project_scope(charge.project_id), charge.key_id)):
+            yield Quota(tenant, Unit.NANO_USD_PER_MONTH, scope)
+    if not charge.is_batch:  # Otherwise a batch would use up the rates of its tenant's chats.
+        yield Quota(tenant, Unit.REQUESTS_PER_S)
+        yield Quota(tenant, Unit.TOKENS_PER_MINUTE)
+        for unit in (Unit.REQUESTS_PER_MINUTE, Unit.TOKENS_PER_MINUTE):
+            yield Quota(tenant, unit, f"{charge.project_id}/{charge.model}")

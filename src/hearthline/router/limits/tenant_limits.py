@@ -1,0 +1,209 @@
+"""Applies the limits to this router's clients. One router of the metro decides for each tenant.
+
+Otherwise each router would admit a whole burst. If neither that router nor its standby answers,
+this one becomes a holder itself.
+"""
+
+import asyncio
+import contextlib
+import hashlib
+import math
+from collections import OrderedDict
+from collections.abc import Awaitable, Callable
+
+import msgspec
+
+from hearthline.billing.usage import UsageRecord
+from hearthline.journal.records import Work
+from hearthline.protocol.errors import Failure, RequestError
+from hearthline.protocol.pki.credentials import hash_secret
+from hearthline.registry.state import KEY_ID_LENGTH
+from hearthline.router import failures
+from hearthline.router.limits.holder import Decision, LeaseHolder, RateStatus, build_status
+from hearthline.router.limits.quotas import Charge, Quota, Quotas, Unit
+from hearthline.router.requests.dependencies import Dependencies
+from hearthline.router.requests.interfaces import RequestHandle, Submission
+from hearthline.router.rpc.methods import Method, PeerUnavailableError
+from hearthline.router.rpc.peers import Peers
+from hearthline.router.submission.repeats import Repeats
+
+_TIMEOUTS_S = (0.1, 0.04)
+"""For the holder and its standby. Together they are below `TARGET_BUSY_REPLY_S`."""
+_MAX_BLOCK_S = 0.2
+_MAX_STATUS_COUNT = 20_000
+_DECIDE = Method[tuple[Charge, int, int], Decision](
+    "decide_request", tuple[Charge, int, int], Decision
+)
+_REFUND = Method[tuple[Charge, int], None]("refund_request", tuple[Charge, int], None)
+
+
+class _Block(msgspec.Struct, gc=False):
+    """Lets this router refuse a tenant from the headers, without a call to the holder."""
+
+    failure: Failure
+    ends_at: float
+    refused_count: int = 0
+
+
+class TenantLimits:
+    def __init__(
+        self,
+        link_address: str,
+        dependencies: Dependencies,
+        peers: Peers,
+        quotas: Quotas,
+        holder: LeaseHolder,
+        repeats: Repeats,
+    ) -> None:
+        self.is_limited = quotas.is_limited
+        self._link_address = link_address
+        self._dependencies = dependencies
+        self._runtime = dependencies.runtime
+        self._peers = peers
+        self._quotas = quotas
+        self._holder = holder
+        self._repeats = repeats
+        self._blocks: dict[str, _Block] = {}
+        """By tenant."""
+        self._statuses = OrderedDict[str, tuple[dict[str, RateStatus], float]]()
+        """By the hash of an API key: those of its last request at this router, and their time."""
+        peers.register_handler(_DECIDE, self._answer_decision)
+        peers.register_handler(_REFUND, self._answer_refund)
+        dependencies.usage_listeners.append(self._correct_request)
+
+    def check_headers(self, tenant: str, now: float) -> Failure | None:
+        if not ((block := self._blocks.get(tenant)) and now < block.ends_at):
+            return None
+        block.refused_count += 1
+        delay_ms = (block.failure.retry_after_ms or 0) + self._runtime.rng.randrange(200)
+        return msgspec.structs.replace(block.failure, retry_after_ms=delay_ms)
+
+    def build_headers(self, tenant: str, api_key: str) -> dict[str, str]:
+        """Return OpenAI's rate limit headers."""
+        if not self.is_limited(tenant):
+            return {}
+        statuses, decided_at = self._statuses.get(hash_secret(api_key), ({}, 0.0))
+        age_s, headers = self._runtime.get_time() - decided_at, {}
+        for name, unit in (("requests", Unit.REQUESTS_PER_S), ("tokens", Unit.TOKENS_PER_MINUTE)):
+            status = statuses.get(name)
+            if not status and (limit := self._quotas.get_limit(Quota(tenant, unit))):
+                status = build_status(unit, limit, 0, -math.inf)
+            if status:
+                reset_ms = math.ceil(1000 * max(0.0, status.reset_s - age_s))
+                headers[f"x-ratelimit-limit-{name}"] = str(status.per_minute)
+                remaining = status.remaining if reset_ms else status.capacity
+                headers[f"x-ratelimit-remaining-{name}"] = str(remaining)
+                headers[f"x-ratelimit-reset-{name}"] = f"{reset_ms}ms"
+        return headers
+
+    async def submit(
+        self, submission: Submission, submit: Callable[[Submission], Awaitable[RequestHandle]]
+    ) -> RequestHandle:
+        """Call `submit` if the limits allow it. A refusal and a repeat use none of them."""
+        charge, key_hash = self._build_charge(submission), submission.key.key_hash
+        if not self._quotas.list_limits(charge):
+            self._statuses.pop(key_hash, None)
+            return await submit(submission)
+        max_output_tokens = submission.prompt.features.limit_tokens(1 << 31)
+        address, decision = await self._request_decision(charge, max_output_tokens)
+        if not charge.is_batch:
+            self._remember_decision(submission, decision)
+        if decision.failure:
+            return await self._open_repeat(submission, decision.failure)
+        try:
+            reserved_tokens = decision.output_tokens
+            handle = await submit(
+                msgspec.structs.replace(submission, reserved_tokens=reserved_tokens)
+            )
+        except RequestError:
+            self._start_refund(address, charge, decision)
+            raise
+        if handle.is_repeat:
+            self._start_refund(address, charge, decision)
+        return handle
+
+    def _build_charge(self, submission: Submission) -> Charge:
+        dependencies, key_hash = self._dependencies, submission.key.key_hash
+        return Charge(
+            submission.tenant,
+            dependencies.tenants.get_project_id(key_hash),
+            key_hash[:KEY_ID_LENGTH],
+            submission.model,
+            submission.prompt.token_count,
+            dependencies.catalogue.get_rates(submission.model, submission.is_flex),
+            submission.is_flex,
+            bool(submission.batch_id),
+        )
+
+    def _correct_request(self, work: Work, usage: UsageRecord) -> None:
+        info = work.info
+        names = info.tenant, info.project_id, info.key_id, info.model
+        charge = Charge(
+            *names, work.prompt.token_count, info.rates, info.is_flex, bool(info.batch_id)
+        )
+        self._holder.correct_request(charge, info.reserved_tokens, usage)
+
+    def _remember_decision(self, submission: Submission, decision: Decision) -> None:
+        now, key_hash = self._runtime.get_time(), submission.key.key_hash
+        self._statuses[key_hash] = decision.statuses, now
+        self._statuses.move_to_end(key_hash)
+        if len(self._statuses) > _MAX_STATUS_COUNT:
+            self._statuses.popitem(last=False)
+        failure = decision.failure
+        if decision.blocked_s and failure and failure.code == failures.RATE_LIMITED.code:
+            if len(self._blocks) >= _MAX_STATUS_COUNT:
+                self._blocks.clear()
+            ends_at = now + min(decision.blocked_s, _MAX_BLOCK_S)
+            self._blocks[submission.tenant] = _Block(failure, ends_at)
+
+    async def _open_repeat(self, submission: Submission, failure: Failure) -> RequestHandle:
+        """Attach to the accepted request with the same idempotency key, or raise `failure`."""
+        repeats = self._repeats
+        if submission.idempotency_key is not None:
+            # No retry follows a final refusal, so its lookup has no timeout.
+            find = repeats.find_refused_repeat if failure.retry_after_ms else repeats.find_repeat
+            if handle := await find(submission):
+                return handle
+        self._dependencies.metrics.record_refusal(failure, submission.tenant)
+        raise RequestError(failure)
+
+    async def _request_decision(
+        self, charge: Charge, max_output_tokens: int
+    ) -> tuple[str, Decision]:
+        """Return the holder's address too."""
+        block = None if charge.is_batch else self._blocks.pop(charge.tenant, None)
+        request = charge, max_output_tokens, block.refused_count if block else 0
+        for address, timeout_s in zip(self._rank_holders(charge.tenant), _TIMEOUTS_S, strict=False):
+            if address == self._link_address:
+                break
+            with contextlib.suppress(PeerUnavailableError, TimeoutError):
+                async with asyncio.timeout(timeout_s):
+                    return address, await self._peers.call(address, _DECIDE, request)
+        return self._link_address, self._holder.decide_request(*request)
+
+    def _start_refund(self, address: str, charge: Charge, decision: Decision) -> None:
+        if address == self._link_address:
+            self._holder.refund_request(charge, decision.output_tokens)
+        else:
+            self._runtime.spawn_task(self._send_refund(address, charge, decision.output_tokens))
+
+    async def _send_refund(self, address: str, charge: Charge, output_tokens: int) -> None:
+        with contextlib.suppress(PeerUnavailableError, TimeoutError):
+            async with asyncio.timeout(_TIMEOUTS_S[0]):
+                await self._peers.call(address, _REFUND, (charge, output_tokens))
+
+    async def _answer_decision(self, request: tuple[Charge, int, int]) -> Decision:
+        return self._holder.decide_request(*request)
+
+    async def _answer_refund(self, request: tuple[Charge, int]) -> None:
+        self._holder.refund_request(*request)
+
+    def _rank_holders(self, tenant: str) -> list[str]:
+        """Return the addresses of the metro's routers, by rendezvous hashing."""
+        addresses = {
+            member.link_address
+            for member in self._dependencies.membership.members.values()
+            if not self._peers.is_unreachable(member.link_address)
+        }
+        digests = {each: hashlib.sha256(f"{tenant} {each}".encode()).digest() for each in addresses}
+        return sorted(addresses, key=digests.__getitem__, reverse=True)

@@ -1,0 +1,138 @@
+"""A limit holds for the whole fleet. `scripts/limits-benchmark` has more cases, and longer ones."""
+
+import asyncio
+
+import pytest
+
+from hearthline.archive.months import get_month
+from hearthline.registry.account_changes import RecordReachedLimits, SetRateLimit
+from hearthline.testbed.fake_engine.config import MODEL
+from tests.support.journal_simulation import call_router
+from tests.support.simulation.fleet_limits import LimitedFleet
+
+SPEND_CODE = "organization_spend_limit_exceeded"
+LIMITS = {"requests_per_s": 200, "requests_per_minute": 200, "tokens": 50_000, "cents": 16}
+"""For 20 s. Each allows about 200 requests."""
+
+
+async def set_limit(fleet, kind):
+    if kind == "requests_per_minute":
+        await fleet.set_own_limit(SetRateLimit("", MODEL, LIMITS[kind]))
+    elif kind == "requests_per_s":
+        await fleet.set_operator_limits(requests_per_s=LIMITS[kind] / 20)
+    else:
+        name = "tokens_per_minute" if kind == "tokens" else "spend_limit_cents"
+        await fleet.set_operator_limits(**{name: LIMITS[kind]})
+
+
+def measure_share(fleet, kind, send_load):
+    """Return the billed share of the limit."""
+
+    async def run_load():
+        await set_limit(fleet, kind)
+        await send_load()
+        requests, tokens, cents = await fleet.sum_usage()
+        return {"tokens": tokens, "cents": cents}.get(kind, requests) / LIMITS[kind]
+
+    return fleet.run(run_load())
+
+
+@pytest.mark.parametrize("kind", LIMITS)
+def test_limit_holds_within_a_tenth_through_13_metros(kind):
+    fleet = LimitedFleet(13)
+    share = measure_share(fleet, kind, lambda: fleet.send_load(40, 20))
+    # The first bursts of a rate, one in each metro, are part of its definition.
+    assert 0.9 <= share <= 1.1 + (11 / 200 if kind == "requests_per_s" else 0)
+
+
+def test_uneven_traffic_below_every_limit_is_not_refused():
+    fleet = LimitedFleet(4, router_count=2)
+
+    async def send_load():
+        for kind in LIMITS:
+            await set_limit(fleet, kind)
+        return await fleet.send_load(6, 20, skew=1.0)
+
+    assert set(fleet.run(send_load())) == {None}
+
+
+@pytest.mark.parametrize("kind", ["requests_per_s", "tokens", "cents"])
+def test_each_side_of_a_partition_serves_and_stays_within_the_limit(kind):
+    fleet, codes = LimitedFleet(4), []
+
+    async def send_load():
+        await fleet.send_load(8, 2)
+        with fleet.partition_metros(fleet.metros[:2]):
+            sides = fleet.metros[:2], fleet.metros[2:]
+            codes.extend(await asyncio.gather(*(fleet.send_load(20, 18, each) for each in sides)))
+
+    assert measure_share(fleet, kind, send_load) <= 2 * 1.1
+    assert all(140 <= each[None] <= 220 for each in codes)
+
+
+@pytest.mark.parametrize("kind", ["tokens", "cents"])
+def test_new_coordinator_continues_from_the_holders(kind):
+    fleet = LimitedFleet(4)
+
+    async def send_load():
+        load = asyncio.create_task(fleet.send_load(30, 20))
+        await asyncio.sleep(4)
+        await fleet.restart_routers([fleet.coordinator_metro])
+        await load
+
+    assert 0.9 <= measure_share(fleet, kind, send_load) <= 1.1
+
+
+def test_spending_survives_a_restart_of_every_router():
+    fleet = LimitedFleet(3)
+
+    async def restart_fleet():
+        await asyncio.sleep(6)
+        await fleet.restart_routers(fleet.metros)
+        await asyncio.sleep(8)
+
+    async def send_load():
+        await fleet.send_load(20, 6)
+        await restart_fleet()
+        await fleet.send_load(20, 10, fleet.metros[:2])
+        await restart_fleet()
+        with fleet.partition_metros(fleet.metros[2:]):
+            assert set(await fleet.send_load(10, 2)) == {SPEND_CODE}
+
+    assert 1.0 <= measure_share(fleet, "cents", send_load) <= 1.1
+
+
+def test_forged_hint_refuses_a_tenant_only_until_its_first_lease():
+    fleet = LimitedFleet(2)
+    router_id = fleet.list_router_ids(fleet.metros)[0]
+
+    async def send_requests():
+        await set_limit(fleet, "cents")
+        hint = RecordReachedLimits(
+            get_month(fleet.cluster.runtime.get_wall_time()), {"tenant/": 1 << 60}
+        )
+        await call_router(
+            fleet.cluster, router_id, lambda r: r.registry.append_changes(lambda _: [hint])
+        )
+        await fleet.send_request(router_id)
+        await asyncio.sleep(3)
+        return await fleet.send_load(10, 2)
+
+    assert set(fleet.run(send_requests())) == {None}
+    assert not fleet.cluster.routers[router_id].router.registry.current.reached_limits
+
+
+def test_new_month_resets_the_spending():
+    fleet = LimitedFleet(2)
+
+    async def send_load():
+        await fleet.set_operator_limits(spend_limit_cents=1)
+        await fleet.send_load(10, 8)
+        earlier_codes = await fleet.send_load(10, 1)
+        for router in fleet.cluster.routers.values():
+            router.clock_offset_s += 31 * 86_400
+        await asyncio.sleep(1)
+        return earlier_codes, await fleet.send_load(1, 6)
+
+    earlier_codes, codes = fleet.run(send_load())
+    assert (set(earlier_codes), set(codes)) == ({SPEND_CODE}, {None})
