@@ -22,7 +22,7 @@ CHOICE = PLAN.resolve_choice(HomeTraits("", "", ""))
 class ModelHome:
     def __init__(self, defect):
         self.report, self.is_online, self._defect = HomeReport(plan_version=1), True, defect
-        self.is_draining = self.was_updated = False
+        self.is_draining = self.was_updated = self.has_stalled_download = False
 
     @property
     def is_updated(self):
@@ -45,7 +45,9 @@ class ModelHome:
         elif not directive or directive.installation_id == report.installation_id or report.failure:
             report = replace(report, staged_id=None)
         elif report.staged_id != directive.installation_id:
-            report = replace(report, staged_id=directive.installation_id)
+            report = replace(
+                report, staged_id=None if self.has_stalled_download else directive.installation_id
+            )
         else:
             self.is_draining = directive.may_switch
         self.report = report
@@ -134,6 +136,22 @@ def test_homes_that_fall_silent_hold_the_phase_until_the_operator_resumes():
         assert metro.count_homes(lambda home: home.was_updated) == expected_count
         assert (metro.state.stop_reason, metro.coordinator.progress.phase_index) == ("", 0)
         metro.state = replace(metro.state, resume_count=metro.state.resume_count + 1)
+
+
+def test_stalled_downloads_hold_no_phase_and_switch_later():
+    metro = ModelMetro(1)
+    metro.run_steps(1)
+    chosen_ids = [i for i, each in metro.coordinator.directives.items() if each.installation_id]
+    for node_id in chosen_ids[:2]:
+        metro.homes[node_id].has_stalled_download = True
+        metro.homes[node_id].report = HomeReport(plan_version=1, downloaded_percent=10)
+    metro.run_steps(400)
+    assert metro.coordinator.progress.is_complete
+    assert metro.coordinator.progress.stage_counts == {"downloading": 2, "updated": HOME_COUNT - 2}
+    for home in metro.homes.values():
+        home.has_stalled_download = False
+    metro.run_steps(30)
+    assert metro.count_homes(lambda home: home.is_updated) == HOME_COUNT
 
 
 def test_pause_lets_only_the_switching_homes_finish():

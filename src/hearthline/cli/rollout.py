@@ -228,7 +228,8 @@ def _fetch_status(metros: list[MetroClient], state: FleetState, plan: Plan) -> R
             status.errors[metro.name] = reply.message
         elif (progress := reply.progress).number == number:
             is_reverting = rollout.is_withdrawn or (bool(stop_reason) and not progress.is_complete)
-            is_current &= progress.is_reverting == is_reverting or not reply.driver_id
+            applied = progress.plan_version, progress.is_reverting
+            is_current &= applied == (plan.version, is_reverting) or not reply.driver_id
             phase = progress.phase_index + 1, progress.is_complete, progress.selected_count
             counts = progress.stage_counts, progress.notes
             status.metros[metro.name] = MetroSummary(reply.driver_id, *phase, *counts)

@@ -1,6 +1,7 @@
 """Whether a new installation works. Time counts against it only while nothing else is at fault."""
 
 import contextlib
+import re
 import time
 from collections import deque
 from pathlib import Path
@@ -14,6 +15,9 @@ LINK_TIMEOUT_S = 60.0
 
 _MAX_RESUME_COUNT = 5
 """A release that crashes the whole machine restarts the updater, and so its timeouts."""
+_ENGINE_EXIT = re.compile(r": (the engine (exited|was killed)|cannot start the engine)")
+_ENGINE_EXIT_TIMEOUT_S = 30.0
+"""The watchdog's delays between five failed starts. A slow load has the whole trial instead."""
 _RESTART_WINDOW_S = 600.0
 _ABSENCE_TIMEOUT_S = 10.0
 
@@ -55,7 +59,7 @@ class Trial:
         self.reset_timeouts()
 
     def reset_timeouts(self) -> None:
-        self._unlinked_s = self._waiting_s = 0.0
+        self._unlinked_s = self._waiting_s = self._engineless_s = 0.0
 
     def has_passed(self, status: NodeStatus | None) -> bool:
         return bool(
@@ -74,6 +78,8 @@ class Trial:
             self._unlinked_s += duration_s
         elif directive.is_linked:
             self._waiting_s += duration_s
+            if any(map(_ENGINE_EXIT.search, self._list_new_failures(status))):
+                self._engineless_s += duration_s
 
     def find_failure(self, status: NodeStatus | None, restart_counts: dict[str, int]) -> str | None:
         record = self._record
@@ -85,9 +91,9 @@ class Trial:
         if self._unlinked_s > (timeout_s := min(LINK_TIMEOUT_S, record.timeout_s)):
             cause = next(iter(status.link_errors.values()), "") if status else "it does not run"
             return f"the agent had no link for {timeout_s:g} s: {cause or 'it does not dial'}"
-        if self._waiting_s > record.timeout_s:
+        if self._waiting_s > record.timeout_s or self._engineless_s > _ENGINE_EXIT_TIMEOUT_S:
             causes = self._list_new_failures(status) if status else []
-            return f"not serving after {record.timeout_s:g} s: {(*causes, 'no completion')[0]}"
+            return f"not serving after {self._waiting_s:.0f} s: {(*causes, 'no completion')[0]}"
         return None
 
     def _list_new_failures(self, status: NodeStatus) -> list[str]:

@@ -27,6 +27,12 @@ TOLERATED_FAILURE_SHARE = 0.05
 _MAX_BASELINE_ROUND_COUNT = 5
 _MIN_PASSED_SHARE = 0.5
 """Of a phase's homes. The others may be unavailable, and switch when they return."""
+_SPARE_SHARE = 0.1
+"""So many more homes download than a phase needs, and the last phase ends without so many.
+
+Otherwise the slowest link would set each phase's length (journal/rollouts.md).
+"""
+_MIN_SPARE_COUNT = 2
 
 
 @dataclass(frozen=True, slots=True)
@@ -71,17 +77,17 @@ class Coordinator:
         self._plan, self._rollout, self._homes, self._now = plan, plan.rollouts[-1], homes, now
         self._apply_commands(state)
         progress = self.progress
-        self._is_paused = state.paused_number == progress.number
+        progress.plan_version = plan.version
         selected = {node_id: home for node_id, home in homes.items() if home.is_selected}
         progress.selected_count = max(progress.selected_count, len(selected))
         self._quota = self._compute_quota()
         cohort: list[str] = []
-        self.stop_reason = None
+        self.stop_reason, self._vacancy_count = None, 0
         if not progress.is_reverting:
             for node_id, home in selected.items():
                 self._judge_home(node_id, home)
             self.stop_reason = None if progress.is_complete else self._find_stop_reason()
-            if not (self._is_paused or self.stop_reason):
+            if state.paused_number != progress.number and not self.stop_reason:
                 cohort = self._select_cohort(selected)
                 self._advance_phase(cohort)
         targets = {node_id: home.choice.old.id for node_id, home in homes.items()}
@@ -94,7 +100,7 @@ class Coordinator:
     def _apply_commands(self, state: FleetState) -> None:
         number, progress = len(self._plan.rollouts), self.progress
         if progress.number != number:
-            progress = Progress(progress.driver_session, number, permits=progress.permits)
+            progress = Progress(progress.driver_session, number=number, permits=progress.permits)
             self.progress, self.soak_ends_at = progress, math.inf
             progress.resume_count = -1
         is_stopped = state.stopped_number == number and not progress.is_complete
@@ -170,7 +176,7 @@ class Coordinator:
         return int(TOLERATED_FAILURE_SHARE * self._quota)
 
     def _select_cohort(self, selected: Mapping[str, HomeView]) -> list[str]:
-        """Return the homes that this phase still has to switch."""
+        """Return the homes that should download. The first `_vacancy_count` to finish switch."""
         results = self.progress.results
 
         def rank_home(node_id: str) -> tuple[bool, bool, int]:
@@ -186,8 +192,11 @@ class Coordinator:
         busy_ids = {*results, *self.progress.permits}
         candidates = [i for i in selected if i not in busy_ids and not self._is_deferred(i)]
         if self._quota == self.progress.selected_count:
+            self._vacancy_count = len(candidates)
             return candidates
-        return sorted(candidates, key=rank_home)[: max(0, self._quota - member_count)]
+        self._vacancy_count = max(0, self._quota - member_count)
+        spare_count = max(_MIN_SPARE_COUNT, int(_SPARE_SHARE * self._quota))
+        return sorted(candidates, key=rank_home)[: self._vacancy_count + spare_count]
 
     def _is_deferred(self, node_id: str) -> bool:
         home = self._homes.get(node_id)
@@ -202,7 +211,12 @@ class Coordinator:
             results[i].state == "pending" and not self._is_deferred(i)
             for i in results.keys() & self._homes.keys()
         )
-        if not (cohort or is_switching) and passed_count >= max(1, _MIN_PASSED_SHARE * self._quota):
+        is_filled = not self._vacancy_count or (
+            len(cohort) <= _SPARE_SHARE * self._quota
+            and all(self._homes[node_id].report.staged_id is None for node_id in cohort)
+        )
+        is_proven = passed_count >= max(1, _MIN_PASSED_SHARE * self._quota)
+        if is_filled and is_proven and not is_switching:
             self.soak_ends_at = min(self.soak_ends_at, self._now + self._rollout.soak_s)
         if self.counts_read_at >= self.soak_ends_at:
             self.soak_ends_at = math.inf
@@ -212,7 +226,9 @@ class Coordinator:
     def _update_permits(self, targets: Mapping[str, str]) -> None:
         progress, homes, measurements = self.progress, self._homes, {}
         permits = dict.fromkeys(i for i in progress.permits if i not in homes)
-        held_ids, ready_ids = set(progress.permits), []
+        held_ids = set(progress.permits)
+        ready_ids: list[str] = []
+        new_ids: list[str] = []
         for node_id, home in homes.items():
             report, result = home.report, progress.results.get(node_id)
             is_moving = report.installation_id != targets[node_id]
@@ -225,12 +241,13 @@ class Coordinator:
             elif is_moving and (report.is_on_trial or node_id in held_ids):
                 permits[node_id] = None
             elif is_moving and report.staged_id == targets[node_id]:
-                ready_ids.append(node_id)
+                is_new = home.is_selected and targets[node_id] == home.choice.new.id and not result
+                (new_ids if is_new else ready_ids).append(node_id)
         home_count = progress.selected_count or len(homes)
         limit = max(1, int(round(self._rollout.max_unavailable * home_count, 6)))
         # The next homes are probed while the present ones switch.
-        ready_ids.sort(key=lambda node_id: node_id not in self.measurements)
-        for node_id in ready_ids[:limit]:
+        new_ids.sort(key=lambda i: (i not in self.measurements, not homes[i].is_serving))
+        for node_id in [*ready_ids, *new_ids[: self._vacancy_count]][:limit]:
             home, result = homes[node_id], None
             if home.is_selected and targets[node_id] == home.choice.new.id:
                 measurement = self._get_measurement(node_id, home)
@@ -283,11 +300,12 @@ class Coordinator:
         report, is_moving = home.report, home.report.installation_id != target_id
         if report.failure and is_moving and home.has_failed(target_id):
             return "failed", report.failure.reason
+        obstacle = report.obstacle
         if report.plan_version < self._plan.version and is_moving:
-            return "waiting", "it has not accepted the newest plan"
+            obstacle = obstacle or "it has not accepted the newest plan"
         is_backward = self.progress.is_reverting or bool(result and result.reason)
         if is_backward and (is_moving or report.is_on_trial):
-            return "reverting", report.obstacle
+            return "unavailable" if report.obstacle else "reverting", obstacle
         if result and result.reason:
             return "failed", ""
         if self.progress.is_reverting or not (home.is_selected or is_moving or has_permit):
@@ -296,8 +314,8 @@ class Coordinator:
             return "switching", ""
         if result and result.state == "passed":
             return "updated", ""
-        if report.obstacle:
-            return "unavailable", report.obstacle
+        if obstacle:
+            return "unavailable" if report.obstacle else "waiting", obstacle
         if is_moving and report.staged_id != target_id:
             return "downloading", f"{report.downloaded_percent}% downloaded"
         return "waiting", ""

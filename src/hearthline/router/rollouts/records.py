@@ -62,6 +62,7 @@ class HomeResult(msgspec.Struct, omit_defaults=True):
 
 class Progress(msgspec.Struct):
     driver_session: str = ""
+    plan_version: int = 0
     number: int = 0
     is_reverting: bool = False
     resume_count: int = 0

@@ -1,0 +1,33 @@
+import math
+
+import pytest
+
+from hearthline.node.status import GpuStatus, NodeStatus
+from hearthline.node.updates.state import TrialRecord
+from hearthline.node.updates.trial import Trial
+from hearthline.release.messages import Directive
+
+LOADING = "the health check of http://127.0.0.1:18600 fails: status 503"
+EXITED = "the engine exited with status 1: failed to load model"
+
+
+def create_status(second_gpu_failure):
+    gpus = [
+        GpuStatus("m", 1, 1, 0, 1, 1, 1, failure, bool(failure), completed_count=not failure)
+        for failure in (None, second_gpu_failure)
+    ]
+    return NodeStatus("home", math.inf, 100, 0, "external", gpus, ["denver/r1"], {})
+
+
+@pytest.mark.parametrize(("failure", "timeout_s"), [(LOADING, 1000), (EXITED, 30)])
+def test_gpu_that_stops_working_fails_the_trial(failure, timeout_s):
+    trial, status = Trial(TrialRecord(1000, ())), create_status(failure)
+    trial.record_time(5000, status, Directive("", is_linked=False))
+    trial.record_time(timeout_s, status, Directive("", is_linked=True))
+    assert (trial.has_passed(status), trial.find_failure(status, {})) == (False, None)
+    trial.record_time(1, status, Directive("", is_linked=True))
+    assert f"GPU 1: {failure}" in trial.find_failure(status, {})
+
+
+def test_gpu_that_had_failed_before_does_not_hold_the_trial():
+    assert Trial(TrialRecord(1000, (1,))).has_passed(create_status(EXITED))
