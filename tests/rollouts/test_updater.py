@@ -93,6 +93,7 @@ class Home:
 async def home(tmp_path, monkeypatch):
     monkeypatch.setattr(updater, "_TICK_INTERVAL_S", 0.01)
     monkeypatch.setattr(updater, "_MIN_CHECK_IN_INTERVAL_S", 0.01)
+    monkeypatch.setattr(updater, "_RETRY_DELAYS_S", (0.01, 0.01))
     monkeypatch.setattr(updater.os, "umask", lambda mask: 0)
     monkeypatch.setattr(trial, "_ABSENCE_TIMEOUT_S", 3600)
     home, application = Home(tmp_path), web.Application()

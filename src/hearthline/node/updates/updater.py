@@ -53,7 +53,7 @@ from hearthline.runtime import Runtime
 
 _TICK_INTERVAL_S = 0.25
 _CONFIG_INTERVAL_S = 5.0
-_RETRY_DELAY_S = 2.0
+_RETRY_DELAYS_S = (1.0, 30.0)
 _MIN_CHECK_IN_INTERVAL_S = 0.1
 _ERROR_DELAY_S = 30.0
 _CONTACT_TIMEOUT_S = 600.0
@@ -313,19 +313,20 @@ class Updater:
     async def _poll_router(self, address: str) -> None:
         """Every router is asked, so that a stolen one cannot withhold a newer plan."""
         client, reply = RouterClient(self._config, address), _NO_REPLY
-        last_error = ""
+        last_error, (delay_s, max_delay_s) = "", _RETRY_DELAYS_S
         async with contextlib.aclosing(client):
             while True:
                 check_in = CheckIn(self._report, reply.directive, reply.plan_version)
                 try:
-                    reply = await self._wait_for_reply(client, check_in) or reply
-                    last_error = ""
+                    if new_reply := await self._wait_for_reply(client, check_in):
+                        reply, last_error, delay_s = new_reply, "", _RETRY_DELAYS_S[0]
                 except CallError as error:
                     if str(error) != last_error:
                         _logger.warning("no check-in", extra={"error": (last_error := str(error))})
                     reply = _NO_REPLY
                     self._directives.pop(address, None)
-                    await asyncio.sleep(self._runtime.add_jitter(_RETRY_DELAY_S))
+                    await asyncio.sleep(self._runtime.add_jitter(delay_s))
+                    delay_s = min(2 * delay_s, max_delay_s)
                 await asyncio.sleep(_MIN_CHECK_IN_INTERVAL_S)
 
     async def _wait_for_reply(self, client: RouterClient, check_in: CheckIn) -> CheckInReply | None:
@@ -359,4 +360,5 @@ class Updater:
                 write_private_file(self._directory / PLAN_FILE, msgspec.json.encode(signed))
                 self._set_plan(plan)
         except (OSError, ValueError) as error:
-            _logger.error("plan refused", extra={"error": str(error)})
+            # The next check-in asks for it again, since the trust list may only be late.
+            raise CallError(f"the plan is refused: {error}") from error

@@ -154,12 +154,13 @@ class RolloutDriver:
         self._start_measurements(coordinator)
 
     def _set_state(self, state: FleetState) -> None:
-        self._state = state
+        previous, self._state = self._state, state
         if state.plan and state.plan != self._signed_plan:
             try:
                 plan = verify_signed_plan(state.plan, self._trust)
             except ValueError as error:
-                _logger.error("plan refused", extra={"error": str(error)})
+                if state.plan != previous.plan:
+                    _logger.error("plan refused", extra={"error": str(error)})
                 return
             self._plan, self._signed_plan = plan, state.plan
             for home in self._homes.values():
