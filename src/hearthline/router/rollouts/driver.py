@@ -125,7 +125,9 @@ class RolloutDriver:
 
     def _is_active(self) -> bool:
         progress = self._coordinator and self._coordinator.progress
-        return bool(progress and progress.stage_counts.keys() - {"updated", "failed"})
+        return bool(
+            progress and progress.stage_counts.keys() - {"updated", "failed", "unavailable"}
+        )
 
     async def _run_tick(self) -> None:
         now, objects = self._get_time(), self._router.objects

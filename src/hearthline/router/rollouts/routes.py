@@ -19,7 +19,7 @@ from hearthline.router.rollouts.driver import RolloutDriver, verify_signed_plan
 from hearthline.router.rollouts.records import FleetState, Progress
 
 MAX_RELAY_BYTES_PER_S = 50_000_000
-"""For all of a router's downloads together. It leaves most of the core to streams."""
+"""For all downloads together, and again for uploads. It leaves most of the core to streams."""
 
 _MAX_CALLS_PER_HOME = 6
 _MAX_RELAY_COUNT = 200
@@ -29,6 +29,17 @@ _DIGEST = "{digest:[0-9a-f]{64}}"
 _logger = logging.getLogger(__name__)
 
 
+class _ChunkPacer:
+    def __init__(self, router: Router) -> None:
+        self._get_time = router.runtime.get_time
+        self._next_at = 0.0
+
+    async def wait_for_turn(self) -> None:
+        starts_at = max(now := self._get_time(), self._next_at)
+        self._next_at = starts_at + CHUNK_BYTES / MAX_RELAY_BYTES_PER_S
+        await asyncio.sleep(starts_at - now)
+
+
 class HomeRoutes:
     def __init__(self, router: Router, trust: TrustStore, driver: RolloutDriver) -> None:
         self._router = router
@@ -36,7 +47,7 @@ class HomeRoutes:
         self._driver = driver
         self._call_counts = collections.Counter[str]()
         self._relay_count = 0
-        self._next_relay_at = 0.0
+        self._pacer = _ChunkPacer(router)
 
     def list_routes(self) -> list[web.RouteDef]:
         return [
@@ -81,10 +92,7 @@ class HomeRoutes:
             raise web.HTTPServiceUnavailable(text=f"{_MAX_RELAY_COUNT} downloads are running")
         self._relay_count += 1
         try:
-            now = self._router.runtime.get_time()
-            starts_at = max(now, self._next_relay_at)
-            self._next_relay_at = starts_at + CHUNK_BYTES / MAX_RELAY_BYTES_PER_S
-            await asyncio.sleep(starts_at - now)
+            await self._pacer.wait_for_turn()
             path = records.get_chunk_path(request.match_info["digest"])
             if not (stored := await self._router.objects.get_object(path)):
                 raise web.HTTPNotFound(text=f"the object store has no {path}")
@@ -105,6 +113,7 @@ class OperatorRoutes:
     def __init__(self, router: Router, trust: TrustStore) -> None:
         self._router = router
         self._objects = router.objects
+        self._pacer = _ChunkPacer(router)
         self._trust = trust
 
     def list_routes(self) -> list[web.RouteDef]:
@@ -155,6 +164,7 @@ class OperatorRoutes:
 
     async def _store_chunk(self, request: web.Request) -> web.Response:
         """A repeat repairs a chunk that the store has damaged."""
+        await self._pacer.wait_for_turn()
         data = await request.read()
         path = records.get_chunk_path(digest := await asyncio.to_thread(hash_chunk, data))
         if not await self._objects.create_object(path, data):
