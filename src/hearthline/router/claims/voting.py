@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import math
 from collections.abc import Awaitable, Callable, Collection, Sequence
 from dataclasses import dataclass
@@ -18,19 +19,17 @@ from hearthline.protocol.errors import RequestError
 from hearthline.protocol.request_ids import parse_metro
 from hearthline.registry.routing import Route
 from hearthline.router import failures
+from hearthline.router.claims.collector import ELECTION_TIMEOUT_S, VoteCollector
 from hearthline.router.metros.metros import RemoteMetros
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.rpc.methods import Method, PeerUnavailableError
 from hearthline.router.rpc.peers import Peers
 from hearthline.store.interface import StoreUnavailableError
 
-_ELECTION_TIMEOUT_S = 1.5
 _MAX_ROUTER_COUNT = 3
 """Limit on the routers of one metro that are asked for one vote."""
 _FAILURE_MEMORY_S = 0.5
 """For this long after a metro gave no vote, no request is started that needs its vote."""
-_HEDGE_DELAY_S = 0.2
-"""If two voters have not decided within this time, the third is asked."""
 _SLOWNESS_MEMORY_S = 5.0
 _LINK_CHECK_INTERVAL_S = 1.0
 
@@ -91,7 +90,7 @@ class Voting:
         """By metro: the router that is asked first, and to which a link is kept open."""
         self._failed_at: dict[str, float] = {}
         self._slow_at: dict[str, float] = {}
-        """By metro: when it last gave no reliable vote within `_HEDGE_DELAY_S`."""
+        """By metro: when it last gave no reliable vote within `HEDGE_DELAY_S`."""
         peers.register_handler(_VOTE, self._cast_vote)
         peers.register_handler(_GET_KEY_STATUS, self._read_status)
 
@@ -219,7 +218,7 @@ class Voting:
         if state and state.homes.sets and metro not in (self._metro, *state.homes.metros):
             return _RequestStatus(has_ended=True)
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_ELECTION_TIMEOUT_S):
+            async with asyncio.timeout(ELECTION_TIMEOUT_S):
                 call = _GET_KEY_STATUS, self._read_status, claim.request_id
                 if metro and (status := await self._call_metro(metro, *call)):
                     return status
@@ -236,67 +235,18 @@ class Voting:
             return _RequestStatus(has_ended=True, key_status=found.key_status)
         return _RequestStatus(has_ended=found is None)
 
-    async def _collect_votes(
+    def _collect_votes(
         self,
         election: Election,
         proposal: _Proposal,
         votes: dict[str, Vote],
         needed_metros: Sequence[str] = (),
-    ) -> Vote | None:
-        """Add to `votes` until they decide. The calls that are then in progress continue.
-
-        The other `first_metros` are asked once one of `needed_metros` is late or does not agree.
-        """
-        loop, asked_metros, pending_metros = asyncio.get_running_loop(), set(votes), set[str]()
-        decision: asyncio.Future[Vote | None] = loop.create_future()
-        timer: asyncio.TimerHandle
-
-        def ask_metros(metros: Sequence[str]) -> None:
-            for metro in metros:
-                if metro not in asked_metros:
-                    asked_metros.add(metro)
-                    pending_metros.add(metro)
-                    self._runtime.spawn_task(collect_vote(metro))
-
-        def check_votes() -> None:
-            if not (result := election.find_result(votes)):
-                if not pending_metros:
-                    ask_metros(election.first_metros)
-                if all(metro in votes for metro in election.first_metros):
-                    ask_metros(election.all_metros)
-            if result or not pending_metros:
-                decision.set_result(result)
-
-        async def collect_vote(metro: str) -> None:
-            vote = await self._ask_metro(metro, proposal)
-            pending_metros.remove(metro)
-            if not (vote and vote.is_reliable):
-                self._slow_at[metro] = self._runtime.get_time()
-            if decision.done():
-                return
-            if vote:
-                votes[metro] = vote
-            if not (vote and vote.is_reliable and vote.claim == proposal.claim):
-                ask_metros(election.first_metros)
-            check_votes()
-
-        def handle_hedge_timeout() -> None:
-            nonlocal timer
-            timer = loop.call_later(_ELECTION_TIMEOUT_S - _HEDGE_DELAY_S, handle_timeout)
-            self._slow_at.update(dict.fromkeys(pending_metros, self._runtime.get_time()))
-            ask_metros(election.first_metros)
-
-        def handle_timeout() -> None:
-            if not decision.done():
-                decision.set_result(None)
-
-        timer = loop.call_later(_HEDGE_DELAY_S, handle_hedge_timeout)
-        ask_metros(needed_metros or election.first_metros)
-        check_votes()
-        try:
-            return await decision
-        finally:
-            timer.cancel()
+    ) -> Awaitable[Vote | None]:
+        ask_metro = functools.partial(self._ask_metro, proposal=proposal)
+        collector = VoteCollector(
+            self._runtime, election, proposal.claim, votes, ask_metro, self._slow_at
+        )
+        return collector.collect_votes(needed_metros)
 
     async def _ask_metro(self, metro: str, proposal: _Proposal) -> Vote | None:
         if vote := await self._call_metro(metro, _VOTE, self._cast_vote, proposal):

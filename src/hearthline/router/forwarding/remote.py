@@ -50,7 +50,7 @@ class ForwardedCall:
         finally:
             self._timeout = None
         if isinstance(answer, PeerUnavailableError):
-            raise answer
+            raise type(answer)  # The traceback of `answer` would form a cycle with this call.
         return answer
 
     async def read_outcome(self, stream: tuple[Cursor, Sink] | None) -> Outcome | None:
