@@ -241,6 +241,10 @@ async def test_dashboard_follows_the_fleet_on_a_phone(cluster, tmp_path):
         assert re.fullmatch(r"[\d,]+ / [\d,]+", await page.evaluate_script("latency.textContent"))
         script = "document.querySelector('path.accepted').getAttribute('d')"
         assert "L" in await page.evaluate_script(script)
+        await page.wait_for_text("% in 30 days")
+        assert "M" in await page.evaluate_script(
+            script.replace("path.accepted", "#history-chart path")
+        )
 
         cluster.pause_member("router", router.id)
         await page.wait_for_text("No figures since")

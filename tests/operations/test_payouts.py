@@ -4,6 +4,7 @@ import asyncio
 import csv
 import io
 import json
+import re
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -29,7 +30,7 @@ from tests.support.operations import (
     list_home_states,
     read_metrics,
 )
-from tests.support.sdk import build_chat_request
+from tests.support.sdk import build_chat_request, build_response_request
 from tests.support.waiting import wait_for_result, wait_until
 
 WEST_INDEX, EAST_INDEX, SECOND_EAST_INDEX, ENTRY_INDEX = range(4)
@@ -176,6 +177,16 @@ def test_reclaim_ranks_its_home_first(cluster):
     assert node.id in row
     assert "1 reclaimed" in row
     wait_until(lambda: read_report(cluster)[node.id]["reclaimed"] == "1")
+
+
+def test_status_shows_flex_work(cluster):
+    with cluster.create_client(WEST_INDEX) as client:
+        request = build_response_request(5000, background=True, service_tier="flex")
+        response_ids = [client.responses.create(**request).id for _ in range(3)]
+        pattern = r"(?s)Fleet.*Flex: +3 unfinished requests, [123] running.*Homes: +[01] idle"
+        wait_until(lambda: re.search(pattern, administer_cluster(cluster, "status").stdout))
+        for response_id in response_ids:
+            client.responses.cancel(response_id)
 
 
 def test_router_that_stops_loses_nothing_and_one_that_is_killed_doubles_nothing(cluster):

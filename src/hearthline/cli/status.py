@@ -151,8 +151,10 @@ def _print_figures(view: MetroView | FleetView, histories: Sequence[CleanHistory
             text = _describe_clean_share(shares) if len(known) == len(histories) else "unavailable"
             click.echo(f"{'':<9}{label:<12}{text}")
         click.echo(f"Traffic: {_describe_traffic(traffic)}")
-        flex_slots = homes.slots.get("flex", 0)
-        click.echo(f"Flex:    {view.flex_request_count} unfinished requests, in {flex_slots} slots")
+        click.echo(
+            f"Flex:    {view.flex_request_count} unfinished requests, "
+            f"{homes.slots.get('flex', 0)} running, {view.batch_line_count} batch lines to answer"
+        )
     if any(homes.states.values()):
         releases = {f"on {name}": count for name, count in homes.releases.items()}
         for label, counts in (
@@ -171,7 +173,10 @@ def _describe_clean_share(parts: Sequence[CleanShare]) -> str:
     for part in parts:
         for cause, share in part.miss_shares.items():
             misses[cause] += share * part.stream_count / stream_count
-    causes = ", ".join(f"{misses[c]:.2%} {c}" for c in sorted(misses, key=lambda c: -misses[c]))
+    causes = ", ".join(
+        f"{f'{share:.2%}' if share >= 0.00005 else '<0.01%'} {cause}"
+        for cause, share in sorted(misses.items(), key=lambda item: -item[1])
+    )
     return f"{max(0.0, 1 - sum(misses.values())):.2%}" + f"; missed: {causes}" * bool(causes)
 
 

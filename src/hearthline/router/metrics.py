@@ -4,7 +4,7 @@ import collections
 import enum
 from collections.abc import Iterator
 
-from prometheus_client import CollectorRegistry, Counter, Histogram, Metric
+from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, Metric
 from prometheus_client.core import CounterMetricFamily
 from prometheus_client.registry import Collector
 
@@ -18,7 +18,7 @@ FIRST_TOKEN_BUCKETS_S = (0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 1.0, 1.5,
 
 
 class StreamResult(enum.StrEnum):
-    """How an offered stream ended. docs/monitoring.md describes each value."""
+    """How an offered stream ended. docs/clean-share.md describes each value."""
 
     CLEAN = enum.auto()
     CANCELLED = enum.auto()
@@ -155,6 +155,11 @@ class Metrics:
             "hearthline_stream_results",
             "Streams that this router's clients offered: clean, cancelled, or the cause of a miss.",
             "result",
+            registry=registry,
+        )
+        self.batch_lines = Gauge(
+            "hearthline_batch_lines",
+            "Lines without a result, of the batches that this router feeds.",
             registry=registry,
         )
         self.tenants = TenantCounts()

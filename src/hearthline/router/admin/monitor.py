@@ -152,6 +152,9 @@ class Monitor(Collector):
     def count_flex_requests(self) -> int:
         return sum(each.state.policy.is_flex for each in self._router.requests.by_id.values())
 
+    def count_batch_lines(self) -> int:
+        return _read_counts(self._router.metrics.batch_lines, "")[""]
+
     def list_homes(self, *, includes_neighbours: bool = False) -> list[Home]:
         """Return each unrevoked home that is enrolled, has a token or has had a link."""
         router = self._router

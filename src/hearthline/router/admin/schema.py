@@ -214,6 +214,8 @@ class MetroView(msgspec.Struct):
     """The `rates` of each interval, newest first. Empty unless it was asked for."""
     flex_request_count: int = 0
     """Unfinished, whether they wait or run."""
+    batch_line_count: int = 0
+    """Without a result. Those that have been submitted are flex requests too."""
 
 
 class FleetView(msgspec.Struct):
@@ -226,6 +228,7 @@ class FleetView(msgspec.Struct):
     history: list[Traffic | None]
     history_interval_s: float
     flex_request_count: int = 0
+    batch_line_count: int = 0
 
 
 class MirrorRange(msgspec.Struct):

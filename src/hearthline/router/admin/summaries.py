@@ -45,6 +45,7 @@ class RouterReport(msgspec.Struct):
     history: list[Counts | None] = []
     """Only for a router that has just started."""
     flex_request_count: int = 0
+    batch_line_count: int = 0
 
 
 def sum_homes(homes: Sequence[Home]) -> HomeTotals:
@@ -107,6 +108,7 @@ def summarize_metro(
         summarize_rates(rates, is_fleet=False),
         rates,
         flex_request_count=sum(report.flex_request_count for report in reports),
+        batch_line_count=sum(report.batch_line_count for report in reports),
     )
     return replace(view, problems=list(_list_problems(view, reports)))
 
@@ -146,4 +148,5 @@ def summarize_fleet(metros: Sequence[MetroView], selected_name: str = "") -> Fle
         history,
         INTERVAL_S,
         sum(metro.flex_request_count for metro in selected),
+        sum(metro.batch_line_count for metro in selected),
     )

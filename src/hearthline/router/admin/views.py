@@ -267,6 +267,7 @@ class Views:
             sum(status.phase is Phase.VOTER for status in self._witness.statuses.values()),
             registry_problem=router.registry.find_problem(),
             flex_request_count=monitor.count_flex_requests() if has_homes else 0,
+            batch_line_count=monitor.count_batch_lines(),
         )
 
     async def _find_homes(self, query: _FindHomes) -> HomePage:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
+from collections.abc import Sequence
 from typing import Any
 
 import msgspec
@@ -20,7 +21,7 @@ from hearthline.router.placement.demand import Demand, compute_deadline_s
 from hearthline.router.placement.placer import Placer
 from hearthline.router.placement.prompts import build_prompt
 from hearthline.router.placement.reservations import Reservation
-from hearthline.router.policy import BACKGROUND, STREAMING
+from hearthline.router.policy import BACKGROUND, STREAMING, RequestPolicy
 from hearthline.router.requests.attempt import Attempt
 from hearthline.router.requests.events import AttemptLost, Completed, LossCause
 from hearthline.router.requests.token_counter import TokenCounter
@@ -109,14 +110,12 @@ class Examiner:
         raise InconclusiveError
 
     async def probe_gpu(self, gpu: Gpu, text: str) -> bool:
-        """Return whether `gpu` starts a request with the prompt `text` in time and completes it."""
-        canary, tenant = (
-            Canary(text, pattern="^"),
-            self._runtime.generate_secret(SECRET_BYTES).hex(),
-        )
+        """Return whether `gpu` accepts a stream with the prompt `text`, and completes it."""
+        canary = Canary(text, pattern="^")
+        tenant = self._runtime.generate_secret(SECRET_BYTES).hex()
         prompt = self._build_prompt(gpu, canary, tenant)[1]
         try:
-            offer = await self._reserve_slot(gpu, tenant, prompt, should_wait=False)
+            offer = await self._reserve_slot(gpu, tenant, prompt, (STREAMING,), should_wait=False)
             result, _ = await self._run_attempt(offer, tenant, prompt, canary)
         except InconclusiveError:
             return False
@@ -174,10 +173,16 @@ class Examiner:
         return Timing(first_at - offer.sent_at, token_s, stream_count)
 
     async def _reserve_slot(
-        self, gpu: Gpu, tenant: str, prompt: Prompt, *, should_wait: bool
+        self,
+        gpu: Gpu,
+        tenant: str,
+        prompt: Prompt,
+        policies: Sequence[RequestPolicy] = (STREAMING, BACKGROUND),
+        *,
+        should_wait: bool,
     ) -> Reservation:
         """A GPU that is too slow or busy for a stream's deadline gets a background request's."""
-        for policy in (STREAMING, BACKGROUND):
+        for policy in policies:
             now = self._runtime.get_time()
             deadline_at = now + compute_deadline_s(None, prompt.token_count, policy)
             demand = Demand(

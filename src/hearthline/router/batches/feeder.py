@@ -71,10 +71,7 @@ class Feeder:
         registry, runs = router.metrics.registry, self._runs.values()
         text = "Batches that this router feeds."
         Gauge("hearthline_batches", text, registry=registry).set_function(runs.__len__)
-        text = "Their lines without a result."
-        Gauge("hearthline_batch_lines", text, registry=registry).set_function(
-            lambda: sum(run.unanswered_count for run in runs)
-        )
+        router.metrics.batch_lines.set_function(lambda: sum(run.unanswered_count for run in runs))
 
     def announce_change(self, batch_key: str) -> None:
         """Have the metro's routers look at a batch now. Otherwise their next poll does."""

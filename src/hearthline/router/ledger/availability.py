@@ -23,7 +23,8 @@ MAX_PROBE_DELAY_S = 1.0
 """Spreads the probes of one sample."""
 
 _MAX_PROBES_PER_SAMPLE = 50
-_MAX_PROBE_WORDS = 1000
+_MAX_PROBE_WORDS = 400
+"""A GPU that prefills 1,000 tokens/s starts these within a stream's deadline."""
 _WORDS = (
     *("the", "a", "of", "to", "and", "in", "is", "for", "on", "with", "that", "from", "report"),
     *("city", "water", "plan", "year", "people", "work", "market", "school", "road", "price"),

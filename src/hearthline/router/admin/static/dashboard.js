@@ -36,8 +36,10 @@ const formatNumber = (value, digitCount = 0) =>
   Number.isFinite(value)
     ? value.toLocaleString("en", { maximumFractionDigits: digitCount })
     : NO_VALUE;
-const formatShare = (share) =>
-  Number.isFinite(share) ? `${formatNumber(100 * share, 2)}%` : NO_VALUE;
+const formatShare = (share) => {
+  if (share > 1e-12 && share < 0.00005) return "<0.01%";
+  return Number.isFinite(share) ? `${formatNumber(100 * share, 2)}%` : NO_VALUE;
+};
 const formatCounts = (counts, separator) =>
   Object.entries(counts)
     .filter(([, count]) => count)
@@ -163,7 +165,7 @@ function createMetroPanel(metro) {
     rows.push(createRow(["Routers", "no answer"], "failed"));
   }
   if (traffic?.clean.stream_count) {
-    rows.unshift(createRow(["Clean", `${formatShare(traffic.clean.share)} of its clients' streams`]));
+    rows.unshift(createRow(["Clean streams", formatShare(traffic.clean.share)]));
   }
   if (traffic && (!metro.is_entry || Object.values(homes.states).some(Boolean))) {
     const rate = formatNumber(traffic.accepted_per_s, 1);
@@ -226,7 +228,8 @@ function renderFleet(fleet) {
   selected.sort((left, right) => right.problems.length - left.problems.length);
   updateChildren("metros", selected.map(createMetroPanel));
   setText("flex", formatNumber(fleet.flex_request_count));
-  setText("flex-slots", `unfinished, in ${formatNumber(fleet.homes.slots.flex)} slots`);
+  const [running, lines] = [fleet.homes.slots.flex, fleet.batch_line_count].map((n) => formatNumber(n));
+  setText("flex-slots", `${running} running, ${lines} batch lines`);
   renderCleanShare(fleet);
   const { history: points, history_interval_s: intervalS } = fleet;
   renderChart("rate", points, intervalS, {

@@ -1,0 +1,117 @@
+"""How much a router's crash and an outage lose, on the real loop in virtual time."""
+
+import asyncio
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+
+from hearthline.ledger.records import format_month
+from hearthline.ledger.store import LedgerStore
+from hearthline.objects.interface import ObjectStoreUnavailableError
+from hearthline.protocol.events import TokenCounts
+from hearthline.router.fleet.fleet import Fleet
+from hearthline.router.ledger import service
+from hearthline.router.metrics import Metrics
+from hearthline.runtime import Runtime
+from hearthline.testbed.simulator.objects import MemoryObjectStore
+from tests.support.router_parts import connect_node
+
+LOSS_BOUND_S = 30
+"""docs/payouts.md states it."""
+
+
+class VirtualLoop(asyncio.SelectorEventLoop):
+    """Advances its clock instead of waiting."""
+
+    def __init__(self):
+        super().__init__()
+        self._now, self._selector.select = 0.0, self._advance_time
+
+    def time(self):
+        return self._now
+
+    def _advance_time(self, timeout_s):
+        self._now += timeout_s
+        return []
+
+
+class OutageStore(MemoryObjectStore):
+    """During `outage_s`, every call fails. With `applies_calls`, only its reply is lost."""
+
+    outage_s = range(0)
+    applies_calls = False
+
+    async def _run_call(self, operation, path, apply):
+        await asyncio.sleep(0.02)
+        if int(asyncio.get_running_loop().time()) not in self.outage_s:
+            return apply()
+        if self.applies_calls:
+            apply()
+        raise ObjectStoreUnavailableError
+
+
+@pytest.fixture
+def objects(monkeypatch):
+    async def open_archive(store, objects):
+        return SimpleNamespace(name="denver"), None
+
+    monkeypatch.setattr(service, "open_archive", open_archive)
+    return OutageStore()
+
+
+async def run_router(objects, duration_s, *, is_killed):
+    """Record one token in each second."""
+    get_time = asyncio.get_running_loop().time
+    runtime = Runtime(get_time, get_time)
+    fleet = Fleet("denver", runtime, prefix_affinity=False)
+    router = Mock(runtime=runtime, fleet=fleet, objects=objects, metrics=Metrics())
+    router.config.metro, router.membership.members = "denver", {}  # Each router merges.
+    ledger = service.LedgerService(router)
+    attempt = Mock(node=connect_node(fleet), gpu_index=0)
+    runtime.spawn_task(ledger.run())
+    await asyncio.sleep(0.5)
+    for _ in range(duration_s):
+        ledger.recorder.record_tokens(attempt, "model", TokenCounts(0, 1))
+        await asyncio.sleep(1)
+    if not is_killed:
+        await ledger.stop()
+    await runtime.cancel_tasks()
+
+
+def count_lost_s(objects, duration_s, *, is_killed):
+    """Return the seconds of work that the ledger lacks, for each of two routers."""
+
+    async def run_routers():
+        await asyncio.gather(*(run_router(objects, duration_s, is_killed=is_killed) for _ in "ab"))
+        objects.outage_s = range(0)
+        store = LedgerStore(objects, "denver", Runtime().generate_secret)
+        await store.merge_deltas()
+        totals = (await store.read_month(format_month(0))).gpus["home", 0]
+        return duration_s - totals["completion_tokens:model"] / 2
+
+    with asyncio.Runner(loop_factory=VirtualLoop) as runner:
+        return runner.run(run_routers())
+
+
+@pytest.mark.parametrize("duration_s", [31, 59, 300, 614, 3629])
+def test_crash_loses_at_most_the_stated_time(objects, duration_s):
+    assert 0 <= count_lost_s(objects, duration_s, is_killed=True) <= LOSS_BOUND_S
+
+
+@pytest.mark.parametrize("applies_calls", [False, True])
+def test_outage_of_two_hours_loses_and_doubles_nothing(objects, applies_calls):
+    objects.outage_s, objects.applies_calls = range(100, 7300), applies_calls
+    assert count_lost_s(objects, 7400, is_killed=False) == 0
+
+
+def test_crash_in_an_outage_loses_at_most_that_outage_too(objects):
+    objects.outage_s = range(100, 1000)
+    assert 0 < count_lost_s(objects, 500, is_killed=True) <= 400 + LOSS_BOUND_S
+
+
+def test_full_queue_drops_its_oldest_deltas(objects, monkeypatch, caplog):
+    monkeypatch.setattr(service, "MAX_QUEUED_BYTES", 1000)
+    objects.outage_s = range(100, 1000)
+    assert 0 < count_lost_s(objects, 1100, is_killed=False) < 900
+    assert "ledger delta dropped" in caplog.text
