@@ -55,7 +55,7 @@ class Feeder:
             router.runtime,
             router.store,
             store,
-            LineRunner(router, codec),
+            LineRunner(router, codec, pacer),
             LineMemory(),
             pacer,
             self._hold_validation_slot,

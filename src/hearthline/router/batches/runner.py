@@ -18,6 +18,8 @@ from hearthline.protocol.errors import Failure, RequestError
 from hearthline.registry.key_proofs import KeyProof
 from hearthline.registry.routing import Route
 from hearthline.router import failures
+from hearthline.router.batches.dispatch import Dispatcher
+from hearthline.router.batches.pacing import CpuPacer
 from hearthline.router.batches.records import Endpoint
 from hearthline.router.batches.results import LineResponse
 from hearthline.router.batches.window import Window
@@ -62,9 +64,10 @@ class LineCodec(Protocol):
 
 
 class LineRunner:
-    def __init__(self, router: Router, codec: LineCodec) -> None:
+    def __init__(self, router: Router, codec: LineCodec, pacer: CpuPacer) -> None:
         self._router = router
         self._codec = codec
+        self._dispatcher = Dispatcher(router, pacer)
         self._windows = weakref.WeakValueDictionary[tuple[str, str, bool], Window]()
 
     async def run_line(
@@ -153,19 +156,15 @@ class LineRunner:
     async def _run_request(
         self, submission: Submission, window: Window, metro: str
     ) -> Outcome | Failure:
-        router = self._router
-        submission = replace(
-            submission, received_at=router.runtime.get_time(), route=Route(metro=metro)
-        )
+        # The cache makes each call after the first do nothing.
+        finish_submission = functools.cache(lambda: window.finish_submission(metro))
         try:
-            try:
-                router.tenants.authenticate_hash(submission.key.key_hash)
-                handle = await router.service.submit(submission)
-            finally:
-                window.finish_submission(metro)
-            return await handle.wait_for_outcome()
+            submission = replace(submission, route=Route(metro=metro))
+            return await self._dispatcher.run_request(submission, finish_submission)
         except RequestError as error:
             return error.failure
+        finally:
+            finish_submission()
 
     def _get_window(self, source: LineSource, model: str) -> Window:
         has_proof = bool(source.key.signature or source.key.api_key)
