@@ -123,6 +123,16 @@ def test_invalid_lines_fail_the_batch_with_their_numbers(client):
     assert wait_for_batch(client, create_batch(client, b"")).errors.data[0].code == "empty_file"
 
 
+def test_nesting_near_the_recursion_limit_ends_its_batch(client):
+    template = encode_lines([build_line("%d", tools="%b")]).replace(b'"%b"', b"%b")
+    template = template.replace(b"document %d", b"document")
+    for depths in (range(900, 970), range(970, 1010)):
+        content = b"".join(template % (depth, b"[" * depth + b"]" * depth) for depth in depths)
+        batch = wait_for_batch(client, create_batch(client, content))
+        errors = read_results(client, batch.error_file_id).values()
+        assert batch.errors or [each["response"]["status_code"] for each in errors] == [400] * 70
+
+
 def test_windows_file_gives_the_same_results(client):
     content = codecs.BOM_UTF8 + encode_lines(map(build_line, range(3))).replace(b"\n", b"\r\n\r\n")
     batch = wait_for_batch(client, create_batch(client, content.rstrip()))

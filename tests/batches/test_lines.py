@@ -48,7 +48,7 @@ def test_blocks_give_each_line_with_its_number(seed):
     [
         (b"[]", "invalid_json_line", None),
         (b'{"custom_id": "\xe9"}', "invalid_json_line", None),
-        (b"[" * 100_000, "invalid_json_line", None),
+        (b'{"body":' + b"[" * 100_000, "invalid_json_line", None),
         (b"x" * (2 * MAX_LINE_BYTES), "request_too_large", None),
         ({"custom_id": 7}, "invalid_request", "custom_id"),
         ({"custom_id": "line-0"}, "duplicate_custom_id", "custom_id"),
@@ -62,6 +62,11 @@ def test_invalid_line_is_reported_with_its_number(data, code, param):
     data = data if isinstance(data, bytes) else encode_lines([build_line(1) | data])
     (error,) = validate_content(encode_lines([build_line(0)]) + b"\n" + data).errors
     assert (error.line, error.code, error.param) == (3, code, param)
+
+
+def test_body_may_have_an_unpaired_surrogate_as_in_a_direct_call():
+    line = build_line(0, messages=[{"role": "user", "content": "cut \ud83d"}])
+    assert not validate_content(encode_lines([line])).errors
 
 
 def test_utf_16_is_named():

@@ -61,8 +61,8 @@ class World:
         await asyncio.sleep(self.rng.random())
         handle_start()
         await asyncio.sleep(self.rng.random())
-        request_id, body_text = self.rng.randbytes(8).hex(), json.dumps(body).encode()
-        if body["fake_output_tokens"] == 0:
+        request_id, body_text = self.rng.randbytes(8).hex(), body
+        if json.loads(body)["fake_output_tokens"] == 0:
             return LineResponse(400, request_id, body_text)
         return LineResponse(
             200, request_id, body_text, b'{"prompt_tokens":1,"completion_tokens":2}'

@@ -43,14 +43,14 @@ def decode_object(body: bytes) -> dict[str, Any]:
         try:
             return _decode_object(body)
         except msgspec.DecodeError:
-            return _decode_object(_replace_unpaired_surrogates(body))
+            return _decode_object(replace_unpaired_surrogates(body))
     except (ValueError, RecursionError) as error:
         raise create_invalid_request_error(
             f"The request body is not a valid JSON object: {error}", code="invalid_json"
         ) from None
 
 
-def _replace_unpaired_surrogates(body: bytes) -> bytes:
+def replace_unpaired_surrogates(body: bytes) -> bytes:
     if b"\0" in body:
         return body
     # Valid JSON has no NUL, so it can mask the escaped backslashes, which start no `\u` escape.
@@ -65,11 +65,15 @@ def validate_fields(value: object, schema: type[_T], *, path: str = "", strict: 
     try:
         return msgspec.convert(value, schema, strict=strict)
     except msgspec.ValidationError as error:
-        text = str(error)
-        if len(text) > 2 * _MAX_MESSAGE_LENGTH:  # It quotes a long value.
-            text = text[:_MAX_MESSAGE_LENGTH] + text[-_MAX_MESSAGE_LENGTH:]
-        match = _VALIDATION_MESSAGE.fullmatch(text)
-        assert match is not None
-        param = f"{path}{match['path'] or ''}.{match['field'] or ''}".strip(".")
-        message = f"Invalid `{param}`: {match['cause'][:_MAX_MESSAGE_LENGTH]}."
-        raise create_invalid_request_error(message, param) from None
+        raise convert_validation_error(error, path) from None
+
+
+def convert_validation_error(error: msgspec.ValidationError, path: str = "") -> RequestError:
+    text = str(error)
+    if len(text) > 2 * _MAX_MESSAGE_LENGTH:  # It quotes a long value.
+        text = text[:_MAX_MESSAGE_LENGTH] + text[-_MAX_MESSAGE_LENGTH:]
+    match = _VALIDATION_MESSAGE.fullmatch(text)
+    assert match is not None
+    param = f"{path}{match['path'] or ''}.{match['field'] or ''}".strip(".")
+    message = f"Invalid `{param}`: {match['cause'][:_MAX_MESSAGE_LENGTH]}."
+    return create_invalid_request_error(message, param)

@@ -4,15 +4,15 @@ import codecs
 import hashlib
 import re
 from collections.abc import Iterator
-from typing import Annotated, Any, Literal, NamedTuple
+from typing import Annotated, Literal, NamedTuple
 
 import msgspec
 
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.validation import (
+    convert_validation_error,
     create_invalid_request_error,
-    decode_object,
-    validate_fields,
+    replace_unpaired_surrogates,
 )
 from hearthline.router.batches.records import PART_BYTES, BatchError, Block
 
@@ -37,18 +37,42 @@ class LineRequest(msgspec.Struct):
     custom_id: Annotated[str, msgspec.Meta(min_length=1, max_length=512)]
     method: Literal["POST"]
     url: str
-    body: dict[str, Any]
+    body: msgspec.Raw
+    """Only the API's parser decodes it, within the tenant's budget of CPU time."""
+
+
+class _Body(msgspec.Struct):
+    model: str | None = None
+
+
+_decode_line = msgspec.json.Decoder(LineRequest).decode
 
 
 def parse_line(data: bytes) -> LineRequest:
     """Raises `RequestError`."""
     try:
-        fields = decode_object(data)
-    except RequestError as error:
-        cause = error.failure.message.partition(": ")[2]
-        message = f"Each line must be one JSON object in UTF-8: {cause}."
-        raise create_invalid_request_error(message, code="invalid_json_line") from None
-    return validate_fields(fields, LineRequest)
+        try:
+            return _decode_line(data.decode())  # msgspec checks no UTF-8 that it skips.
+        except msgspec.DecodeError:
+            return _decode_line(replace_unpaired_surrogates(data))
+    except msgspec.ValidationError as error:
+        if data.startswith(b"{"):
+            raise convert_validation_error(error) from None
+        cause = str(error)
+    except (ValueError, RecursionError) as error:
+        cause = str(error)
+    message = f"Each line must be one JSON object in UTF-8: {cause}."
+    raise create_invalid_request_error(message, code="invalid_json_line")
+
+
+def _parse_model(body: msgspec.Raw) -> str | None:
+    if memoryview(body)[0] != ord("{"):
+        raise create_invalid_request_error("`body` must be an object.", "body")
+    try:
+        model = msgspec.json.decode(body, type=_Body).model
+    except (msgspec.DecodeError, RecursionError):
+        return None  # The line fails later, alone.
+    return model and model[:_MAX_QUOTED_LENGTH]
 
 
 class LineSplitter:
@@ -118,9 +142,8 @@ class InputValidator:
             quoted = repr(request.url[:_MAX_QUOTED_LENGTH])
             message = f"`url` is {quoted}, expected the batch's endpoint {self._endpoint!r}."
             raise create_invalid_request_error(message, "url", "invalid_url")
-        model = request.body.get("model")
-        is_name = isinstance(model, str) and len(model) <= _MAX_QUOTED_LENGTH
-        self.model = model if is_name and (not self.line_count or model == self.model) else None
+        model = _parse_model(request.body)
+        self.model = model if not self.line_count or model == self.model else None
 
     def _add_to_block(self, line: Line) -> None:
         end_offset, last = line.start_offset + len(line.data), self.blocks[-1:]

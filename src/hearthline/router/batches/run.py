@@ -269,12 +269,11 @@ class BatchRun:
 
     async def _run_line(self, index: int, line: Line, handle_start: Callable[[], None]) -> None:
         request = parse_line(line.data)
-        custom_id = request.custom_id
+        custom_id, body = request.custom_id, bytes(request.body)
+        del request  # It refers to a copy of the line.
         result: LineResponse | BatchError = _OUTPUT_TOO_LARGE
         if sum(each.size_bytes for each in self._state.result_parts.values()) < MAX_RESULT_BYTES:
-            running = self._context.runner.run_line(self._source, request.body, handle_start)
-            del request
-            result = await running
+            result = await self._context.runner.run_line(self._source, body, handle_start)
         handle_start()
         self._add_result(index, line, custom_id, result)
 

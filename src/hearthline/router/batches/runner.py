@@ -6,10 +6,11 @@ stored the result. A request whose result is lost is therefore free, and the lin
 
 import asyncio
 import functools
+import logging
 import weakref
 from collections.abc import Callable
 from http import HTTPStatus
-from typing import Any, NamedTuple, Protocol
+from typing import NamedTuple, Protocol
 
 from msgspec.structs import replace
 
@@ -40,6 +41,8 @@ _RERUN_CODES = frozenset(
 _METRO_CODES = (failures.UNSUPPORTED_CODE, "model_not_found", "context_length_exceeded")
 """After these refusals, another metro's homes may serve the line."""
 
+_logger = logging.getLogger(__name__)
+
 
 class LineSource(NamedTuple):
     """What the lines of one batch have in common."""
@@ -53,7 +56,7 @@ class LineSource(NamedTuple):
 class LineCodec(Protocol):
     """The API's validation and rendering, which a line shares with a direct call."""
 
-    async def parse_body(self, source: LineSource, body: dict[str, Any]) -> Submission:
+    async def parse_body(self, source: LineSource, body: bytes) -> Submission:
         """Raises `RequestError`."""
 
     async def encode_completion(self, source: LineSource, outcome: Outcome) -> bytes: ...
@@ -71,20 +74,23 @@ class LineRunner:
         self._windows = weakref.WeakValueDictionary[tuple[str, str, bool], Window]()
 
     async def run_line(
-        self, source: LineSource, body: dict[str, Any], handle_start: Callable[[], None]
+        self, source: LineSource, body: bytes, handle_start: Callable[[], None]
     ) -> LineResponse:
         """`handle_start` is called whenever the line has found room in its window."""
-        result = await self._parse_body(source, body)
-        del body  # Decoded JSON can take 30 times the memory of its text.
-        if isinstance(result, Submission):
-            outcome = await self._run_submission(source, result, handle_start)
-            if isinstance(outcome, Outcome):
-                completion = await self._codec.encode_completion(source, outcome)
-                request_id = outcome.info.request_id
-                return LineResponse(HTTPStatus.OK.value, request_id, completion, outcome.usage)
-            result = outcome
-        error_body = self._codec.encode_failure(result)
-        return LineResponse(result.status, result.request_id or "", error_body)
+        try:
+            submission = await self._parse_body(source, body)
+            outcome = await self._run_submission(source, submission, handle_start)
+            completion = await self._codec.encode_completion(source, outcome)
+        except RequestError as error:
+            failure = error.failure
+        except Exception:  # Otherwise every feeder would fail on this line.
+            _logger.exception("a line of a batch failed", extra={"batch": source.batch_id})
+            failure = failures.INTERNAL_FAILURE
+        else:
+            request_id = outcome.info.request_id
+            return LineResponse(HTTPStatus.OK.value, request_id, completion, outcome.usage)
+        error_body = self._codec.encode_failure(failure)
+        return LineResponse(failure.status, failure.request_id or "", error_body)
 
     async def commit_receipt(self, source: LineSource, request_id: str) -> bool:
         """Bill a completion. A repeat changes nothing. Return False if it must be repeated."""
@@ -102,14 +108,14 @@ class LineRunner:
             return error.failure.status != HTTPStatus.SERVICE_UNAVAILABLE
         return True
 
-    async def _parse_body(self, source: LineSource, body: dict[str, Any]) -> Submission | Failure:
+    async def _parse_body(self, source: LineSource, body: bytes) -> Submission:
         while True:
             try:
                 self._router.tenants.authenticate_hash(source.key.key_hash)
                 submission = await self._codec.parse_body(source, body)
             except RequestError as error:
                 if not self._codec.is_transient(error.failure):
-                    return error.failure
+                    raise
                 await asyncio.sleep(self._compute_pause_s(error.failure))
             else:
                 return replace(
@@ -123,8 +129,8 @@ class LineRunner:
 
     async def _run_submission(
         self, source: LineSource, submission: Submission, handle_start: Callable[[], None]
-    ) -> Outcome | Failure:
-        """Return a completion, or a failure that another request would have too."""
+    ) -> Outcome:
+        """Return a completion, or raise a failure that another request would have too."""
         window, required_metro = self._get_window(source, submission.model), submission.route.metro
         failure_count, incapable_metros = 0, list[str]()
         while True:
@@ -142,7 +148,7 @@ class LineRunner:
                     failure_count += 1
                     is_line_at_fault = failure.status < HTTPStatus.INTERNAL_SERVER_ERROR
                     if is_line_at_fault or failure_count == _MAX_FAILURE_COUNT:
-                        return failure
+                        raise RequestError(failure)
             elif result.status in (HTTPStatus.SERVICE_UNAVAILABLE, HTTPStatus.GONE) or (
                 self._codec.is_transient(result)
             ):
@@ -151,7 +157,7 @@ class LineRunner:
                 incapable_metros.append(metro)
                 max_count = min(len(window.list_metros()), _MAX_INCAPABLE_METRO_COUNT)
                 if result.code not in _METRO_CODES or len(incapable_metros) >= max_count:
-                    return result
+                    raise RequestError(result)
 
     async def _run_request(
         self, submission: Submission, window: Window, metro: str

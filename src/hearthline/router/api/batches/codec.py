@@ -1,7 +1,7 @@
 """Passes the body of a batch's line through the same parser and renderer as a direct call."""
 
+import contextlib
 from collections.abc import Mapping
-from typing import Any
 
 import msgspec
 
@@ -23,7 +23,13 @@ from hearthline.router.requests.interfaces import Submission
 _HEAD = RequestHead(b"POST / HTTP/1.1\r\n\r\n")
 _MAX_HELD_BYTES = 128 << 20
 """Of the earlier responses that lines refer to."""
-_EXCLUDED_FIELDS = ("stream", "background", "conversation")
+_UNSET_VALUES = (msgspec.Raw(b"null"), msgspec.Raw(b"false"))
+
+
+class _ExcludedFields(msgspec.Struct):
+    stream: msgspec.Raw = _UNSET_VALUES[0]
+    background: msgspec.Raw = _UNSET_VALUES[0]
+    conversation: msgspec.Raw = _UNSET_VALUES[0]
 
 
 class ApiLineCodec:
@@ -40,13 +46,12 @@ class ApiLineCodec:
         self._connection = connection
         self._accounts = Accounts(gate.get_time, _MAX_HELD_BYTES)
 
-    async def parse_body(self, source: LineSource, body: dict[str, Any]) -> Submission:
-        if name := next(filter(body.get, _EXCLUDED_FIELDS), None):
-            raise create_unsupported_error(name, "A line of a batch cannot have it.")
-        call = Call(_HEAD, source.tenant, self._accounts)
-        call.body += msgspec.json.encode(body)
-        if len(call.body) > MAX_BODY_BYTES:
+    async def parse_body(self, source: LineSource, body: bytes) -> Submission:
+        if len(body) > MAX_BODY_BYTES:
             raise RequestError(BODY_TOO_LARGE)
+        _check_excluded_fields(body)
+        call = Call(_HEAD, source.tenant, self._accounts)
+        call.body += body
         writer = ResponseWriter(self._connection, self._gate, call)
         request = Request(self._connection, call, writer, key=source.key)
         try:
@@ -63,3 +68,10 @@ class ApiLineCodec:
 
     def encode_failure(self, failure: Failure) -> bytes:
         return create_error_response(failure).body
+
+
+def _check_excluded_fields(body: bytes) -> None:
+    with contextlib.suppress(RecursionError):  # The API's parser then refuses the body.
+        fields = msgspec.structs.asdict(msgspec.json.decode(body, type=_ExcludedFields))
+        if names := [name for name, value in fields.items() if value not in _UNSET_VALUES]:
+            raise create_unsupported_error(names[0], "A line of a batch cannot have it.")
