@@ -4,6 +4,7 @@ import codecs
 import json
 import random
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import httpx2
 import pytest
@@ -171,6 +172,21 @@ def test_other_tenant_gets_404(cluster, client):
             input_file_id=batch.input_file_id, endpoint=CHAT_PATH, completion_window="24h"
         )
     assert other.files.list().data == other.batches.list().data == []
+
+
+def test_repeat_of_an_idempotency_key_returns_the_first_batch(cluster, client):
+    file = upload_file(client, encode_lines([build_line(0)]))
+    fields = {"input_file_id": file.id, "endpoint": CHAT_PATH, "completion_window": "24h"}
+    fields["extra_headers"] = {"Idempotency-Key": "night"}
+    clients = [client, cluster.create_client(router_index=1)] * 2
+    with ThreadPoolExecutor() as executor:
+        batches = list(executor.map(lambda each: each.batches.create(**fields), clients))
+    assert len({batch.id for batch in batches}) == 1
+    batch = wait_for_batch(client, batches[0])
+    client.files.delete(file.id)
+    assert client.batches.create(**fields) == batch
+    with expect_error(422, "idempotency_key_reused"):
+        client.batches.create(**fields, metadata={"job": "other"})
 
 
 def test_lists_have_pages(client):

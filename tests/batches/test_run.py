@@ -52,7 +52,7 @@ class World:
         self.service = SimulatedObjectService(self.scheduler)
         self.store = ClockedStore(MemoryObjectStore(self.service.database), self)
         self.runtime = self.scheduler.main_process.runtime
-        self.operations = Operations(self.store, None, self.runtime, BatchLimits(), print)
+        self.operations = Operations(self.store, None, self.runtime, BatchLimits(100), print)
         self.skipped_s = 0
         self.billed_ids = set()
         self.feeders = []
@@ -81,7 +81,9 @@ class World:
 
     async def create_batch(self, lines):
         file = await self.upload_file(encode_lines(lines))
-        request = BatchRequest(file.key, CHAT_PATH, None, 7200, KeyProof("hash", b"signature"))
+        request = BatchRequest(
+            file.key, CHAT_PATH, None, 7200, KeyProof("hash", b"signature"), 64 * "a"
+        )
         return await self.operations.create_batch(TENANT, request)
 
     def start_feeder(self, queued):

@@ -105,16 +105,24 @@ async def open_archive(store: Transactor, objects: ObjectStore) -> tuple[Archive
 
 
 async def may_have_requests(store: Store, objects: ObjectStore) -> bool:
-    """Whether the journal or its archive has a request. True if the archive cannot be read."""
+    """Whether the metro stores a request, a file or a batch. True if that cannot be read."""
     if await has_any_request(store):  # First, because outcomes move from there to the archive.
         return True
     try:
         archive, view = await open_archive(store, objects)
         async with asyncio.timeout(_LIST_TIMEOUT_S):
             time_s = view.convert_to_archive_time(view.time_s)
+            if await has_batch_objects(objects, view.require_position().archive_name):
+                return True
             return await archive.segments.has_unexpired_segment(time_s)
     except (ObjectStoreUnavailableError, TimeoutError):
         return True
+
+
+async def has_batch_objects(objects: ObjectStore, archive_name: str, *tenant: str) -> bool:
+    """Return whether a metro has a file or a batch, of `tenant` if that is given."""
+    paths = ["/".join(("batches", archive_name, name, *tenant)) for name in ("files", "states")]
+    return any([await objects.list_objects(path, limit=1) for path in paths])
 
 
 async def open_usage_export(

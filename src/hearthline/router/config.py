@@ -82,7 +82,8 @@ class TracingConfig(Config, frozen=True):
 class BatchLimits(Config, frozen=True):
     """Of one tenant in one metro."""
 
-    stored_mib: PositiveInt = 100 << 10
+    stored_mib: Annotated[int, msgspec.Meta(ge=0)] = 0
+    """0 selects 100 GiB, or 10 GiB in the embedded object store."""
     unfinished_count: PositiveInt = 200
 
 

@@ -17,13 +17,17 @@ from typing import Annotated, NamedTuple, TypeAlias
 import msgspec
 
 TOKEN_BYTES = 8
+BATCH_KEY_LENGTH = 27
+FILE_KEY_LENGTH = 38
+KEY_HASH_LENGTH = 64
 
 _TIME_DIGITS = 11
 _SIZE_DIGITS = 10
-_BATCH_KEY = "[0-9a-f]{27}"
-_FILE_KEY = "[0-9a-f]{38}"
+_BATCH_KEY = f"[0-9a-f]{{{BATCH_KEY_LENGTH}}}"
+_FILE_KEY = f"[0-9a-f]{{{FILE_KEY_LENGTH}}}"
 
 BatchKey: TypeAlias = Annotated[str, msgspec.Meta(pattern=rf"^{_BATCH_KEY}\Z")]
+KeyHash: TypeAlias = Annotated[str, msgspec.Meta(pattern=rf"^[0-9a-f]{{{KEY_HASH_LENGTH}}}\Z")]
 FileKey: TypeAlias = Annotated[str, msgspec.Meta(pattern=rf"^{_FILE_KEY}\Z")]
 
 
@@ -69,14 +73,6 @@ def format_file_key(created_at: float, data_key: str, size_bytes: int) -> str:
 
 def format_result_data_key(batch_key: str, kind: FileKind) -> str:
     return batch_key[_TIME_DIGITS:] + kind
-
-
-def is_batch_key(key: str) -> bool:
-    return bool(re.fullmatch(_BATCH_KEY, key))
-
-
-def is_file_key(key: str) -> bool:
-    return bool(re.fullmatch(_FILE_KEY, key))
 
 
 def parse_created_at(key: str) -> int:

@@ -55,11 +55,14 @@ class Janitor:
         store, used_keys = self._store, await self._list_used_keys(tenant)
         file_keys = {ids.parse_data_key(key): key for key in await store.list_file_keys(tenant)}
         used_keys |= await self._list_used_keys(tenant)
+        deleters = {
+            ids.BATCH_KEY_LENGTH: store.delete_state,
+            ids.FILE_KEY_LENGTH: store.delete_tombstone,
+            ids.KEY_HASH_LENGTH: store.delete_claim,
+        }
         for check in (each for each in checks if each.key not in used_keys):
-            if ids.is_batch_key(check.key):
-                await store.delete_state(tenant, check.key)
-            elif ids.is_file_key(check.key):
-                await store.delete_tombstone(tenant, check.key)
+            if delete_object := deleters.get(len(check.key)):
+                await delete_object(tenant, check.key)
             elif not (file_key := file_keys.get(check.key)):
                 await store.delete_data(tenant, check.key)
             elif not await store.read_file(tenant, file_key):

@@ -10,9 +10,10 @@ from msgspec.structs import replace
 
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.registry.key_proofs import KeyProof
+from hearthline.router import failures
 from hearthline.router.batches import ids
 from hearthline.router.batches.api_keys import build_queue_entry
-from hearthline.router.batches.ids import FileKey, FileKind
+from hearthline.router.batches.ids import FileKey, FileKind, KeyHash
 from hearthline.router.batches.records import (
     COMPLETION_WINDOW_S,
     MAX_RETENTION_S,
@@ -44,6 +45,7 @@ CREATION_UNCONFIRMED = Failure(
     "batch_unconfirmed",
     "The batch may have been created. List the batches before you create it again.",
 )
+_REQUEST_FIELDS = ("input_file_key", "endpoint", "metadata", "output_retention_s")
 _DELETION_TIMEOUT_S = 60.0
 _NOT_AN_INPUT_FILE = Failure(
     400, "invalid_request", "The file's purpose must be `batch`.", "input_file_id"
@@ -77,6 +79,7 @@ class BatchRequest(msgspec.Struct, frozen=True):
     output_retention_s: RetentionSeconds
     key: KeyProof
     """For the calls that the input file's metro makes."""
+    idempotency_hash: KeyHash | None = None
 
 
 class Operations:
@@ -97,11 +100,13 @@ class Operations:
         self._announce_change = announce_change
 
     async def check_storage_limit(self, tenant: str, added_bytes: int) -> None:
-        keys = await self._store.list_file_keys(tenant)
-        stored_bytes, max_bytes = (
-            sum(map(ids.parse_size_bytes, keys)),
-            self._limits.stored_mib << 20,
+        """A deleted file counts while a batch reads it."""
+        file_keys, queue = await asyncio.gather(
+            self._store.list_file_keys(tenant), self._store.list_tenant_queue(tenant)
         )
+        keys = {*file_keys, *(queued.input_file_key for queued in queue)}
+        stored_bytes = sum(map(ids.parse_size_bytes, keys))
+        max_bytes = self._limits.stored_mib << 20
         if stored_bytes + added_bytes > max_bytes or len(keys) >= MAX_OBJECT_COUNT:
             message = (
                 f"The tenant has {len(keys)} files with {stored_bytes} bytes in this metro, and "
@@ -138,23 +143,20 @@ class Operations:
         return query.select_keys(keys)
 
     async def create_batch(self, tenant: str, request: BatchRequest) -> Batch:
-        store, file_key, runtime = self._store, request.input_file_key, self._runtime
-        await asyncio.gather(self.read_file(tenant, file_key), self._check_batch_limits(tenant))
-        if ids.parse_file_kind(file_key) is not FileKind.INPUT:
-            raise RequestError(_NOT_AN_INPUT_FILE)
-        token = runtime.generate_secret(ids.TOKEN_BYTES).hex()
-        batch = Batch(
-            ids.format_batch_key(runtime.get_wall_time(), token),
-            request.endpoint,
-            file_key,
-            request.metadata,
-            request.output_retention_s,
-            await store.read_time_s() + COMPLETION_WINDOW_S,
-        )
-        entry = await build_queue_entry(batch, request.key, self._journal, runtime)
+        """A repeat of an idempotency key completes the creation that the first call began."""
+        store, key_hash = self._store, request.idempotency_hash
+        if not (batch := await store.read_claim(tenant, key_hash) if key_hash else None):
+            batch = await self._prepare_batch(tenant, request)
+            if key_hash:
+                batch = await store.claim_idempotency_key(tenant, key_hash, batch)
+        if any(getattr(batch, name) != getattr(request, name) for name in _REQUEST_FIELDS):
+            raise RequestError(failures.KEY_REUSED)
+        if key_hash and (state := await store.read_state(tenant, batch.key)):
+            return state.batch
+        entry = await build_queue_entry(batch, request.key, self._journal, self._runtime)
         await store.create_check(tenant, batch.key, batch.expires_archive_s + MAX_RETENTION_S)
         try:
-            queued = QueuedBatch(tenant, batch.key, ids.parse_data_key(file_key))
+            queued = QueuedBatch(tenant, batch.key, batch.input_file_key)
             await store.create_queue_entry(queued, entry)
             await store.create_state(tenant, BatchState(batch))
         except OUTAGE_ERRORS:
@@ -184,6 +186,18 @@ class Operations:
 
     async def list_batch_keys(self, tenant: str, query: KeyQuery) -> list[str]:
         return query.select_keys(await self._store.list_batch_keys(tenant))
+
+    async def _prepare_batch(self, tenant: str, request: BatchRequest) -> Batch:
+        file_key, runtime = request.input_file_key, self._runtime
+        await asyncio.gather(self.read_file(tenant, file_key), self._check_batch_limits(tenant))
+        if ids.parse_file_kind(file_key) is not FileKind.INPUT:
+            raise RequestError(_NOT_AN_INPUT_FILE)
+        token = runtime.generate_secret(ids.TOKEN_BYTES).hex()
+        return Batch(
+            key=ids.format_batch_key(runtime.get_wall_time(), token),
+            expires_archive_s=await self._store.read_time_s() + COMPLETION_WINDOW_S,
+            **{name: getattr(request, name) for name in _REQUEST_FIELDS},
+        )
 
     async def _check_batch_limits(self, tenant: str) -> None:
         queue, keys, _ = await asyncio.gather(

@@ -33,6 +33,8 @@ _DEADLINE_MS = 120_000
 _MAX_FAILURE_COUNT = 3
 """Of a line's requests that ran, and ended with a 5xx."""
 _MAX_INCAPABLE_METRO_COUNT = 3
+_METRO_POLL_S = 2.0
+"""A router learns the models of other metros only after it has submitted a request."""
 _MIN_PAUSE_S = 0.5
 _MAX_PAUSE_S = 5.0
 _RERUN_CODES = frozenset(
@@ -149,15 +151,23 @@ class LineRunner:
                     is_line_at_fault = failure.status < HTTPStatus.INTERNAL_SERVER_ERROR
                     if is_line_at_fault or failure_count == _MAX_FAILURE_COUNT:
                         raise RequestError(failure)
-            elif result.status in (HTTPStatus.SERVICE_UNAVAILABLE, HTTPStatus.GONE) or (
-                self._codec.is_transient(result)
-            ):
+            elif self._should_repeat(result):
                 window.pause_metro(metro, self._compute_pause_s(result))
             else:
                 incapable_metros.append(metro)
-                max_count = min(len(window.list_metros()), _MAX_INCAPABLE_METRO_COUNT)
-                if result.code not in _METRO_CODES or len(incapable_metros) >= max_count:
+                is_exhausted = len(incapable_metros) == _MAX_INCAPABLE_METRO_COUNT
+                if required_metro or is_exhausted or result.code not in _METRO_CODES:
                     raise RequestError(result)
+                if len(window.list_metros()) > 1:
+                    await asyncio.sleep(_METRO_POLL_S)
+                if set(window.list_metros()).issubset(incapable_metros):
+                    raise RequestError(result)
+
+    def _should_repeat(self, failure: Failure) -> bool:
+        """Return whether a call was refused for a time, or has lost its request."""
+        is_lost = failure.status == HTTPStatus.GONE or failure.code == failures.NOT_FOUND.code
+        is_outage = failure.status == HTTPStatus.SERVICE_UNAVAILABLE
+        return is_lost or is_outage or self._codec.is_transient(failure)
 
     async def _run_request(
         self, submission: Submission, window: Window, metro: str

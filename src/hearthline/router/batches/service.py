@@ -7,7 +7,9 @@ from http import HTTPStatus
 from typing import Any, Generic, NamedTuple, TypeAlias, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
+from hearthline.journal.archive_position import has_batch_objects
 from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.registry.key_proofs import KeyProof
@@ -37,6 +39,9 @@ from hearthline.router.rpc.methods import (
 )
 from hearthline.router.subsystems import Loop
 
+_STORED_MIB = 100 << 10
+_EMBEDDED_STORED_MIB = 10 << 10
+"""The embedded store shares its disk with a journal."""
 _MAX_ROUTER_TRIES = 3
 _STORE_UNAVAILABLE = Failure(
     503, failures.ARCHIVE_UNAVAILABLE.code, "The object store of files and batches is unavailable."
@@ -67,11 +72,17 @@ class BatchService:
         self.pacer = CpuPacer(router.fleet.loop_lag, router.runtime.get_time)
         self._router = router
         self._feeder = Feeder(router, self.store, self.pacer, codec)
+        limits = router.config.batch_limits
+        if not limits.stored_mib:
+            is_embedded = not router.config.resolve_object_store().endpoint
+            limits = replace(
+                limits, stored_mib=_EMBEDDED_STORED_MIB if is_embedded else _STORED_MIB
+            )
         self.operations = local = Operations(
             self.store,
             router.store,
             router.runtime,
-            router.config.batch_limits,
+            limits,
             self._feeder.announce_change,
         )
         route = self._route_operation
@@ -101,8 +112,8 @@ class BatchService:
                 return [Location(key, metro) for key in await list_keys(caller, metro, query)]
             except RequestError:
                 with self.guard_local_call():
-                    if metro == self.metro or await self.store.has_remote_objects(
-                        metro, caller.tenant
+                    if metro == self.metro or await has_batch_objects(
+                        self._router.objects, metro, caller.tenant
                     ):
                         raise
                 return []

@@ -6,7 +6,8 @@
 | `deleted/TENANT/KEY`              | Nothing. It hides a record that a late write restores  |
 | `data/TENANT/DATA_KEY/EPOCH-N`    | A part of a file                                       |
 | `states/TENANT/KEY`               | A `BatchState`                                         |
-| `queue/TENANT/KEY-INPUT_DATA_KEY` | A `QueueEntry`                                         |
+| `queue/TENANT/KEY-INPUT_FILE_KEY` | A `QueueEntry`                                         |
+| `claims/TENANT/HASH`              | The `Batch` that an idempotency key has created        |
 | `checks/TIME-KEY-TENANT`          | Nothing. At that archive time, `Janitor` checks `KEY`  |
 
 A check is created before what it refers to, so no crash leaves an object that is never deleted.
@@ -25,6 +26,7 @@ from hearthline.objects.interface import MAX_LIST_COUNT, ObjectStore, ObjectStor
 from hearthline.router.batches import ids
 from hearthline.router.batches.records import (
     PART_BYTES,
+    Batch,
     BatchState,
     FileRecord,
     PartId,
@@ -47,13 +49,17 @@ class MissingPartError(Exception):
 class QueuedBatch(NamedTuple):
     tenant: str
     key: str
-    input_data_key: str
+    input_file_key: str
+
+    @property
+    def input_data_key(self) -> str:
+        return ids.parse_data_key(self.input_file_key)
 
 
 class Check(NamedTuple):
     due_archive_s: int
     key: str
-    """Of a batch, of a deleted file, or of data."""
+    """Of a batch, of a deleted file or of data, or the hash of an idempotency key."""
     tenant: str
 
 
@@ -194,10 +200,18 @@ class BatchStore:
     async def delete_check(self, check: Check) -> None:
         await self._objects.delete_object(await self._locate_check(check))
 
-    async def has_remote_objects(self, metro: str, tenant: str) -> bool:
-        """Return whether another metro has a file or a batch. Each metro may list the bucket."""
-        directories = [f"batches/{metro}/{name}/{tenant}" for name in ("files", "states")]
-        return any([await self._objects.list_objects(each, limit=1) for each in directories])
+    async def claim_idempotency_key(self, tenant: str, key_hash: str, batch: Batch) -> Batch:
+        """Return the first batch that has claimed the key."""
+        await self.create_check(tenant, key_hash, batch.expires_archive_s)
+        path = await self._locate("claims", tenant, key_hash)
+        await self._objects.create_object(path, encode_value(batch))
+        return await self.read_claim(tenant, key_hash) or batch
+
+    async def read_claim(self, tenant: str, key_hash: str) -> Batch | None:
+        return await self._read_value(Batch, "claims", tenant, key_hash)
+
+    async def delete_claim(self, tenant: str, key_hash: str) -> None:
+        await self._objects.delete_object(await self._locate("claims", tenant, key_hash))
 
     async def _locate(self, *segments: str) -> str:
         if not self._archive_name:
@@ -227,7 +241,7 @@ class BatchStore:
 
 
 def _get_queue_segments(queued: QueuedBatch) -> tuple[str, ...]:
-    return "queue", queued.tenant, f"{queued.key}-{queued.input_data_key}"
+    return "queue", queued.tenant, f"{queued.key}-{queued.input_file_key}"
 
 
 async def read_ahead(

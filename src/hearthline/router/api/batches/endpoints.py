@@ -10,6 +10,7 @@ import msgspec
 
 from hearthline.archive.concurrency import map_concurrently
 from hearthline.protocol.errors import Failure, RequestError
+from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.protocol.validation import create_invalid_request_error, validate_fields
 from hearthline.registry.key_proofs import create_proof, derive_public_key
 from hearthline.router.api import inputs
@@ -178,6 +179,7 @@ class BatchEndpoints:
         key, metro = _locate_file(fields.input_file_id)
         api_key = inputs.get_api_key(request.call.head.headers)
         public_key = derive_public_key(api_key) if caller.key.signature else b""
+        idempotency_key = inputs.parse_create_headers(request.call.head.headers).idempotency_key
         expiry = fields.output_expires_after
         batch_request = BatchRequest(
             key,
@@ -185,6 +187,7 @@ class BatchEndpoints:
             fields.metadata,
             expiry.seconds if expiry else MAX_RETENTION_S,
             create_proof(api_key, public_key, metro),
+            hash_secret(idempotency_key) if idempotency_key else None,
         )
         batch = await self._batches.create_batch(caller, metro, batch_request)
         # If the reply is cut, the Python SDK would otherwise create the batch again.
