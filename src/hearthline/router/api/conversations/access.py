@@ -8,7 +8,8 @@ import asyncio
 import contextlib
 import functools
 import weakref
-from collections.abc import AsyncIterator, Callable
+from collections.abc import Callable
+from dataclasses import dataclass, field
 from http import HTTPStatus
 
 import msgspec
@@ -31,7 +32,7 @@ from hearthline.router.requests.interfaces import RequestHandle, RequestService
 from hearthline.runtime import Runtime
 
 WRITE_TIMEOUT_S = 20.0
-"""For a call's wait behind other writers of the same conversation."""
+"""For a change, with its wait behind other writers of the same conversation."""
 
 _MAX_FAILED_WRITES = 4
 """S3 can refuse a conditional write beside a concurrent one, which looks like an outage."""
@@ -47,19 +48,33 @@ _OVER_QUOTA = Failure(
 )
 
 
-class Conversations:
-    """Writers on one router take turns, so that only routers conflict."""
+@dataclass(eq=False, slots=True)
+class _Update:
+    change: Callable[[Document], Document]
+    allows_deleted: bool
+    is_sent: bool = False
+    result: Document | Failure | None = None
 
+
+@dataclass
+class _UpdateQueue:
+    """One router's calls that wait to change a conversation. The lock's holder writes for all."""
+
+    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    updates: list[_Update] = field(default_factory=list)
+
+
+class Conversations:
     def __init__(self, service: RequestService, runtime: Runtime) -> None:
         self._service = service
         self._runtime = runtime
-        self._locks = weakref.WeakValueDictionary[tuple[str, str], asyncio.Lock]()
+        self._queues = weakref.WeakValueDictionary[tuple[str, str], _UpdateQueue]()
 
     def open_conversation(self, request: Request, conversation_id: str) -> "ConversationAccess":
         tenant = request.call.tenant or authenticate(self._service, request)
-        lock = self._locks.setdefault((tenant, conversation_id), asyncio.Lock())
+        queue = self._queues.setdefault((tenant, conversation_id), _UpdateQueue())
         return ConversationAccess(
-            self._service, self._runtime, request, tenant, conversation_id, lock
+            self._service, self._runtime, request, tenant, conversation_id, queue
         )
 
 
@@ -73,17 +88,17 @@ class ConversationAccess:
         request: Request,
         tenant: str,
         conversation_id: str,
-        lock: asyncio.Lock,
+        queue: _UpdateQueue,
     ) -> None:
         self.conversation_id = conversation_id
-        self.has_sent_write = False
-        """Whether an error may have followed a write that took effect."""
+        self.has_uncertain_write = False
+        """Whether the last update has failed, but may have taken effect."""
         self._service = service
         self._runtime = runtime
         self._request = request
         self._tenant = tenant
         self._key = prove_key(service, request)
-        self._lock = lock
+        self._queue = queue
         self._snapshot: tuple[Document, str] | None = None
         """The last read and its version, with which the next update starts."""
         self._held_bytes = 0
@@ -123,29 +138,20 @@ class ConversationAccess:
         self, change: Callable[[Document], Document], *, allows_deleted: bool = False
     ) -> Document:
         """Apply `change` to the current document until its result is stored, and return that."""
-        get_time, failure_count = self._runtime.get_time, 0
-        timeout_at = get_time() + WRITE_TIMEOUT_S
-        async with self._hold_lock():
-            while True:
-                snapshot, self._snapshot = self._snapshot, None
-                document, version = snapshot or await self._load_document(allows_deleted)
-                if (changed := change(document)) is document:
-                    return document
-                if get_time() > timeout_at:
-                    raise RequestError(_TOO_MANY_WRITERS)
-                data = encode_object(replace(changed, revision=document.revision + 1))
-                self.has_sent_write, sent_at = True, get_time()
-                try:
-                    if (await self._call_store(Action.REPLACE, data, version)).is_written:
-                        return changed
-                except RequestError as error:
-                    failure_count += 1
-                    is_outage = error.failure.code == failures.ARCHIVE_UNAVAILABLE.code
-                    if not is_outage or failure_count == _MAX_FAILED_WRITES:
-                        raise
-                if not snapshot:
-                    delay_s = min(get_time() - sent_at, _MAX_RETRY_DELAY_S)
-                    await asyncio.sleep(self._runtime.rng.uniform(0, delay_s))
+        queue, update = self._queue, _Update(change, allows_deleted)
+        if queue.updates:
+            self._snapshot = None
+        queue.updates.append(update)
+        try:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(WRITE_TIMEOUT_S), queue.lock:
+                    await self._write_updates(update)
+        finally:
+            queue.updates.remove(update)
+            self.has_uncertain_write = update.is_sent and not update.result
+        if isinstance(update.result, Document):
+            return update.result
+        raise RequestError(update.result or _TOO_MANY_WRITERS)
 
     async def begin_turn(self, handle: RequestHandle) -> None:
         """Record an accepted request as pending. If that fails, its client never gets the ID."""
@@ -176,21 +182,54 @@ class ConversationAccess:
             if not is_absence(error):
                 raise
 
-    @contextlib.asynccontextmanager
-    async def _hold_lock(self) -> AsyncIterator[None]:
-        if self._lock.locked():
-            self._snapshot = None
-        try:
-            async with asyncio.timeout(WRITE_TIMEOUT_S):
-                await self._lock.acquire()
-        except TimeoutError:
-            raise RequestError(_TOO_MANY_WRITERS) from None
-        try:
-            yield
-        finally:
-            self._lock.release()
+    async def _write_updates(self, own_update: _Update) -> None:
+        """Write every waiting update with `own_update`. After an error, the next caller retries."""
+        get_time, failure_count = self._runtime.get_time, 0
+        while not own_update.result:
+            # A snapshot may be older than the other updates.
+            snapshot, self._snapshot = self._snapshot, None
+            updates = [own_update] if snapshot else [u for u in self._queue.updates if not u.result]
+            document, version = snapshot or await self._load_document(allows_deleted=True)
+            changed, results = self._apply_updates(document, updates)
+            sent_at = get_time()
+            try:
+                is_stored = changed is document or await self._write_document(
+                    replace(changed, revision=document.revision + 1), version, updates
+                )
+            except RequestError as error:
+                is_stored, failure_count = False, failure_count + 1
+                is_outage = error.failure.code == failures.ARCHIVE_UNAVAILABLE.code
+                if not is_outage or failure_count == _MAX_FAILED_WRITES:
+                    raise
+            if is_stored:
+                for update, result in zip(updates, results, strict=True):
+                    update.result = result
+            elif not snapshot:
+                delay_s = min(get_time() - sent_at, _MAX_RETRY_DELAY_S)
+                await asyncio.sleep(self._runtime.rng.uniform(0, delay_s))
 
-    async def _load_document(self, allows_deleted: bool = False) -> tuple[Document, str]:
+    def _apply_updates(
+        self, document: Document, updates: list[_Update]
+    ) -> tuple[Document, list[Document | Failure]]:
+        results: list[Document | Failure] = []
+        for update in updates:
+            if document.is_deleted and not update.allows_deleted:
+                results.append(self._describe_absence())
+                continue
+            try:
+                results.append(document := update.change(document))
+            except RequestError as error:
+                results.append(error.failure)
+        return document, results
+
+    async def _write_document(
+        self, document: Document, version: str, updates: list[_Update]
+    ) -> bool:
+        for update in updates:
+            update.is_sent = True
+        return (await self._call_store(Action.REPLACE, encode_object(document), version)).is_written
+
+    async def _load_document(self, *, allows_deleted: bool = False) -> tuple[Document, str]:
         reply = await self._call_store(Action.READ)
         try:
             document = reply.data and decode_object(self.conversation_id, reply.data, Document)

@@ -149,12 +149,11 @@ class ConversationEndpoints:
         seed = key.encode() if key else self._runtime.generate_secret(_ITEM_ID_BYTES)
         items = await self._build_items(request, _parse_body(request, _Addition).items, seed)
         await access.read_for_addition()
-        access.has_sent_write = False
         try:
             await access.update_document(lambda each: each.append_items(items))
         except RequestError as error:
-            is_uncertain = access.has_sent_write and error.failure.status >= 500
-            return create_error_response(error.failure, may_retry=bool(key) or not is_uncertain)
+            may_retry = bool(key) or not access.has_uncertain_write
+            return create_error_response(error.failure, may_retry=may_retry)
         rendered = [render_item(item.json, item.item_id) for item in items]
         return Response(msgspec.json.encode(render_list(rendered, has_more=False)))
 
