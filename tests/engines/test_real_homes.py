@@ -381,9 +381,11 @@ def test_request_starts_again_after_the_engine_or_its_runner_dies(home):
 
 
 @pytest.mark.parametrize("paused_count", [0, 1, 2], ids=["clean", "agent", "agent and watchdog"])
-def test_reclaim_stops_the_engine_and_the_request_starts_again(home, paused_count):
+def test_reclaim_stops_the_engine_and_the_request_starts_again(home, paused_count, request):
     stream = home.create_chat(COUNTING, stream=True, **LONG_ANSWER)
     request_id = next(stream).id
+    # A moved request always runs to its end, so it would hold a slot during the later tests.
+    request.addfinalizer(partial(cancel_chat, home.client, request_id))
     with contextlib.ExitStack() as stack:
         for process_id in (home.node.pid, home.node.watchdog_pid)[:paused_count]:
             os.kill(process_id, signal.SIGSTOP)
@@ -399,7 +401,6 @@ def test_reclaim_stops_the_engine_and_the_request_starts_again(home, paused_coun
     with resume_chat(home.client, request_id, attempt=2) as second_stream:
         assert next(second_stream).choices[0].delta.role == "assistant"
         assert home.record.charged_count == 1
-    cancel_chat(home.client, request_id)
 
 
 def test_reclaim_stops_a_long_prefill(home):
