@@ -151,3 +151,28 @@ An owner wrote each relayed chunk alone. Now all but a stream's first wait up to
 | After | 1.94, 1.83, 1.94 | 3.12, 2.98, 3.15 | 1.25, 1.19, 1.29 |
 
 The gain is small, because loopback writes are cheap. The entry's profile is flat: 62% is the interpreter, and its largest parts are the writes to clients (13%), the relay (10%) and parsing (10%).
+
+## Two routers of each metro
+
+In [the run at full size](time-breakdown.md), each of 120 entry routers polled all 150 other routers every second, and each of those relayed to all 120.
+Now a router of a large entry polls and uses two of each metro, so a metro's router has 48 such links. At most 64 polls that may need a dial run at once. The gain in CPU time is not measured.
+
+| Choice of the two | Result |
+|---|---|
+| At random | Rejected on paper. A router's load would vary by a tenth, and by much more behind a small entry |
+| By the caller's index, with the next routers in a ring as substitutes | A property test showed that a failed router's neighbour gets a third more than the others |
+| By the caller's index, with pseudorandom substitutes | Chosen. An entry with fewer than four routers for each of the metro's uses all of them |
+
+## A router on a slow machine
+
+Simulated with 12 entry routers and five metros of four, of which the slowest was paused 45% of the time, for 80 ms on average and at most 1 s. Two seeds, each with about 1,700 streams of each kind:
+
+| | Unkeyed | Keyed |
+|---|---|---|
+| No pauses (one seed) | 99.8% | 99.7% |
+| Pauses | 98.6, 98.7% | 98.0, 98.2% |
+| A router's weight falls steeply with answers later than 0.25 s | 98.7, 98.9% | 98.7, 98.5% |
+| And a vote that took 0.2 s makes the next one draw another router | 99.3, 99.2% | 98.7, 98.9% |
+
+The noise is about 0.3 points, as the unkeyed figures of the last two rows show. Only the second change was kept, without a run of its own.
+The first feeds load back into the weights just when all routers are late, and the simulator has no CPU time with which to show an oscillation.

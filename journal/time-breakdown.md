@@ -63,7 +63,7 @@ The duplicates that were examined were keyed prefills whose call the entry had g
 - **Slower machines.** The three worst metros of each step had servers or homes that lost 20 to 65% of their CPU time. A router at 0.64 of a core cannot absorb that, so it refuses work: 2.5% of unkeyed streams at 9,000/s.
 - **Waiting for others.** A keyed request needs a router and a journal in each of two other metros, so it inherits their stalls. Its median acknowledgement came 64 ms later than an unkeyed one's, and 277 ms later at 27,000/s.
   3% of keyed calls, and 20% at 27,000/s, then met the entry's timeout of 0.8 s, and ran again. That waste is why the throughput *fell* in the last step, where release 0.7.0 reached 18,918/s.
-- **A fault of our own.** In the last step 60 routers paused for a garbage collection, most for 0.5 to 0.7 s.
+- **A fault of our own.** In the last step 60 routers paused for a garbage collection, most for 0.5 to 0.7 s. Each key's election had left a reference cycle, so every router would have paused about every two minutes. A test now looks for cycles.
 - **Not more work.** The slowest 1% had prompts of 1,650 tokens against 990, which explains a twentieth of their delay.
 - **Unexplained:** the whole fleet fell to 70% for 6 s at second 33, while the routers' CPU time rose by a sixth and the stolen time fell.
 

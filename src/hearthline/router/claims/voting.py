@@ -19,7 +19,7 @@ from hearthline.protocol.errors import RequestError
 from hearthline.protocol.request_ids import parse_metro
 from hearthline.registry.routing import Route
 from hearthline.router import failures
-from hearthline.router.claims.collector import ELECTION_TIMEOUT_S, VoteCollector
+from hearthline.router.claims.collector import ELECTION_TIMEOUT_S, HEDGE_DELAY_S, VoteCollector
 from hearthline.router.metros.metros import RemoteMetros
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.rpc.methods import Method, PeerUnavailableError
@@ -249,8 +249,11 @@ class Voting:
         return collector.collect_votes(needed_metros)
 
     async def _ask_metro(self, metro: str, proposal: _Proposal) -> Vote | None:
+        asked_at = self._runtime.get_time()
         if vote := await self._call_metro(metro, _VOTE, self._cast_vote, proposal):
             self._failed_at.pop(metro, None)
+            if self._runtime.get_time() > asked_at + HEDGE_DELAY_S:
+                self._addresses.pop(metro, None)  # The next vote draws a router again.
         else:
             self._metrics.missing_votes.counts[metro] += 1
             if metro != self._metro:

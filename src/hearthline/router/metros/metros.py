@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import zlib
 from collections import Counter
 from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -10,6 +11,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from hearthline.journal.records import Outcome, RequestInfo
+from hearthline.journal.sessions import Membership
 from hearthline.registry.routing import Route, Routing
 from hearthline.router import failures
 from hearthline.router.metros.calls import (
@@ -24,6 +26,7 @@ from hearthline.router.metros.calls import (
 )
 from hearthline.router.metros.load import RouterLoad
 from hearthline.router.metros.proximity import weigh_path_delays
+from hearthline.router.metros.subsets import count_used_routers, rank_routers
 from hearthline.router.requests.interfaces import Submission
 from hearthline.router.rpc.methods import PeerUnavailableError
 from hearthline.router.rpc.peers import Peers
@@ -31,6 +34,8 @@ from hearthline.router.rpc.queries import is_same_request
 from hearthline.runtime import Runtime
 
 _POLL_INTERVAL_S = 1.0
+_MAX_FIRST_POLL_COUNT = 64
+"""Limit on the concurrent polls of routers without a status, each of which may need a dial."""
 _IDLE_TIMEOUT_S = 600.0
 """A router with homes stops polling this long after it last forwarded. An entry always polls."""
 _DISCOVERY_INTERVAL_S = 60.0
@@ -60,6 +65,8 @@ class RemoteRouter:
     round_trip_s: float = 0.0
     """Of the latest poll."""
     is_polled: bool = False
+    is_spare: bool = False
+    """Outside this router's subset. It is not polled, and is called only if the others fail."""
     load: RouterLoad = field(default_factory=RouterLoad)
 
     @property
@@ -84,8 +91,15 @@ class RemoteMetros:
     """Polls and calls the routers of other metros, and selects one for each submission."""
 
     def __init__(
-        self, metro: str, runtime: Runtime, peers: Peers, get_routing: Callable[[], Routing | None]
+        self,
+        metro: str,
+        runtime: Runtime,
+        membership: Membership,
+        peers: Peers,
+        get_routing: Callable[[], Routing | None],
     ) -> None:
+        self._membership = membership
+        self._first_polls = asyncio.Semaphore(_MAX_FIRST_POLL_COUNT)
         self._metro = metro
         self._runtime = runtime
         self._peers = peers
@@ -167,6 +181,7 @@ class RemoteMetros:
         if not candidates and not model:
             candidates = [router for router in routers if router.status]
         candidates = list(filter(self._is_answering, candidates)) or candidates
+        candidates = [router for router in candidates if not router.is_spare] or candidates
         factors = weigh_path_delays([router.path_delay_s for router in candidates])
         weights = [r.load.weight * factor for r, factor in zip(candidates, factors, strict=True)]
         return self._runtime.rng.choices(candidates, weights)[0] if candidates else None
@@ -175,7 +190,8 @@ class RemoteMetros:
         return self._peers.measure_quiet_s(router.address) <= router.round_trip_s + _MAX_QUIET_S
 
     def is_busy(self, metro: str, model: str) -> bool:
-        return any(model in router.load.busy_models for router in self._routers[metro].values())
+        routers = self._routers[metro].values()
+        return any(model in router.load.busy_models and not router.is_spare for router in routers)
 
     def select_less_busy_router(self, router: RemoteRouter, model: str) -> RemoteRouter | None:
         """If `router` is busy, return one of the same metro that is not."""
@@ -241,12 +257,30 @@ class RemoteMetros:
 
     async def run(self) -> None:
         while True:
-            for routers in self._routers.values() if self._is_forwarding() else ():
-                for router in routers.values():
-                    if not router.is_polled and self._should_poll(router):
-                        router.is_polled = True
-                        self._runtime.spawn_task(self._poll_router(router))
+            if self._is_forwarding():
+                self._select_subsets()
+                for routers in self._routers.values():
+                    for router in routers.values():
+                        if not router.is_polled and self._should_poll(router):
+                            router.is_polled = True
+                            self._runtime.spawn_task(self._poll_router(router))
             await asyncio.sleep(_POLL_INTERVAL_S / 4)
+
+    def _select_subsets(self) -> None:
+        """An unready router stays in its subset, beside a substitute, so it is still polled."""
+        members = self._membership.members
+        if not (own := members.get(self._membership.session_id or "")):
+            return
+        index = sum(each.link_address < own.link_address for each in members.values())
+        for metro, routers in self._routers.items():
+            missing_count = count_used_routers(len(routers), len(members))
+            addresses: Sequence[str] = tuple(sorted(routers))
+            if missing_count < len(routers):
+                offset = zlib.crc32(f"{self._metro} {metro}".encode())
+                addresses = rank_routers(addresses, index + offset)
+            for router in map(routers.__getitem__, addresses):
+                router.is_spare = missing_count <= 0
+                missing_count -= router.is_ready and not self._peers.is_silent(router.address)
 
     async def discover_routers(self) -> None:
         """Learn the addresses of metros that are not polled, with at most one call at a time."""
@@ -287,15 +321,17 @@ class RemoteMetros:
         )
 
     def _should_poll(self, router: RemoteRouter) -> bool:
-        """A router of an unused metro, such as another entry, is polled only after a failure."""
-        if self.is_unused(router.metro) and (router.is_ready or router.status):
+        """A spare, or a router of an unused metro, is polled only after a failure."""
+        is_unneeded = router.is_spare or self.is_unused(router.metro)
+        if is_unneeded and (router.is_ready or router.status):
             return False
         return self._is_forwarding() and router in self._routers.get(router.metro, {}).values()
 
     async def _poll_router(self, router: RemoteRouter) -> None:
         while self._should_poll(router):
             with contextlib.suppress(PeerUnavailableError):
-                await self._update_status(router)
+                async with contextlib.nullcontext() if router.status else self._first_polls:
+                    await self._update_status(router)
             await asyncio.sleep(self._runtime.add_jitter(_POLL_INTERVAL_S))
         router.is_polled, router.is_ready, router.status = False, True, None
 

@@ -48,7 +48,7 @@ class Intake:
             execution.requests,
             storage.get_routing,
         )
-        self.metros = metros = RemoteMetros(metro, runtime, peers, get_routing)
+        self.metros = metros = RemoteMetros(metro, runtime, storage.membership, peers, get_routing)
         metros.needs_forwarding = capacity.readiness.needs_forwarding
         capacity.catalogue.list_remote_models = metros.list_models
         self.resolver = Resolver(
