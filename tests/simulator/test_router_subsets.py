@@ -16,7 +16,7 @@ ENTRY_ROUTER_COUNT = 20
 @pytest.mark.parametrize("router_count", range(3, 9))
 def test_callers_load_the_routers_evenly_with_any_one_failed(router_count):
     routers = tuple(f"router-{index}" for index in range(router_count))
-    indexes = range(7, 7 + 20 * router_count * (router_count - 1))
+    indexes = range(7, 7 + 100 * router_count * (router_count - 1))
     rankings = [rank_routers(routers, index) for index in indexes]
     assert all(tuple(sorted(ranking)) == routers for ranking in rankings)
     for failed in (None, *routers):
