@@ -1,5 +1,7 @@
 """A finished call as OpenTelemetry spans. No span has a prompt, an answer or an error's message."""
 
+import threading
+
 import msgspec
 from opentelemetry.exporter.otlp.proto.http.trace_exporter import OTLPSpanExporter
 from opentelemetry.sdk.resources import Resource
@@ -25,7 +27,7 @@ MAX_QUEUED_SPANS = 2048
 _MAX_BATCH_SPANS = 64
 """The exporter's thread holds the GIL while it encodes a batch."""
 _EXPORT_TIMEOUT_S = 2.0
-"""With its retries. A router's exit waits for the export."""
+"""With its retries. A router's exit waits as long for the last export."""
 _PROPAGATOR = TraceContextTextMapPropagator()
 
 
@@ -50,8 +52,10 @@ class SpanExporter:
         self._tracer = self._provider.get_tracer("hearthline")
 
     def close(self) -> None:
-        """Send the queued spans. This blocks."""
-        self._provider.shutdown()
+        """Send the queued spans. The SDK alone would wait 30 s for a collector that hangs."""
+        thread = threading.Thread(target=self._provider.shutdown, daemon=True)
+        thread.start()
+        thread.join(_EXPORT_TIMEOUT_S)
 
     def export_call(self, request: Request, start_ns: int, end_ns: int) -> None:
         handle, ending = request.handle, request.ending
