@@ -6,6 +6,7 @@ import copy
 import itertools
 import random
 from collections import Counter
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -544,4 +545,19 @@ async def test_pass_visits_few_deleted_keys_and_still_finds_a_late_entry():
     metro.journal.state.time_s = 50.0
     await metro.deliver_tokens(request_id := await metro.add_outcome(), TOKEN_COUNT)
     await run_passes(15)
+    assert [each.request_id for each in await metro.read_usage()] == [request_id]
+
+
+async def test_outcome_that_the_store_has_no_room_for_leaves_the_journal_at_its_expiry(monkeypatch):
+    upload = mock.AsyncMock(side_effect=ObjectStoreUnavailableError("the disk is full"))
+    monkeypatch.setattr("hearthline.archive.segments.Segments.create_segment", upload)
+    metro = Metro()
+    await metro.deliver_tokens(request_id := await metro.add_outcome(), TOKEN_COUNT)
+    for duration_s in (0, RETENTION.outcome_s):
+        with pytest.raises(ObjectStoreUnavailableError):
+            await metro.run_maintenance(duration_s)
+        assert await metro.read_result(request_id) == "completed"
+    await metro.run_maintenance(2, 60)
+    assert not metro.list_request_keys()
+    assert await metro.read_result(request_id) == "request_expired"
     assert [each.request_id for each in await metro.read_usage()] == [request_id]

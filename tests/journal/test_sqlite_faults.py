@@ -70,6 +70,24 @@ async def delete_on_full_disk():
 
 asyncio.run(delete_on_full_disk())
 """
+FULL_OBJECT_STORE_SCRIPT = """
+import asyncio, contextlib, itertools, os, pathlib, sys
+from hearthline.objects.interface import ObjectStoreUnavailableError
+from hearthline.objects.sqlite import SqliteObjectStore
+
+async def fill_and_free():
+    objects = SqliteObjectStore(pathlib.Path(sys.argv[1]) / "objects.db")
+    for size_bytes in (1_500_000, 20_000, 100_000):
+        with contextlib.suppress(ObjectStoreUnavailableError):
+            for count in itertools.count():
+                await objects.create_object(f"segments/{count}", os.urandom(size_bytes))
+        assert count * size_bytes > 2_500_000, (count, size_bytes)
+        for index in range(count):
+            await objects.delete_object(f"segments/{index}")
+    await objects.close()
+
+asyncio.run(fill_and_free())
+"""
 
 
 async def retry_transaction(store, transaction):
@@ -255,3 +273,7 @@ async def test_small_updates_get_a_bounded_part_of_the_reserved_space(
         assert (await count_writes(is_quota_exempt=True) > 50) == (free_bytes > 8 << 20)
     finally:
         await store.close()
+
+
+def test_embedded_object_store_deletes_after_it_has_filled_the_disk(tmp_path):
+    assert run_on_small_disk(tmp_path, FULL_OBJECT_STORE_SCRIPT) == ""

@@ -358,7 +358,11 @@ class _Pass:
             if not is_logged or await is_logged():
                 await self._archive.segments.create_segment(segment, values)
 
-        await map_concurrently(upload_segment, segments)
+        # Otherwise a store that has no room for a segment would keep its outcomes in the journal.
+        expired_s = self._archive_time_s if self._view.is_current else 0.0
+        await map_concurrently(
+            upload_segment, (each for each in segments if parse_expiry_s(each.name) > expired_s)
+        )
 
     async def _index_due_entries(self) -> None:
         position = self._position

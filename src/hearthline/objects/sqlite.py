@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import errno
 import secrets
+import shutil
 import sqlite3
 import tempfile
 import threading
@@ -25,6 +27,9 @@ from hearthline.protocol.files import sync_directory
 
 _READER_COUNT = 2
 _CHECKPOINT_TIMEOUT_MS = 200
+_MAX_RESERVED_BYTES = 16 << 20
+"""Of the disk, for the log of deletes and of writes to free pages."""
+_PAGE_QUERY = "SELECT * FROM pragma_page_size, pragma_page_count, pragma_freelist_count"
 _CREATION_SCRIPT = """
 PRAGMA journal_mode = WAL;
 CREATE TABLE objects (
@@ -54,6 +59,7 @@ class SqliteObjectStore(ObjectStore):
 
     async def write_object(self, path: str, data: bytes, version: str | None) -> bool:
         def write_row(connection: sqlite3.Connection) -> bool:
+            self._require_space(connection, len(data))
             row = secrets.token_hex(16), time.time(), data, path
             if version is not None:
                 statement = "UPDATE objects SET version = ?, modified_at = ?, data = ?"
@@ -98,8 +104,21 @@ class SqliteObjectStore(ObjectStore):
         return [ObjectInfo(*row) for row in rows]
 
     async def delete_object(self, path: str) -> None:
-        statement = "DELETE FROM objects WHERE path = ?"
-        await self._run_call(self._writer, path, lambda each: _erase_data(each, statement, (path,)))
+        def delete_row(connection: sqlite3.Connection) -> None:
+            """Zeroing an object takes its size in the log, so a full disk goes without that."""
+            statement = "DELETE FROM objects WHERE path = ?"
+            try:
+                _erase_data(connection, statement, (path,))
+            except sqlite3.OperationalError as error:
+                if error.sqlite_errorcode != sqlite3.SQLITE_FULL:
+                    raise
+                _truncate_log(connection)
+                connection.execute("PRAGMA secure_delete = FAST")
+                _erase_data(connection, statement, (path,))
+            finally:
+                connection.execute("PRAGMA secure_delete = ON")
+
+        await self._run_call(self._writer, path, delete_row)
 
     async def close(self) -> None:
         for executor in (self._writer, self._readers):
@@ -119,6 +138,21 @@ class SqliteObjectStore(ObjectStore):
                 return await asyncio.wrap_future(executor.submit(lambda: call(self._connect())))
         except (sqlite3.Error, OSError) as error:
             raise ObjectStoreUnavailableError(f"{self._path}: {error}") from error
+
+    def _require_space(self, connection: sqlite3.Connection, size_bytes: int) -> None:
+        """Without room for a checkpoint the log is never reused, and even deletes fail for good."""
+        if not self._has_space(connection, size_bytes):
+            _truncate_log(connection)
+            if not self._has_space(connection, size_bytes):
+                raise OSError(errno.ENOSPC, f"the disk has no room for {size_bytes} more bytes")
+
+    def _has_space(self, connection: sqlite3.Connection, size_bytes: int) -> bool:
+        page_bytes, page_count, free_count = connection.execute(_PAGE_QUERY).fetchone()
+        usage, needed_bytes = shutil.disk_usage(self._path), size_bytes
+        needed_bytes += max(0, page_count * page_bytes - self._path.stat().st_size)
+        if (growth_bytes := size_bytes - free_count * page_bytes) > 0:
+            needed_bytes += growth_bytes + min(_MAX_RESERVED_BYTES, usage.total // 24)
+        return bool(needed_bytes <= usage.free)
 
     def _connect(self) -> sqlite3.Connection:
         """Return the calling thread's connection."""
@@ -146,8 +180,12 @@ def _erase_data(connection: sqlite3.Connection, statement: str, values: tuple[ob
     """Run `statement`, and remove the replaced data from the log unless a reader still uses it."""
     if not connection.execute(statement, values).rowcount:
         return False
+    _truncate_log(connection)
+    return True
+
+
+def _truncate_log(connection: sqlite3.Connection) -> None:
     connection.executescript(
         f"PRAGMA busy_timeout = {_CHECKPOINT_TIMEOUT_MS}; PRAGMA wal_checkpoint(TRUNCATE);"
         f"PRAGMA busy_timeout = {round(1000 * CALL_TIMEOUT_S)}"
     )
-    return True
