@@ -7,12 +7,13 @@ import socket
 
 import pytest
 from grpclib import GRPCError, Status
+from msgspec.structs import replace
 
 from hearthline.store.checksums import UNVERIFIED_PREFIX, add_checksum
 from hearthline.store.etcd.endpoint import Endpoint
 from hearthline.store.etcd.schema import Method
 from hearthline.store.etcd.store import MAX_TRY_TIMEOUT_S, EtcdStore
-from hearthline.store.interface import QueueTimeoutError, StoreUnavailableError, Transaction
+from hearthline.store.interface import QueueTimeoutError, Result, StoreUnavailableError, Transaction
 from hearthline.store.witness.client import Witness
 from tests.support.mock_etcd import serve_transactions
 
@@ -236,9 +237,12 @@ def create_read_handler(value, cluster_id=0):
         ((DAMAGED, INTACT, DAMAGED), [UNVERIFIED_PREFIX + DAMAGED]),
     ],
 )
-async def test_result_is_the_one_that_two_members_give(open_mock_store, stored_values, expected):
+@pytest.mark.parametrize("read", [READ, replace(READ, is_bulk=True, as_of=Result(True, 7))])
+async def test_result_is_the_one_that_two_members_give(
+    open_mock_store, read, stored_values, expected
+):
     store, _ = await open_mock_store(*map(create_read_handler, stored_values))
-    assert [each.value for each in (await store.transact(READ)).entries] == expected
+    assert [each.value for each in (await store.transact(read)).entries] == expected
 
 
 @pytest.mark.parametrize(

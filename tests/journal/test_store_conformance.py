@@ -7,6 +7,7 @@ import random
 import secrets
 
 import pytest
+from msgspec.structs import replace
 
 from hearthline.journal.config import JournalConfig
 from hearthline.journal.stores import open_store
@@ -272,3 +273,29 @@ async def test_random_transactions_match_a_model(store, prefix):
     await asyncio.gather(
         *(compare_with_model(store, prefix + b"%d/" % seed, seed) for seed in range(10))
     )
+
+
+async def test_bulk_reads_have_every_earlier_commit_of_another_client(open_client, prefix):
+    writer, reader = await open_client(), await open_client()
+    read = Transaction(reads=[prefix + b"absent", select_prefix(prefix, 5)], is_bulk=True)
+    for index in range(30):
+        put = prefix + b"key", b"%d" % index
+        revision = (await run_transaction(writer, Transaction(puts=[put]))).revision
+        as_of = await run_transaction(reader, Transaction()) if index % 2 else None
+        calls = (run_transaction(reader, replace(read, as_of=as_of)) for _ in range(3))
+        for result in await asyncio.gather(*calls):
+            assert list(result.entries) == [Entry(*put, revision)]
+
+
+async def test_bulk_read_as_of_a_compacted_or_foreign_result_has_the_current_data(
+    open_client, prefix
+):
+    store = await open_client(quota_bytes=1)
+    read = Transaction(reads=[prefix], is_bulk=True)
+    earlier = await run_transaction(store, Transaction())
+    write = Transaction(puts=[(prefix, b"value")], is_quota_exempt=True)
+    await run_transaction(store, write)
+    foreign = replace(earlier, cluster_id=earlier.cluster_id + 1)
+    assert (await run_transaction(store, replace(read, as_of=foreign))).entries
+    await wait_for_result(lambda: asyncio.gather(store.reclaim_space()))
+    assert (await run_transaction(store, replace(read, as_of=earlier))).entries

@@ -11,9 +11,11 @@ from hearthline.journal.queue import Transactor
 from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableError
 from hearthline.store import keys
 from hearthline.store.corruption import decode_entry
-from hearthline.store.interface import Store, Transaction
+from hearthline.store.interface import Result, Store, Transaction
 from hearthline.store.scans import has_any_request
 from hearthline.store.values import CorruptValueError, Stored
+
+VIEW_KEYS = keys.ARCHIVE_POSITION, keys.CLOCK, keys.GENERATION, keys.MIGRATION
 
 _LIST_TIMEOUT_S = 2.0
 
@@ -81,9 +83,11 @@ class ArchiveNotReadyError(ObjectStoreUnavailableError):
 
 
 async def read_journal_view(store: Transactor) -> JournalView:
-    result = await store.transact(
-        Transaction(reads=[keys.ARCHIVE_POSITION, keys.CLOCK, keys.GENERATION, keys.MIGRATION])
-    )
+    return decode_journal_view(await store.transact(Transaction(reads=VIEW_KEYS)))
+
+
+def decode_journal_view(result: Result) -> JournalView:
+    """`result` has read `VIEW_KEYS`."""
     if not (clock := decode_reading(result.find_entry(keys.CLOCK))):
         raise CorruptValueError("journal time is corrupt, and is being repaired")
     entry = result.find_entry(keys.ARCHIVE_POSITION)

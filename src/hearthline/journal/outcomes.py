@@ -6,13 +6,13 @@ from collections.abc import Callable, Mapping, Sequence
 
 from msgspec.structs import replace
 
-from hearthline.archive.archive import INDEX_MARGIN_S, Absence
+from hearthline.archive.archive import INDEX_MARGIN_S, Absence, Archive
 from hearthline.archive.index import IndexCache
 from hearthline.archive.log import KeyEvidence
 from hearthline.archive.markers import create_marker, request_erasure
 from hearthline.billing.bills import Bill
 from hearthline.billing.usage import LOST_STATUS, Delivery, OutcomeSummary
-from hearthline.journal.archive_position import ArchivePosition, open_archive
+from hearthline.journal.archive_position import VIEW_KEYS, ArchivePosition, decode_journal_view
 from hearthline.journal.clock import MAX_STEP_S
 from hearthline.journal.config import Retention
 from hearthline.journal.conversations import ConversationCopies
@@ -139,26 +139,32 @@ class OutcomeStore:
         self._index_cache = IndexCache()
         self._get_wall_time = get_wall_time
 
-    async def read_outcome(self, request_id: str, tenant: str) -> Outcome | None:
+    async def read_outcome(
+        self, request_id: str, tenant: str, as_of: Result | None = None
+    ) -> Outcome | None:
         """Return the outcome of a request without a record, or None if it has expired.
 
         `tenant` must own `request_id`, because it stands in for that of a corrupt value.
         """
-        result = await self._select_outcome(request_id, tenant)
+        outcome_key, text_key = (each + request_id.encode() for each in (keys.OUTCOME, keys.TEXT))
+        reads = outcome_key, text_key, *VIEW_KEYS
+        result = await self._store.transact(
+            Transaction(reads=reads, is_bulk=True, tenant=tenant, as_of=as_of)
+        )
         unknown_info = build_unknown_info(request_id, tenant)
         if self.state.cluster_id not in (0, result.cluster_id):
             raise StoreUnavailableError("the journal was restored after the last heartbeat")
-        if not result.entries or (entry := result.entries[0]).key == keys.GENERATION:
-            return await self._read_archived_outcome(unknown_info, None)
+        if not (entry := result.find_entry(text_key) or result.find_entry(outcome_key)):
+            return await self._read_archived_outcome(unknown_info, None, result)
         outcome = _decode_outcome(entry, unknown_info)
         if outcome.failure and outcome.failure.code == LOST_STATUS:
-            return await self._read_archived_outcome(unknown_info, outcome)
+            return await self._read_archived_outcome(unknown_info, outcome, result)
         if outcome.is_deleted or not predates_restore(entry, result):
             return outcome
         # The lost commits may have included its delete, or the delivery that erases its text.
         if not outcome.info.is_stored:
             return build_tombstone(outcome)
-        return await self._read_archived_outcome(unknown_info, outcome)
+        return await self._read_archived_outcome(unknown_info, outcome, result)
 
     async def erase_request(self, request_id: str, outcome: Outcome) -> None:
         """Hide a finished request's text at once, and have every copy of it erased.
@@ -234,11 +240,12 @@ class OutcomeStore:
         return encode_outcome(outcome, bill, retention_s + MAX_STEP_S, time_s)
 
     async def _read_archived_outcome(
-        self, unknown_info: RequestInfo, restored: Outcome | None
+        self, unknown_info: RequestInfo, restored: Outcome | None, read: Result
     ) -> Outcome | None:
         """`restored` is what a recovered journal holds, which the archive overrides."""
-        archive, view = await open_archive(self._store, self._objects)
+        view = decode_journal_view(read)
         request_id, position = unknown_info.request_id, view.require_position()
+        archive = Archive(self._objects, position.archive_name)
         time_s = view.convert_to_archive_time(view.time_s + self.unwritten_s)
         found = await archive.read_outcome(request_id, time_s, self._index_cache)
         if isinstance(found, bytes):
@@ -257,18 +264,6 @@ class OutcomeStore:
         """Return whether the request is so old that the index may no longer have it."""
         age_s = self._get_wall_time() - (parse_creation_time(request_id) or math.inf)
         return age_s > self.retention.max_s + INDEX_MARGIN_S
-
-    async def _select_outcome(self, request_id: str, tenant: str) -> Result:
-        """The first entry is the `TEXT` key if that exists, or else the `OUTCOME` key."""
-        text_key, outcome_key = (each + request_id.encode() for each in (keys.TEXT, keys.OUTCOME))
-        read = Transaction(
-            [(text_key, ABSENT)],
-            reads=[outcome_key, keys.GENERATION],
-            conflict_reads=[text_key, keys.GENERATION],
-            is_bulk=True,
-            tenant=tenant,
-        )
-        return await self._store.transact(read)
 
 
 def _decode_outcome(entry: Entry, unknown_info: RequestInfo) -> Outcome:

@@ -39,6 +39,7 @@ from hearthline.store.corruption import decode_entry
 from hearthline.store.interface import (
     ABSENT,
     BATCH_DELAY_S,
+    LOOKUP_DELAY_S,
     MAX_BATCH_DELAY_FACTOR,
     PRESENT,
     Entry,
@@ -183,15 +184,15 @@ class RequestJournal(OutcomeStore):
 
     async def read_request(self, request_id: str, tenant: str) -> VersionedRecord | Outcome | None:
         """A record only ever becomes an outcome, so the second read cannot miss the request."""
-        found = await self.read_record(request_id) or await self.read_outcome(request_id, tenant)
-        if not found:
+        if (result := await self._select_record(request_id)).entries:
+            return _decode_record(result.entries[0])
+        if not (outcome := await self.read_outcome(request_id, tenant, result)):
             await check_registration(self._store, self.state.metro, self.state.cluster_id)
-        return found
+        return outcome
 
     async def read_record(self, request_id: str) -> VersionedRecord | None:
-        key = keys.RECORD + request_id.encode()
-        entry = (await self._store.transact(Transaction(reads=[key]))).find_entry(key)
-        return _decode_record(entry) if entry else None
+        entries = (await self._select_record(request_id)).entries
+        return _decode_record(entries[0]) if entries else None
 
     async def read_info(self, current: VersionedRecord, tenant: str) -> RequestInfo | None:
         """Read a whole prompt for its `info`. Return None if it is gone, or is from a backup."""
@@ -207,6 +208,10 @@ class RequestJournal(OutcomeStore):
         """Yield every unfinished request, a page at a time. `now` is a wall time."""
         async for entries in read_slices(self._store, split_prefix(keys.RECORD, metro, now)):
             yield [_decode_record(entry) for entry in entries]
+
+    async def _select_record(self, request_id: str) -> Result:
+        read = Transaction(reads=[keys.RECORD + request_id.encode()], max_delay_s=LOOKUP_DELAY_S)
+        return await self._store.transact(read)
 
     def _create_request(
         self, work: Work, record: Record, max_delay_s: float, claim: ClaimWrite | None

@@ -121,7 +121,7 @@ class MigratedStore:
             with contextlib.suppress(MigrationConflictError):
                 if self._converter:
                     await converter.migrate_outcome(name)
-                return await self._send_transaction(read)
+                return await self._send_transaction(replace(read, as_of=None))
             await asyncio.sleep(_RETRY_INTERVAL_S)
         raise StoreUnavailableError("the outcome is being migrated")
 

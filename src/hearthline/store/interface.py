@@ -17,6 +17,8 @@ MAX_TRANSACTION_BYTES = 8 << 20
 TARGET_JOURNAL_BYTES = 250_000_000
 """Above this size, space is freed sooner, because a restart takes time in proportion to it."""
 
+LOOKUP_DELAY_S = 0.01
+"""The `max_delay_s` of a read that a client waits for. It bounds the rate of a router's batches."""
 BATCH_DELAY_S = 0.025
 """The `max_delay_s` of a transaction that no first token waits for. See journal/store.md."""
 MAX_BATCH_DELAY_FACTOR = 3
@@ -89,6 +91,8 @@ class Transaction(msgspec.Struct, frozen=True):
     Reads and failed conditions are always confirmed. Only the two commits of a plain stream clear
     this, because their conditions fail only for a repeated write or a router that was fenced.
     """
+    as_of: "Result | None" = None
+    """Only for a bulk read: it may return any state from this result's on, which saves a commit."""
     may_be_stale: bool = False
     """Only with `reads` alone: one replica answers, without waiting for a disk.
 
@@ -98,6 +102,10 @@ class Transaction(msgspec.Struct, frozen=True):
     @property
     def has_writes(self) -> bool:
         return bool(self.puts or self.deletes)
+
+    @property
+    def is_bulk_read(self) -> bool:
+        return self.is_bulk and not (self.conditions or self.puts or self.deletes)
 
     @property
     def needs_quota(self) -> bool:

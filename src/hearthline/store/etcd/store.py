@@ -13,12 +13,20 @@ from hearthline.store.commit_queue import TRANSACTION_TIMEOUT_S, BatchResult
 from hearthline.store.commit_scheduler import CommitScheduler, create_failed_future
 from hearthline.store.etcd import maintenance
 from hearthline.store.etcd.background_loops import restart_on_error
-from hearthline.store.etcd.codec import TRANSACT_PATH, decode_batch, encode_batch
+from hearthline.store.etcd.codec import (
+    TRANSACT_PATH,
+    decode_batch,
+    decode_local_reads,
+    encode_batch,
+    encode_local_reads,
+)
 from hearthline.store.etcd.compaction import Compactor
 from hearthline.store.etcd.confirmation import BatchCheck, Confirmer, needs_confirmation
 from hearthline.store.etcd.endpoint import Endpoint
 from hearthline.store.etcd.stale_reads import StaleReader
 from hearthline.store.interface import (
+    LOOKUP_DELAY_S,
+    MAX_TRANSACTION_OPERATIONS,
     Result,
     StoreFullError,
     StoreStatus,
@@ -41,6 +49,7 @@ _BULK_PROCESSING_S = 0.2
 _REFUSAL_BACKOFF_S = 0.05
 _LATENCY_SMOOTHING = 0.1
 _LATENCY_MARGIN = 3
+_BARRIER = Transaction(max_delay_s=LOOKUP_DELAY_S)
 
 _Tries = dict[asyncio.Future[bytes], tuple[Endpoint, float]]
 """The endpoint and start time of each unanswered try."""
@@ -149,7 +158,9 @@ class EtcdStore:
 
     async def _send_batch(self, batch: list[Transaction]) -> Sequence[BatchResult]:
         """Return a future in place of each result that a second member has yet to confirm."""
-        results, responder = await self._send_to_members(batch)
+        is_local = all(transaction.is_bulk_read for transaction in batch)
+        response = await self._read_locally(batch) if is_local else None
+        results, responder = response or await self._send_to_members(batch)
         futures: _PendingResults = {
             index: self._loop.create_future()
             for index, result in enumerate(results)
@@ -161,6 +172,31 @@ class EtcdStore:
         self._confirmations.add(task)
         task.add_done_callback(self._confirmations.discard)
         return [futures.get(index, result) for index, result in enumerate(results)]
+
+    async def _read_locally(self, batch: list[Transaction]) -> tuple[list[Result], Endpoint] | None:
+        """Read one member's data as of a recent commit. Return None if that fails.
+
+        In a Raft entry, every member would run the reads, and apply no write meanwhile.
+        """
+        reads = [read for transaction in batch for read in transaction.reads]
+        if not 0 < len(reads) <= 2 * MAX_TRANSACTION_OPERATIONS:
+            return None
+        commits = [transaction.as_of for transaction in batch if transaction.as_of]
+        if len(commits) < len(batch):
+            commits.append(await self._scheduler.submit(_BARRIER))
+        revision, endpoint = max(each.revision for each in commits), self._endpoints[0]
+        body = encode_local_reads(reads, revision, has_values=True)
+        try:
+            async with asyncio.timeout(self._get_try_timeout_s() + _BULK_PROCESSING_S):
+                message = await endpoint.send(TRANSACT_PATH, body, is_bulk=True)
+            header, found = decode_local_reads(endpoint.url, message, len(reads))
+        except (StoreUnavailableError, TimeoutError):
+            return None
+        if any(each.cluster_id != header.cluster_id for each in commits):
+            return None
+        endpoint.member_id, remaining = header.member_id, iter(found)
+        entries = ([e for _ in each.reads for e in next(remaining)] for each in batch)
+        return [Result(True, revision, each, header.cluster_id) for each in entries], endpoint
 
     async def _resolve_results(
         self,
