@@ -4,6 +4,7 @@ A minute has a small manifest, which names a few immutable runs. A run is sorted
 one block at a time. So a lookup takes two round trips, or none if its parts are in a small cache.
 """
 
+import asyncio
 import bisect
 import collections
 import functools
@@ -161,7 +162,7 @@ class Index:
             merged, runs = runs[: MAX_RUN_COUNT // 2], runs[MAX_RUN_COUNT // 2 :]
             for each in await map_concurrently(functools.partial(self._read_run, minute), merged):
                 rows |= each
-        run, data = _encode_run(rows)
+        run, data = await _encode_run(rows)
         await self._objects.create_object(f"{minute}/{run.name}", data)
         runs = [*(each for each in runs if each != run), run]
         path = f"{minute}/{_MANIFEST_NAME}"
@@ -181,13 +182,13 @@ class Index:
         return rows
 
 
-def _encode_run(rows: _Rows) -> tuple[_Run, bytes]:
+async def _encode_run(rows: _Rows) -> tuple[_Run, bytes]:
     """The name is a hash of the content, so a repeated write creates no second object."""
-    request_ids = sorted(rows)
-    blocks = [
-        encode_object({each: rows[each] for each in request_ids[index : index + BLOCK_ROW_COUNT]})
-        for index in range(0, len(request_ids), BLOCK_ROW_COUNT)
-    ]
+    request_ids, blocks = sorted(rows), []
+    for index in range(0, len(request_ids), BLOCK_ROW_COUNT):
+        block_ids = request_ids[index : index + BLOCK_ROW_COUNT]
+        blocks.append(encode_object({each: rows[each] for each in block_ids}))
+        await asyncio.sleep(0)  # Lets streams proceed.
     data, offsets = b"".join(blocks), list(itertools.accumulate(map(len, blocks), initial=0))
     name = hashlib.blake2s(data, digest_size=12).hexdigest()
     return _Run(name, request_ids[::BLOCK_ROW_COUNT], offsets), data

@@ -44,7 +44,8 @@ from hearthline.store import keys
 from hearthline.store.interface import Result, Store, StoreUnavailableError, Transaction
 from hearthline.store.values import Stored, encode_value
 
-MAX_ENTRY_REQUESTS = 2000
+MAX_ENTRY_REQUESTS = 5000
+"""Above the requests of one second, at the highest rate that a journal commits."""
 JOURNAL_RETENTION_S = 120.0
 """How long an archived outcome stays in the journal, so that a resume needs no object store."""
 INDEX_INTERVAL_S = 30.0
@@ -142,11 +143,17 @@ class _Pass:
         self._view = view
         self._position = view.position or ArchivePosition(archive.name)
         self._revision = view.position_revision
+        self._latest_result: Result | None = None
 
     async def transact(self, transaction: Transaction) -> Result:
+        """A bulk read need only follow the earlier results of this pass."""
+        if transaction.is_bulk_read:
+            transaction = replace(transaction, as_of=self._latest_result)
         result = await self._store.transact(transaction)
         if result.cluster_id != self._view.cluster_id:
             raise StoreUnavailableError("the journal was restored during its archiving")
+        if not self._latest_result or result.revision > self._latest_result.revision:
+            self._latest_result = replace(result, entries=())
         return result
 
     async def archive_queue(self, late_end_s: float) -> None:
@@ -342,19 +349,23 @@ class _Pass:
     async def _upload_segments(
         self, segments: Sequence[Segment], is_logged: Callable[[], Awaitable[bool]] | None = None
     ) -> None:
-        """Only one reads the journal at a time, because large reads delay its commits.
+        """Only one segment is read at a time, which bounds the bytes in flight.
 
         The reads overlap `is_logged`, which tells whether the log has the segments' entry.
         """
         lock = asyncio.Lock()
+        if not is_logged:  # Another archiver may have planned the entry, from later commits.
+            self._latest_result = None
 
         async def upload_segment(segment: Segment) -> None:
-            values = {}
+            reads = [Transaction(reads=each, is_bulk=True) for each in _group_outcome_keys(segment)]
             async with lock:
-                for outcome_keys in _group_outcome_keys(segment):
-                    read = Transaction(reads=outcome_keys, is_bulk=True)
-                    for entry in (await self.transact(read)).entries:
-                        values[entry.key.removeprefix(keys.OUTCOME).decode()] = entry.value
+                results = await map_concurrently(self.transact, reads)
+            values = {
+                entry.key.removeprefix(keys.OUTCOME).decode(): entry.value
+                for result in results
+                for entry in result.entries
+            }
             if not is_logged or await is_logged():
                 await self._archive.segments.create_segment(segment, values)
 

@@ -4,10 +4,13 @@ Its three kinds of entries are all appended without a read: an outcome's, a rout
 deliveries, and a timer of open bills. Reading an entry twice changes no bill.
 """
 
+import asyncio
+import bisect
 import math
 from collections.abc import AsyncIterator, Awaitable, Iterable, Mapping, Sequence
 from typing import NamedTuple, Protocol, TypeAlias
 
+from hearthline.archive.concurrency import map_concurrently
 from hearthline.archive.log import KeyEvidence
 from hearthline.billing.bills import RESUME_HOLD_S, Bill, advance_bill
 from hearthline.billing.usage import Delivery, OutcomeSummary, UsageRecord
@@ -146,7 +149,9 @@ async def read_queued_requests(
     # One transaction, so that a request is seen either as unfinished or with its bill.
     unbilled_ids = [each for each in request_ids if keys.BILL + each.encode() not in found]
     found |= await _read_request_keys(store, unbilled_ids, (keys.BILL, keys.RECORD))
-    for request_id in request_ids:
+    for index, request_id in enumerate(request_ids):
+        if not index % BULK_KEY_COUNT:
+            await asyncio.sleep(0)  # Lets streams proceed.
         name = request_id.encode()
         bill, early = found.get(keys.BILL + name), found.get(keys.EARLY_DELIVERY + name)
         stored = decode_entry(bill, StoredBill) if bill else None
@@ -234,13 +239,23 @@ async def _replace_corrupt_bill(
 
 
 def _build_page(entries: Sequence[Entry], max_count: int) -> QueuePage:
-    """Take the first `entries`, with up to `max_count` requests, but at least one entry."""
+    """Take the first `entries`, with up to `max_count` requests, but at least one entry.
+
+    A page ends with a whole second if it can. Most deliveries share the second of their outcome,
+    and in another page they would repeat its reads and writes.
+    """
+    if len(entries) == max_count:
+        end_index = bisect.bisect_left(entries, parse_time_s(entries[-1]), key=parse_time_s)
+        entries = entries[: end_index or None]
     queue_keys: list[bytes] = []
     deliveries: dict[str, Delivery] = {}
     for entry in entries:
         batch = decode_entry(entry, dict[str, Delivery])
         batch = batch or {entry.key.split(b"/", 2)[2].decode(errors="replace"): _NO_DELIVERY}
-        if queue_keys and len(deliveries) + len(batch) > max_count:
+        if (
+            queue_keys
+            and len(deliveries) + sum(each not in deliveries for each in batch) > max_count
+        ):
             break
         queue_keys.append(entry.key)
         for request_id, delivery in batch.items():
@@ -251,12 +266,13 @@ def _build_page(entries: Sequence[Entry], max_count: int) -> QueuePage:
 async def _read_request_keys(
     store: Transactor, request_ids: Sequence[str], prefixes: Sequence[bytes]
 ) -> dict[bytes, Entry]:
-    found: dict[bytes, Entry] = {}
-    for index in range(0, len(request_ids), BULK_KEY_COUNT):
+    async def read_keys(index: int) -> Result:
         names = [each.encode() for each in request_ids[index : index + BULK_KEY_COUNT]]
-        read = Transaction(reads=[each + name for name in names for each in prefixes], is_bulk=True)
-        found.update((entry.key, entry) for entry in (await store.transact(read)).entries)
-    return found
+        reads = [each + name for name in names for each in prefixes]
+        return await store.transact(Transaction(reads=reads, is_bulk=True))
+
+    results = await map_concurrently(read_keys, range(0, len(request_ids), BULK_KEY_COUNT))
+    return {entry.key: entry for result in results for entry in result.entries}
 
 
 async def _read_entries(store: Transactor, start_s: int, end_s: int, limit: int) -> Sequence[Entry]:

@@ -28,7 +28,7 @@ _TUNING_VARIABLES = {
     # With more threads, each message wakes and spins several. One loop applies all writes anyway.
     "GOMAXPROCS": "2",
     # Each call copies the buffer of uncommitted writes, so most of the heap is garbage.
-    "GOGC": "300",
+    "GOGC": "200",
     "ETCD_EXPERIMENTAL_COMPACTION_BATCH_LIMIT": "2000",
     "ETCD_EXPERIMENTAL_BACKEND_BBOLT_FREELIST_TYPE": "map",
     # etcd formats the whole of a slow transaction for its warning, even if it then logs nothing.

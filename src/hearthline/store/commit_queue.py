@@ -172,7 +172,7 @@ class CommitQueue:
         now, timeout_s = self._loop.time(), self._get_timeout_s()
         batch: list[_Submission] = []
         written_keys: set[bytes] = set()
-        size_bytes = bulk_count = 0
+        size_bytes = bulk_count = read_count = 0
         while self._queue and len(batch) < MAX_BATCH_TRANSACTIONS:
             submission = self._queue[0]
             if submission.submitted_at + timeout_s < now:
@@ -181,8 +181,10 @@ class CommitQueue:
                 continue
             size_bytes += submission.size_bytes
             bulk_count += submission.transaction.is_bulk
+            read_count += len(submission.transaction.reads)
             if batch and (
                 size_bytes > MAX_BATCH_BYTES
+                or read_count > MAX_TRANSACTION_OPERATIONS
                 or bulk_count > self._max_bulk_transactions
                 or not written_keys.isdisjoint(submission.written_keys)
                 or not written_keys.isdisjoint(dict(submission.transaction.conditions))

@@ -3,7 +3,7 @@
 | Queue    | Transactions                                                                    |
 |----------|---------------------------------------------------------------------------------|
 | urgent   | Heartbeats                                                                      |
-| bulk     | Maintenance and exports                                                         |
+| bulk     | Maintenance and exports. Those that only read have a second queue               |
 | a tenant | Its bulk reads, and its writes beyond `MAX_SHARED_BYTES` in the shared queue    |
 | shared   | All others                                                                      |
 """
@@ -36,7 +36,7 @@ class CommitScheduler:
         get_stall_timeout_s: Callable[[], float],
         get_pipeline_depth: Callable[[], int] = lambda: 1,
     ) -> None:
-        """`get_pipeline_depth` is for the shared queue."""
+        """`get_pipeline_depth` is for the shared queue and the bulk reads."""
         self._commit_batch = commit_batch
         self._timeout = AnswerTimeout()
         self.get_timeout_s = get_timeout_s = self._timeout.get_timeout_s
@@ -46,6 +46,9 @@ class CommitScheduler:
             commit_batch, get_stall_timeout_s, get_pipeline_depth=get_pipeline_depth
         )
         self._bulk_queue = create_queue(commit_batch, get_timeout_s)
+        self._bulk_read_queue = create_queue(
+            commit_batch, get_timeout_s, get_pipeline_depth=get_pipeline_depth
+        )
         self._urgent_queue = create_queue(self._commit_heartbeat, get_timeout_s)
         self._tenant_queues: dict[str, CommitQueue] = {}
         """A queue exists only while it has transactions."""
@@ -66,7 +69,12 @@ class CommitScheduler:
             await queue.close()
 
     def _list_queues(self) -> list[CommitQueue]:
-        fixed_queues = self._shared_queue, self._bulk_queue, self._urgent_queue
+        fixed_queues = (
+            self._shared_queue,
+            self._bulk_queue,
+            self._bulk_read_queue,
+            self._urgent_queue,
+        )
         return [*fixed_queues, *self._tenant_queues.values()]
 
     def _select_queue(self, transaction: Transaction) -> CommitQueue:
@@ -75,7 +83,9 @@ class CommitScheduler:
         if transaction.is_urgent:
             return self._urgent_queue
         if not (tenant := transaction.tenant):
-            return self._bulk_queue if transaction.is_bulk else self._shared_queue
+            if not transaction.is_bulk:
+                return self._shared_queue
+            return self._bulk_read_queue if transaction.is_bulk_read else self._bulk_queue
         size_bytes = self._shared_queue.queued_bytes_by_tenant.get(tenant, 0)
         for _, value in transaction.puts:
             size_bytes += len(value)

@@ -26,7 +26,6 @@ from hearthline.store.etcd.endpoint import Endpoint
 from hearthline.store.etcd.stale_reads import StaleReader
 from hearthline.store.interface import (
     LOOKUP_DELAY_S,
-    MAX_TRANSACTION_OPERATIONS,
     Result,
     StoreFullError,
     StoreStatus,
@@ -178,8 +177,7 @@ class EtcdStore:
 
         In a Raft entry, every member would run the reads, and apply no write meanwhile.
         """
-        reads = [read for transaction in batch for read in transaction.reads]
-        if not 0 < len(reads) <= 2 * MAX_TRANSACTION_OPERATIONS:
+        if not (reads := [read for transaction in batch for read in transaction.reads]):
             return None
         commits = [transaction.as_of for transaction in batch if transaction.as_of]
         if len(commits) < len(batch):
