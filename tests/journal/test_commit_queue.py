@@ -13,7 +13,7 @@ from hearthline.store.commit_queue import (
     CommitQueue,
 )
 from hearthline.store.commit_scheduler import CommitScheduler
-from hearthline.store.interface import Result, StoreUnavailableError, Transaction
+from hearthline.store.interface import PRESENT, Result, StoreUnavailableError, Transaction
 from tests.support.waiting import wait_for_result
 
 HOUR_S = 3600.0
@@ -145,3 +145,33 @@ async def test_backlog_of_a_tenant_commits_in_full_batches_unless_it_reads():
     reads = [Transaction(reads=[b"key"], is_bulk=True, tenant="a")] * 64
     await asyncio.gather(*map(scheduler.submit, reads))
     assert len(batches) <= 10 and batches[-4:] == [(True, 16)] * 4
+
+
+@pytest.mark.parametrize(
+    ("other", "commit_s", "expected_sizes"),
+    [
+        (Transaction([(b"session", PRESENT)], [(b"a", b"")]), 0, [3]),
+        (Transaction(puts=[(b"a", bytes(200_000))]), 0, [1, 2]),
+        (Transaction(deletes=[b"session"]), 0, [1, 2]),
+        (Transaction(), 0.3, [1, 2]),
+    ],
+    ids=["small", "large", "conflicting", "slow"],
+)
+async def test_heartbeat_ends_the_next_batch_only_if_that_is_small_and_quick(
+    monkeypatch, other, commit_s, expected_sizes
+):
+    batches = []
+
+    async def commit_batch(batch):
+        batches.append(batch)
+        await asyncio.sleep(commit_s)
+        return [Result(True, 1)] * len(batch)
+
+    monkeypatch.setattr("hearthline.store.commit_queue._MAX_ATTACHMENT_DELAY_S", 0.5)
+    scheduler = CommitScheduler(commit_batch, lambda: HOUR_S)
+    await scheduler.submit(Transaction())
+    heartbeat = Transaction(puts=[(b"session", b"")], max_delay_s=0.025, is_urgent=True)
+    transactions = Transaction(max_delay_s=commit_s + 0.3), heartbeat, other
+    await asyncio.gather(*map(scheduler.submit, transactions))
+    assert sorted(map(len, batches[1:])) == expected_sizes
+    assert [each[-1] for each in batches].count(heartbeat) == 1

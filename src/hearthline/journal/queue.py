@@ -27,7 +27,7 @@ TEXT_RETENTION_S = 60.0
 """From the delivery of a `store: false` outcome."""
 
 _NO_DELIVERY = Delivery()
-_SPARSE_SHARE = 1 / 16
+_SPARSE_SHARE = 1 / 40
 """After a read that fills no more of a page, the next one spans twice the time."""
 _FIRST_READ_S = 8
 """Of journal time. It exceeds the interval at which an idle archiver advances its position, and

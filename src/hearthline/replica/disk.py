@@ -13,6 +13,7 @@ lock        held by the supervisor
 
 import contextlib
 import fcntl
+import os
 import shutil
 import tempfile
 import time
@@ -83,8 +84,10 @@ class ReplicaDisk:
     def read_log_version(self) -> tuple[str, int] | None:
         """Return a value that changes when etcd writes its log. This reads only cached metadata."""
         try:
-            path = max(each for each in self.log_directory.iterdir() if each.suffix == ".wal")
-            return path.name, path.stat().st_mtime_ns
+            with os.scandir(self.log_directory) as entries:
+                logs = (each for each in entries if each.name.endswith(".wal"))
+                latest = max(logs, key=lambda each: each.name)
+            return latest.name, latest.stat().st_mtime_ns
         except (OSError, ValueError):
             return None
 
@@ -92,7 +95,7 @@ class ReplicaDisk:
         return not (self.has_data() or self._replaced_directory.exists())
 
     def has_archived_data(self) -> bool:
-        return any(self._archive_directory.glob("*"))
+        return os.path.isdir(self._archive_directory) and any(self._archive_directory.iterdir())
 
     def age_archived_data(self, elapsed_s: int) -> None:
         """Add `elapsed_s` to the age of each archived copy, and delete those past the retention."""

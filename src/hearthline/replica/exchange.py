@@ -82,11 +82,14 @@ class StateExchange:
         is_recent = self._loop.time() - reported_at < _REGRESSION_RETENTION_S
         return self.state.current_regression or (regression if is_recent else "")
 
-    def build_own_report(self) -> PeerReport:
-        saved = self._saved_state
+    def get_saved_state(self) -> ReplicaState:
+        """Return what may be reported. The other replicas' latest ticks need not be on disk."""
         if self._has_only_unsaved_ticks():
-            saved = replace(saved, witnessed=self.state.witnessed)
-        return self._build_report(saved)
+            return replace(self._saved_state, witnessed=self.state.witnessed)
+        return self._saved_state
+
+    def build_own_report(self) -> PeerReport:
+        return self._build_report(self.get_saved_state())
 
     async def save_state(self) -> None:
         """Make the current state durable, or raise `OSError`."""

@@ -122,7 +122,7 @@ class _Endpoints:
         body = msgspec.json.decode(await request.read(), type=WitnessRequest)
         await self._exchange.receive_witness_request(body)
         histories, urls = (
-            self._exchange.build_own_report().histories,
+            self._exchange.get_saved_state().histories,
             self._replica.config.supervisor_urls,
         )
         trust, version = self._replica.group.trust, body.trust_version

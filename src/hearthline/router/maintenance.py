@@ -58,6 +58,8 @@ class JournalMaintenance:
         self._archiver = Archiver(metro, runtime, store, objects, outcomes.retention)
         self._archive_error: str | None = None
         """Empty after a successful pass, and None before the first pass."""
+        self._is_archive_behind = False
+        """Whether the last pass has succeeded, and has taken longer than the interval."""
         self._position_seen = 0, runtime.get_time()
         """The revision of the archiver's position, and when this router first saw it."""
         self._totalled_number = 0
@@ -88,7 +90,8 @@ class JournalMaintenance:
 
     def _get_archive_interval_s(self) -> float:
         """A new journal answers no lookup of an unknown request before its first pass."""
-        return _STANDBY_INTERVAL_S if self._archive_error is None else _ARCHIVE_INTERVAL_S
+        is_due = self._archive_error is None or self._is_archive_behind
+        return _STANDBY_INTERVAL_S if is_due else _ARCHIVE_INTERVAL_S
 
     async def _repeat_step(
         self, step: Callable[[], Awaitable[None]], get_interval_s: Callable[[], float]
@@ -114,6 +117,7 @@ class JournalMaintenance:
 
     async def _archive_outcomes(self) -> None:
         """Any router steps in if the first one alone cannot reach the object store."""
+        started_at, self._is_archive_behind = self._runtime.get_time(), False
         if not self._membership.is_first_member:
             if self._runtime.get_time() - self._position_seen[1] > _ARCHIVE_STALL_S:
                 self._position_seen = self._position_seen[0], self._runtime.get_time()
@@ -129,6 +133,7 @@ class JournalMaintenance:
             if self._archive_error:
                 _logger.info("outcomes are archived again")
             self._archive_error = ""
+            self._is_archive_behind = self._runtime.get_time() - started_at > _ARCHIVE_INTERVAL_S
 
     async def _clean_archive(self) -> None:
         if not self._should_free_space:

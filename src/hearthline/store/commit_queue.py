@@ -25,6 +25,9 @@ MAX_BATCH_BYTES = 1 << 20
 MIN_PIPELINE_INTERVAL_S = 0.015
 """Between the starts of overlapping batches. A healthy journal commits sooner."""
 _MAX_PIPELINE_INTERVAL_S = 0.1
+_MAX_ATTACHMENT_DELAY_S = 0.1
+"""Until the expected result of the batch to which a transaction is attached."""
+_MAX_ATTACHMENT_BATCH_BYTES = 128 << 10
 
 BatchResult = Result | Exception | asyncio.Future[Result | Exception]
 """A future is for a result that is not final yet. The next batch does not wait for it."""
@@ -37,6 +40,12 @@ class _Submission(msgspec.Struct):
     size_bytes: int
     submitted_at: float
     future: asyncio.Future[Result]
+
+    def conflicts_with(self, earlier_keys: set[bytes]) -> bool:
+        return not (
+            earlier_keys.isdisjoint(self.written_keys)
+            and earlier_keys.isdisjoint(dict(self.transaction.conditions))
+        )
 
 
 class CommitQueue:
@@ -71,6 +80,7 @@ class CommitQueue:
         self._get_stall_timeout_s = get_stall_timeout_s
         self._loop = asyncio.get_running_loop()
         self._queue: deque[_Submission] = deque()
+        self._attachment: _Submission | None = None
         self._tasks: set[asyncio.Task[None]] = set()
         self._current_task: asyncio.Task[None] | None = None
         """Of the latest batch, until that has its result."""
@@ -100,6 +110,19 @@ class CommitQueue:
             self._schedule_batch()
         return future
 
+    def attach_transaction(self, transaction: Transaction) -> asyncio.Future[Result] | None:
+        """Make `transaction` the last of the next batch, or return None if that may be slow.
+
+        It fails with `QueueTimeoutError` if that batch turns out to be large, or to conflict.
+        """
+        now = self._loop.time()
+        delay_s = self._due_at - now + self._commit_duration_s
+        if self._tasks or self._attachment or delay_s > _MAX_ATTACHMENT_DELAY_S:
+            return None
+        future: asyncio.Future[Result] = self._loop.create_future()
+        self._attachment = _Submission(transaction, *validate_transaction(transaction), now, future)
+        return future
+
     async def wait_for_started_batches(self) -> None:
         """Wait until every batch that has started by now has its result."""
         if self._tasks:
@@ -109,6 +132,7 @@ class CommitQueue:
         """Fail the queued transactions and wait for the started ones."""
         self._is_closed = True
         self._cancel_start_timer()
+        self._queue.extend(filter(None, [self._attachment]))
         while self._queue:
             _resolve(self._queue.popleft(), StoreUnavailableError("the store is closed"))
         await self.wait_for_started_batches()
@@ -186,12 +210,17 @@ class CommitQueue:
                 size_bytes > MAX_BATCH_BYTES
                 or read_count > MAX_TRANSACTION_OPERATIONS
                 or bulk_count > self._max_bulk_transactions
-                or not written_keys.isdisjoint(submission.written_keys)
-                or not written_keys.isdisjoint(dict(submission.transaction.conditions))
+                or submission.conflicts_with(written_keys)
             ):
                 break
             written_keys |= submission.written_keys
             batch.append(self._queue.popleft())
+        attachment, self._attachment = self._attachment, None
+        if attachment:
+            if size_bytes > _MAX_ATTACHMENT_BATCH_BYTES or attachment.conflicts_with(written_keys):
+                _resolve(attachment, QueueTimeoutError("the batch takes no attachment"))
+            else:
+                batch.append(attachment)
         self._delay_s = 0.0 if self._queue else math.inf
         if not self._queue:
             self.queued_bytes_by_tenant.clear()

@@ -2,7 +2,7 @@
 
 | Queue    | Transactions                                                                    |
 |----------|---------------------------------------------------------------------------------|
-| urgent   | Heartbeats                                                                      |
+| urgent   | Heartbeats, unless a small batch of the shared queue is about to commit quickly |
 | bulk     | Maintenance and exports. Those that only read have a second queue               |
 | a tenant | Its bulk reads, and its writes beyond `MAX_SHARED_BYTES` in the shared queue    |
 | shared   | All others                                                                      |
@@ -13,7 +13,12 @@ import functools
 from collections.abc import Callable, Sequence
 
 from hearthline.store.answer_timeout import AnswerTimeout
-from hearthline.store.commit_queue import BatchResult, CommitBatch, CommitQueue
+from hearthline.store.commit_queue import (
+    TRANSACTION_TIMEOUT_S,
+    BatchResult,
+    CommitBatch,
+    CommitQueue,
+)
 from hearthline.store.interface import (
     QueueTimeoutError,
     Result,
@@ -58,6 +63,8 @@ class CommitScheduler:
     def submit(self, transaction: Transaction) -> asyncio.Future[Result]:
         """Queue `transaction`. It fails with `ValueError` if it breaks a limit of the interface."""
         try:
+            if transaction.is_urgent and (attached := self._attach_heartbeat(transaction)):
+                return asyncio.ensure_future(self._wait_for_heartbeat(transaction, attached))
             return self._select_queue(transaction).submit(transaction)
         except (StoreUnavailableError, ValueError) as error:
             return create_failed_future(error.with_traceback(None))
@@ -100,6 +107,21 @@ class CommitScheduler:
                 get_timeout_s=self.get_timeout_s,
             )
         return self._tenant_queues[tenant]
+
+    def _attach_heartbeat(self, transaction: Transaction) -> asyncio.Future[Result] | None:
+        """Only the urgent queue has the longer timeout that a slow journal needs."""
+        if transaction.max_delay_s and self.get_timeout_s(is_urgent=True) == TRANSACTION_TIMEOUT_S:
+            return self._shared_queue.attach_transaction(transaction)
+        return None
+
+    async def _wait_for_heartbeat(
+        self, transaction: Transaction, attached: asyncio.Future[Result]
+    ) -> Result:
+        try:
+            with self._timeout.measure_heartbeat(asyncio.get_running_loop().time):
+                return await attached
+        except QueueTimeoutError:
+            return await self._urgent_queue.submit(transaction)
 
     async def _commit_heartbeat(self, batch: list[Transaction]) -> Sequence[BatchResult]:
         with self._timeout.measure_heartbeat(asyncio.get_running_loop().time):

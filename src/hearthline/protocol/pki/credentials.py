@@ -5,6 +5,7 @@ A certificate's subject holds the name (CN), the role (OU) and the metro (L).
 
 import hashlib
 import secrets
+import functools
 import ssl
 from pathlib import Path
 from typing import Any
@@ -31,6 +32,9 @@ def create_server_context(credentials_directory: Path, authority_pem: str = "") 
     return context
 
 
+_parse_time = functools.lru_cache(maxsize=64)(ssl.cert_time_to_seconds)
+
+
 def parse_identity(certificate: dict[str, Any], fingerprint: str = "") -> Identity:
     """Read the identity from the result of `SSLObject.getpeercert`.
 
@@ -45,7 +49,7 @@ def parse_identity(certificate: dict[str, Any], fingerprint: str = "") -> Identi
         subject["commonName"],
         subject["localityName"],
         int(certificate["serialNumber"], 16),
-        ssl.cert_time_to_seconds(certificate["notAfter"]),
+        _parse_time(certificate["notAfter"]),
         int(issuer.get("serialNumber", "0"), 16),
         fingerprint,
     )

@@ -52,7 +52,7 @@ class Compactor:
         min_interval_s = MIN_INTERVAL_S
         if used_bytes > _BACKLOG_FACTOR * TARGET_JOURNAL_BYTES:
             has_grown = used_bytes >= _GROWTH_FACTOR * self._min_used_bytes
-            min_interval_s = MIN_INTERVAL_S if has_grown else MAX_INTERVAL_S
+            min_interval_s = MIN_INTERVAL_ABOVE_TARGET_S if has_grown else MAX_INTERVAL_S
         elif used_bytes > TARGET_JOURNAL_BYTES:
             min_interval_s = MIN_INTERVAL_ABOVE_TARGET_S
         return min(max(min_interval_s, _INTERVAL_FACTOR * self._duration_s), MAX_INTERVAL_S)
