@@ -2,7 +2,7 @@
 
 **Severity:** checks
 
-**Issue:** Each was seen once on busy cores: a 503 in `test_deploy.py`, in `test_fleet_upgrade.py` and in `test_generated_fleet.py`, and an SQLite journal that did not resume within 60 s after its disk had filled
+**Issue:** Each was seen once on busy cores: a 503 in `test_deploy.py`, in `test_fleet_upgrade.py` and in `test_generated_fleet.py`
 
 **Status:** open
 
@@ -11,6 +11,7 @@
 **Cause:** Unknown. The 503 in `test_generated_fleet.py` may have been a port collision, which is fixed.
 `test_deploy.py` ran on SQLite, where any commit or wait for the lock of over 1 s gives that 503, so a stall of the shared disk would explain it.
 In `test_fleet_upgrade.py` the old fleet had settled before its first key. One candidate is untested: after a dial has timed out, a voter counts as down for 2 s, which outlasts the SDK's retries.
+An SQLite journal that once did not resume after its disk had filled was probably [K970](K970.md). It resumed in 108 further runs, but those left its object store with a log that had no room for a checkpoint.
 Five vLLM failures of the same run are explained in [K920](K920.md).
 
-**Failed attempts:** Reruns on saturated cores passed: 9 of `test_deploy.py`, 9 of `test_fleet_upgrade.py`, 2 of `test_generated_fleet.py`, and 33 of `test_outcomes_expire_on_a_full_disk_and_service_resumes`.
+**Failed attempts:** Reruns on saturated cores passed: 9 of `test_deploy.py`, 9 of `test_fleet_upgrade.py`, 2 of `test_generated_fleet.py`.

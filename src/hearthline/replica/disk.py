@@ -95,7 +95,7 @@ class ReplicaDisk:
         return not (self.has_data() or self._replaced_directory.exists())
 
     def has_archived_data(self) -> bool:
-        return os.path.isdir(self._archive_directory) and any(self._archive_directory.iterdir())
+        return self._archive_directory.is_dir() and any(self._archive_directory.iterdir())
 
     def age_archived_data(self, elapsed_s: int) -> None:
         """Add `elapsed_s` to the age of each archived copy, and delete those past the retention."""

@@ -3,9 +3,9 @@
 A certificate's subject holds the name (CN), the role (OU) and the metro (L).
 """
 
+import functools
 import hashlib
 import secrets
-import functools
 import ssl
 from pathlib import Path
 from typing import Any
