@@ -168,6 +168,7 @@ async def _serve_api(stack: contextlib.AsyncExitStack, router: Router) -> ApiSer
     if path := config.standby_socket_path:
         standby = StandbyClient(path, config.api_address, config.api_connection_limit)
     results = StreamResults(router.metrics.stream_results.counts)
+    router.metrics.client_streams.set_function(results.count_open_streams)
     server = ApiServer(router.service, router.catalogue, router.runtime, *limits, standby, results)
     server.application.add_routes(build_organization_routes(router))
     server.set_cors_origins(config.cors_origins)

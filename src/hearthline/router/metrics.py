@@ -37,6 +37,8 @@ class StreamResult(enum.StrEnum):
     LATE_OTHER = enum.auto()
     CUT = enum.auto()
     FAILED = enum.auto()
+    ROUTER_LOST = enum.auto()
+    """Another router counts these."""
 
 
 class PlainCounter(Collector):
@@ -155,6 +157,11 @@ class Metrics:
             "hearthline_stream_results",
             "Streams that this router's clients offered: clean, cancelled, or the cause of a miss.",
             "result",
+            registry=registry,
+        )
+        self.client_streams = Gauge(
+            "hearthline_client_streams",
+            "Interactive streams of this router's own clients that have no result yet.",
             registry=registry,
         )
         self.batch_lines = Gauge(

@@ -152,6 +152,9 @@ class Monitor(Collector):
     def count_flex_requests(self) -> int:
         return sum(each.state.policy.is_flex for each in self._router.requests.by_id.values())
 
+    def count_client_streams(self) -> int:
+        return _read_counts(self._router.metrics.client_streams, "")[""]
+
     def count_batch_lines(self) -> int:
         return _read_counts(self._router.metrics.batch_lines, "")[""]
 

@@ -46,6 +46,8 @@ class RouterReport(msgspec.Struct):
     """Only for a router that has just started."""
     flex_request_count: int = 0
     batch_line_count: int = 0
+    client_stream_count: int = 0
+    has_standby: bool = False
 
 
 def sum_homes(homes: Sequence[Home]) -> HomeTotals:

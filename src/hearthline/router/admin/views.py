@@ -22,6 +22,7 @@ from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.router.admin import summaries
 from hearthline.router.admin.clean_share import HISTORY_HOURS, StreamsByHour, summarize_history
 from hearthline.router.admin.history import read_history
+from hearthline.router.admin.lost_streams import LostStreams
 from hearthline.router.admin.monitor import Monitor
 from hearthline.router.admin.roster import Roster, RosterEntry
 from hearthline.router.admin.schema import (
@@ -114,6 +115,7 @@ class Views:
         self._roster = Roster(config.router_id, address)
         checked_store = CheckedStore(router.store, router.membership.journal_state)
         self._stored_roster = StoredRoster(checked_store, self._roster)
+        self._lost_streams = LostStreams(router)
         self._history = TrafficHistory(self._started_at)
         self._register_handler(_GET_ROUTER, self._report_router)
         self._register_handler(_GET_METRO, self._report_metro)
@@ -245,10 +247,10 @@ class Views:
         reports = list(filter(None, await asyncio.gather(*map(poll_router, router_ids))))
         removed_ids = {k for k, entry in self._roster.entries.items() if entry.is_removed}
         answering_ids = {report.view.router_id for report in reports}
-        return reports, [
-            RouterView(router_id, "no answer")
-            for router_id in addresses.keys() - removed_ids - answering_ids
-        ]
+        silent_ids = addresses.keys() - removed_ids - answering_ids
+        silent_addresses = {router_id: addresses[router_id] for router_id in silent_ids}
+        self._lost_streams.record_poll(reports, silent_addresses, self._get_time())
+        return reports, [RouterView(router_id, "no answer") for router_id in silent_ids]
 
     def _build_report(self, *, has_homes: bool) -> RouterReport:
         router, monitor = self._router, self.monitor
@@ -268,6 +270,8 @@ class Views:
             registry_problem=router.registry.find_problem(),
             flex_request_count=monitor.count_flex_requests() if has_homes else 0,
             batch_line_count=monitor.count_batch_lines(),
+            client_stream_count=monitor.count_client_streams(),
+            has_standby=bool(router.config.standby_socket_path),
         )
 
     async def _find_homes(self, query: _FindHomes) -> HomePage:

@@ -63,6 +63,7 @@ class Application:
 
     async def serve_request(self, request: Request) -> None:
         """Write the whole response within a bounded time, and then free the call's resources."""
+        self._gate.stream_results.running_calls[request.call] = request.progress
         try:
             try:
                 response = await self._find_handler(request)(request)
@@ -77,8 +78,7 @@ class Application:
                 response = create_error_response(INTERNAL_ERROR, may_retry=may_retry)
                 request.progress.ending = INTERNAL_ERROR
             finally:
-                gate = self._gate
-                gate.stream_results.record_call(request.call, request.progress, gate.get_time())
+                self._gate.stream_results.finish_call(request.call, self._gate.get_time())
             if response:
                 await request.writer.send_response(response)
                 request.call.charge_status(response.status)

@@ -41,10 +41,18 @@ class StreamProgress(msgspec.Struct, gc=False):
 
 class StreamResults:
     def __init__(self, counts: MutableMapping[str, float]) -> None:
+        self.running_calls: dict[Call, StreamProgress] = {}
         self._counts = counts
 
-    def record_call(self, call: Call, progress: StreamProgress, now: float) -> None:
-        """Count a call that has ended. An SDK's retry repeats a stream that is already counted."""
+    def count_open_streams(self) -> int:
+        return sum(
+            bool(progress.is_interactive_stream) and not (call.is_query or call.head.is_retry)
+            for call, progress in self.running_calls.items()
+        )
+
+    def finish_call(self, call: Call, now: float) -> None:
+        """Count one of `running_calls`. An SDK's retry repeats a stream that is already counted."""
+        progress = self.running_calls.pop(call)
         if call.is_query or call.head.is_retry:
             return
         if (is_stream := progress.is_interactive_stream) is None:

@@ -22,6 +22,7 @@ const MISS_CAUSES = {
   late_move: "Late: moved",
   late_other: "Late: other",
   cut: "Cut: moved",
+  router_lost: "Cut: router died",
   failed: "Failed",
 };
 
