@@ -7,8 +7,7 @@ import pytest
 
 from hearthline.protocol.messages import Events, Ping, Report
 from hearthline.router.fleet.fleet import Fleet
-from hearthline.router.fleet.node_link import TICK_INTERVAL_S
-from hearthline.router.fleet.polling import MIN_REQUEST_COUNT, STEP_S, LinkPoller
+from hearthline.router.fleet.polling import MIN_REQUEST_COUNT, STEP_S
 from hearthline.router.placement.reservations import Reservation
 from hearthline.router.requests.attempt import Attempt
 from hearthline.runtime import Runtime
@@ -24,21 +23,16 @@ class Router:
     def __init__(self, monkeypatch):
         self.now, self.rtt_s, self._replies = 100.0, RTT_S, []
         self.fleet = Fleet("denver", Runtime(get_time=lambda: self.now), prefix_affinity=True)
-        self._poller = LinkPoller([self.fleet.poll_set], self._read_replies, lambda: self.now)
         self.node = connect_node(self.fleet)
         self.node.link.set_polled = Mock()
         self.node.link.send = self._answer_ping
         self._answer_ping(self.node.link.last_message)
         monkeypatch.setattr(asyncio, "sleep", self._sleep)
 
-    @property
-    def is_polled(self):
-        return self.node in self.fleet.poll_set.polled
-
     async def run_ticks(self, duration_s, request_count=MIN_REQUEST_COUNT):
         end_at = self.now + duration_s
         while self.now < end_at:
-            await self._poller.poll_for(TICK_INTERVAL_S, request_count)
+            await self.fleet.poller.wait_for_tick(request_count, self._read_replies)
             self.fleet.handle_tick(self.now)
 
     def _answer_ping(self, message):
@@ -51,7 +45,7 @@ class Router:
 
     async def _sleep(self, delay_s):
         end_at = self.now + delay_s
-        while not self.is_polled and self._replies and self._replies[0][0] <= end_at:
+        while not self.node.is_polled and self._replies and self._replies[0][0] <= end_at:
             self.now = max(self.now, self._replies[0][0])
             self._read_replies()
         self.now = end_at
@@ -65,7 +59,7 @@ def router(monkeypatch):
 async def test_link_is_polled_only_while_the_router_has_many_requests(router):
     for request_count, is_polled in ((31, False), (32, True), (16, True), (15, False)):
         await router.run_ticks(1, request_count)
-        assert router.is_polled is is_polled
+        assert router.node.is_polled is is_polled
     assert [call.args for call in router.node.link.set_polled.mock_calls] == [(True,), (False,)]
 
 
@@ -73,16 +67,16 @@ async def test_link_is_not_polled_from_a_reservation_until_the_first_event(route
     node = router.node
     await router.run_ticks(1)
     reservation = Reservation(Mock(), node.gpus[0], router.now + 1, router.now)
-    assert not router.is_polled
+    assert not node.is_polled
     node.handle_message(Report(reservation.handle, IDLE_STATES))
     await router.run_ticks(1)
-    assert not router.is_polled
+    assert not node.is_polled
     Attempt(node, reservation.handle, Mock(), lambda: router.now, router.now, router.now + 1)
     await router.run_ticks(1)
-    assert not router.is_polled
+    assert not node.is_polled
     node.handle_message(Events(reservation.handle, 0, ["Hello"], 1))
     await router.run_ticks(STEP_S)
-    assert router.is_polled
+    assert node.is_polled
 
 
 async def test_polled_pings_do_not_raise_the_round_trip_time(router):

@@ -39,8 +39,6 @@ class StreamItem(Fields, frozen=True, tag=43):
     handle: int
     payload: bytes
     needs_receipt: bool = False
-    is_urgent: bool = True
-    """If false, the call's later items and its reply may wait for a poll of the link."""
 
 
 class ItemReceipt(Fields, frozen=True, tag=46):

@@ -13,7 +13,6 @@ from hearthline.registry.publisher import RouterCredentials
 from hearthline.router.admission.readiness import RouterPhase
 from hearthline.router.config import RouterConfig
 from hearthline.router.fleet.node_link import TICK_INTERVAL_S
-from hearthline.router.fleet.polling import LinkPoller
 from hearthline.router.fleet.session_reports import SessionReports
 from hearthline.router.metrics import Metrics
 from hearthline.router.placement.placer import Placer
@@ -66,8 +65,7 @@ class Router:
         self.readiness, self.requests = capacity.readiness, execution.requests
         self.claims, self.local_submitter = intake.claims, intake.local_submitter
         self.service = intake.service
-        poll_sets = self.fleet.poll_set, self.peers.poll_set
-        self._poller = LinkPoller(poll_sets, network.poll_links, runtime.get_time)
+        self._poll_links = network.poll_links
         self._loops: list[asyncio.Task[None]] = []
         self.apply_config(config)
 
@@ -148,8 +146,7 @@ class Router:
         pinged_at, session_reports = self.runtime.get_time(), SessionReports(self.membership)
         while True:
             slept_at = self.runtime.get_time()
-            request_count = len(self.requests) + self.intake.metros.submission_count
-            await self._poller.poll_for(TICK_INTERVAL_S, request_count)
+            await self.fleet.poller.wait_for_tick(len(self.requests), self._poll_links)
             now = self.runtime.get_time()
             if now - slept_at > SESSION_TIMEOUT_S:
                 self.readiness.resumed_at = now

@@ -12,7 +12,7 @@ from hearthline.protocol.peer_messages import Call, Reply
 from hearthline.router.decay import DecayingSum
 from hearthline.router.fleet.loop_lag import LoopLag
 from hearthline.router.fleet.node_link import Gpu, GpuKind, NodeLink, WorkObserver
-from hearthline.router.fleet.polling import PollSet
+from hearthline.router.fleet.polling import LinkPoller
 from hearthline.router.fleet.pools import Pool
 from hearthline.router.fleet.prefixes import PrefixIndex
 from hearthline.router.fleet.reputation import Reputation
@@ -69,7 +69,7 @@ class Fleet:
         self._runtime = runtime
         self._has_prefix_affinity = prefix_affinity
         self._links: dict[NodeLink, None] = {}
-        self.poll_set = PollSet()
+        self.poller = LinkPoller(self._links, runtime.get_time)
         self._unlinked_nodes: dict[str, UnlinkedNode] = {}
         """By node ID, oldest first."""
         self._reputations = defaultdict[str, Reputation](Reputation)
@@ -89,8 +89,7 @@ class Fleet:
             is_local=link.peer.metro == self._metro,
         )
         node.observer, node.handle_call = self.observer, self.handle_call
-        self._links[node] = None
-        self.poll_set.add_handler(node)
+        self._links[node] = self.poller.watched_links[node] = None
         return node
 
     def add_node(self, node: NodeLink) -> None:
@@ -107,7 +106,7 @@ class Fleet:
 
     def remove_node(self, node: NodeLink) -> None:
         del self._links[node]
-        self.poll_set.remove_handler(node)
+        self.poller.watched_links.pop(node, None)
         for gpu in node.gpus:
             self.prefixes.remove_gpu(gpu)
         if self.nodes.get(node.node_id) is node:

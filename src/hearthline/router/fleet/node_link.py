@@ -31,7 +31,6 @@ from hearthline.protocol.messages import (
 )
 from hearthline.protocol.peer_messages import Call, Reply
 from hearthline.router.fleet.link_health import LinkHealth
-from hearthline.router.fleet.polling import PollSet
 from hearthline.router.fleet.reputation import Reputation
 
 TICK_INTERVAL_S = 0.2
@@ -71,8 +70,14 @@ class WorkObserver(Protocol):
         """Record the router's own `counts` of an attempt whose outcome is committed."""
 
 
+class PollerListener(Protocol):
+    watched_links: dict["NodeLink", None]
+    pinged_links: list["NodeLink"]
+
+
 class FleetListener(Protocol):
-    poll_set: PollSet
+    @property
+    def poller(self) -> PollerListener: ...
 
     def build_welcome(self, node: "NodeLink") -> Welcome: ...
 
@@ -165,6 +170,7 @@ class NodeLink:
         "hello",
         "is_local",
         "is_open",
+        "is_polled",
         "link",
         "node_id",
         "observer",
@@ -193,6 +199,8 @@ class NodeLink:
         self.gpus: list[Gpu] = []
         self.receivers: dict[int, Receiver] = {}
         self.is_open = True
+        self.is_polled = False
+        """Whether its input waits for the next step of the `LinkPoller`."""
         self.was_silent = False
         """Whether the link has closed in an outage, which the home's attempts may outlast."""
         self.is_local = is_local
@@ -218,7 +226,14 @@ class NodeLink:
 
     def add_receiver(self, handle: int, receiver: Receiver) -> None:
         self.receivers[handle] = receiver
-        self._fleet.poll_set.watch_input(self)
+        self.watch_input()
+
+    def watch_input(self) -> None:
+        """Read each message as it arrives, for as long as `has_urgent_input`."""
+        if self.is_polled:
+            self.is_polled = False
+            self._fleet.poller.watched_links[self] = None
+            self.link.set_polled(False)
 
     def has_urgent_input(self) -> bool:
         for receiver in self.receivers.values():
@@ -257,10 +272,10 @@ class NodeLink:
         With `may_be_polled`, a reply that precedes the next poll only confirms `LinkHealth.rtt_s`.
         """
         if self.gpus and self.health.probe_handle is None:
-            if may_be_polled:
-                self._fleet.poll_set.watch_after_poll(self)
+            if may_be_polled and self.is_polled:
+                self._fleet.poller.pinged_links.append(self)
             else:
-                self._fleet.poll_set.watch_input(self)
+                self.watch_input()
             self.link.send(Ping(self.start_probe(now)))
 
     def start_probe(self, now: float) -> int:
@@ -289,7 +304,7 @@ class NodeLink:
         health = self.health
         # The end of an outage can deliver a late reply just before the home's `Goodbye`.
         self.was_silent = health.is_unresponsive or health.last_sample_s > _PING_INTERVAL_S
-        self.is_open, health.is_unresponsive = False, True
+        self.is_open, self.is_polled, health.is_unresponsive = False, False, True
         self._fleet.remove_node(self)
         receivers, self.receivers = self.receivers, {}
         for receiver in receivers.values():
@@ -383,7 +398,7 @@ class NodeLink:
         health = self.health
         was_gray, was_unresponsive = health.is_gray, health.is_unresponsive
         needs_confirmation = health.finish_probe(
-            now, self._get_input_wait_s(now), was_polled=self in self._fleet.poll_set.polled
+            now, self._get_input_wait_s(now), was_polled=self.is_polled
         )
         self.tick_at = now + IDLE_PING_INTERVAL_S
         if was_unresponsive or was_gray != health.is_gray:

@@ -1,14 +1,13 @@
-"""Reads links in common steps, unless a first token may depend on their input.
+"""Reads the homes' links in common steps, unless a first token may depend on their input.
 
-A wake-up starts with cold CPU caches, so the same work costs less in a batch.
+A wake-up starts with cold CPU caches, so the same work costs much less in a batch.
 See journal/router-cpu.md.
 """
 
 import asyncio
-from collections.abc import Callable, Sequence
-from typing import Protocol
+from collections.abc import Callable, Collection
 
-from hearthline.protocol.link import Link
+from hearthline.router.fleet.node_link import TICK_INTERVAL_S, NodeLink
 
 STEP_S = 0.05
 """At most `HEALTHY_RTT_S`, so that every reply of a slower link is timed exactly."""
@@ -25,81 +24,42 @@ def get_next_step(time: float) -> float:
     return time + (_ARRIVAL_MARGIN_S - time) % STEP_S
 
 
-class PollableHandler(Protocol):
-    link: Link
-
-    def has_urgent_input(self) -> bool: ...
-
-
-class PollSet:
-    """Each open link is either polled, or watched, so that every message wakes the event loop."""
-
-    def __init__(self) -> None:
-        self.polled: dict[PollableHandler, None] = {}
-        self._watched: dict[PollableHandler, None] = {}
-        self._rechecked: list[PollableHandler] = []
-
-    def add_handler(self, handler: PollableHandler) -> None:
-        self._watched[handler] = None
-
-    def remove_handler(self, handler: PollableHandler) -> None:
-        self._watched.pop(handler, None)
-        self.polled.pop(handler, None)
-
-    def watch_input(self, handler: PollableHandler) -> None:
-        """Watch the link for as long as it `has_urgent_input`."""
-        if handler in self.polled:
-            del self.polled[handler]
-            self._watched[handler] = None
-            handler.link.set_polled(False)
-
-    def watch_after_poll(self, handler: PollableHandler) -> None:
-        """As `watch_input`, unless the next poll reads the urgent input."""
-        if handler in self.polled:
-            self._rechecked.append(handler)
-
-    def watch_all_inputs(self) -> None:
-        self._rechecked.clear()
-        for handler in list(self.polled):
-            self.watch_input(handler)
-
-    def select_polled_links(self) -> None:
-        """Call this after each poll."""
-        for handler in [each for each in self._watched if not each.has_urgent_input()]:
-            del self._watched[handler]
-            self.polled[handler] = None
-            handler.link.set_polled(True)
-        for handler in self._rechecked:
-            if handler.has_urgent_input():
-                self.watch_input(handler)
-        self._rechecked.clear()
-
-
 class LinkPoller:
-    def __init__(
-        self,
-        poll_sets: Sequence[PollSet],
-        poll_links: Callable[[], None],
-        get_time: Callable[[], float],
-    ) -> None:
-        self._poll_sets = poll_sets
-        self._poll_links = poll_links
+    """A link that is not polled wakes the event loop for each message."""
+
+    def __init__(self, links: Collection[NodeLink], get_time: Callable[[], float]) -> None:
+        """`links` is a live view of the open links."""
+        self.watched_links: dict[NodeLink, None] = {}
+        """The open links that are not polled."""
+        self.pinged_links: list[NodeLink] = []
+        """The polled links that have sent a ping since the last step."""
+        self._links = links
         self._get_time = get_time
         self._is_active = False
 
-    async def poll_for(self, duration_s: float, request_count: int) -> None:
-        """Return after about `duration_s`, and directly after a poll if there are any."""
+    async def wait_for_tick(self, request_count: int, poll_links: Callable[[], None]) -> None:
+        """Return after about `TICK_INTERVAL_S`, and directly after a poll if there are any."""
         if self._is_active and 2 * request_count < MIN_REQUEST_COUNT:
             self._is_active = False
-            for poll_set in self._poll_sets:
-                poll_set.watch_all_inputs()
+            self.pinged_links.clear()
+            for node in self._links:
+                node.watch_input()
         self._is_active |= request_count >= MIN_REQUEST_COUNT
         if not self._is_active:
-            await asyncio.sleep(duration_s)
+            await asyncio.sleep(TICK_INTERVAL_S)
             return
-        end_at = self._get_time() + duration_s - STEP_S / 2
-        while (now := self._get_time()) < end_at:
+        tick_at = self._get_time() + TICK_INTERVAL_S - STEP_S / 2
+        while (now := self._get_time()) < tick_at:
             await asyncio.sleep(get_next_step(now + _TIMER_ERROR_S) - now)
-            self._poll_links()
-            for poll_set in self._poll_sets:
-                poll_set.select_polled_links()
+            poll_links()
+            self._select_polled_links()
+
+    def _select_polled_links(self) -> None:
+        for node in self.pinged_links:
+            if node.health.probe_handle is not None:
+                node.watch_input()
+        self.pinged_links.clear()
+        for node in [each for each in self.watched_links if not each.has_urgent_input()]:
+            del self.watched_links[node]
+            node.is_polled = True
+            node.link.set_polled(True)

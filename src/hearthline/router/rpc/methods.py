@@ -76,6 +76,6 @@ class IncomingCall(Generic[Item]):
     caller_metro: str
     send_item: Callable[[Item], None]
     batch_item: Callable[[Item], None]
-    """Sends an item with those of other calls. From then on the caller may poll for input."""
+    """Sends an item after the event loop's iteration, in one write with those of other calls."""
     deliver_item: Callable[[Item], Awaitable[None]]
     """Sends an item, and waits until the caller has it. A call has one such wait at a time."""

@@ -23,7 +23,6 @@ from hearthline.protocol.peer_messages import (
     StreamItem,
 )
 from hearthline.router.fleet.node_link import TICK_INTERVAL_S
-from hearthline.router.fleet.polling import PollSet
 from hearthline.router.rpc.batching import WriteBatcher
 from hearthline.router.rpc.methods import (
     IncomingCall,
@@ -71,15 +70,12 @@ class _PendingCall:
 class _CallerLink:
     """The dialling end of a link: it matches replies to calls, and detects a silent callee."""
 
-    def __init__(self, link: Link, poll_set: PollSet, record_failure: Callable[[], None]) -> None:
+    def __init__(self, link: Link, record_failure: Callable[[], None]) -> None:
         self.link = link
         self.is_open = True
         self.pacer = Pacer(link)
         self.unsent_counters: Counters | None = None
         self._calls: dict[int, _PendingCall] = {}
-        self._urgent_handles: set[int] = set()
-        """Of the calls whose input must not wait for a poll."""
-        self._poll_set = poll_set
         self._record_failure = record_failure
         self._last_handle = 0
         self._silent_tick_count = 0
@@ -90,7 +86,6 @@ class _CallerLink:
         """When the first call began that no message has followed."""
         self.has_answered = asyncio.Event()
         """Set by the first `PeerPong`, or when the link is closed."""
-        poll_set.add_handler(self)
         link.send(PeerPing())
 
     async def call(
@@ -106,21 +101,15 @@ class _CallerLink:
         call = self._calls[handle] = _PendingCall(handle_item, reply, method.is_urgent)
         self._unsent_tick_count = self.idle_tick_count = 0
         self.link.send(Call(handle, method.name, compressed or payload, bool(compressed)))
-        self._urgent_handles.add(handle)
-        self._poll_set.watch_input(self)
         try:
             return await call.reply
         finally:
-            self._urgent_handles.discard(handle)
             if self._calls.pop(handle, None):
                 self.link.send(Abort(handle))
 
     @property
     def is_silent(self) -> bool:
         return self._silent_tick_count >= _SUSPECT_TICK_COUNT
-
-    def has_urgent_input(self) -> bool:
-        return bool(self._urgent_handles) or not self.has_answered.is_set()
 
     def handle_tick(self) -> None:
         self._unsent_tick_count += 1
@@ -151,8 +140,6 @@ class _CallerLink:
             if call and call.handle_item and not call.reply.done():
                 call.is_urgent = False
                 call.handle_item(message.payload)
-                if not message.is_urgent:
-                    self._urgent_handles.discard(message.handle)
                 if message.needs_receipt:
                     self.link.send(ItemReceipt(message.handle))
         elif isinstance(message, Reply):
@@ -166,7 +153,6 @@ class _CallerLink:
 
     def handle_close(self, reason: str) -> None:
         self.is_open = False
-        self._poll_set.remove_handler(self)
         self.has_answered.set()
         if self.idle_tick_count <= _IDLE_TICK_COUNT:
             self._record_failure()
@@ -233,7 +219,7 @@ class _CalleeLink:
             batcher.send_message(link, StreamItem(handle, _encode_payload(item)))
 
         def batch_item(item: object) -> None:
-            batcher.batch_message(link, StreamItem(handle, _encode_payload(item), is_urgent=False))
+            batcher.batch_message(link, StreamItem(handle, _encode_payload(item)))
 
         async def deliver_item(item: object) -> None:
             self._receipts[handle] = receipt = asyncio.get_running_loop().create_future()
@@ -265,8 +251,6 @@ class Peers:
     """Links to other routers, opened on demand and closed when idle."""
 
     def __init__(self, metro: str, network: Network, runtime: Runtime) -> None:
-        self.poll_set = PollSet()
-        """The links that this router has dialled."""
         self._batcher = WriteBatcher()
         self._handlers: dict[str, _Handler] = {}
         """By `Method.name`."""
@@ -429,7 +413,7 @@ class Peers:
         def create_caller(link: Link) -> _CallerLink:
             self._failed_at.pop(address, None)
             self._timed_out_at.pop(address, None)
-            caller = self._callers[address] = _CallerLink(link, self.poll_set, record_failure)
+            caller = self._callers[address] = _CallerLink(link, record_failure)
             caller.unsent_counters = self._waiting_counters.pop(address, None)
             self._links.append(caller)
             return caller
