@@ -68,10 +68,11 @@ async def run_router(objects, duration_s, *, is_killed):
     router = Mock(runtime=runtime, fleet=fleet, objects=objects, metrics=Metrics())
     router.config.metro, router.membership.members = "denver", {}  # Each router merges.
     ledger = service.LedgerService(router)
-    attempt = Mock(node=connect_node(fleet), gpu_index=0)
+    node = connect_node(fleet)
     runtime.spawn_task(ledger.run())
     await asyncio.sleep(0.5)
     for _ in range(duration_s):
+        attempt = SimpleNamespace(node=node, gpu_index=0, output_bytes=1, ended_at=get_time())
         ledger.recorder.record_tokens(attempt, "model", TokenCounts(0, 1))
         await asyncio.sleep(1)
     if not is_killed:

@@ -2,6 +2,9 @@
 
 import math
 from collections import defaultdict
+from collections.abc import Awaitable
+
+import msgspec
 
 from hearthline.billing.totals import HOUR_S
 from hearthline.ledger.records import TICKS_PER_HOUR, TICKS_PER_S, Delta, GpuHour, add_interval
@@ -13,6 +16,8 @@ from hearthline.router.requests.attempt import Attempt
 from hearthline.router.requests.events import AttemptLost, Completed, LossCause
 from hearthline.runtime import Runtime
 
+_BATCH_SIZE = 128
+"""Attempts are added in batches, which cost less CPU time because the caches are warm."""
 _PAID_WAIT_S = 10.0
 _PAID_S_PER_BYTE = 0.05
 """An attempt proves availability for at most these two, so a home gains nothing by delaying it."""
@@ -24,51 +29,51 @@ _BLAMELESS_CAUSES = frozenset(
 )
 
 
+class _EndedAttempt(msgspec.Struct, gc=False):
+    gpu: Gpu
+    started_at: float
+    first_event_at: float
+    """Infinite for an attempt without events, and for an adopted one."""
+    ended_at: float
+    token_count: int
+    output_bytes: int
+    is_late: bool
+    is_completed: bool
+    loss_cause: LossCause | None
+
+
 class Recorder:
     """The fleet's `WorkObserver`."""
 
     def __init__(self, metro: str, fleet: Fleet, runtime: Runtime) -> None:
-        self.recent = RecentFigures()
-        """Of this metro's homes."""
         self._metro = metro
         self._fleet = fleet
         self._runtime = runtime
+        self._recent = RecentFigures()
+        self._attempts: list[_EndedAttempt] = []
+        self._token_counts: list[tuple[Gpu, float, str, TokenCounts]] = []
         self._deltas = defaultdict[tuple[str, int], Delta](Delta)
 
     def record_attempt(self, attempt: Attempt, result: Completed | AttemptLost | None) -> None:
-        node, gpu, ended_at = attempt.node, _get_gpu(attempt), attempt.ended_at
-        paid_s = 0.0
-        if attempt.output_bytes and not isinstance(result, AttemptLost):
-            paid_s = _PAID_WAIT_S + _PAID_S_PER_BYTE * attempt.output_bytes
-        row = self._record_work(gpu, attempt.started_at, ended_at, paid_s)
-        figures = (
-            self.recent.get_current(node.node_id, ended_at) if node.is_local else HomeFigures()
+        self._attempts.append(
+            _EndedAttempt(
+                _get_gpu(attempt),
+                attempt.started_at,
+                math.inf if attempt.gpu_index is None else attempt.first_event_at,
+                attempt.ended_at,
+                attempt.token_count,
+                attempt.output_bytes,
+                attempt.is_late,
+                type(result) is Completed,
+                result.cause if type(result) is AttemptLost else None,
+            )
         )
-        counts, is_missed = row.counts, attempt.is_late
-        figures.attempts += 1
-        counts["attempts"] = counts.get("attempts", 0) + 1
-        if isinstance(result, AttemptLost):
-            is_missed |= result.cause not in _BLAMELESS_CAUSES
-            figures.add_figures(HomeFigures(lost={result.cause.value: 1}))
-            row.merge_row(GpuHour({f"lost:{result.cause}": 1}))
-        elif result:
-            figures.completed += 1
-        if is_missed:
-            figures.add_figures(HomeFigures(missed=1, late=int(attempt.is_late)))
-            row.merge_row(GpuHour({"missed": 1, "late": int(attempt.is_late)}))
-        if attempt.first_event_at <= ended_at and attempt.gpu_index is not None:
-            figures.started += 1
-            figures.first_token_ms += int(1000 * (attempt.first_event_at - attempt.started_at))
-            figures.decode_ms += int(1000 * (ended_at - attempt.first_event_at))
-            figures.output_tokens += attempt.token_count
+        if len(self._attempts) >= _BATCH_SIZE:
+            self._add_batch()
 
     def record_tokens(self, attempt: Attempt, model: str, counts: TokenCounts) -> None:
         if attempt.output_bytes:
-            hour = int(self._runtime.get_wall_time() // HOUR_S)
-            sums = self._get_row(_get_gpu(attempt), hour).counts
-            prompt_name, completion_name = f"prompt_tokens:{model}", f"completion_tokens:{model}"
-            sums[prompt_name] = sums.get(prompt_name, 0) + counts.prompt_tokens
-            sums[completion_name] = sums.get(completion_name, 0) + counts.completion_tokens
+            self._token_counts.append((_get_gpu(attempt), attempt.ended_at, model, counts))
 
     def record_availability(self, gpu: Gpu, duration_s: float, *, is_paid: bool) -> None:
         """Record that `gpu` was available for the last `duration_s`."""
@@ -80,24 +85,65 @@ class Recorder:
             add_interval(row.paid if is_paid else row.unprobed, *interval)
 
     def record_streams(self, counts: dict[str, float]) -> None:
-        delta = self._deltas[self._metro, int(self._runtime.get_wall_time() // HOUR_S)]
-        delta.streams = counts
+        """Call this once before `take_deltas`."""
+        self._deltas[self._metro, int(self._runtime.get_wall_time() // HOUR_S)].streams = counts
+
+    def sum_recent_figures(self, window_s: float) -> Awaitable[dict[str, HomeFigures]]:
+        """Return those of this metro's homes."""
+        self._add_batch()
+        return self._recent.sum_window(window_s, self._runtime.get_time())
 
     def take_deltas(self) -> dict[tuple[str, int], Delta]:
         """Return the observations since the last call, by the home's metro and the hour."""
-        now = self._runtime.get_time()
+        self._add_batch()
+        now, wall_time = self._runtime.get_time(), self._runtime.get_wall_time()
         for node in self._fleet.nodes.values():
             for receiver in node.receivers.values():
                 if isinstance(receiver, Attempt):
-                    self._record_work(_get_gpu(receiver), receiver.started_at, now, 0.0)
+                    self._add_work(_get_gpu(receiver), wall_time, now - receiver.started_at, 0.0)
         deltas, self._deltas = self._deltas, defaultdict(Delta)
         return deltas
 
-    def _record_work(self, gpu: Gpu, started_at: float, now: float, paid_s: float) -> GpuHour:
-        """Record a busy time, of which the last `paid_s` are paid. Return the row of its end."""
-        end = round(self._runtime.get_wall_time() * TICKS_PER_S)
-        start = end - round((now - started_at) * TICKS_PER_S)
-        paid_start = max(start, end - round(paid_s * TICKS_PER_S))
+    def _add_batch(self) -> None:
+        wall_offset_s = self._runtime.get_wall_time() - self._runtime.get_time()
+        attempts, self._attempts = self._attempts, []
+        token_counts, self._token_counts = self._token_counts, []
+        for attempt in attempts:
+            self._add_attempt(attempt, wall_offset_s)
+        for gpu, ended_at, model, counts in token_counts:
+            sums = self._get_row(gpu, int((ended_at + wall_offset_s) // HOUR_S)).counts
+            prompt_name, completion_name = f"prompt_tokens:{model}", f"completion_tokens:{model}"
+            sums[prompt_name] = sums.get(prompt_name, 0) + counts.prompt_tokens
+            sums[completion_name] = sums.get(completion_name, 0) + counts.completion_tokens
+
+    def _add_attempt(self, attempt: _EndedAttempt, wall_offset_s: float) -> None:
+        node, ended_at, cause = attempt.gpu.node, attempt.ended_at, attempt.loss_cause
+        duration_s, paid_s = ended_at - attempt.started_at, 0.0
+        if attempt.output_bytes and not cause:
+            paid_s = min(duration_s, _PAID_WAIT_S + _PAID_S_PER_BYTE * attempt.output_bytes)
+        row = self._add_work(attempt.gpu, ended_at + wall_offset_s, duration_s, paid_s)
+        row.counts["attempts"] = row.counts.get("attempts", 0) + 1
+        figures = (
+            self._recent.get_current(node.node_id, ended_at) if node.is_local else HomeFigures()
+        )
+        figures.attempts += 1
+        figures.completed += attempt.is_completed
+        if cause:
+            figures.add_figures(HomeFigures(lost={cause.value: 1}))
+            row.merge_row(GpuHour({f"lost:{cause}": 1}))
+        if attempt.is_late or (cause and cause not in _BLAMELESS_CAUSES):
+            figures.add_figures(HomeFigures(missed=1, late=int(attempt.is_late)))
+            row.merge_row(GpuHour({"missed": 1, "late": int(attempt.is_late)}))
+        if attempt.first_event_at <= ended_at:
+            figures.started += 1
+            figures.first_token_ms += int(1000 * (attempt.first_event_at - attempt.started_at))
+            figures.decode_ms += int(1000 * (ended_at - attempt.first_event_at))
+            figures.output_tokens += attempt.token_count
+
+    def _add_work(self, gpu: Gpu, wall_time: float, duration_s: float, paid_s: float) -> GpuHour:
+        """Add a busy time that ends at `wall_time` with `paid_s`. Return the row of its end."""
+        end = round(wall_time * TICKS_PER_S)
+        start, paid_start = end - round(duration_s * TICKS_PER_S), end - round(paid_s * TICKS_PER_S)
         for hour in range(start // TICKS_PER_HOUR, end // TICKS_PER_HOUR + 1):
             row, offset = self._get_row(gpu, hour), hour * TICKS_PER_HOUR
             hour_end = min(end - offset, TICKS_PER_HOUR)

@@ -70,7 +70,7 @@ class LedgerService:
         """The start of the last merge that succeeded."""
         router.peers.register_handler(_WRITE_DELTA, self._accept_delta)
         router.peers.register_handler(_FLUSH, lambda _: self._flush_and_read_rates())
-        router.peers.register_handler(_SUM_RECENT, self._sum_own_figures)
+        router.peers.register_handler(_SUM_RECENT, self.recorder.sum_recent_figures)
 
     async def run(self) -> None:
         runtime = self._router.runtime
@@ -128,14 +128,11 @@ class LedgerService:
     async def read_recent_figures(self, window_s: float) -> dict[str, HomeFigures]:
         """Return the figures of this metro's homes, from those of its routers that answer."""
         sums = defaultdict[str, HomeFigures](HomeFigures)
-        own_call = self._sum_own_figures(window_s)
+        own_call = self.recorder.sum_recent_figures(window_s)
         for result in (await self._call_routers(_SUM_RECENT, window_s, own_call)).values():
             for node_id, figures in (result or {}).items():
                 sums[node_id].add_figures(figures)
         return dict(sums)
-
-    def _sum_own_figures(self, window_s: float) -> Awaitable[dict[str, HomeFigures]]:
-        return self.recorder.recent.sum_window(window_s, self._router.runtime.get_time())
 
     def _start_merge(self) -> asyncio.Task[ObjectStoreUnavailableError | None]:
         if not self._merge or self._merge.done():
