@@ -137,6 +137,8 @@ class JournalSpace:
         self._counted_by_id[info.request_id] = _CountedOutcome(
             info.tenant, share * size_bytes, undelivered_bytes, self._state.time_s
         )
+        if info.batch_id:  # Its text expires soon, and another router may write its receipt.
+            self.record_delivery(info.request_id)
         if len(self._counted_by_id) > _MAX_REMEMBERED_OUTCOMES:
             self._counted_by_id.popitem(last=False)
 

@@ -7,9 +7,7 @@ from dataclasses import dataclass
 from hearthline.router.fleet.pools import Pool
 
 MAX_CONCURRENT_COMMITS = 4
-"""Of large requests. One below `_TURN_BYTES` takes that part of a turn, and at least an eighth."""
 
-_TURN_BYTES = 24 << 10
 _PRIOR_DEADLINE_FRACTION = 0.1
 """The spare capacity counts as if it had been measured for this part of the deadline."""
 
@@ -66,21 +64,17 @@ class CommitTurns:
     """
 
     def __init__(self) -> None:
-        self._waiting = OrderedDict[str, OrderedDict[object, tuple[Callable[[], None], int]]]()
-        self._committing: dict[object, int] = {}
-        """The counted bytes of each request."""
+        self._waiting: OrderedDict[str, OrderedDict[object, Callable[[], None]]] = OrderedDict()
+        self._committing: set[object] = set()
         self._is_starting = False
 
-    def request_turn(
-        self, tenant: str, key: object, callback: Callable[[], None], byte_count: int = _TURN_BYTES
-    ) -> None:
-        counted_bytes = min(max(_TURN_BYTES // 8, byte_count), _TURN_BYTES)
-        self._waiting.setdefault(tenant, OrderedDict())[key] = callback, counted_bytes
+    def request_turn(self, tenant: str, key: object, callback: Callable[[], None]) -> None:
+        self._waiting.setdefault(tenant, OrderedDict())[key] = callback
         self._start_turns()
 
     def finish_turn(self, tenant: str, key: object) -> None:
         """End the turn of `key`, or its wait for one."""
-        self._committing.pop(key, None)
+        self._committing.discard(key)
         if (callbacks := self._waiting.get(tenant)) and callbacks.pop(key, None) and not callbacks:
             del self._waiting[tenant]
         self._start_turns()
@@ -90,13 +84,12 @@ class CommitTurns:
             return
         self._is_starting = True
         try:
-            max_bytes = MAX_CONCURRENT_COMMITS * _TURN_BYTES
-            while self._waiting and sum(self._committing.values()) < max_bytes:
+            while self._waiting and len(self._committing) < MAX_CONCURRENT_COMMITS:
                 tenant, callbacks = self._waiting.popitem(last=False)
-                key, (callback, counted_bytes) = callbacks.popitem(last=False)
+                key, callback = callbacks.popitem(last=False)
                 if callbacks:
                     self._waiting[tenant] = callbacks
-                self._committing[key] = counted_bytes
+                self._committing.add(key)
                 callback()
         finally:
             self._is_starting = False

@@ -135,8 +135,7 @@ class AdmissionPermit:
 
     def wait_for_commit_turn(self, callback: Callable[[], None]) -> None:
         """Call `callback` when a flex request may commit its creation, which may be at once."""
-        turns = self._allocations.commit_turns
-        turns.request_turn(self.demand.tenant, self, callback, self._byte_count)
+        self._allocations.commit_turns.request_turn(self.demand.tenant, self, callback)
 
     def record_offer(self, offer: Reservation | None, now: float) -> None:
         """Note the result of a search. A slot in another metro is not part of this one's share."""

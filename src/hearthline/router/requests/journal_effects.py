@@ -120,8 +120,6 @@ class JournalEffects:
                 MAX_BATCH_DELAY_FACTOR * BATCH_DELAY_S,
                 _PREFILL_SHARE * (attempt.predicted_at - now),
             )
-        elif context.work.info.batch_id:
-            delay_s = BATCH_DELAY_S  # No client waits, and a window of earlier lines is queued.
         elif creation:
             if context.state.may_grant_early:
                 delay_s = _GRANT_WAIT_SHARE * max(0.0, effect.grant_due_at - now)
