@@ -13,7 +13,7 @@ from hearthline.router.batches import ids
 from hearthline.router.batches.ids import FileKind
 from hearthline.router.batches.janitor import Janitor
 from hearthline.router.batches.operations import BatchRequest, Operations, PartQuery
-from hearthline.router.batches.pacing import CpuPacer
+from hearthline.router.batches.pacing import CpuPacer, TenantSlots
 from hearthline.router.batches.records import COMPLETION_WINDOW_S, MAX_RETENTION_S, Status
 from hearthline.router.batches.results import LineResponse
 from hearthline.router.batches.run import BatchRun, RunContext
@@ -90,8 +90,10 @@ class World:
         self.feeders.append(process := Process(self.scheduler, "feeder"))
         store = ClockedStore(SimulatedObjectStore(self.service, Host("a", metro=""), process), self)
         pacer = CpuPacer(LoopLag(), process.time)
-        slot = contextlib.nullcontext
-        context = RunContext("metro", process.runtime, None, store, self, LineMemory(), pacer, slot)
+        slots = TenantSlots(1, 1)
+        context = RunContext(
+            "metro", process.runtime, None, store, self, LineMemory(), pacer, slots
+        )
 
         async def run_batch():
             with contextlib.suppress(*OUTAGE_ERRORS):

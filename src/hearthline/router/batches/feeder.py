@@ -8,13 +8,11 @@ import asyncio
 import contextlib
 import hashlib
 import logging
-import weakref
-from collections.abc import AsyncIterator
 
 import msgspec
 from prometheus_client import Gauge
 
-from hearthline.router.batches.pacing import CpuPacer
+from hearthline.router.batches.pacing import CpuPacer, TenantSlots
 from hearthline.router.batches.run import BatchRun, RunContext
 from hearthline.router.batches.runner import LineCodec, LineRunner
 from hearthline.router.batches.store import OUTAGE_ERRORS, BatchStore, QueuedBatch
@@ -58,13 +56,11 @@ class Feeder:
             LineRunner(router, codec, pacer),
             LineMemory(),
             pacer,
-            self._hold_validation_slot,
+            TenantSlots(1, _MAX_VALIDATION_COUNT),
         )
         self._runs: dict[str, BatchRun] = {}
         self._wakeup = asyncio.Event()
         self._listed_at = router.runtime.get_time()
-        self._validation_slots = asyncio.Semaphore(_MAX_VALIDATION_COUNT)
-        self._validation_locks = weakref.WeakValueDictionary[str, asyncio.Lock]()
         router.peers.register_handler(_GET_REPORT, self._build_report)
         router.peers.register_handler(_WAKE, self._wake_batch)
         router.storage.member_listeners.append(self._wakeup.set)
@@ -158,12 +154,6 @@ class Feeder:
             run.wake()
         else:
             self._wakeup.set()
-
-    @contextlib.asynccontextmanager
-    async def _hold_validation_slot(self, tenant: str) -> AsyncIterator[None]:
-        lock = self._validation_locks.setdefault(tenant, asyncio.Lock())
-        async with lock, self._validation_slots:
-            yield
 
 
 def _select_address(batch_key: str, addresses: list[str]) -> str:

@@ -1,9 +1,18 @@
-"""Keeps the work on files and batches from delaying a router's interactive calls."""
+"""Keeps the work on files and batches from delaying interactive calls, or other tenants' work."""
 
 import asyncio
+import contextlib
 import math
-from collections.abc import Callable
+import weakref
+from collections.abc import AsyncIterator, Callable
 
+from hearthline.objects.interface import (
+    MAX_LIST_COUNT,
+    ObjectInfo,
+    ObjectStore,
+    ObjectStoreUnavailableError,
+    StoredObject,
+)
 from hearthline.router.fleet.loop_lag import LoopLag
 
 _SLICE_S = 0.001
@@ -11,6 +20,10 @@ _MAX_IDLE_LAG_S = 0.003
 """Well below the lag at which admission refuses interactive requests."""
 _DELAY_PER_LAG = 5
 _MAX_DELAY_S = 0.1
+_MAX_CALL_COUNT = 64
+_MAX_TENANT_CALL_COUNT = 32
+_CALL_TIMEOUT_S = 10.0
+"""With the wait for a slot."""
 
 
 class CpuPacer:
@@ -30,3 +43,60 @@ class CpuPacer:
             excess_lag_s = self._loop_lag.standing_lag_s - _MAX_IDLE_LAG_S
             await asyncio.sleep(min(_MAX_DELAY_S, _DELAY_PER_LAG * excess_lag_s))
             self._slice_ends_at = self._get_time() + _SLICE_S
+
+
+class TenantSlots:
+    """A semaphore of which one tenant gets only a part, so that it cannot fill the FIFO queue."""
+
+    def __init__(self, tenant_count: int, total_count: int) -> None:
+        self._tenant_count = tenant_count
+        self._tenant_slots = weakref.WeakValueDictionary[str, asyncio.Semaphore]()
+        self._slots = asyncio.Semaphore(total_count)
+
+    @contextlib.asynccontextmanager
+    async def hold_slot(self, tenant: str) -> AsyncIterator[None]:
+        own_slots = self._tenant_slots.setdefault(tenant, asyncio.Semaphore(self._tenant_count))
+        async with own_slots, self._slots:
+            yield
+
+
+class PacedObjectStore(ObjectStore):
+    """Leaves half of the router's concurrent calls to the archive and the registry."""
+
+    def __init__(self, objects: ObjectStore, pacer: CpuPacer) -> None:
+        self._objects = objects
+        self._pacer = pacer
+        self._slots = TenantSlots(_MAX_TENANT_CALL_COUNT, _MAX_CALL_COUNT)
+
+    async def write_object(self, path: str, data: bytes, version: str | None) -> bool:
+        async with self._hold_slot(path):
+            return await self._objects.write_object(path, data, version)
+
+    async def get_object(self, path: str) -> StoredObject | None:
+        async with self._hold_slot(path):
+            return await self._objects.get_object(path)
+
+    async def get_range(self, path: str, start: int, end: int) -> bytes | None:
+        async with self._hold_slot(path):
+            return await self._objects.get_range(path, start, end)
+
+    async def list_objects(
+        self, directory: str, after: str = "", limit: int = MAX_LIST_COUNT
+    ) -> list[ObjectInfo]:
+        async with self._hold_slot(directory):
+            return await self._objects.list_objects(directory, after, limit)
+
+    async def delete_object(self, path: str) -> None:
+        async with self._hold_slot(path):
+            await self._objects.delete_object(path)
+
+    @contextlib.asynccontextmanager
+    async def _hold_slot(self, path: str) -> AsyncIterator[None]:
+        """The fourth segment of a path is its tenant, except below `checks/`."""
+        tenant = "".join(path.split("/")[3:4])
+        try:
+            async with asyncio.timeout(_CALL_TIMEOUT_S), self._slots.hold_slot(tenant):
+                await self._pacer.wait_for_slice()
+                yield
+        except TimeoutError:
+            raise ObjectStoreUnavailableError(f"the call for {path} timed out") from None

@@ -21,7 +21,7 @@ from hearthline.router.batches import ids
 from hearthline.router.batches.api_keys import restore_key_proof
 from hearthline.router.batches.ids import FileKind
 from hearthline.router.batches.lines import InputValidator, Line, LineSplitter, parse_line
-from hearthline.router.batches.pacing import CpuPacer
+from hearthline.router.batches.pacing import CpuPacer, TenantSlots
 from hearthline.router.batches.records import (
     PART_BYTES,
     BatchError,
@@ -86,8 +86,7 @@ class RunContext:
     runner: LineRunner
     memory: LineMemory
     pacer: CpuPacer
-    hold_validation_slot: Callable[[str], contextlib.AbstractAsyncContextManager[None]]
-    """Takes the tenant."""
+    validation_slots: TenantSlots
 
 
 class BatchRun:
@@ -216,7 +215,7 @@ class BatchRun:
             return number, await self._retry_call(self._store.read_part, *location)
 
         async with (
-            self._context.hold_validation_slot(self._tenant),
+            self._context.validation_slots.hold_slot(self._tenant),
             contextlib.aclosing(read_ahead(read_part, numbers)) as parts,
         ):
             async for number, data in parts:

@@ -26,7 +26,7 @@ from hearthline.router.batches.operations import (
     Operations,
     PartQuery,
 )
-from hearthline.router.batches.pacing import CpuPacer
+from hearthline.router.batches.pacing import CpuPacer, PacedObjectStore
 from hearthline.router.batches.records import Batch, FileRecord
 from hearthline.router.batches.runner import LineCodec
 from hearthline.router.batches.store import OUTAGE_ERRORS, BatchStore
@@ -68,8 +68,9 @@ class BatchService:
     def __init__(self, router: Router, codec: LineCodec) -> None:
         self.metro = router.config.metro
         self.runtime = router.runtime
-        self.store = BatchStore(router.objects, router.store, router.journal.state)
         self.pacer = CpuPacer(router.fleet.loop_lag, router.runtime.get_time)
+        objects = PacedObjectStore(router.objects, self.pacer)
+        self.store = BatchStore(objects, router.store, router.journal.state)
         self._router = router
         self._feeder = Feeder(router, self.store, self.pacer, codec)
         limits = router.config.batch_limits

@@ -11,15 +11,15 @@ from hearthline.router.batches.records import MAX_FILE_BYTES, PART_BYTES, FileRe
 from hearthline.router.batches.store import OUTAGE_ERRORS, BatchStore
 from hearthline.runtime import Runtime
 
-_TIMEOUT_S = 3600.0
+UPLOAD_TIMEOUT_S = 3600.0
 """`Janitor` erases the parts of an upload that has no record by then."""
 _LATE_WRITE_S = 30.0
 """A write that has failed, even that of the record, may still be applied for a while."""
 _MAX_WRITING_PART_COUNT = 4
-_TOO_LARGE = Failure(
+FILE_TOO_LARGE = Failure(
     413, "request_too_large", f"The file exceeds the limit of {MAX_FILE_BYTES} bytes.", "file"
 )
-_TIMED_OUT = Failure(408, "request_body_timeout", f"The upload took over {_TIMEOUT_S:g} s.")
+_TIMED_OUT = Failure(408, "request_body_timeout", f"The upload took over {UPLOAD_TIMEOUT_S:g} s.")
 
 
 class FileWriter:
@@ -32,7 +32,7 @@ class FileWriter:
         self._store = store
         self._operations = operations
         self._runtime = runtime
-        self._timeout_at = runtime.get_time() + 0.99 * _TIMEOUT_S
+        self._timeout_at = runtime.get_time() + 0.99 * UPLOAD_TIMEOUT_S
         self._data_key = runtime.generate_secret(ids.TOKEN_BYTES).hex() + FileKind.INPUT
         self._buffer = bytearray()
         self._size_bytes = self._part_count = 0
@@ -42,7 +42,7 @@ class FileWriter:
     async def write_data(self, data: bytes) -> None:
         self._size_bytes += len(data)
         if self._size_bytes > MAX_FILE_BYTES:
-            raise RequestError(_TOO_LARGE)
+            raise RequestError(FILE_TOO_LARGE)
         self._buffer += data
         while len(self._buffer) >= PART_BYTES:
             await self._start_part()
@@ -76,7 +76,9 @@ class FileWriter:
         if self._runtime.get_time() > self._timeout_at:
             raise RequestError(_TIMED_OUT)
         if not self._part_count:
-            await store.create_check(tenant, self._data_key, await store.read_time_s() + _TIMEOUT_S)
+            await store.create_check(
+                tenant, self._data_key, await store.read_time_s() + UPLOAD_TIMEOUT_S
+            )
         if len(self._writes) == _MAX_WRITING_PART_COUNT:
             await self._writes[0]
             del self._writes[0]

@@ -18,9 +18,10 @@ from hearthline.router.api.batches.multipart import UploadForm
 from hearthline.router.api.batches.rendering import render_batch, render_file
 from hearthline.router.api.connection import Request
 from hearthline.router.api.endpoints import Routes, authenticate, prove_key
-from hearthline.router.api.errors import is_transient
+from hearthline.router.api.errors import BODY_TIMED_OUT, is_transient
 from hearthline.router.api.parsing import Metadata
 from hearthline.router.api.response import Response
+from hearthline.router.api.upload import MAX_READ_BYTES
 from hearthline.router.batches.ids import BATCH_IDS, FILE_IDS, IdFormat, Location
 from hearthline.router.batches.operations import (
     BATCH_NOT_FOUND,
@@ -30,6 +31,7 @@ from hearthline.router.batches.operations import (
     PartQuery,
 )
 from hearthline.router.batches.records import (
+    MAX_FILE_BYTES,
     MAX_RETENTION_S,
     PART_BYTES,
     Endpoint,
@@ -39,7 +41,7 @@ from hearthline.router.batches.records import (
 )
 from hearthline.router.batches.service import BatchService, Caller, RoutedCall
 from hearthline.router.batches.store import read_ahead
-from hearthline.router.batches.uploads import FileWriter
+from hearthline.router.batches.uploads import FILE_TOO_LARGE, UPLOAD_TIMEOUT_S, FileWriter
 from hearthline.router.requests.interfaces import RequestService
 
 _SLICE_BYTES = 64 << 10
@@ -105,14 +107,23 @@ class BatchEndpoints:
         }
 
     async def _create_file(self, request: Request) -> Response:
+        if (request.call.head.body_bytes or 0) > MAX_READ_BYTES:
+            raise RequestError(FILE_TOO_LARGE)
         try:
-            file = await self._store_upload(request)
+            async with asyncio.timeout(UPLOAD_TIMEOUT_S):
+                file = await self._read_upload(request)
+        except TimeoutError:
+            raise RequestError(BODY_TIMED_OUT) from None
+        return _encode_response(render_file(file, self._batches.metro))
+
+    async def _read_upload(self, request: Request) -> FileRecord:
+        try:
+            return await self._store_upload(request)
         except RequestError:
             with contextlib.suppress(RequestError):  # The SDKs read no reply until they have sent.
                 while request.connection.upload and await request.connection.upload.read_data():
                     await self._batches.pacer.wait_for_slice()
             raise
-        return _encode_response(render_file(file, self._batches.metro))
 
     async def _store_upload(self, request: Request) -> FileRecord:
         batches, headers = self._batches, request.call.head.headers
@@ -120,6 +131,8 @@ class BatchEndpoints:
         form = UploadForm(headers.get(b"content-type", b""))
         if request.call.is_upload and headers.get(b"content-encoding", b"identity") != b"identity":
             raise RequestError(_ENCODED_UPLOAD)
+        if (request.call.head.body_bytes or 0) > MAX_FILE_BYTES + PART_BYTES:
+            raise RequestError(FILE_TOO_LARGE)
         writer = FileWriter(tenant, batches.store, batches.operations, batches.runtime)
         with batches.guard_local_call(), contextlib.closing(writer):
             async for data in _iterate_body(request):
