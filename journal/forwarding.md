@@ -152,6 +152,16 @@ An owner wrote each relayed chunk alone. Now all but a stream's first wait up to
 
 The gain is small, because loopback writes are cheap. The entry's profile is flat: 62% is the interpreter, and its largest parts are the writes to clients (13%), the relay (10%) and parsing (10%).
 
+Since homes' links are [polled](router-cpu.md#a-change-of-design-polled-links), one iteration of the loop reads most chunks. So a batch now ends with that iteration, and no link has a timer.
+An entry could poll its links to owners in the same way. Both were measured at 70 requests/s, with a temporary patch that spread the calls over 50 links, each with a delay of its own. Two pairs ran side by side, in ms for a stream without a key:
+
+| | Entry | Owner |
+|---|---|---|
+| Before | 3.37, 3.41 | 4.60, 4.63 |
+| Both changes | 3.30, 3.32 | 4.56, 4.60 |
+
+The first change was kept, because chunks leave 10 ms sooner. The second would delay them by 25 ms for 3% of an entry. The commit "Poll the links to other routers too" has it.
+
 ## Two routers of each metro
 
 In [the run at full size](time-breakdown.md), each of 120 entry routers polled all 150 other routers every second, and each of those relayed to all 120.

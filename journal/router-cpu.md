@@ -90,7 +90,7 @@ So other tenants of the host empty the core's caches within milliseconds, and wh
 |---|---|---|
 | Chunks every 100 ms instead of 250 (three runs) | +10, +13, +9% | **Kept** below half of a core. A further frame costs 38 µs |
 | One socket object for `TCP_INFO`, polls of acknowledgements on the frames' steps, one key proof, no URL parser for a creation | -2% together | **Kept**. Each is below the noise |
-| Polling the sockets every 4; 8; 15 ms | -1%; -12%; -19% | **A switch that is off**, `poll_interval_ms`. See below |
+| Polling the sockets every 4; 8; 15 ms | -1%; -12%; -19% | A switch, `poll_interval_ms`, until links were polled. See below |
 | All delayed journal writes on a common step of 50; 100 ms | -3%; -9% | A prototype. At 100 ms it delays the first tokens of short prompts. [store.md](store.md) has the delays in use |
 | Also `Finish` and the acknowledgements on that step of 100 ms | -2% more | Not kept. Finished connections counted as working for longer, and displaced running calls at the connection limit |
 | A shared read buffer for links, and no Python wrappers around OpenSSL | -1% | Not kept: it needs private attributes of `ssl` |
@@ -116,3 +116,81 @@ Fewer pings need a new link capability, because homes of 0.8.0 derive their time
 
 **What is left.** A request at 600/s may cost 1.67 ms, and costs 2.2 ms in a saturated loop, of which the interpreter has 65%. Placement is about a fifth of that, and the journal's client a seventh.
 The rest is some 450 functions that run once each. Fewer and busier routers halve the cost of a stream, and no change to the code came near that.
+
+## A change of design: polled links
+
+At commit 710d4eb0, three alternating runs of `realistic.toml` gave these figures, in ms of CPU for a stream. The goal is 0.4 of release 0.8.0's total.
+
+| | Total | Journal | Routers | Clean, % |
+|---|---|---|---|---|
+| Release 0.8.0 | 20.3 to 21.7 | 14.8 | 6.1 to 6.9 | 99.83, 99.84, 99.85 |
+| 710d4eb0 | 13.3 to 13.8 | 6.9 | 6.7 | 99.85, 99.84, 99.81 |
+
+So the routers had not gained, and the next attempt was to remove whole classes of work.
+
+### The account of a stream
+
+Temporary probes counted each callback of five routers in `hearthline bench`, on the first 45 s of `realistic.toml`. A sampler took the Python stack on every 250 µs of the thread's CPU time, kernel time included.
+py-spy was not usable for this: without pausing the router it returned torn stacks. With the sampler a stream took 7.9 ms, and 6.5 ms without.
+
+| Work | For each stream | ms | Share |
+|---|---|---|---|
+| Reading links: polls, reads, decryption, decoding and the loop itself | 30 reads of homes, 1.4 of routers, 2.9 of etcd | 1.8 | 23% |
+| Relaying chunks | 26 frames. The writes to clients are 0.6 ms | 1.1 | 14% |
+| Parsing the call and the prompt; the response's head and end | One task, with three steps | 1.0 | 13% |
+| Admission, search and grant | 1.7 `Reserve`, 0.7 `Release`, 1 `Grant` | 1.2 | 15% |
+| The record and the outcome, until they are queued, and their results | 2 writes | 1.0 | 13% |
+| The journal's batches | 0.58, with a task each | 0.6 | 7% |
+| Confirming results with a second replica | 0.5 batches, with two tasks each | 0.3 | 4% |
+| Checking keys, on half of the streams | 0.5 stale reads, 0.4 calls to another router, four tasks for a key | 0.35 | 4% |
+| Pings, reports, `Cached` and ticks | 1.9 pings, 2.8 reports, 4.7 `Cached`, 0.3 pings between routers | 0.3 | 4% |
+| Acknowledgements, receipts and maintenance | | 0.25 | 3% |
+
+A stream caused 7 wake-ups. In `scripts/core-benchmark` with keys, 1.6 began with a reply of etcd, 0.8 with a pull, 0.4 with a call, 0.5 with a first token, 0.7 with a later chunk, 0.4 with a `Finish`, 0.6 with a report, and the rest with timers.
+A router with 400 links and no traffic that also maintains the journal used about 50 ms/s, of which the journal's 23 transactions a second were half.
+
+### What was built
+
+Links do their own TLS on plain transports, so that their sockets can leave the event loop's wake-up set. From 32 requests on, a link without urgent input is read at a common step of 50 ms: all sockets first, then all decryption, then all messages.
+A periodic ping leaves directly after a step. If the next step has no reply, the link is watched again, so every round trip above 50 ms is timed as before, and homes need no change.
+
+Unless a row says otherwise, a figure is one side-by-side run of `scripts/core-benchmark --replicas 3 --key-share 0.5` at 60 requests/s, on a busy VM.
+
+| Change, by itself | Router's CPU | Result |
+|---|---|---|
+| TLS without uvloop's transport | -1.6% | **Kept**, because polling needs it. A link also loses a buffer of 256 KiB |
+| That and polling (three runs) | -2.5, -2.4, -4.8% | **Kept** |
+| The same on `realistic.toml`, with both variants among the five routers of each of two runs | 6.08, 6.21, 6.23, 6.12 ms against 6.58, 6.46, 6.54, 6.56. The archiving router: 6.79 against 7.13 | Both runs were over 99.9% clean |
+| The same on a saturated core, in its first version | +3% | Half of the frames then arrive on watched links. The scan of those links was shortened afterwards |
+| Steps of 100 ms | -1% more | Not kept: a round trip of 50 to 100 ms would go unnoticed |
+| The step 4 ms after the frames are due, instead of 12 | 0% | |
+| `poll_interval_ms = 8` in addition | -7%, for a first token 20 ms later | The switch was **removed**. Commit 07995949 has it |
+| One pair of `MemoryBIO` for all links; also shared read buffers (three runs) | -0.8%; -1.2% | Not kept: an error could leave one link's bytes to the next |
+| The heap collapsed into huge pages | -2%; -7% saturated | Not kept, as before |
+| A creation waits for half of its prefill instead of a quarter | -2%, and -3% for the journal | Not kept, see below |
+| That, and half of a keyed grant's wait instead of a third (three runs) | -3, -1, -1%, and -7% for the journal | Not kept: the median first token came up to 11 ms later, and one seed of the test of [K82](bugs/K82.md) failed |
+
+With polling forced on at any load, the fault tests of links, routers and hostile homes passed, and so did the simulator's random faults.
+
+### Upper bounds of what was not built
+
+| Removed entirely, whatever that breaks (two runs) | Router's CPU |
+|---|---|
+| Periodic pings | +0.6, -2.2%. So no link capability for fewer pings was built |
+| Confirmation by a second replica | -5.7, -5.8% |
+| Half of the ranked GPUs, and most second reservations | -3.2, -3.6%; -6% saturated |
+
+Callbacks in place of the journal client's tasks would remove about 2.5 tasks and 6 iterations of the loop from a stream. The profile puts that at 2%, in the code that handles a failing replica, so it was not built.
+
+Homes could send every 200 ms, and the router could hold half of each frame back for 100 ms. That would save about 11 reads, or 9%. It was rejected: chunks would be 100 ms apart, but their text would be older than with release 0.8.0's 250 ms.
+
+### Wrong guesses
+
+- *Wake-ups are the cost.* Going from 7.2 to 2.2 for each stream saved 0.34 ms, or 70 µs each. Polling itself removed few: many finishes and reports had fallen into periods in which the router was awake anyway.
+- *A batch runs warm.* Three finishes in one step cost 306 µs each instead of 388. Decryption gained little from its own pass, because each link's TLS state is cold, and not the code.
+
+### What stands in the way
+
+A saturated loop, which never sleeps, still takes 2.2 ms for a stream of about 6 chunks, and each further chunk about 45 µs. So 26 chunks cost at least 3.1 ms at any load, and keys on half of the streams add about 1 ms.
+An entry, which places nothing and stores nothing, takes 3.0 ms. The interpreter is 63% of the time, and the largest line of Python source without I/O or compression has 1%.
+What is left to remove is a promise (the second replica, the key's checks, the prompt's record), the 100 ms chunks, or the interpreter.
