@@ -242,3 +242,34 @@ def test_node_sdk(cluster):
     assert (result["api_key_id"], result["output_tokens"]) == (observed["keyId"], 64)
     assert cost["cost_nano_usd"] == 2000 * tokens["input_tokens"] + 8000 * tokens["output_tokens"]
     assert (observed["revokedStatus"], observed["names"]) == (401, ["Default project", "node"])
+
+
+def test_batch_is_billed_at_its_own_price_and_group(cluster, organization):
+    project_id, start_time = organization.projects.create(name="batch").id, int(time.time())
+    _, client = create_key(cluster, organization, project_id)
+    body = {"model": MODEL, "messages": [{"role": "user", "content": "Summary."}], "max_tokens": 4}
+    line = {"custom_id": "1", "method": "POST", "url": "/v1/chat/completions", "body": body}
+    file = client.files.create(file=("in.jsonl", json.dumps(line).encode()), purpose="batch")
+    client.batches.create(input_file_id=file.id, endpoint=line["url"], completion_window="24h")
+    query = {"start_time": start_time, "project_ids": [project_id]}
+    wait_until(lambda: list_results(organization.usage.costs(**query)))
+    (usage,) = list_results(organization.usage.completions(**query, group_by=["batch"]))
+    (cost,) = list_results(organization.usage.costs(**query))
+    assert (usage.batch, cost.cost_nano_usd) == (True, (2 * 2000 + 4 * 8000) // 2)
+
+
+def test_usage_is_refused_without_a_metro_and_keys_can_still_be_revoked(cluster, organization):
+    project_id = organization.projects.list().data[0].id
+    account, client = create_key(cluster, organization, project_id)
+    west_ids = [each.id for each in cluster.description.routers if each.metro == "west"]
+    for router_id in west_ids:
+        cluster.kill_member("router", router_id)
+    try:
+        with pytest.raises(openai.InternalServerError, match="The metro west"):
+            organization.usage.costs(start_time=int(time.time()))
+        organization.projects.api_keys.delete(account.api_key.id, project_id=project_id)
+    finally:
+        for router_id in west_ids:
+            cluster.restart_member("router", router_id)
+        cluster.wait_until_ready()
+    wait_until(lambda: call_url(f"{client.base_url}models", client.api_key)[0] == 401)

@@ -45,12 +45,14 @@ class UsageMeter:
         self._tail = TenantRows()
         """The entries from the end of `_ranges` up to `_next_number`."""
         self._next_number = 0
-        self._costs = collections.defaultdict[int, collections.Counter[str]](collections.Counter)
-        """In nano-USD, by month and by TENANT/SCOPE."""
+        self._costs = collections.defaultdict[tuple[int, str], dict[str, int]](dict)
+        """In nano-USD, by month and tenant, and then by scope."""
         self._owed_pause_s = 0.0
 
     def get_cost(self, month: int, name: str) -> int:
-        return self._costs[month][name] if month in self._costs else 0
+        """`name` is TENANT/SCOPE."""
+        tenant, _, scope = name.partition("/")
+        return self._costs.get((month, tenant), {}).get(scope, 0)
 
     async def refresh(self) -> None:
         """After an error, the state is consistent, and the next call continues."""
@@ -60,8 +62,9 @@ class UsageMeter:
         elif abs(now - listed_at) > _RANGE_CHECK_INTERVAL_S:
             await self._take_new_ranges()
             self._ranges_listed_at = now
-            for month in [each for each in self._costs if each < get_month(now) - 1]:
-                del self._costs[month]
+            if get_month(now) != get_month(listed_at):
+                for key in [each for each in self._costs if each[0] < get_month(now) - 1]:
+                    del self._costs[key]
         await self._follow_log()
 
     async def read_usage(self, tenant: str, query: UsageQuery) -> list[Row]:
@@ -134,8 +137,9 @@ class UsageMeter:
 
     def _add_cost(self, month: int, row: TotalsRow | UsageRecord) -> None:
         if row.tenant and row.cost_nano_usd:
+            costs = self._costs[month, row.tenant]
             for scope in {"", get_project_scope(row.project_id), row.key_id}:
-                self._costs[month][f"{row.tenant}/{scope}"] += row.cost_nano_usd
+                costs[scope] = costs.get(scope, 0) + row.cost_nano_usd
 
     async def _pause(self, row_count: int) -> None:
         self._owed_pause_s += row_count * _PAUSE_PER_ROW_S

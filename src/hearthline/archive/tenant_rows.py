@@ -13,7 +13,7 @@ from collections.abc import Iterator
 import msgspec
 
 from hearthline.archive.encoding import decode_object, encode_object, report_damage
-from hearthline.billing.buckets import MINUTE_S, Counts, Group, Row, add_rows, get_tier
+from hearthline.billing.buckets import MINUTE_S, Counts, Row, Tier
 from hearthline.billing.totals import HOUR_S, TotalsRow
 from hearthline.billing.usage import UsageRecord
 from hearthline.objects.interface import ObjectStore
@@ -30,21 +30,17 @@ class TenantRows:
     """Several rows of a tenant can have one group."""
 
     def __init__(self) -> None:
-        self._open_rows = collections.defaultdict[str, dict[Group, Counts]](dict)
+        self._open_rows = collections.defaultdict[str, dict[tuple[object, ...], Counts]](dict)
         self._chunks = collections.defaultdict[str, list[bytes]](list)
         self._addition_count = 0
 
     def add_record(self, record: UsageRecord) -> None:
-        tier = get_tier(is_batch=bool(record.batch_id), is_flex=record.is_flex)
-        minute = max(0, int(record.finished_at // MINUTE_S))
-        group = Group(minute, record.key_id, record.project_id, record.model, tier)
-        self._add_row(record, group, int(not record.is_adjustment))
+        minute = int(record.finished_at // MINUTE_S)
+        self._add_row(record, minute, bool(record.batch_id), not record.is_adjustment)
 
     def add_totals(self, hour: int, row: TotalsRow) -> None:
         """Add a tenant's row to the first minute of `hour`."""
-        tier = get_tier(is_batch=row.is_batch, is_flex=row.is_flex)
-        group = Group(hour * HOUR_S // MINUTE_S, row.key_id, row.project_id, row.model, tier)
-        self._add_row(row, group, row.requests)
+        self._add_row(row, hour * HOUR_S // MINUTE_S, row.is_batch, row.requests)
 
     def list_chunks(self, tenant: str) -> list[bytes]:
         """Return the tenant's rows for `decode_chunks`."""
@@ -63,10 +59,22 @@ class TenantRows:
         offsets = itertools.accumulate(map(len, parts), initial=_HEADER.size)
         return b"".join((_HEADER.pack(*offsets), *parts))
 
-    def _add_row(self, source: UsageRecord | TotalsRow, group: Group, request_count: int) -> None:
-        tokens = source.prompt_tokens, source.cached_tokens, source.completion_tokens
-        counts = Counts(request_count, *tokens, source.cost_nano_usd)
-        add_rows(self._open_rows[source.tenant], [(group, counts)])
+    def _add_row(
+        self, row: UsageRecord | TotalsRow, minute: int, is_batch: bool, request_count: int
+    ) -> None:
+        """This runs for every record, so its group is a tuple, which encodes like a `Group`."""
+        tier = Tier.BATCH.value if is_batch else int(row.is_flex)
+        rows, group = (
+            self._open_rows[row.tenant],
+            (minute, row.key_id, row.project_id, row.model, tier),
+        )
+        if not (counts := rows.get(group)):
+            counts = rows[group] = Counts()
+        counts.requests += request_count
+        counts.prompt_tokens += row.prompt_tokens
+        counts.cached_tokens += row.cached_tokens
+        counts.completion_tokens += row.completion_tokens
+        counts.cost_nano_usd += row.cost_nano_usd
         self._addition_count += 1
         if self._addition_count >= _MAX_OPEN_ADDITIONS:
             self._close_rows()

@@ -80,10 +80,6 @@ def add_results(sums: dict[Group, Counts], rows: Iterable[Row]) -> None:
         raise TooManyResultsError
 
 
-def get_tier(*, is_batch: bool, is_flex: bool) -> Tier:
-    return Tier.BATCH if is_batch else Tier(is_flex)
-
-
 def get_project_scope(project_id: str) -> str:
     """A spend limit's scope is this, a key's ID, or empty for the whole tenant."""
     return project_id or "default"

@@ -109,6 +109,7 @@ class DeleteTenant(BaseChange, frozen=True):
         for key_hash in registry.list_key_hashes(self.name):
             registry.revoke_key(key_hash)
         registry.tenants[self.name] = registry.key_rotations[self.name] = None
+        registry.key_rotations[f"{self.name}/admin"] = None
         registry.own_limits[self.name] = registry.change_budgets[self.name] = None
         for table in (registry.projects, registry.service_accounts, registry.reached_limits):
             table.delete_values(f"{self.name}/")

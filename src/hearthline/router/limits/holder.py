@@ -139,11 +139,13 @@ class LeaseHolder:
         self, holding: Holding, limit: float, charge: Charge, amount: int, now: float
     ) -> Failure | None:
         """A refusal has a `retry_after_ms` unless it is final."""
-        quota, lease = holding.quota, holding.lease
+        quota, lease, wait_s = holding.quota, holding.lease, holding.find_wait_s(amount, now)
         if quota.unit is Unit.NANO_USD_PER_MONTH:
             # Queued work and a default estimate can reserve far more than will be billed.
             is_accurate = lease.output_tokens and not charge.is_flex
-            if lease.billed >= limit or (is_accurate and holding.get_used(now) >= limit):
+            # A remainder below one request could take a minute to reach any metro's lease.
+            used = holding.get_used(now) + (0 if wait_s is None else amount)
+            if lease.billed >= limit or (is_accurate and used >= limit):
                 scope = quota.scope
                 kind = "api_key" if scope == charge.key_id else "project"
                 return failures.SPEND_LIMITS_EXCEEDED[kind if scope else "organization"]
@@ -155,7 +157,7 @@ class LeaseHolder:
                 message = f"The prompt has about {charge.prompt_tokens} tokens, and the {owner}'s "
                 message += f"limit is {limit:.10g} a minute."
                 return Failure(429, "request_too_large", message)
-        if (wait_s := holding.find_wait_s(amount, now)) is None:
+        if wait_s is None:
             return None
         delay_s = wait_s + self._runtime.add_jitter(MIN_RENEWAL_INTERVAL_S + 0.1)
         return replace(failures.RATE_LIMITED, message=message, retry_after_ms=round(1000 * delay_s))

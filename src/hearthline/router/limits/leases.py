@@ -8,7 +8,7 @@ from hearthline.router.limits.counters import WINDOW_S, Bucket, Counter, Monthly
 from hearthline.router.limits.quotas import Quota, Unit
 
 DEFAULT_OUTPUT_TOKENS = 256
-"""What a request reserves until one of its quota has finished."""
+"""What a request reserves until the mean output of its quota is known."""
 MAX_RENEWAL_INTERVAL_S = 2.0
 HOLDER_TIMEOUT_S = 5.0
 IDLE_TIMEOUT_S = 120.0
@@ -20,7 +20,11 @@ _FIRST_REPORTS_S = 0.5
 _BUCKET_SLACK_S = 1.5
 """Further refill that a ledger keeps, because reports come late and small shares go unused."""
 _DEMAND_TIME_CONSTANT_S = 3.0
+_PREDICTION_AGE_PER_HOLDER_S = 0.001
+"""Keeps the cost of a round of renewals from growing with the square of the holders."""
 _OUTPUT_SAMPLE_COUNT = 50
+_MIN_FINISHED_SHARE = 0.9
+"""Short outputs finish first, so their mean is too low until most requests have finished."""
 _MAX_LEASE_AGE_S = 30.0
 
 
@@ -32,6 +36,7 @@ class Report(msgspec.Struct, array_like=True, gc=False):
     """With refunds and with the corrections of finished requests, so it can be negative."""
     offered: float = 0.0
     """Also counts the refused requests."""
+    started_count: int = 0
     finished_count: int = 0
     output_tokens: int = 0
     """Of the finished requests."""
@@ -59,7 +64,7 @@ class Lease(msgspec.Struct, frozen=True, array_like=True, gc=False):
     expiry_s: tuple[float, float]
     """Until the first and the last of `used` expire."""
     output_tokens: int
-    """The mean of the finished requests, or 0 if there was none."""
+    """The mean of the finished requests, or 0 while too few have finished."""
     billed: int
     is_provisional: bool = False
     """The coordinator may not know every holder yet, so it is small, and is renewed when used."""
@@ -147,6 +152,7 @@ class Holding:
     def add_amount(self, amount: float, now: float) -> None:
         """A negative `amount` is a refund."""
         self.report.used += amount
+        self.report.started_count += 1 if amount >= 0 else -1
         self._balance -= amount
         self._used_since_lease += amount
         if self._own_counter and self._limit:
@@ -193,6 +199,8 @@ class _Holder(msgspec.Struct, gc=False):
     latest_demand_per_s: float = 0.0
     amount: float = 0.0
     rate_per_s: float = 0.0
+    predicted_use: float = 0.0
+    """Since its last report, as of the ledger's last prediction."""
 
     def predict_use(self, now: float) -> float:
         age_s = now - self.reported_at
@@ -206,9 +214,13 @@ class Ledger:
     __slots__ = (
         "_counter",
         "_demand_per_s",
+        "_finished_count",
         "_holders",
-        "_output_count",
+        "_is_mean_known",
         "_output_tokens",
+        "_predicted_at",
+        "_predicted_use",
+        "_started_count",
         "created_at",
         "is_known",
         "month",
@@ -230,7 +242,9 @@ class Ledger:
         self._holders: dict[str, _Holder] = {}
         self._demand_per_s = 0.0
         """The sum over `_holders`."""
-        self._output_tokens, self._output_count = 0.0, 0
+        self._output_tokens, self._is_mean_known = 0.0, False
+        self._started_count = self._finished_count = 0
+        self._predicted_at, self._predicted_use = -math.inf, 0.0
 
     def remove_silent_holders(self, now: float) -> None:
         timeout_at = now - HOLDER_TIMEOUT_S
@@ -243,10 +257,13 @@ class Ledger:
             self._continue_from(report, limit, now)
         self.reported_at = now
         self._counter.add_amount(report.used, limit, now)
+        self._started_count += report.started_count
         if count := report.finished_count:
-            self._output_count = max(count, min(self._output_count + count, _OUTPUT_SAMPLE_COUNT))
+            self._finished_count += count
+            self._is_mean_known |= self._finished_count >= _MIN_FINISHED_SHARE * self._started_count
+            sample_count = max(count, min(self._finished_count, _OUTPUT_SAMPLE_COUNT))
             deviation = report.output_tokens - count * self._output_tokens
-            self._output_tokens += deviation / self._output_count
+            self._output_tokens += deviation / sample_count
         if not report.needs_lease:
             return
         holder = self._holders[holder_name]
@@ -256,7 +273,8 @@ class Ledger:
         weight = (1 - decay) / elapsed_s if elapsed_s > 1e-3 else 1 / _DEMAND_TIME_CONSTANT_S
         demand_per_s = decay * holder.demand_per_s + weight * report.offered
         self._demand_per_s += demand_per_s - holder.demand_per_s
-        holder.demand_per_s, holder.reported_at = demand_per_s, now
+        self._predicted_use -= holder.predicted_use
+        holder.demand_per_s, holder.reported_at, holder.predicted_use = demand_per_s, now, 0.0
 
     def grant_lease(
         self, holder_name: str, limit: float, metro_count: int, random_fraction: float, now: float
@@ -268,7 +286,7 @@ class Ledger:
         used -= (slack := _BUCKET_SLACK_S * refill_per_s)
         remaining, expected_use = capacity - used, self._demand_per_s * MAX_RENEWAL_INTERVAL_S
         if expected_use > remaining / 10:
-            remaining -= sum(e.predict_use(now) for e in holders.values() if e is not holder)
+            remaining -= self._predict_unreported_use(now)
         share = holder.demand_per_s / self._demand_per_s if self._demand_per_s > 1e-9 else 1.0
         threshold = float(is_bucket)
         if expected_use <= remaining + refill_per_s * MAX_RENEWAL_INTERVAL_S and (
@@ -289,10 +307,18 @@ class Ledger:
             max(0.0, used),
             get_wait_s(capacity - 1 + slack, limit, now),
             (get_wait_s(used - 1e-3, limit, now), get_wait_s(0, limit, now)),
-            math.ceil(max(1.0, self._output_tokens)) if self._output_count else 0,
+            math.ceil(max(1.0, self._output_tokens)) if self._is_mean_known else 0,
             self.spend.billed if self.spend else 0,
             is_new,
         )
+
+    def _predict_unreported_use(self, now: float) -> float:
+        holders = self._holders.values()
+        if now >= self._predicted_at + _PREDICTION_AGE_PER_HOLDER_S * len(holders):
+            for holder in holders:
+                holder.predicted_use = holder.predict_use(now)
+            self._predicted_at, self._predicted_use = now, sum(e.predicted_use for e in holders)
+        return self._predicted_use
 
     def _continue_from(self, report: Report, limit: float, now: float) -> None:
         """Take over what an earlier coordinator has told the holder."""
