@@ -2,11 +2,11 @@
 
 **Severity:** limit
 
-**Issue:** For a model without a tokenizer, a home can raise a bill to the router's estimate, which is 16% too high for English prose and up to 2.6 times for Russian
+**Issue:** For a model without a tokenizer, which has no price, a home can raise the recorded tokens to the router's estimate, which is 16% too high for English prose and up to 2.6 times for Russian
 
 **Workaround:** Give each model a tokenizer
 
-**Status:** partly fixed. With a tokenizer it is fixed.
+**Status:** partly fixed. With a tokenizer it is fixed, and a price requires one.
 
 **Found by:** the project's records
 
@@ -16,7 +16,8 @@
 
 **Why it remains:** Take one text, and two tokenizers that split it into 100 and 120 tokens. A router that knows neither sees the same messages from an honest home with the second and from an inflating home with the first.
 Any rule bills both alike, so it either accepts the inflation or underbills the honest home. Only the tokenizer separates the cases, and a home's copy of it is no more trustworthy than its count.
-Refusing every model without a tokenizer would stop `hearthline up` and each existing catalogue, whose usage has no price yet. When models get prices, a price should require a tokenizer.
+Refusing every model without a tokenizer would stop each catalogue that has no prices.
+With a price, a home can still claim the template's allowance, and can deny a cache hit, which looks like an eviction. See [prices.md](../prices.md).
 
 **Failed attempts:** See [recounts.md](../recounts.md).
 

@@ -2,21 +2,21 @@
 
 **Severity:** minor
 
-**Issue:** A tenant can get two bursts of its rate limit while the granting router is slow, and one for each router if the standby is slow too, or during an upgrade
+**Issue:** A tenant can get two bursts of its rate limit while the granting router is slow, and one for each router if the standby is slow too
 
 **Workaround:** Leave a margin in the limit
 
-**Status:** partly fixed. While neither the granting router nor its standby answers, and for routers of 0.7.0, each router still has the whole burst.
+**Status:** partly fixed. While neither the granting router nor its standby answers, each router still has the whole burst.
 That is an expected failure in `tests/known_issues/test_core_finds.py`.
 
 **Found by:** an independent model-run test
 
 **Symptom:** With a limit of 5 requests/s, six routers accepted 32 to 36 concurrent requests instead of 6, and then refused the tenant for 6 s.
 
-**Cause:** In `RateLimits`, each router has the whole bucket, and learns of the others' requests a tick later.
+**Cause:** Each router had the whole bucket, and learned of the others' requests a tick later.
 
 **Fix:** A request that passes that bucket also needs a grant from one router, chosen by rendezvous hashing of the tenant. If it does not answer, the next in that order grants.
-With one of four routers paused, 6 of 18 concurrent requests were accepted, and all 18 without that standby. See `router/rpc/rate_grants.py`.
+With one of four routers paused, 6 of 18 concurrent requests were accepted, and all 18 without that standby. See `router/limits/tenant_limits.py`.
 
 **Test:** `tests/simulator/test_rate_limits.py`
 

@@ -2,7 +2,7 @@
 
 **Severity:** limit
 
-**Issue:** Until it is revoked, a stolen router learns the API keys without a public key whose requests its metro runs, and can make a keyed request of any metro fail or run twice
+**Issue:** Until it is revoked, a stolen router learns the API keys without a public key whose requests its metro runs, and can make a keyed request of any metro fail or run twice. It can also make a limit of any tenant refuse too early or too late
 
 **Workaround:** Rotate the keys that were registered by their hash alone. After a theft, follow [the steps](../../docs/credentials.md#revoke-a-machine)
 
@@ -14,5 +14,7 @@
 
 Idempotency keys are decided by two votes of three metros, and by a list of voters that every metro writes. That tolerates a metro that is down, but not one that lies.
 Tolerating one liar needs four voters, three votes and a signature on each, for every keyed request.
+
+A metro's reports of use cannot be verified either: it can forge the usage records behind them. The limits themselves stay as they were set.
 
 **Failed attempts:** None was built. [The design](../stolen-routers.md) has the rejected options.

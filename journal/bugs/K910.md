@@ -1,0 +1,18 @@
+# K910: A spend limit does not know the costs of a metro that is down
+
+**Severity:** limit
+
+**Issue:** While a metro or the object store is down, a tenant that was idle for two minutes can exceed a spend limit by the month's costs that cannot be read. In a partition, each side can use a whole limit
+
+**Workaround:** Set a spend limit below the amount that must never be exceeded
+
+**Status:** open, as a [limit](../../README.md#limits) of the design
+
+**Found by:** the design of [the fleet's limits](../fleet-limits.md)
+
+**Why it remains:** A month's costs are in each metro's own log, which only that metro may read. A coordinator keeps them while the tenant is active, and waits 30 s for them otherwise.
+Refusing longer would let one metro's outage stop every tenant with a spend limit. A limit that was already reached stays so, because the registry has that.
+
+**Failed attempts:** None was built.
+
+**Test:** `tests/simulator/test_fleet_limits.py::test_each_side_of_a_partition_serves_and_stays_within_the_limit` bounds the partition.
