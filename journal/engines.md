@@ -46,3 +46,8 @@ llama-server answers an image for a text model with 500, and Ollama a bad schema
 File times move with clock steps. Requiring the process to listen on the engine's port would exclude engines behind
 a proxy. So a process ID counts if it was written while the watchdog ran, if its start tick is on record, or if it listens
 on some port that is not another engine's.
+
+## The full run on real engines
+
+All 1,029 tests of `scripts/test-engines` ran in pieces, on idle cores except for the 19 of `test_validation.py`: 1,016 passed, and 13 do not apply to their engine. [K920](bugs/K920.md) explains the five failures of the run before.
+A separate script with 27 directed cases, not streamed, got 26 correct answers and one explicit failure from both vLLM and llama-server. Ollama refused all 27. No answer was silently wrong.
