@@ -106,6 +106,11 @@ def test_outage_of_two_hours_loses_and_doubles_nothing(objects, applies_calls):
     assert count_lost_s(objects, 7400, is_killed=False) == 0
 
 
+def test_stop_repeats_a_failed_write(objects):
+    objects.outage_s = range(90, 101)
+    assert count_lost_s(objects, 100, is_killed=False) == 0
+
+
 def test_crash_in_an_outage_loses_at_most_that_outage_too(objects):
     objects.outage_s = range(100, 1000)
     assert 0 < count_lost_s(objects, 500, is_killed=True) <= 400 + LOSS_BOUND_S

@@ -191,6 +191,9 @@ def test_status_shows_flex_work(cluster):
 
 def test_router_that_stops_loses_nothing_and_one_that_is_killed_doubles_nothing(cluster):
     wait_until(lambda: list_home_states(cluster, EAST_HOME) <= {"idle", None})
+    read_report(cluster)  # It starts the writes of earlier tests' work on a neighbour's home.
+    key = ("hearthline_ledger_unwritten_bytes",)
+    wait_until(lambda: not any(read_metrics(each)[key] for each in cluster.description.routers))
     tokens = sum_column(read_report(cluster), "completion_tokens")
     run_streams(cluster, [EAST_INDEX, SECOND_EAST_INDEX] * 2)
     _, first, second, _ = cluster.description.routers

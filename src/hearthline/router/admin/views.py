@@ -85,6 +85,8 @@ class _FindRequest(msgspec.Struct):
 
 class _GetStreams(msgspec.Struct):
     metro: str
+    merge_timeout_s: float
+    """After this, the answer lacks the newest counts."""
 
 
 _Query = TypeVar("_Query", _GetRouter, _GetMetro, _FindHomes, _FindRequest, _GetStreams)
@@ -182,7 +184,10 @@ class Views:
     async def describe_clean_history(self, metro: str) -> CleanHistory:
         async def fetch_streams(name: str) -> StreamsByHour | None:
             with contextlib.suppress(StoreUnavailableError, ObjectStoreUnavailableError):
-                call = self._ask_metro(_GET_STREAMS, _GetStreams(name), self._read_streams)
+                # A hedged call would start a second merge.
+                timeout_s = _ROUTER_TIMEOUT_S if name == self._metro else _HEDGE_DELAY_S / 2
+                query = _GetStreams(name, timeout_s)
+                call = self._ask_metro(_GET_STREAMS, query, self._read_streams)
                 return await _try_call(call, _METRO_TIMEOUT_S)
             return None
 
@@ -299,8 +304,7 @@ class Views:
         return HomePage(summaries.select_listed_homes(matches), len(matches))
 
     async def _read_streams(self, query: _GetStreams) -> StreamsByHour:
-        """If the merge of the newest counts is slow, answer without them."""
-        await _try_call(self.ledger.open_current_store(_MAX_HISTORY_AGE_S), _HEDGE_DELAY_S / 2)
+        await _try_call(self.ledger.open_current_store(_MAX_HISTORY_AGE_S), query.merge_timeout_s)
         store, now = await self.ledger.open_store(), self._router.runtime.get_wall_time()
         months = {format_month(now - age * HOUR_S) for age in range(0, HISTORY_HOURS + 1, 24)}
         indexes = await map_concurrently(store.read_index, months)

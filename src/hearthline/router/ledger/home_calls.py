@@ -18,7 +18,7 @@ from hearthline.router.ledger.service import LedgerService
 from hearthline.store.interface import StoreUnavailableError
 
 _LOGS_TIMEOUT_S = 5.0
-_MAX_EARNINGS_AGE_S = 10.0
+_MAX_EARNINGS_AGE_S = 30.0
 """However often homes ask, a router merges and reads the ledger for them once in this time."""
 
 
@@ -82,7 +82,7 @@ class HomeCalls:
                 return
             self._snapshot, now = None, runtime.get_wall_time()
             with contextlib.suppress(ObjectStoreUnavailableError, StoreUnavailableError):
-                store = await self._ledger.open_current_store(_MAX_EARNINGS_AGE_S)
+                store = await self._ledger.open_current_store(0)
                 names = format_previous_month(now), format_month(now)
                 months = {name: await store.read_month(name) for name in names}
                 self._snapshot = months, await store.read_schedule(), now

@@ -32,6 +32,7 @@ MAX_QUEUED_BYTES = 64 << 20
 _MERGE_INTERVAL_S = 300.0
 _ROUTER_TIMEOUT_S = 1.5
 _STOP_TIMEOUT_S = 2.0
+_STOP_RETRY_DELAY_S = 0.2
 _OUTAGES = (ObjectStoreUnavailableError, StoreUnavailableError, PeerUnavailableError)
 
 _T = TypeVar("_T")
@@ -85,9 +86,14 @@ class LedgerService:
 
     async def stop(self) -> None:
         """Write the remaining observations, for at most `_STOP_TIMEOUT_S`."""
-        self._start_writes()
-        if self._writes:
-            await asyncio.wait(self._writes.values(), timeout=_STOP_TIMEOUT_S)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_STOP_TIMEOUT_S):
+                self._start_writes()
+                while any(self._queues.values()):
+                    await asyncio.wait(self._writes.values())
+                    if any(self._queues.values()):
+                        await asyncio.sleep(_STOP_RETRY_DELAY_S)
+                        self._start_writes()
 
     def count_queued_bytes(self) -> int:
         return sum(len(delta.data) for queue in self._queues.values() for delta in queue)

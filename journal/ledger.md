@@ -1,0 +1,51 @@
+# The ledger and homes' pay
+
+**Problem.** Homes could be credited only with what tenants were billed. That has no availability, although placement by energy leaves slow GPUs idle, and its `gpu_ms` was slot time ([K940](bugs/K940.md)).
+
+## Storage
+
+Busy time is a union over up to 15 routers of three metros, so counters cannot be added. A GPU's hour holds intervals at 0.1 s, whose union is idempotent, and counts, which need each delta exactly once.
+
+| Option | Result |
+|---|---|
+| The home keeps the ledger | Not built: every figure would be its claim |
+| Derive it from the usage log | Not built: no availability, no lost attempts, and a month is 12 billion records |
+| Each router updates the hour's object | Not built: 1.7 MB for 1,200 GPUs, rewritten by 15 contending writers every 30 s |
+| Close an hour after a delay, and drop its intervals | Not built: a delta that follows a long outage is then doubled or lost |
+| Immutable deltas, merged into a new version of the hour, and committed by a conditional write of the month | Chosen. The hour names its deltas, so any lateness and any number of mergers are exact. A report reads one object for each metro |
+
+With 1,200 busy GPUs, a delta has 31 KB, and an hour 1.7 MB, which is 36 GB a month for 36,000. Merging five minutes into a nearly full hour took 1.4 s of CPU on a saturated machine, with a longest step of 80 ms, which decodes the hour.
+One router does that every five minutes, and more often while someone reads. Rows encoded as bytes would shorten that step; it was not tried.
+
+## Tokens
+
+| Option | Result |
+|---|---|
+| The bill's counts: the lower of the home's and the router's | Rejected. A home could claim up to the router's limit, which has margins |
+| The router's limit without margins | Tried. Without a tokenizer it counted 18,010 tokens for the fake engine's 1,200, because that estimate must never be too low |
+| The tokenizer's count, or else words | Chosen. It is independent of the claim, and errs low |
+
+Tokens are recorded after the outcome's fenced commit, so an adoption cannot repeat them. Lost and preempted attempts earn nothing: a home could send one token, report a preemption, and be paid for the prompt.
+
+## Availability
+
+| Option | Flaw |
+|---|---|
+| Reported slots | A home declines everything, or claims to be full |
+| Reservations without a grant | A home needs no GPU to pull |
+| Any recent completion | One request in each period suffices |
+| Audits' examinations | They need canaries, and repeat until a GPU has time |
+| A probe decides the time before it | A home refuses for a while after each probe, and the long gaps are paid |
+| A probe with a background deadline, built first | A home can decline every stream |
+| A stream at memoryless times decides the time after it | Chosen. The expected paid share is the served share, whatever the home's schedule |
+
+`tests/ledger/test_observations.py` checks that on simulated days. Probes run only while availability has a rate, because they cost energy and evict llama-server's caches.
+One real GPU can answer probes for 16 claimed ones, so the operator sets the number that is paid.
+
+## Measurements
+
+| Check | Result |
+|---|---|
+| Energy, against the engines' logs, in the reclaim run of [clean-share.md](clean-share.md) | 1.642 MJ and 1.592 MJ. The 3% are the links' round trips |
+| Output tokens, after a store outage of 50 s and a kill of one of five owners | 1,761,619 of 1,788,305. The rest is about 15 s of that router |
+| Paid availability, with one of three routers killed 29 s after its last write and restarted 10 s later | Its two homes lost 37 and 41 s, and the other six nothing |
