@@ -13,6 +13,7 @@ from hearthline.protocol.events import TokenCounts
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.ledger import service
 from hearthline.router.metrics import Metrics
+from hearthline.router.rpc.methods import PeerUnavailableError
 from hearthline.runtime import Runtime
 from hearthline.testbed.simulator.objects import MemoryObjectStore
 from tests.support.router_parts import connect_node
@@ -104,6 +105,22 @@ def test_crash_loses_at_most_the_stated_time(objects, duration_s):
 def test_outage_of_two_hours_loses_and_doubles_nothing(objects, applies_calls):
     objects.outage_s, objects.applies_calls = range(100, 7300), applies_calls
     assert count_lost_s(objects, 7400, is_killed=False) == 0
+
+
+async def test_only_a_neighbour_may_write_a_delta(objects):
+    router = Mock(objects=objects, runtime=Runtime())
+    router.config.metro = "denver"
+    router.config.metros = [
+        SimpleNamespace(name=name, is_neighbour=name == "near") for name in ("near", "far")
+    ]
+    service.LedgerService(router)
+    _, accept_delta = router.peers.register_stream_handler.call_args.args
+    delta = SimpleNamespace(metro="denver", name="name", data=b"")
+    with pytest.raises(PeerUnavailableError):
+        await accept_delta(delta, Mock(caller_metro="far"))
+    assert not objects.database.objects
+    assert await accept_delta(delta, Mock(caller_metro="near"))
+    assert list(objects.database.objects) == ["ledger/denver/deltas/name"]
 
 
 def test_stop_repeats_a_failed_write(objects):

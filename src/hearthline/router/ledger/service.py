@@ -21,7 +21,7 @@ from hearthline.router.core import Router
 from hearthline.router.ledger.availability import AvailabilityMonitor
 from hearthline.router.ledger.recent import HomeFigures
 from hearthline.router.ledger.recorder import Recorder
-from hearthline.router.rpc.methods import Method, PeerUnavailableError
+from hearthline.router.rpc.methods import IncomingCall, Method, PeerUnavailableError, StreamMethod
 from hearthline.store.interface import StoreUnavailableError
 
 WRITE_INTERVAL_S = 30.0
@@ -45,7 +45,10 @@ class _EncodedDelta(msgspec.Struct, frozen=True):
     data: bytes
 
 
-_WRITE_DELTA = Method[_EncodedDelta, bool]("write_delta", _EncodedDelta, bool, is_fleet_wide=True)
+_WRITE_DELTA = StreamMethod[_EncodedDelta, None, bool](
+    "write_delta", _EncodedDelta, None, bool, is_fleet_wide=True
+)
+"""It has no items. Only the handler of such a method learns the caller's metro."""
 _FLUSH = Method[None, bool]("flush_ledger", None, bool)
 _SUM_RECENT = Method[float, dict[str, HomeFigures]]("sum_recent", float, dict[str, HomeFigures])
 
@@ -69,7 +72,7 @@ class LedgerService:
         self._merge: asyncio.Task[ObjectStoreUnavailableError | None] | None = None
         self._merged_at = -math.inf
         """The start of the last merge that succeeded."""
-        router.peers.register_handler(_WRITE_DELTA, self._accept_delta)
+        router.peers.register_stream_handler(_WRITE_DELTA, self._accept_delta)
         router.peers.register_handler(_FLUSH, lambda _: self._flush_and_read_rates())
         router.peers.register_handler(_SUM_RECENT, self.recorder.sum_recent_figures)
 
@@ -211,8 +214,11 @@ class LedgerService:
                 return
         raise PeerUnavailableError
 
-    async def _accept_delta(self, delta: _EncodedDelta) -> bool:
-        if delta.metro == self._router.config.metro:
+    async def _accept_delta(self, delta: _EncodedDelta, call: IncomingCall[None]) -> bool:
+        """Only neighbours use this metro's homes, so no other metro may change their pay."""
+        config = self._router.config
+        is_neighbour = any(m.is_neighbour and m.name == call.caller_metro for m in config.metros)
+        if is_neighbour and delta.metro == config.metro:
             with contextlib.suppress(*_OUTAGES):
                 await self._write_delta(delta)
                 return True
