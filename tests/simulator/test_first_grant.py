@@ -9,13 +9,15 @@ from msgspec.structs import replace
 from hearthline.journal.requests import RequestJournal
 from hearthline.protocol.messages import Reserve
 from hearthline.router.claims.arrivals import KeyArrivals
+from hearthline.router.claims.creation import NewClaim
 from hearthline.router.failures import FLEET_BUSY, ROUTER_STALLED
 from hearthline.router.fleet.loop_lag import LoopLag
 from hearthline.router.fleet.node_link import NodeLink
 from hearthline.router.requests.context import RequestContext
 from hearthline.router.requests.events import Offered
 from hearthline.router.requests.table import RequestTable
-from hearthline.router.submission.key_lookup import KeyLookup
+from hearthline.router.submission.key_lookup import KeyLookup, LookupBudget
+from hearthline.router.submission.repeats import Repeats
 from hearthline.router.submitter import Submitter
 from hearthline.store import keys
 from hearthline.testbed.scenario import Journal, Metro
@@ -325,3 +327,23 @@ def test_keyed_retry_allows_for_the_commit_before_its_grant(monkeypatch):
     requests.append(replace(retry, idempotency_key="key", retry_count=1))
     run_requests(cluster, requests)
     assert 50 < targets_ms[100] - targets_ms[200] < 150
+
+
+@pytest.mark.parametrize(
+    ("read_s", "expected_code"), [(0, "fleet_busy"), (1, "journal_unavailable")]
+)
+def test_repeat_gets_no_429_after_a_slow_read_of_its_refused_request(
+    monkeypatch, read_s, expected_code
+):
+    cluster, open_repeat = create_stalling_cluster(monkeypatch, "commit", 1.2), Repeats.open_repeat
+
+    async def open_slowly(*arguments):
+        await asyncio.sleep(read_s)
+        monkeypatch.setattr(RequestTable, "submit_request", lambda *_: FLEET_BUSY)
+        monkeypatch.setattr(LookupBudget, "take_budget", lambda _: False)
+        return await open_repeat(*arguments)
+
+    monkeypatch.setattr(Repeats, "open_repeat", open_slowly)
+    monkeypatch.setattr(NewClaim, "withdraw", lambda _: None)
+    _, (_, repeat) = run_submissions(cluster, "key", 0, 3)
+    assert repeat.calls[0].error_code == expected_code

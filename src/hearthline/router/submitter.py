@@ -10,7 +10,11 @@
 | Search, grant and commit                  | `OwnedRequest`     |
 """
 
+from http import HTTPStatus
+
 from hearthline.protocol.errors import Failure, RequestError
+from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
+from hearthline.router import failures
 from hearthline.router.forwarding.forwarder import Forwarder
 from hearthline.router.limits.tenant_limits import TenantLimits
 from hearthline.router.requests.dependencies import Dependencies
@@ -29,6 +33,7 @@ class Submitter:
         local: LocalSubmitter,
     ) -> None:
         self._get_time = dependencies.runtime.get_time
+        self._add_jitter = dependencies.runtime.add_jitter
         self._admission = dependencies.admission
         self._readiness = dependencies.readiness
         self._metrics = dependencies.metrics
@@ -67,5 +72,19 @@ class Submitter:
                 return await submit(submission)
             return await self._limits.submit(submission, submit)
         except RequestError as error:
-            self._metrics.record_reply(error.failure)
-            raise
+            if not self._is_late_key_refusal(submission, error.failure):
+                self._metrics.record_reply(error.failure)
+                raise
+        self._metrics.record_reply(failures.JOURNAL_SLOW)
+        raise failures.create_client_error(failures.JOURNAL_SLOW, self._add_jitter)
+
+    def _is_late_key_refusal(self, submission: Submission, failure: Failure) -> bool:
+        """A repeat reads its key's earlier request before its own admission, with no time limit.
+
+        If those reads have used up the time for a 429, the cause of the refusal is the journal.
+        """
+        return (
+            submission.idempotency_key is not None
+            and failure.status == HTTPStatus.TOO_MANY_REQUESTS
+            and self._get_time() > submission.received_at + TARGET_FIRST_TOKEN_S
+        )
