@@ -100,10 +100,15 @@ class ClaimSlot:
         reads = [archive.get_bucket_key(self.unchecked_digest)] if self.unchecked_digest else []
         return ClaimWrite(self.conditions, self.build_put(claim), self.state.cluster_id, reads)
 
-    def is_write_decisive(self, result: Result) -> bool:
-        """Return whether the `result` of `build_write` shows that its claim holds."""
-        if not (result.is_applied and (digest := self.unchecked_digest)):
-            return result.is_applied
+    def is_write_decisive(self, write: ClaimWrite, result: Result) -> bool:
+        """Return whether the `result` of `write` shows that its claim holds.
+
+        A slow journal gets several copies of a write, and a later copy may be answered first.
+        """
+        entry = result.find_entry(self.key)
+        is_stored = result.is_applied or (entry is not None and entry.value == write.put[1])
+        if not (is_stored and (digest := self.unchecked_digest)):
+            return is_stored
         bucket = result.find_entry(archive.get_bucket_key(digest))
         return not archive.may_be_archived(bucket, digest)
 
@@ -229,13 +234,14 @@ class ClaimTable:
                     write.conditions,
                     [write.put],
                     reads=write.reads,
+                    conflict_reads=[slot.key, *write.reads],
                     max_delay_s=BATCH_DELAY_S if slot.unchecked_digest else 0.0,
                     is_quota_exempt=not claim,
                 )
             )
             if result.cluster_id != write.cluster_id:
                 raise StoreUnavailableError("the journal was replaced during a vote")
-            if slot.is_write_decisive(result):
+            if slot.is_write_decisive(write, result):
                 return slot.build_vote(claim)
 
     def _apply_state(self, result: Result) -> TableState | None:

@@ -222,11 +222,12 @@ class RequestJournal(OutcomeStore):
         # The outcome's absence keeps a delayed copy of this write from reviving the request.
         conditions = [(record_key, ABSENT), (keys.OUTCOME + name, ABSENT), _require_session(record)]
         puts = [(record_key, value), (keys.WORK + name, work_value)]
+        claim_reads = claim.reads if claim else ()
         result = yield Transaction(
             [*conditions, *claim_conditions],
             [*puts, claim.put] if claim else puts,
-            reads=claim.reads if claim else (),
-            conflict_reads=[record_key, *(key for key, _ in claim_conditions)],
+            reads=claim_reads,
+            conflict_reads=[record_key, *(key for key, _ in claim_conditions), *claim_reads],
             max_delay_s=max_delay_s,
             tenant=info.tenant,
             needs_confirmation=claim is not None,

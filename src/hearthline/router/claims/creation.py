@@ -93,11 +93,11 @@ class NewClaim:
             if not (self._slot.accepts_claim(self._replaced_ids) or self._slot.claim == claim):
                 raise DuplicateKeyError
             with contextlib.suppress(ClaimChangedError):
-                current = await create(self._slot.build_write(claim))
+                current = await create(write := self._slot.build_write(claim))
                 break
             self._slot = await read_slot()
         self._claim, slot, result = claim, self._slot, current.claim_result
-        if slot.unchecked_digest and not (result and slot.is_write_decisive(result)):
+        if slot.unchecked_digest and not (result and slot.is_write_decisive(write, result)):
             self._slot = None
             with contextlib.suppress(StoreUnavailableError):
                 vote = await table.cast_vote(self.key_hash, claim, (), slot.state.homes.version)
