@@ -48,3 +48,16 @@ What remains is etcd's. Its Raft loop handles no message during an fsync, so an 
 | Pipeline and leader | 1.8 | 6.4 |
 | And the database's interval | 2.3 | 5.1 |
 | All five changes, and a keyed grant that does not wait for a slow commit | 0.03 | 0.05 |
+
+## At full size
+
+At an eighth of the size, no router reached the limit on its starting work, and the journal was too small for a long compaction.
+At full size, 100 ms cost 1.35, 0.79 and, on 16 cores, over 4 s. A probe logged each router's refusals, its commit lag and the compactions, for each second.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Admission took a slow disk for an overload. A commit lag over 250 ms lowered each router's limit to 32 requests, and 60 a second of 0.45 s each often exceed that | 165 of 249 unclean streams were refused by that limit, and commits were no faster for it | The target is 400 ms. The former 150 ms dated from when every keyed grant waited for its commit |
+| etcd commits its database after each 2,000 keys of a compaction, and applies writes only in the 10 ms between | Commits took 0.8 s in the second in which one began: 100 unclean streams. On 16 cores they took 1.1 s for 5 s | Batches of 10,000, which halved a compaction's duration. None starts while commits take over 100 ms, for up to 120 s |
+| A slow journal gets copies of a batch. If a later copy was answered first, a claim counted as undecided, and cost a second write and a read | Simulated with commits of 230 to 460 ms: 31.9% of keyed streams got 503 | The copy's conflict reads show the claim and the filter: 0.13%, against 0.05% unkeyed |
+
+The first two rows were measured together: 0.79 s fell to 0.09 s. [peak-faults.md](peak-faults.md) has the later runs.

@@ -80,7 +80,7 @@ FAILURES_PER_SUCCESS = 0.25
 # The router's core and its journal. Work is counted in small requests.
 
 TARGET_LOOP_LAG_S = 0.015
-TARGET_COMMIT_LAG_S = 0.15
+TARGET_COMMIT_LAG_S = 0.4
 """Admission limits the work between it and the commit, so that neither lag exceeds its target."""
 LAG_GAIN_PER_S = 1.5
 """Relative change of that limit per second, for each unit of ln(target / lag)."""

@@ -29,7 +29,8 @@ _TUNING_VARIABLES = {
     "GOMAXPROCS": "2",
     # Each call copies the buffer of uncommitted writes, so most of the heap is garbage.
     "GOGC": "200",
-    "ETCD_EXPERIMENTAL_COMPACTION_BATCH_LIMIT": "2000",
+    # Each batch ends with a commit of the database, which stops all writes for two fsyncs.
+    "ETCD_EXPERIMENTAL_COMPACTION_BATCH_LIMIT": "10000",
     "ETCD_EXPERIMENTAL_BACKEND_BBOLT_FREELIST_TYPE": "map",
     # etcd formats the whole of a slow transaction for its warning, even if it then logs nothing.
     "ETCD_EXPERIMENTAL_WARNING_APPLY_DURATION": "1h",

@@ -139,9 +139,12 @@ async def test_routers_share_a_compaction_whose_duration_sets_the_interval(
     assert len(revisions) == expected_count
 
 
-@pytest.mark.parametrize(("target_multiple", "expected_count"), [(0.5, 0), (1.2, 2), (3, 0)])
-async def test_only_a_journal_just_above_its_target_is_compacted_sooner(
-    store, monkeypatch, target_multiple, expected_count
+@pytest.mark.parametrize(
+    ("target_multiple", "is_slow", "expected_count"),
+    [(0.5, False, 0), (1.2, False, 2), (1.2, True, 0), (3, False, 0)],
+)
+async def test_only_a_fast_journal_just_above_its_target_is_compacted_sooner(
+    store, monkeypatch, target_multiple, is_slow, expected_count
 ):
     revisions = []
 
@@ -155,5 +158,6 @@ async def test_only_a_journal_just_above_its_target_is_compacted_sooner(
     used_bytes = int(target_multiple * compaction.TARGET_JOURNAL_BYTES)
     for _ in range(2):
         await asyncio.sleep(0.2)
-        await compactor.compact_if_due(None, MemberStatus(Header(), db_size_in_use=used_bytes))
+        status = MemberStatus(Header(), db_size_in_use=used_bytes)
+        await compactor.compact_if_due(None, status, is_slow=is_slow)
     assert len(revisions) == expected_count

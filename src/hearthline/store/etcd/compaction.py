@@ -57,11 +57,15 @@ class Compactor:
             min_interval_s = MIN_INTERVAL_ABOVE_TARGET_S
         return min(max(min_interval_s, _INTERVAL_FACTOR * self._duration_s), MAX_INTERVAL_S)
 
-    async def compact_if_due(self, endpoint: Endpoint, status: MemberStatus) -> None:
+    async def compact_if_due(
+        self, endpoint: Endpoint, status: MemberStatus, *, is_slow: bool = False
+    ) -> None:
+        """While commits are slow, wait for `MAX_INTERVAL_S`: a compaction's fsyncs block them."""
         used_share = status.db_size_in_use / self._quota_bytes
         idle_s = self._loop.time() - self._compacted_at
         revision = status.header.revision
         self._min_used_bytes = min(self._min_used_bytes, status.db_size_in_use)
+        interval_s = MAX_INTERVAL_S if is_slow else self._compute_interval_s(status.db_size_in_use)
         if (
             status.has_space_alarm
             or used_share >= 1
@@ -71,7 +75,7 @@ class Compactor:
             # etcd counts compacted pages as free only after later writes, which a full store lacks.
             with contextlib.suppress(StoreFullError):
                 await self._put(_RECLAIM_KEY, b"")
-        elif idle_s > self._compute_interval_s(status.db_size_in_use) and await self._claim_turn():
+        elif idle_s > interval_s and await self._claim_turn():
             # A timeout leaves the compaction running, and lengthens the next interval and timeout.
             with contextlib.suppress(StoreUnavailableError):
                 await self._compact(endpoint, revision, self._compute_interval_s())

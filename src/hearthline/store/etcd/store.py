@@ -123,7 +123,8 @@ class EtcdStore:
 
     async def reclaim_space(self) -> None:
         status = await self._refresh_status()
-        await self._compactor.compact_if_due(self._endpoints[0], status)
+        is_slow = self._latency_s > MIN_TRY_TIMEOUT_S
+        await self._compactor.compact_if_due(self._endpoints[0], status, is_slow=is_slow)
         if status.has_space_alarm:
             statuses = await maintenance.fetch_statuses(self._endpoints)
             if voters := [endpoint for endpoint in statuses if not statuses[endpoint].is_learner]:
