@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import tempfile
 import time
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -30,6 +31,9 @@ from hearthline.testbed.workload.schedule import build_requests, get_tenant_weig
 
 HISTORY_FILE = "history.msgpack"
 
+_MEMORY_DIRECTORY = "/dev/shm"
+"""For the homes' files. When a router starts, their fsyncs would stall the journal's disk."""
+
 
 @dataclass(frozen=True, slots=True)
 class Benchmark:
@@ -56,7 +60,9 @@ def run_benchmark(benchmark: Benchmark, state_directory: Path) -> Report | None:
     with (
         open_plan_links(plan, benchmark.backend) as links,
         open_state_directory(state_directory) as state,
+        tempfile.TemporaryDirectory(prefix="hearthline-", dir=_MEMORY_DIRECTORY) as home_directory,
     ):
+        state.packed_home_path = Path(home_directory)
         observations = run_until_signal(_observe_cluster(plan, requests, settings, links, state))
     if observations is None:
         return None

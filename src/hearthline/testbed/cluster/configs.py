@@ -119,7 +119,9 @@ class ConfigBuilder:
             node_id=home.node_id,
             metro=home.metro,
             credentials_directory=self.state.path / home.node_id / "credentials",
-            state_directory=self.state.get_data_directory(home.node_id),
+            state_directory=self.state.packed_home_path / home.node_id
+            if is_packed and self.state.packed_home_path
+            else self.state.get_data_directory(home.node_id),
             routers=_list_link_addresses(self.layout.metros[home.metro]),
             panel_url=get_home_panel_url(layout),
             engines=engines,

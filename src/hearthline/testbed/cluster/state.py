@@ -52,6 +52,8 @@ class StateDirectory:
     saved: SavedState
     data_path: Path | None = None
     """Holds the members' disks, if they are not under `path`."""
+    packed_home_path: Path | None = None
+    """Holds the disks of the homes that share a process, if they are not with the others."""
 
     @property
     def description_path(self) -> Path:

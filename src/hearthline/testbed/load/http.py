@@ -22,6 +22,9 @@ _PATH = "/v1/chat/completions"
 _CONNECT_TIMEOUT_S = 1.5
 _MAX_IDLE_S = 10.0
 _MAX_BUFFER_BYTES = 16 << 20
+_KEY_EXCHANGE_GROUP = "prime256v1"
+"""It costs about as much as X25519, which stock clients offer. A host that prefers P-384 would make
+each handshake five times as expensive, for the balancer too. See journal/peak-faults.md."""
 
 
 class Target(msgspec.Struct, frozen=True):
@@ -287,7 +290,9 @@ class HttpTransport:
 
     @functools.cached_property
     def _ssl_context(self) -> ssl.SSLContext:
-        return ssl.create_default_context(cadata=self._target.authority_pem)
+        context = ssl.create_default_context(cadata=self._target.authority_pem)
+        context.set_ecdh_curve(_KEY_EXCHANGE_GROUP)
+        return context
 
     async def _acquire_connection(self, router_id: str) -> _Connection:
         loop = asyncio.get_running_loop()
