@@ -96,7 +96,22 @@ Simulated at 75 requests/s on 100 homes, the same 6,058 streams had these unclea
 | Five metros, one with replicas 30 ms apart | 0.23% | 0.50% | 0.25% |
 | Five metros, all of whose commits take 100 to 200 ms | 0.10% | 32.1% | 0.84% |
 
-The last row remains worse, because the votes follow the record's commit. Overlapping them would tie a key to a request whose journal may never store it.
+The last row was blamed on the votes, which follow the record's commit. That was wrong: the cause was [copies of slow writes](commit-path.md#at-full-size), which each cost a claim two more round trips.
+With an entry and four metros, and 6,700 streams of each kind, keyed ones fell from 0.80% to 0.31% and 0.12% on two seeds. Unkeyed ones had 0.30% and 0.15%.
+
+**Without the early grant.** It costs P2 an exception, so two designs without one were measured. Both told placement the expected wait, so that it chose faster GPUs.
+The first is an optimistic bound for a claim that overlaps only the search: the grant waits for one confirmed write that starts at the request's arrival, and no refusal has to withdraw anything.
+The second grants after the record's commit. The simulated cells are unclean shares of 6,700 keyed streams in one metro, where unkeyed ones had 0.02 to 0.08%.
+
+| | Commits of 60 to 120 ms | 100 to 200 ms | 150 to 300 ms | Real fsyncs of 30 ms and of 100 ms at full size: lost |
+|---|---|---|---|---|
+| The early grant | 0.10% | 0.07% | 0.09% | 0 and 0.09 s |
+| A claim during the search | 0.13% | 0.24% | 0.92% | 0.08 and 1.36 s |
+| After the commit | 0.13% | 0.79% | Not run | Not run |
+
+Even the bound misses both goals, 0.1 points and 1 s, and it would store a claim for each 429, against P4. So the early grant stays.
+P2 now bounds the exception: one unseen generation for each losing call, for at most 3 s. `scripts/_promises/rules/keys.py` checks that.
+A first measurement showed no loss for the bound. Its patch had missed the table of effects, which the equal start times of the engines revealed.
 
 `scripts/forwarding-benchmark --requests-per-s 80` gave the CPU time that a key adds, with an entry and four metros of one replica each. Two alternating runs on two shared cores, in ms:
 

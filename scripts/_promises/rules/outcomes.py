@@ -16,6 +16,7 @@ from .common import (
     get_label,
     is_flex,
 )
+from .keys import list_attempt_runs
 
 LOSS_CODES = ("request_not_found", "request_expired", "request_lost")
 FORWARDING_S, MAX_ATTEMPTS = 1, 5
@@ -205,7 +206,7 @@ def may_have_been_resent(evidence, request):
 
 
 def check_duplicates(verdicts, evidence, request):
-    generations, label = evidence.generations[request.prompt_tokens], get_label(request)
+    generations, label = list_attempt_runs(evidence, request), get_label(request)
     submits = request.list_calls("submit")
     if request.key:
         request_ids = {call.request_id for call in submits} - {""}
@@ -253,7 +254,7 @@ def check_moves(verdicts, evidence, request):
     """Neither a home's graceful stop nor the loss of one router restarts a generation."""
     if is_flex(request) or (not request.key and may_have_been_resent(evidence, request)):
         return
-    generations = evidence.generations[request.prompt_tokens]
+    generations = list_attempt_runs(evidence, request)
     generations = [each for each in generations if not is_stale_call(evidence, request, each)]
     for earlier, later in itertools.pairwise(generations):
         if count_runs([earlier, later]) == 1:

@@ -1,0 +1,57 @@
+"""P2's limit on the generations of calls that do not get their idempotency key."""
+
+from .admission import REFUSAL_S
+from .common import ABRUPT_KINDS, TRANSIT_S
+
+MAX_DISCARDED_RUN_S = 3
+"""From the start of its call."""
+
+
+def get_reply_time(call):
+    return call.replied_at or call.end
+
+
+def may_lose_key(evidence, request, call):
+    """Return whether the commit of `call` may have failed, or another call may have preceded it."""
+    if call.status == 429:
+        return False
+    replied_at = get_reply_time(call)
+    has_hidden_retry = request.sdk_retries and replied_at - call.start > REFUSAL_S
+    if call.status in (0, 502, 503) or has_hidden_retry:
+        return True
+    return any(
+        other is not call
+        and other.start < replied_at
+        and (evidence.record.is_forwarding or get_reply_time(other) > call.start)
+        for other in request.list_calls("submit")
+    )
+
+
+def is_discarded_run(evidence, request, call, generation):
+    """Return whether `call` may have started `generation`, which was unseen and stopped in time."""
+    if not call.start <= generation.start <= get_reply_time(call) + TRANSIT_S:
+        return False
+    if any(each.text.startswith(f"{generation.name}.") for each in request.list_calls()):
+        return False
+    start, end = call.start, generation.active_times[-1]
+    return bool(
+        end - start <= MAX_DISCARDED_RUN_S
+        or evidence.list_faults(generation.home, start, end, ABRUPT_KINDS)
+        or evidence.list_faults("-router-", start, end)
+        or (evidence.record.is_forwarding and evidence.list_server_faults(start, end))
+    )
+
+
+def list_attempt_runs(evidence, request):
+    """Return the generations of `request`, less at most one for each call that may have lost."""
+    generations = list(evidence.generations[request.prompt_tokens])
+    submits = request.list_calls("submit") if request.key else []
+    losers = [call for call in submits if may_lose_key(evidence, request, call)]
+    max_count = len(submits) - (not request.sdk_retries)  # One of the calls has won.
+    discarded_count = 0
+    for call in losers:
+        runs = (each for each in generations if is_discarded_run(evidence, request, call, each))
+        if discarded_count < max_count and (run := next(runs, None)):
+            generations.remove(run)
+            discarded_count += 1
+    return generations
