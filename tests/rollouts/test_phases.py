@@ -106,6 +106,7 @@ def test_good_profile_reaches_every_home_in_phases_and_within_the_bound(seed):
         passed_count = sum(result.state == "passed" for result in progress.results.values())
         if not metro.fault_rate:
             assert metro.count_homes(lambda h: h.is_draining or h.report.is_on_trial) <= 3
+            assert metro.count_homes(lambda home: home.report.staged_id) <= 3 + 3 + 6
             assert passed_count <= math.ceil(ROLLOUT.phases[progress.phase_index] * HOME_COUNT)
         # Beyond the bound are only homes that were paused or offline in their switch.
         assert metro.count_homes(lambda h: h.is_draining and h.is_online) <= 2 * MAX_UNAVAILABLE

@@ -141,9 +141,9 @@ class GeneratedFleet(contextlib.ExitStack):
         path = root / "etc/hearthline/node.toml"
         table = tomllib.loads(path.read_text().replace("/var/lib/", f"{root}/var/lib/"))
         del table["engine_user"]
-        # One of the homes runs release 0.8.0, whose own `home install` adds neither key.
-        assert table.pop("hardware") == node_id
-        assert Path(table.pop("releases_directory")).is_dir()
+        if self.program == HEARTHLINE:  # The home may run release 0.8.0, which knows neither key.
+            assert table.pop("hardware") == node_id
+            assert Path(table.pop("releases_directory")).is_dir()
         path.write_text(tomli_w.dumps(table))
         return path
 

@@ -23,7 +23,7 @@ MIN_FREE_BYTES = 2 << 30
 _PARTIAL_SUFFIX = ".partial"
 _MAX_CORRUPT_COUNT = 3
 _MAX_RETRY_DELAY_S = 30.0
-_UNUSED_MODULES = r"/hearthline/(testbed|router|replica|migrations)/"
+_UNUSED_MODULES = r"/hearthline/(?!cli/|node/|protocol/|release/)[^/]+/"
 _logger = logging.getLogger(__name__)
 
 

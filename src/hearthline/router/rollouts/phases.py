@@ -120,6 +120,10 @@ class Coordinator:
         share = self._rollout.phases[self.progress.phase_index]
         return math.ceil(round(share * self.progress.selected_count, 6))
 
+    def _compute_permit_limit(self) -> int:
+        home_count = self.progress.selected_count or len(self._homes)
+        return max(1, int(round(self._rollout.max_unavailable * home_count, 6)))
+
     def _judge_home(self, node_id: str, home: HomeView) -> None:
         report, results = home.report, self.progress.results
         is_new = report.installation_id == home.choice.new.id
@@ -191,12 +195,12 @@ class Coordinator:
         )
         busy_ids = {*results, *self.progress.permits}
         candidates = [i for i in selected if i not in busy_ids and not self._is_deferred(i)]
-        if self._quota == self.progress.selected_count:
-            self._vacancy_count = len(candidates)
-            return candidates
-        self._vacancy_count = max(0, self._quota - member_count)
+        is_last = self._quota == self.progress.selected_count
+        self._vacancy_count = len(candidates) if is_last else max(0, self._quota - member_count)
+        # Homes that all download together share the routers' bandwidth, and all finish last.
+        download_count = min(self._vacancy_count, self._compute_permit_limit())
         spare_count = max(_MIN_SPARE_COUNT, int(_SPARE_SHARE * self._quota))
-        return sorted(candidates, key=rank_home)[: self._vacancy_count + spare_count]
+        return sorted(candidates, key=rank_home)[: download_count + spare_count]
 
     def _is_deferred(self, node_id: str) -> bool:
         home = self._homes.get(node_id)
@@ -243,8 +247,7 @@ class Coordinator:
             elif is_moving and report.staged_id == targets[node_id]:
                 is_new = home.is_selected and targets[node_id] == home.choice.new.id and not result
                 (new_ids if is_new else ready_ids).append(node_id)
-        home_count = progress.selected_count or len(homes)
-        limit = max(1, int(round(self._rollout.max_unavailable * home_count, 6)))
+        limit = self._compute_permit_limit()
         # The next homes are probed while the present ones switch.
         new_ids.sort(key=lambda i: (i not in self.measurements, not homes[i].is_serving))
         for node_id in [*ready_ids, *new_ids[: self._vacancy_count]][:limit]:
