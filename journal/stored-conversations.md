@@ -46,7 +46,19 @@ Three later runs of 30 s with a full filter of claims were only 83, 90 and 95% c
 when conversations that had paused for 33 s continued at once. Above 250 MB their parents had left the journal, and the cache was empty. Emulated homes cache no prefix, so three round trips and a prefill of 400 ms miss the deadline.
 
 Three runs of 25 s without the filter, on shared cores, gave 100, 99.97 and 97.4%, against 100% each. The failures were one burst, in the interval in which the journal passed 250 MB; we did not find out whether that was the cause.
-So the goal of 0.5 points is met only between such bursts. A stored turn makes three reads in a row before its search, and takes 9 ms in the replicas against 2.6 ms, so any stall of etcd makes it late.
-The next steps are to read the record and the outcome together, and to batch small reads across tenants.
+A stored turn made three Raft entries in a row before its search, so any stall of etcd made it late.
+
+We blamed the limit of 250 MB, and were wrong: later runs passed it without one failure. The bursts came with the supervisors' copies of the database ([K880](bugs/K880.md)), which begin at about that time.
+With those copies forced to coincide, a run on shared cores had 657 refusals in 30 s.
+
+| Option for the reads | Result |
+|---|---|
+| The record and the outcome in one transaction | Rejected on paper. Either a value of 4 MiB enters the shared batch, or the resumes after a router's death lose theirs |
+| A marker key for large outcomes, as a condition in the shared batch | Rejected on paper. Each path that writes or removes an outcome would have to maintain it |
+| **The record in the shared batch, and then [local reads](journal-cpu.md#bulk-reads) of the outcome and the copy** | The replicas take 6.7 to 6.9 ms a turn instead of 10.1 to 10.3, together with etcd's two threads. The median first token fell from 387 to 379 ms |
+
+Both versions of that comparison already scanned in place, and both were 100% clean. The outcome's read also has the archiver's position, which saves an archived turn one more commit.
+Then the failing pattern was repeated on eight cores, with the filter and with pauses of 35 s: stored turns were 100, 99.93, 99.98 and 99.94% clean, and resent ones 100% three times.
+A read-ahead of the index was therefore not built.
 
 The first run with long pauses had no clean turn at all. That was the fake S3 server, which read a whole segment for each range. No valid run without the cache exists.

@@ -67,7 +67,7 @@ async def test_store_that_is_emptied_is_refused_until_it_returns(journal):
 
 async def test_store_without_atomic_writes_is_never_used(journal):
     objects = RacyStore()
-    with pytest.raises(ObjectStoreUnavailableError, match="not atomic: 4 of 4"):
+    with pytest.raises(ObjectStoreUnavailableError, match="not atomic: 2 of 2"):
         await VerifiedObjectStore(objects, journal, Runtime()).create_object("a", b"")
     assert objects.database.objects == {}
 

@@ -8,8 +8,9 @@ import contextlib
 
 from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableError
 
-_RACE_COUNT = 8
-_WRITER_COUNT = 4
+_RACE_COUNT = 32
+_WRITER_COUNT = 2
+"""SeaweedFS serves one loser every 2 to 3 s. A third would time out, and could follow the delete."""
 
 
 class NonAtomicStoreError(ObjectStoreUnavailableError):

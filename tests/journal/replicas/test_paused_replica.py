@@ -62,7 +62,7 @@ async def test_paused_replica_with_forgotten_terms_does_not_diverge(group, start
         await wait_for_result(lambda name=name: any((group.directory / name).glob("archived/*")))
     await assert_recovered(group, load)
     status = await group.run_command("a", "status")
-    assert (status.returncode, status.stdout.count("may hold lost commits")) == (0, 2)
+    assert (status.returncode, status.stdout.count("may hold lost commits")) == (0, 2), status
 
 
 async def test_paused_leader_confirms_no_write_that_it_does_not_store(group, start_load):
