@@ -19,6 +19,8 @@ from hearthline.store.interface import StoreUnavailableError
 from hearthline.store.witness.messages import Phase, SupervisorStatus
 
 BOOTSTRAP_TIMEOUT_S = 30.0
+_LEADER_SEARCH_COUNT = 4
+_LEADER_SEARCH_INTERVAL_S = 0.5
 _POLL_INTERVAL_S = 0.05
 _LOG_CHECK_TIMEOUT_S = 600.0
 _LOG_CHECK_POLL_INTERVAL_S = 0.5
@@ -156,11 +158,16 @@ async def find_leader(config: SupervisorConfig) -> str | None:
 
 async def describe_group(config: SupervisorConfig) -> GroupStatus:
     async with Group(config) as group:
-        leader, responses = await asyncio.gather(
-            group.find_leader(),
-            asyncio.gather(*map(group.fetch_supervisor_status, config.replicas)),
-        )
-        present = [status for status in responses if status]
+        for _ in range(_LEADER_SEARCH_COUNT):
+            leader, responses = await asyncio.gather(
+                group.find_leader(),
+                asyncio.gather(*map(group.fetch_supervisor_status, config.replicas)),
+            )
+            present = [status for status in responses if status]
+            # If all have just committed, a search without a result met an election or a slow reply.
+            if leader or sum(each.phase is Phase.VOTER for each in present) < len(responses):
+                break
+            await asyncio.sleep(_LEADER_SEARCH_INTERVAL_S)
         inconsistency = next((status.regression for status in present if status.regression), None)
         comparison_error = None
         if leader and not inconsistency:
