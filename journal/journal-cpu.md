@@ -50,7 +50,24 @@ A second run then committed 3,000 requests/s for all of its 195 s, with a p99 of
 It shares its process with 300 requests/s, and its transactions are sequential.
 
 In the two-core runs the stall began with the first scan of the database, which the three supervisors start at about the same time.
-Over half of etcd's time is then in its one apply loop. A fifth of that is reads, most of them the archiver's, which all three replicas execute. A barrier and a local read would move them out of the loop, and was not built.
+Over half of etcd's time is then in its one apply loop. A fifth of that is reads, most of them the archiver's, which all three replicas execute. 
+## Bulk reads
+
+A read went through the Raft log, so all three replicas ran it, and applied no write meanwhile. Now an empty transaction in the shared batch is the barrier, and one replica reads its own data at that revision.
+A second replica confirms the result as before, and any failure sends the read through the log. A caller that already has a recent result passes it as `as_of`, and needs no barrier.
+
+The first version had a flag that meant "as of this client's latest commit". An archiver that uploads another archiver's entry would then have missed its newest outcomes, and written them as zeros. We saw that before any run.
+
+## The archiver at 3,000 a second
+
+Local reads alone left it at 1,600 requests/s. Timing its steps showed that it planned 2,800 a second: a page of 2,000 keys ended inside a second, whose deliveries sort apart from its outcomes, so most requests were planned twice.
+
+| Each row adds to the previous; one run each, with an object store without delay | Planning, s of every 20 s | Archive behind after 120 s |
+|---|---|---|
+| Local reads | 10 | 56 s, and growing by half a second each second |
+| Pages of whole seconds and up to 5,000 requests; up to four reads at once, without a barrier, in a queue apart from the deletes | 5 | 14 s, and level |
+
+Not built: planning one entry while the previous one is applied. The next plan depends on the bills that the previous entry changes, and the archiver is now idle for a fifth of the time.
 
 ## Idle
 
