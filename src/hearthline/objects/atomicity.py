@@ -10,7 +10,7 @@ from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableErro
 
 _RACE_COUNT = 32
 _WRITER_COUNT = 2
-"""SeaweedFS serves one loser every 2 to 3 s. A third would time out, and could follow the delete."""
+"""SeaweedFS serves a loser every 2 to 3 s. A third would time out, and could follow the delete."""
 
 
 class NonAtomicStoreError(ObjectStoreUnavailableError):
