@@ -157,6 +157,14 @@ def test_long_batch_starves_no_other_and_can_be_cancelled(cluster, client):
     assert_billed_once(cluster, client, batch)
 
 
+def test_cancel_during_validation_gives_each_line_a_result(client):
+    created = create_batch(client, map(build_line, range(20_000)))
+    client.batches.cancel(created.id)
+    batch = wait_for_batch(client, created)
+    assert (batch.status, batch.request_counts.total) == ("cancelled", 20_000)
+    assert len(read_results(client, batch.error_file_id)) == 20_000 - batch.request_counts.completed
+
+
 def test_other_tenant_gets_404(cluster, client):
     batch = wait_for_batch(client, create_batch(client, [build_line(0)]))
     other = cluster.create_client(tenant_index=2)

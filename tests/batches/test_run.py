@@ -92,7 +92,7 @@ class World:
         pacer = CpuPacer(LoopLag(), process.time)
         slots = TenantSlots(1, 1)
         context = RunContext(
-            "metro", process.runtime, None, store, self, LineMemory(), pacer, slots
+            "metro", process.runtime, None, store, self, LineMemory(), pacer, pacer, slots
         )
 
         async def run_batch():
@@ -119,19 +119,19 @@ class World:
 
 
 async def run_faults(world, batch, ending):
-    rng, ending_at = world.rng, world.scheduler.now + 12 * world.rng.random()
+    rng, ending_at = world.rng, world.scheduler.now + world.rng.uniform(-4, 12)
     world.service.fault_probability = rng.choice((0, 0.1))
     while queue := await world.store.list_queue():
         if world.feeders:
             rng.choice((world.feeders[-1].kill, world.feeders[-1].pause, tuple))()
             rng.choice(world.feeders).resume()
         world.start_feeder(queue[0])
-        await asyncio.sleep(rng.uniform(0, 4))
         if world.scheduler.now > ending_at and ending is Status.EXPIRED:
             world.skipped_s = COMPLETION_WINDOW_S
         elif world.scheduler.now > ending_at and ending is Status.CANCELLED:
             with contextlib.suppress(RequestError):
                 await world.operations.cancel_batch(TENANT, batch.key)
+        await asyncio.sleep(rng.uniform(0, 4))
         await world.run_janitor()
 
 
@@ -153,7 +153,7 @@ def test_each_line_has_one_result_and_one_bill_and_nothing_remains(seed, ending)
             batch.totals.completed_count,
             batch.totals.failed_count,
         )
-        bodies = {line["custom_id"]: line["body"] for line in lines if batch.line_count}
+        bodies = {line["custom_id"]: line["body"] for line in lines}
         assert sorted(row["custom_id"] for row in outputs + errors) == sorted(bodies)
         assert all(row["response"]["body"] == bodies[row["custom_id"]] for row in outputs)
         for key in batch.result_file_keys.values():

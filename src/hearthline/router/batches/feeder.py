@@ -43,7 +43,12 @@ _WAKE = Method[str, None]("wake_feeder", str, None)
 
 class Feeder:
     def __init__(
-        self, router: Router, store: BatchStore, pacer: CpuPacer, codec: LineCodec
+        self,
+        router: Router,
+        store: BatchStore,
+        codec: LineCodec,
+        pacer: CpuPacer,
+        bulk_pacer: CpuPacer,
     ) -> None:
         self._router = router
         self._runtime = router.runtime
@@ -56,6 +61,7 @@ class Feeder:
             LineRunner(router, codec, pacer),
             LineMemory(),
             pacer,
+            bulk_pacer,
             TenantSlots(1, _MAX_VALIDATION_COUNT),
         )
         self._runs: dict[str, BatchRun] = {}

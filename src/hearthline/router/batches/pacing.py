@@ -15,6 +15,9 @@ from hearthline.objects.interface import (
 )
 from hearthline.router.fleet.loop_lag import LoopLag
 
+BULK_DELAY_S = 0.001
+"""For work on a whole file. A loop that never sleeps keeps the GIL from the SQLite threads."""
+
 _SLICE_S = 0.001
 _MAX_IDLE_LAG_S = 0.003
 """Well below the lag at which admission refuses interactive requests."""
@@ -29,7 +32,10 @@ _CALL_TIMEOUT_S = 10.0
 class CpuPacer:
     """Grants slices of the event loop in FIFO order, and fewer while the loop lags."""
 
-    def __init__(self, loop_lag: LoopLag, get_time: Callable[[], float]) -> None:
+    def __init__(
+        self, loop_lag: LoopLag, get_time: Callable[[], float], min_delay_s: float = 0.0
+    ) -> None:
+        self._min_delay_s = min_delay_s
         self._loop_lag = loop_lag
         self._get_time = get_time
         self._lock = asyncio.Lock()
@@ -41,7 +47,8 @@ class CpuPacer:
             return
         async with self._lock:
             excess_lag_s = self._loop_lag.standing_lag_s - _MAX_IDLE_LAG_S
-            await asyncio.sleep(min(_MAX_DELAY_S, _DELAY_PER_LAG * excess_lag_s))
+            delay_s = min(_MAX_DELAY_S, _DELAY_PER_LAG * excess_lag_s)
+            await asyncio.sleep(max(self._min_delay_s, delay_s))
             self._slice_ends_at = self._get_time() + _SLICE_S
 
 

@@ -86,6 +86,7 @@ class RunContext:
     runner: LineRunner
     memory: LineMemory
     pacer: CpuPacer
+    bulk_pacer: CpuPacer
     validation_slots: TenantSlots
 
 
@@ -163,14 +164,19 @@ class BatchRun:
 
     async def _process_input(self) -> list[BatchError]:
         """Return the errors that fail the batch."""
-        if not self._state.blocks:
-            validator = InputValidator(self._source.endpoint)
-            if not await self._supervise_work(self._validate_input(validator)):
-                return []
-            if validator.errors or not validator.line_count:
-                return validator.errors or [_EMPTY_FILE]
-            await self._update_state(functools.partial(self._record_validation, validator))
-        await self._supervise_work(self._feed_lines())
+        errors = [] if self._state.blocks else await self._validate_batch()
+        if self._state.blocks:
+            await self._supervise_work(self._feed_lines())
+        return errors
+
+    async def _validate_batch(self) -> list[BatchError]:
+        """Its return frees the validator, which has several MiB."""
+        validator = InputValidator(self._source.endpoint)
+        if not await self._supervise_work(self._validate_input(validator)):
+            return []
+        if validator.errors or not validator.line_count:
+            return validator.errors or [_EMPTY_FILE]
+        await self._update_state(functools.partial(self._record_validation, validator))
         return []
 
     async def _supervise_work(self, work: Coroutine[Any, Any, None]) -> bool:
@@ -195,8 +201,11 @@ class BatchRun:
         return not task.cancelled()
 
     async def _should_continue(self) -> bool:
+        """A validation always finishes, because even a cancelled line needs its result."""
         if self._state.ending:
             return True
+        if not self._state.blocks:
+            return not self._is_stopping
         batch = self._state.batch
         is_expired = await self._retry_call(self._store.read_time_s) >= batch.expires_archive_s
         return not (self._is_stopping or is_expired or batch.status is Status.CANCELLING)
@@ -219,9 +228,9 @@ class BatchRun:
             contextlib.aclosing(read_ahead(read_part, numbers)) as parts,
         ):
             async for number, data in parts:
-                await self._context.pacer.wait_for_slice()
+                await self._context.bulk_pacer.wait_for_slice()
                 for line in splitter.split_lines(data, is_last=number == numbers[-1]):
-                    await self._context.pacer.wait_for_slice()
+                    await self._context.bulk_pacer.wait_for_slice()
                     if not validator.check_line(line):
                         return
 
@@ -352,11 +361,12 @@ class BatchRun:
         def add_ending(state: BatchState) -> BatchState:
             if state.ending:
                 return state
-            batch, status = state.batch, Status.COMPLETED if is_complete else Status.EXPIRED
+            batch = replace(state.batch, errors=tuple(errors))
+            status = Status.COMPLETED if is_complete else Status.EXPIRED
             if batch.status is Status.CANCELLING:
                 status = Status.CANCELLED
             elif errors:
-                batch, status = replace(batch, errors=tuple(errors)), Status.FAILED
+                status = Status.FAILED
             elif is_complete:
                 batch = batch.enter_status(Status.FINALIZING, wall_time)
             return replace(state, batch=batch, ending=Ending(status, wall_time, archive_s))
@@ -387,7 +397,7 @@ class BatchRun:
 
     async def _reject_lines(self, error: BatchError) -> None:
         async for index, line in self._iterate_unanswered_lines():
-            await self._context.pacer.wait_for_slice()
+            await self._context.bulk_pacer.wait_for_slice()
             self._add_result(index, line, parse_line(line.data).custom_id, error)
 
     async def _create_result_file(self, kind: FileKind, parts: Parts, ending: Ending) -> str:

@@ -26,7 +26,7 @@ from hearthline.router.batches.operations import (
     Operations,
     PartQuery,
 )
-from hearthline.router.batches.pacing import CpuPacer, PacedObjectStore
+from hearthline.router.batches.pacing import BULK_DELAY_S, CpuPacer, PacedObjectStore
 from hearthline.router.batches.records import Batch, FileRecord
 from hearthline.router.batches.runner import LineCodec
 from hearthline.router.batches.store import OUTAGE_ERRORS, BatchStore
@@ -68,11 +68,12 @@ class BatchService:
     def __init__(self, router: Router, codec: LineCodec) -> None:
         self.metro = router.config.metro
         self.runtime = router.runtime
-        self.pacer = CpuPacer(router.fleet.loop_lag, router.runtime.get_time)
-        objects = PacedObjectStore(router.objects, self.pacer)
+        pacer = CpuPacer(router.fleet.loop_lag, router.runtime.get_time)
+        self.bulk_pacer = CpuPacer(router.fleet.loop_lag, router.runtime.get_time, BULK_DELAY_S)
+        objects = PacedObjectStore(router.objects, pacer)
         self.store = BatchStore(objects, router.store, router.journal.state)
         self._router = router
-        self._feeder = Feeder(router, self.store, self.pacer, codec)
+        self._feeder = Feeder(router, self.store, codec, pacer, self.bulk_pacer)
         limits = router.config.batch_limits
         if not limits.stored_mib:
             is_embedded = not router.config.resolve_object_store().endpoint

@@ -122,7 +122,7 @@ class BatchEndpoints:
         except RequestError:
             with contextlib.suppress(RequestError):  # The SDKs read no reply until they have sent.
                 while request.connection.upload and await request.connection.upload.read_data():
-                    await self._batches.pacer.wait_for_slice()
+                    await self._batches.bulk_pacer.wait_for_slice()
             raise
 
     async def _store_upload(self, request: Request) -> FileRecord:
@@ -137,7 +137,7 @@ class BatchEndpoints:
         with batches.guard_local_call(), contextlib.closing(writer):
             async for data in _iterate_body(request):
                 for offset in range(0, len(data), _SLICE_BYTES):
-                    await batches.pacer.wait_for_slice()
+                    await batches.bulk_pacer.wait_for_slice()
                     await writer.write_data(form.feed_data(data[offset : offset + _SLICE_BYTES]))
             fields = validate_fields(form.finish_fields(), _UploadFields, strict=False)
             return await writer.commit_file(fields.file, fields.retention_s)
@@ -175,7 +175,7 @@ class BatchEndpoints:
         async with contextlib.aclosing(read_ahead(read_part, parts.iterate_ids())) as contents:
             async for data in contents:
                 for offset in range(0, len(data), _SLICE_BYTES):
-                    await self._batches.pacer.wait_for_slice()
+                    await self._batches.bulk_pacer.wait_for_slice()
                     await request.writer.send_data(data[offset : offset + _SLICE_BYTES])
         request.writer.watch_delivery(None)
 
