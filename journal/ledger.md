@@ -49,3 +49,27 @@ One real GPU can answer probes for 16 claimed ones, so the operator sets the num
 | Energy, against the engines' logs, in the reclaim run of [clean-share.md](clean-share.md) | 1.642 MJ and 1.592 MJ. The 3% are the links' round trips |
 | Output tokens, after a store outage of 50 s and a kill of one of five owners | 1,761,619 of 1,788,305. The rest is about 15 s of that router |
 | Paid availability, with one of three routers killed 29 s after its last write and restarted 10 s later | Its two homes lost 37 and 41 s, and the other six nothing |
+
+`scripts/ledger-benchmark` links 36,000 emulated homes to one router in each of 30 metros, on 16 cores of an EPYC VM with the embedded store. The month's totals are synthetic. The homes were idle; with full buckets, the sum for a ranking adds 0.1 s on each router.
+
+| Command | Three runs, s |
+|---|---|
+| `home list --sort missed --limit 20` | 0.52, 0.58, 0.55 |
+| `home list`, 36,030 rows | 0.79, 0.70, 0.78 |
+| `home show`, with 24 full hours | 0.87, 0.70, 0.72 |
+| `home logs` | 0.53, 0.52, 0.55 |
+| `status` | 0.80, 0.67, 0.52 |
+| `payout report --csv`, 36,030 rows | 1.24, 0.95, 0.91 |
+
+## CPU
+
+`scripts/core-benchmark` ran a router with and without the ledger and the clean share side by side, for over 60 s, with `chunk_interval_ms` 200. That router samples all 400 homes, five times its usual part. A request took 3.4 to 3.8 ms.
+
+| Design | Added CPU time, three runs |
+|---|---|
+| Each attempt updates its rows at once; 150 requests/s | 1.9%, 1.8%, 2.4% |
+| Attempts are added in batches of 128; 110 requests/s, shared cores | 1.6%, 1.8%, 2.6% |
+| Also, words are counted without a split | 1.1%, 1.3%, 1.2% |
+
+The guess that cold caches in the recorder were the cost was wrong: batches gained nothing measurable. Timers then showed 65 µs in the split of the answer, which is now 14 µs. The attempts take 20 µs, the samples 9 µs and the stream's result 5 µs.
+The runs are shorter than the interval of merges, and had no probes. By their counts, those add about 0.2% and 0.4% of a loaded metro's CPU time.

@@ -62,6 +62,13 @@ def test_padding_and_fragments_do_not_raise_the_estimate():
     assert estimate_tokens(PROMPT, padded) == estimate_tokens(PROMPT, [text])
 
 
+@pytest.mark.parametrize(
+    ("text", "expected"), [("one\ttwo \n three ", 3), (" " * 400 + "x" * 400, 1), ("天气" * 50, 25)]
+)
+def test_paid_output_counts_by_words_without_a_tokenizer(text, expected):
+    assert estimate_tokens(PROMPT, [text]).texts.completion_tokens == expected
+
+
 def test_reasoning_and_tool_calls_are_counted():
     call = {"id": "c", "function": {"name": "f", "arguments": "word " * 100}}
     chunk = build_chunk({"reasoning": "word " * 100, "tool_calls": [call]})

@@ -17,7 +17,7 @@ from hearthline.router.requests.events import AttemptLost, Completed, LossCause
 from hearthline.runtime import Runtime
 
 _BATCH_SIZE = 128
-"""Attempts are added in batches, which cost less CPU time because the caches are warm."""
+"""The end of an attempt only appends to a list. Its rows are updated with this many others."""
 _PAID_WAIT_S = 10.0
 _PAID_S_PER_BYTE = 0.05
 """An attempt proves availability for at most these two, so a home gains nothing by delaying it."""

@@ -7,6 +7,7 @@ from hearthline.protocol.events import Event
 from hearthline.router.requests.prompt_tokens import UNSPACED_CHARACTERS, UNSPACED_PIECE_PATTERN
 
 _PIECE_PATTERN = re.compile(rf"{UNSPACED_PIECE_PATTERN}|[^\s{UNSPACED_CHARACTERS}]+")
+_ASCII_CLASSES = b"".join(b" " if chr(byte).isspace() else b"x" for byte in range(256))
 
 
 def estimate_output_tokens(events: Iterable[Event]) -> int:
@@ -15,4 +16,7 @@ def estimate_output_tokens(events: Iterable[Event]) -> int:
 
 
 def _count_words(text: str) -> int:
-    return len(text.split() if text.isascii() else _PIECE_PATTERN.findall(text))
+    if not text.isascii():
+        return len(_PIECE_PATTERN.findall(text))
+    # It equals `len(text.split())`, and creates no string for each word.
+    return (b" " + text.encode()).translate(_ASCII_CLASSES).count(b" x")
