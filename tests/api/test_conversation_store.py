@@ -1,7 +1,9 @@
 """The bounds of `/v1/conversations`, and an object store that loses writes and replies."""
 
 import asyncio
+import itertools
 import json
+import math
 import random
 
 import openai
@@ -9,9 +11,11 @@ import pytest
 
 from hearthline.archive import conversation_objects
 from hearthline.archive.conversation_objects import Action, ConversationObjects, ObjectCall
+from hearthline.archive.encoding import decode_object
 from hearthline.objects.sqlite import SqliteObjectStore
 from hearthline.protocol.errors import RequestError
 from hearthline.router import failures
+from hearthline.router.api.conversations import access
 from hearthline.router.api.conversations.document import MAX_RUNNING_TURNS, Document
 from hearthline.router.api.conversations.resent_items import count_resent_items
 from hearthline.runtime import Runtime
@@ -95,6 +99,71 @@ async def test_turn_that_cannot_be_recorded_is_not_acknowledged(
         )
     assert "x-request-id" not in raised.value.response.headers
     assert service.is_abandoned.is_set()
+
+
+@pytest.fixture
+def finished_service(service):
+    """Describes its request by the outcome, as a router does once that is committed."""
+    describe = service.describe
+
+    async def describe_outcome(tenant, request_id, *arguments, is_poll=False, **options):
+        if is_poll:
+            return await service.fetch(tenant, request_id, None)
+        return await describe(tenant, request_id, *arguments, **options)
+
+    service.describe = describe_outcome
+
+
+@pytest.mark.usefixtures("finished_service")
+@pytest.mark.parametrize("is_background", [False, True])
+async def test_refused_turn_whose_record_was_written_is_not_appended(
+    sdk, service, objects, conversation_id, is_background
+):
+    call_store, is_down = service.call_conversation, False
+
+    async def fail_after_first_write(tenant, conversation_id, call, key):
+        nonlocal is_down
+        reply = None if is_down else await call_store(tenant, conversation_id, call, key)
+        if is_down := is_down or call.action is Action.REPLACE:
+            raise RequestError(failures.ARCHIVE_UNAVAILABLE)
+        return reply
+
+    service.call_conversation = fail_after_first_write
+    with expect_error(503, "archive_unavailable"):
+        await sdk.responses.create(
+            model=MODEL, input="a", conversation=conversation_id, background=is_background
+        )
+    service.call_conversation = call_store
+    assert await list_texts(sdk, conversation_id) == []
+    assert service.receipts == []
+
+
+@pytest.mark.usefixtures("finished_service")
+@pytest.mark.parametrize("is_streamed", [False, True])
+@pytest.mark.parametrize("failed_write_count", [5, math.inf])
+async def test_turn_completes_only_once_its_conversation_has_it(
+    sdk, service, objects, conversation_id, monkeypatch, is_streamed, failed_write_count
+):
+    async def create_turn():
+        result = await sdk.responses.create(
+            model=MODEL, input="a", conversation=conversation_id, stream=is_streamed
+        )
+        return [event async for event in result][-1].response if is_streamed else result
+
+    numbers = itertools.count()
+    inject_write_faults(
+        service, objects, lambda: False if 1 <= next(numbers) <= failed_write_count else None
+    )
+    if failed_write_count == math.inf:
+        monkeypatch.setattr(access, "APPEND_TIMEOUT_S", 0.3)
+        with pytest.raises(openai.APIError) as raised:
+            await create_turn()
+        assert raised.value.code == "archive_unavailable"
+    else:
+        assert (await create_turn()).status == "completed"
+        reply = await objects.run_call("tenant", conversation_id, ObjectCall(Action.READ))
+        document = decode_object(conversation_id, reply.data, Document)
+        assert (len(document.items), document.pending_ids) == (2, ())
 
 
 @pytest.mark.parametrize(

@@ -6,6 +6,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
+import openai
 import pytest
 from msgspec.structs import replace
 
@@ -165,6 +166,31 @@ def test_cancelled_turn_adds_nothing(clients, engine):
     clients[1].responses.cancel(response.id)
     is_released.set()
     assert list_texts(clients[3], conversation_id) == []
+
+
+def test_delete_erases_the_input_of_a_cancelled_turn(clients, engine):
+    conversation, is_released = clients[0].conversations.create(), threading.Event()
+    set_answer(engine, "late", lambda: is_released.wait(30))
+    response = create_turn(clients[0], conversation.id, "secret", background=True)
+    clients[1].responses.cancel(response.id)
+    is_released.set()
+    assert list_texts(clients[2], conversation.id) == []
+    assert clients[2].responses.input_items.list(response.id).data
+    clients[3].conversations.delete(conversation.id)
+    with expect_error(410, "request_deleted"):
+        clients[2].responses.input_items.list(response.id)
+
+
+def test_reference_is_refused_because_its_response_expires(clients, engine):
+    set_answer(engine, "yes")
+    source = clients[0].responses.create(model=MODEL, input="1")
+    conversation = clients[0].conversations.create()
+    items = [{"type": "item_reference", "id": source.output[0].id}, *build_messages("2")]
+    with pytest.raises(openai.BadRequestError, match="Send the item itself"):
+        create_turn(clients[1], conversation.id, items)
+    with pytest.raises(openai.BadRequestError, match="Send the item itself"):
+        clients[2].conversations.items.create(conversation.id, items=items)
+    assert list_texts(clients[3], conversation.id) == []
 
 
 def test_turn_outlives_the_router_that_accepted_it_and_is_billed(

@@ -13,8 +13,9 @@ from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.protocol.request_ids import parse_metro
 from hearthline.registry.changes import AddKey, CreateTenant, RevokeKey
 from hearthline.registry.key_proofs import NO_KEY, KeyProof, create_proof, derive_public_key
-from hearthline.router import failures, limits
+from hearthline.router import failures
 from hearthline.router.admission.tenants import Tenants
+from hearthline.router.failover import transfers
 from hearthline.router.forwarding.owner import Owner
 from hearthline.router.lookup.resolver import Resolver
 from hearthline.router.metros.calls import SubmissionAnswer
@@ -153,14 +154,14 @@ def test_method_of_a_metro_refuses_another_metro():
     cluster = create_fleet()
 
     async def run_steps():
-        async def request_grant(router):
+        async def ask_for_homes(router):
             with contextlib.suppress(PeerUnavailableError):
                 return await router.peers.call(
-                    get_address(cluster, "east"), limits._GRANT, "tenant"
+                    get_address(cluster, "east"), transfers._HAS_HOMES, None
                 )
 
-        assert await call_router(cluster, "east-router-1", request_grant) == 0
-        assert await call_router(cluster, ENTRY_ROUTER, request_grant) is None
+        assert await call_router(cluster, "east-router-1", ask_for_homes) is True
+        assert await call_router(cluster, ENTRY_ROUTER, ask_for_homes) is None
 
     run_script(cluster, run_steps)
 

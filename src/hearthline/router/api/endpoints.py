@@ -168,8 +168,8 @@ class Endpoints(abc.ABC):
     @abc.abstractmethod
     async def _create_fetch_response(self, state: RequestInfo | Outcome) -> Response: ...
 
-    async def _prepare_delivery(self, request: Request) -> None:  # noqa: B027
-        """Called before a stream's last frames, which report `request.ending`."""
+    async def _prepare_completion(self, request: Request, info: RequestInfo) -> None:  # noqa: B027
+        """Called before a stream reports its completion. A `RequestError` replaces that."""
 
     async def parse_batch_line(self, request: Request) -> ParseResult:
         """Validate the body of a batch's line as that of a creation without headers."""
@@ -403,14 +403,17 @@ class Endpoints(abc.ABC):
         channel, key = request.connection, prove_key(self._service, request)
         delivery = _StreamDelivery(self._service, info, key, channel.written_bytes)
         try:
-            frames, ending = await self._relay_events(state, cursor, stream, renderer, handle, key)
+            frames, ending = await self._relay_events(
+                request, state, cursor, stream, renderer, handle
+            )
             while frames is None:
                 renderer = self._create_renderer(request, info, starting_after)
                 cursor = Cursor(is_fresh=True)
                 stream.replace_renderer(renderer, cursor)
-                frames, ending = await self._relay_events(info, cursor, stream, renderer, None, key)
+                frames, ending = await self._relay_events(
+                    request, info, cursor, stream, renderer, None
+                )
             request.ending, delivery.is_broken = ending, is_stream_broken(ending)
-            await self._prepare_delivery(request)
             if standby and isinstance(ending, Failure) and standby.hand_over(channel, ending):
                 return
             progress.ending = ending
@@ -426,12 +429,12 @@ class Endpoints(abc.ABC):
 
     async def _relay_events(
         self,
+        request: Request,
         state: RequestInfo | Outcome,
         cursor: Cursor,
         stream: EventStream,
         renderer: Renderer,
         handle: RequestHandle | None,
-        key: KeyProof,
     ) -> tuple[bytes | None, Outcome | Failure]:
         """Write the attempt's events to `stream`. Return the last frames, and what they report.
 
@@ -444,11 +447,12 @@ class Endpoints(abc.ABC):
                 outcome = await handle.stream_events(cursor, stream)
             elif isinstance(state, RequestInfo):
                 outcome = await self._service.follow(
-                    info.tenant, info.request_id, cursor, stream, key
+                    info.tenant, info.request_id, cursor, stream, prove_key(self._service, request)
                 )
             else:
                 outcome = state
             if outcome.failure is None:
+                await self._prepare_completion(request, outcome.info)
                 return await _render_remainder(outcome, cursor, stream, renderer), outcome
             failure = attribute_failure(outcome.failure, info.request_id, outcome.attempt)
             final_outcome = outcome

@@ -1,12 +1,12 @@
 """One call's reads and conditional writes of a conversation, whichever metro stores it.
 
-A turn is recorded as pending before its acknowledgement. Every read first appends the pending
-turns that have finished, so no turn depends on the router that accepted it.
+A turn is recorded as pending before its acknowledgement. Whichever call delivers its completion
+appends it first. A background or keyed turn outlives its call, so a second write lets any read
+append it. No turn depends on the router that accepted it, and no refused one appears.
 """
 
 import asyncio
 import contextlib
-import functools
 import weakref
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -19,7 +19,7 @@ from hearthline.archive.concurrency import map_concurrently
 from hearthline.archive.conversation_objects import Action, ObjectCall, ObjectReply
 from hearthline.archive.encoding import DamagedObjectError, decode_object, encode_object
 from hearthline.journal.conversations import StoredTurn
-from hearthline.journal.records import Outcome, RequestInfo
+from hearthline.journal.records import Mode, Outcome, RequestInfo
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.router import failures
 from hearthline.router.api.connection import Request
@@ -33,7 +33,10 @@ from hearthline.runtime import Runtime
 
 WRITE_TIMEOUT_S = 20.0
 """For a change, with its wait behind other writers of the same conversation."""
+APPEND_TIMEOUT_S = 10.0
+"""How long a completion waits for its items to be added to its conversation."""
 
+_APPEND_RETRY_DELAY_S = 0.5
 _MAX_FAILED_WRITES = 4
 """S3 can refuse a conditional write beside a concurrent one, which looks like an outage."""
 _MAX_RETRY_DELAY_S = 0.2
@@ -109,21 +112,30 @@ class ConversationAccess:
             raise RequestError(_OVER_QUOTA)
 
     async def read_document(self) -> Document:
-        """Return the conversation with every turn that has finished."""
+        """Return the conversation with every confirmed turn that has finished."""
         document, _ = self._snapshot = await self._load_document()
         for response_id in document.pending_ids:
-            state = await self._read_response(response_id)
-            if isinstance(state, RequestInfo):
-                continue
-            items = await _list_turn_items(state) if state and not state.failure else []
-            document = await self.update_document(
-                functools.partial(Document.end_turn, response_id=response_id, items=items)
-            )
-            if response_id in document.pending_ids:
-                self._is_full = True
-            elif state and items and (receipt := build_receipt(state)):
-                self._service.report_delivery(state.info, receipt, self._key)
+            may_append = response_id in document.confirmed_ids
+            document = await self._end_turn(response_id, may_append=may_append) or document
         return document
+
+    async def append_turn(self, response_id: str) -> None:
+        """Return once the completed turn is appended, or the conversation is gone."""
+        failure = failures.ARCHIVE_UNAVAILABLE
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(APPEND_TIMEOUT_S):
+                while True:
+                    try:
+                        document, _ = self._snapshot = await self._load_document()
+                        is_missing = document.lacks_items(response_id)
+                        if not is_missing or await self._end_turn(response_id, may_append=True):
+                            return
+                    except RequestError as error:
+                        if is_absence(error):
+                            return
+                        failure = error.failure
+                    await asyncio.sleep(self._runtime.add_jitter(_APPEND_RETRY_DELAY_S))
+        raise RequestError(failure)
 
     async def read_for_addition(self) -> Document:
         """As `read_document`, but refuse a conversation that may not grow."""
@@ -155,12 +167,16 @@ class ConversationAccess:
 
     async def begin_turn(self, handle: RequestHandle) -> None:
         """Record an accepted request as pending. If that fails, its client never gets the ID."""
+        response_id = handle.info.request_id
         try:
-            await self.update_document(lambda each: each.begin_turn(handle.info.request_id))
+            await self.update_document(lambda each: each.begin_turn(response_id))
         except BaseException as error:
             if not (handle.is_repeat and is_absence(error)):
                 handle.abandon()
                 raise
+        if handle.info.mode is Mode.BACKGROUND or handle.info.idempotency_hash:
+            with contextlib.suppress(RequestError):  # A fetch of its completion then appends it.
+                await self.update_document(lambda each: each.confirm_turn(response_id))
 
     async def remove_turn(self, response_id: str) -> None:
         try:
@@ -181,6 +197,23 @@ class ConversationAccess:
         except RequestError as error:
             if not is_absence(error):
                 raise
+
+    async def _end_turn(self, response_id: str, *, may_append: bool) -> Document | None:
+        """Return None if the response is unfinished."""
+        state = await self._read_response(response_id)
+        if isinstance(state, RequestInfo):
+            return None
+        if not state:
+            return await self.update_document(lambda each: each.append_turn(response_id, ()))
+        if state.failure or not may_append:
+            return await self.update_document(lambda each: each.skip_turn(response_id))
+        items = await _list_turn_items(state)
+        document = await self.update_document(lambda each: each.append_turn(response_id, items))
+        if document.lacks_items(response_id):
+            self._is_full = True
+        elif receipt := build_receipt(state):
+            self._service.report_delivery(state.info, receipt, self._key)
+        return document
 
     async def _write_updates(self, own_update: _Update) -> None:
         """Write every waiting update with `own_update`. After an error, the next caller retries."""

@@ -42,6 +42,10 @@ class Document(msgspec.Struct, frozen=True):
     is_deleted: bool = False
     revision: int = 0
     """Makes each write's content new, so that no version of the object returns."""
+    unused_ids: tuple[str, ...] = ()
+    """Responses that have failed, or that no client has seen complete. A delete must erase them."""
+    confirmed_ids: tuple[str, ...] = ()
+    """Those of `pending_ids` that any reader may append, because their clients have their IDs."""
 
     @property
     def size_bytes(self) -> int:
@@ -53,7 +57,7 @@ class Document(msgspec.Struct, frozen=True):
 
     def list_response_ids(self) -> tuple[str, ...]:
         added_ids = (item.response_id for item in self.items if item.response_id)
-        return tuple(dict.fromkeys([*added_ids, *self.pending_ids]))
+        return tuple(dict.fromkeys([*added_ids, *self.pending_ids, *self.unused_ids]))
 
     def append_items(self, items: Sequence[Item]) -> "Document":
         new_ids = {item.item_id for item in items}
@@ -70,6 +74,9 @@ class Document(msgspec.Struct, frozen=True):
     def check_turn_limit(self) -> None:
         if len(self.pending_ids) >= MAX_RUNNING_TURNS:
             raise RequestError(_TOO_MANY_TURNS)
+        if len(self.unused_ids) >= MAX_ITEM_COUNT:
+            message = f"The conversation has had {MAX_ITEM_COUNT} failed turns. Start a new one."
+            raise create_invalid_request_error(message, "conversation")
 
     def begin_turn(self, response_id: str) -> "Document":
         if response_id in self.list_response_ids():
@@ -77,18 +84,35 @@ class Document(msgspec.Struct, frozen=True):
         self.check_turn_limit()
         return replace(self, pending_ids=(*self.pending_ids, response_id))
 
-    def end_turn(self, response_id: str, items: Sequence[Item]) -> "Document":
-        """A turn whose `items` do not fit stays pending."""
-        if response_id not in self.pending_ids or not self.has_room(items):
+    def confirm_turn(self, response_id: str) -> "Document":
+        if response_id not in self.pending_ids or response_id in self.confirmed_ids:
             return self
-        pending_ids = tuple(each for each in self.pending_ids if each != response_id)
-        return replace(self, items=(*self.items, *items), pending_ids=pending_ids)
+        return replace(self, confirmed_ids=(*self.confirmed_ids, response_id))
+
+    def lacks_items(self, response_id: str) -> bool:
+        return response_id in self.pending_ids or response_id in self.unused_ids
+
+    def append_turn(self, response_id: str, items: Sequence[Item]) -> "Document":
+        """A turn whose `items` do not fit stays as it is."""
+        if not (self.lacks_items(response_id) and self.has_room(items)):
+            return self
+        return replace(self.remove_turn(response_id), items=(*self.items, *items))
+
+    def skip_turn(self, response_id: str) -> "Document":
+        if response_id not in self.pending_ids:
+            return self
+        return replace(self.remove_turn(response_id), unused_ids=(*self.unused_ids, response_id))
 
     def remove_turn(self, response_id: str) -> "Document":
         if response_id not in self.list_response_ids():
             return self
-        items = tuple(item for item in self.items if item.response_id != response_id)
-        return replace(self, items=items).end_turn(response_id, ())
+        return replace(
+            self,
+            items=tuple(item for item in self.items if item.response_id != response_id),
+            pending_ids=_remove_id(self.pending_ids, response_id),
+            unused_ids=_remove_id(self.unused_ids, response_id),
+            confirmed_ids=_remove_id(self.confirmed_ids, response_id),
+        )
 
     def mark_deleted(self) -> "Document":
         if self.is_deleted:
@@ -106,3 +130,7 @@ def create_size_error() -> RequestError:
 
 def _count_bytes(items: Sequence[Item]) -> int:
     return sum(len(item.json) + len(item.item_id) + len(item.response_id) for item in items)
+
+
+def _remove_id(response_ids: tuple[str, ...], removed_id: str) -> tuple[str, ...]:
+    return tuple(each for each in response_ids if each != removed_id)

@@ -180,6 +180,7 @@ class ConversationEndpoints:
         call = request.call
         reader = CallTurnReader(self._service, request, call.tenant, self._runtime)
         conversation = call.run_parser(lambda: Conversation(None, items, reader))
+        conversation.refuse_references("items")
         resolved = await conversation.resolve_items()
         call.run_parser(lambda: [translate_item(e, f"items[{i}]") for i, e in enumerate(resolved)])
         encoded = [bytes(item) for item in conversation.own_items]

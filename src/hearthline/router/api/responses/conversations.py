@@ -136,6 +136,12 @@ class Conversation:
         items = [*map(msgspec.Raw, earlier_items), *await self._load_ancestors(), *self.own_items]
         return await self._resolve_references(items)
 
+    def refuse_references(self, param: str) -> None:
+        """A stored conversation outlasts the source, and a delete of that would miss a copy."""
+        if self.has_references:
+            message = "A conversation cannot store an `item_reference`. Send the item itself."
+            raise create_invalid_request_error(message, param)
+
     def encode_turn(self) -> bytes:
         """Return what a later turn needs besides this request's output."""
         ancestor_ids = self._ancestor_ids

@@ -30,13 +30,14 @@ from hearthline.router.api.endpoints import (
     hold_state,
     prove_key,
 )
+from hearthline.router.api.errors import attribute_failure
 from hearthline.router.api.inputs import (
     RetrieveQuery,
     decode_body,
     parse_query,
 )
 from hearthline.router.api.parsing import ParsedRequest
-from hearthline.router.api.response import Response
+from hearthline.router.api.response import Response, create_error_response
 from hearthline.router.api.responses.conversations import Conversation
 from hearthline.router.api.responses.input_list import ListQuery, render_input_page
 from hearthline.router.api.responses.prompt_sizes import PromptSizes
@@ -59,9 +60,6 @@ from hearthline.router.requests.interfaces import (
     RequestService,
 )
 from hearthline.runtime import Runtime
-
-APPEND_TIMEOUT_S = 2.0
-"""How long a completion waits for its items to be added to its conversation."""
 
 _INPUT_NOT_STORED = Failure(
     404, "item_not_found", "The request's input was not stored, as with `store: false`."
@@ -223,29 +221,33 @@ class ResponsesEndpoints(Endpoints):
         return result
 
     async def _handle_create(self, request: Request) -> Response | None:
-        return await self._prepare_response(request, await super()._handle_create(request))
+        response = await super()._handle_create(request)
+        return await self._prepare_response(request, response, is_creation=True)
 
     async def _handle_retrieve(self, request: Request) -> Response | None:
-        return await self._prepare_response(request, await super()._handle_retrieve(request))
+        response = await super()._handle_retrieve(request)
+        return await self._prepare_response(request, response, is_creation=False)
 
     async def _prepare_response(
-        self, request: Request, response: Response | None
+        self, request: Request, response: Response | None, *, is_creation: bool
     ) -> Response | None:
-        if response and response.delivery and response.delivery[1].is_complete:
-            await self._append_turn(request, response.delivery[0])
+        if not (response and response.delivery and response.delivery[1].is_complete):
+            return response
+        info = response.delivery[0]
+        try:
+            await self._prepare_completion(request, info)
+        except RequestError as error:
+            # Without an idempotency key, a retry of a creation would run the turn twice.
+            may_retry = bool(info.idempotency_hash) or not is_creation
+            failure = attribute_failure(error.failure, info.request_id, None)
+            return create_error_response(failure, may_retry=may_retry)
         return response
 
-    async def _prepare_delivery(self, request: Request) -> None:
-        if isinstance(request.ending, Outcome) and not request.ending.failure:
-            await self._append_turn(request, request.ending.info)
-
-    async def _append_turn(self, request: Request, info: RequestInfo) -> None:
-        """If this fails, the conversation's next read appends the turn."""
+    async def _prepare_completion(self, request: Request, info: RequestInfo) -> None:
+        """A client sees a turn's completion only once its conversation has the turn."""
         if conversation_id := find_conversation_id(info):
-            with contextlib.suppress(RequestError, TimeoutError):
-                async with asyncio.timeout(APPEND_TIMEOUT_S):
-                    access = self._conversations.open_conversation(request, conversation_id)
-                    await access.read_document()
+            access = self._conversations.open_conversation(request, conversation_id)
+            await access.append_turn(info.request_id)
 
     def _open_conversation(self, request: Request, own_input: _Input) -> ConversationAccess | None:
         if own_input.conversation_id is None:
@@ -311,6 +313,7 @@ async def _resolve_items(
     async with reader.hold_read_slot():
         document = await access.read_for_addition()
     if own_input.adds_turn:
+        conversation.refuse_references("input")
         document.check_turn_limit()
     stored_items, own_items = [item.json for item in document.items], conversation.own_items
     del own_items[: count_resent_items(stored_items, list(map(bytes, own_items)))]
