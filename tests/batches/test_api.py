@@ -78,7 +78,7 @@ def test_responses_can_continue_a_stored_one(client):
     earlier = client.responses.create(
         model=MODEL, input="Hi", extra_body={"fake_output_tokens": 50}
     )
-    body = {"model": MODEL, "input": "More", "fake_output_tokens": 3}
+    body = {"model": MODEL, "input": "More", "fake_output_tokens": 3, "store": True}
     bodies = [body, body | {"previous_response_id": earlier.id}, body | {"background": True}]
     lines = [build_line(i) | {"url": "/v1/responses", "body": b} for i, b in enumerate(bodies)]
     batch = wait_for_batch(client, create_batch(client, lines, "/v1/responses"))
@@ -87,6 +87,7 @@ def test_responses_can_continue_a_stored_one(client):
         Response.model_validate(results[f"line-{i}"]["response"]["body"]) for i in (0, 1)
     )
     assert_single_run(first.output_text, 3)
+    assert (first.to_dict()["store"], first.service_tier) == (False, "flex")
     assert second.usage.input_tokens > first.usage.input_tokens + 50
     (error,) = read_results(client, batch.error_file_id).values()
     assert error["response"]["body"]["error"]["param"] == "background"

@@ -59,7 +59,7 @@ class LineCodec(Protocol):
     """The API's validation and rendering, which a line shares with a direct call."""
 
     async def parse_body(self, source: LineSource, body: bytes) -> Submission:
-        """Raises `RequestError`."""
+        """Return a blocking flex request with `store: false`, or raise `RequestError`."""
 
     async def encode_completion(self, source: LineSource, outcome: Outcome) -> bytes: ...
 
@@ -120,14 +120,7 @@ class LineRunner:
                     raise
                 await asyncio.sleep(self._compute_pause_s(error.failure))
             else:
-                return replace(
-                    submission,
-                    batch_id=source.batch_id,
-                    deadline_ms=_DEADLINE_MS,
-                    history=b"",
-                    is_flex=True,
-                    is_stored=False,
-                )
+                return replace(submission, batch_id=source.batch_id, deadline_ms=_DEADLINE_MS)
 
     async def _run_submission(
         self, source: LineSource, submission: Submission, handle_start: Callable[[], None]

@@ -23,6 +23,8 @@ from hearthline.router.requests.interfaces import Submission
 _HEAD = RequestHead(b"POST / HTTP/1.1\r\n\r\n")
 _MAX_HELD_BYTES = 128 << 20
 """Of the earlier responses that lines refer to."""
+_FIXED_MEMBERS = b'"store":false,"service_tier":"flex"'
+"""The last of two equal keys applies."""
 _UNSET_VALUES = (msgspec.Raw(b"null"), msgspec.Raw(b"false"))
 
 
@@ -51,7 +53,8 @@ class ApiLineCodec:
             raise RequestError(BODY_TOO_LARGE)
         _check_excluded_fields(body)
         call = Call(_HEAD, source.tenant, self._accounts)
-        call.body += body
+        members = body[1:-1].strip()
+        call.body += b"{%b}" % b",".join(filter(None, [members, _FIXED_MEMBERS]))
         writer = ResponseWriter(self._connection, self._gate, call)
         request = Request(self._connection, call, writer, key=source.key)
         try:
