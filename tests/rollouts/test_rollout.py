@@ -39,6 +39,8 @@ def test_profile_outlasts_its_driver_waits_for_a_pause_and_is_rolled_back(tmp_pa
                 assert "artifacts" in fleet.find_process(node_id, role).environ()["PYTHONPATH"]
         wait_until(lambda: fleet.run_command("home", "list").count(" 99.0") == 2)
 
+        fleet.run_command("release", "renew")  # The driver has not seen this plan yet.
+        assert fleet.fetch_status()["state"] == "complete"
         fleet.run_command("rollout", "rollback")
         assert fleet.wait_for_end()["state"] == "rolled back"
         for node_id in fleet.node_ids:

@@ -236,14 +236,14 @@ def _fetch_status(metros: list[MetroClient], state: FleetState, plan: Plan) -> R
         elif reply.driver_id:
             is_current = False
             status.metros[metro.name] = MetroSummary(reply.driver_id, 0, False, 0, {}, {})
-    selected = [each for each in status.metros.values() if each.selected_count]
+    selected = [each for each in status.metros.values() if each.selected_count or not each.phase]
     if rollout.is_withdrawn or stop_reason:
         is_reverting = any("reverting" in each.stage_counts for each in status.metros.values())
         ended_state: Any = "rolled back" if rollout.is_withdrawn else "stopped"
         status.state = "reverting" if is_reverting or not is_current else ended_state
     elif state.paused_number == number:
         status.state = "paused"
-    elif is_current and selected and not status.errors and all(e.is_complete for e in selected):
+    elif selected and not status.errors and all(e.is_complete for e in selected):
         status.state = "complete"
     return status
 
