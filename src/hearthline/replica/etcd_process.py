@@ -23,7 +23,10 @@ from hearthline.store.interface import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OP
 RESTART_FLAGS = ("--initial-cluster-state=existing",)
 """For a start from a log. With this state, etcd cannot create a group if it finds none."""
 
-_PR_SET_PDEATHSIG = 1
+_PR_SET_PDEATHSIG, _PR_SET_TIMERSLACK = 1, 29
+_TIMER_SLACK_NS = 2_000_000
+"""Go's scheduler polls with sleeps of microseconds, thousands of times a second. Merging those
+wake-ups saves an eighth of etcd's CPU time; see journal/journal-cpu.md."""
 _TUNING_VARIABLES = {
     # With more threads, each message wakes and spins several. One loop applies all writes anyway.
     "GOMAXPROCS": "2",
@@ -104,6 +107,7 @@ async def run_etcd(
 
     def bind_to_supervisor() -> None:
         set_process_option(_PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
+        set_process_option(_PR_SET_TIMERSLACK, ctypes.c_ulong(_TIMER_SLACK_NS))
         if os.getppid() != supervisor_pid:
             os._exit(1)
 
