@@ -8,11 +8,12 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.config import load_config
-from hearthline.replica import consistency, member, server
+from hearthline.replica import consistency, member, rules, server
 from hearthline.replica.config import SupervisorConfig
 from hearthline.replica.data_check import DataCheck, Verdict
 from hearthline.replica.disk import ReplicaDisk
 from hearthline.replica.group import Group
+from hearthline.replica.planned_stop import wait_until_spare
 from hearthline.replica.replica import Replica
 from hearthline.store.etcd.endpoint import Endpoint
 from hearthline.store.etcd.schema import Method
@@ -115,3 +116,22 @@ async def test_writes_of_a_start_get_time_for_the_slowest_disk(replica, is_own_d
 async def test_write_timeout_is_bounded(replica, fsync_s, expected_s):
     replica.exchange.get_write_duration_s = lambda: fsync_s
     assert replica.compute_write_timeout_s() == expected_s
+
+
+async def test_planned_stop_heeds_a_stop_that_overtakes_an_answer(replica, monkeypatch):
+    """`b` begins its own stop just after it has answered the first round."""
+    own, round_count = replace(replica.exchange.build_own_report(), is_voter=True), 0
+    monkeypatch.setattr(replica, "is_voting", lambda: round_count < 2)
+    monkeypatch.setattr(rules, "may_stop", may_stop := mock.Mock(return_value=False))
+
+    async def exchange_reports(_, other, report):
+        nonlocal round_count
+        answer = replace(own, name=other.name)
+        if other.name == "b" and (round_count := round_count + 1) == 1:
+            await replica.exchange.receive_report(replace(answer, is_stopping=True))
+        return answer
+
+    monkeypatch.setattr(Group, "exchange_reports", exchange_reports)
+    await wait_until_spare(replica)
+    seen = [[e.name for e in call.args[1] if e.is_stopping] for call in may_stop.call_args_list]
+    assert seen == [["b"], []]

@@ -40,6 +40,8 @@ class StateExchange:
         self.check = Check.COMPARING
         self.router_revisions: dict[int, int] = {}
         """By cluster ID, the highest revision that a router has reported."""
+        self.stopping_names: set[str] = set()
+        """Of the replicas that have reported `is_stopping` since a planned stop cleared this."""
         self._config = config
         self._file = state_file
         self._build_report = build_report
@@ -100,6 +102,8 @@ class StateExchange:
         if report.name not in self._has_news:
             raise ValueError(f"`name` is {report.name}, expected one of {list(self._has_news)}")
         self.state = self.state.receive_report(report, self.check is Check.VERIFIED)
+        if report.is_stopping:
+            self.stopping_names.add(report.name)
         address = self._config.get_replica(report.name).peer_address
         # A replaced machine that runs again is a witness, but does not speak for its successor.
         if not report.is_stale or report.peer_addresses.get(report.name, address) == address:

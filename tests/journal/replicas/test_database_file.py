@@ -132,9 +132,9 @@ async def test_only_keys_of_earlier_formats_need_no_checksum(start_group):
         for key in (b"record/1", b"\0compacted-at", b"3:record/1", b"s:record/1", b"3zrecord/1"):
             parameters = {"key": key, "value": b"value"}
             await call_method(client.get_endpoint("a"), Method.PUT, parameters, object)
-    await load.wait_for_writes(200)
+    _, path = await store_value(group, load, "a")  # Waits until the file has the earlier writes.
     group.kill("a")
-    with (group.directory / "a/etcd/member/snap/db").open("rb") as file:
+    with path.open("rb") as file:
         assert find_damage(file).entries.keys() == {b"3:record/1", b"s:record/1", b"3zrecord/1"}
 
 
