@@ -5,7 +5,12 @@ import random
 
 import pytest
 
-from hearthline.router.placement.prompts import MEDIA_TOKENS, MIN_PREFIX_TOKENS, build_prompt
+from hearthline.router.placement.prompts import (
+    MEDIA_TOKENS,
+    MIN_PREFIX_TOKENS,
+    build_prompt,
+    extract_system_prompt,
+)
 
 LONG_TEXT = "x" * (4 * MIN_PREFIX_TOKENS)
 
@@ -135,3 +140,43 @@ def test_no_salt_of_one_tenant_reaches_the_engine_cache_of_another():
     assert get_engine_salt("globex") != acme_salt
     assert get_engine_salt("globex", cache_salt=acme_salt) != acme_salt
     assert get_engine_salt("acme", cache_salt="team-2") != acme_salt
+
+
+def build_encoded_prompt(messages, **fields):
+    request = {"model": "model", "messages": messages, **fields}
+    return build_prompt("tenant", request, json.dumps(request).encode())
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_extracted_system_prompt_has_only_system_messages_of_the_common_prefixes(seed):
+    rng = random.Random(seed)
+    roles = ["system"] * rng.randint(0, 3) + ["user", "assistant", "system"] * rng.randint(0, 2)
+    messages = [build_message(role, "x" * rng.randint(1, 9000)) for role in (*roles, "user")]
+    fields = rng.choice([{}, {"tools": [{"type": "function", "function": {"name": "search"}}]}])
+    prompt = build_encoded_prompt(messages, **fields, stop=["end"], prediction="private")
+    for prefix_count in range(1, len(prompt.prefixes) + 1):
+        if not (copy := extract_system_prompt(prompt, prefix_count)):
+            continue
+        body = json.loads(copy.body)
+        *kept, last = body.pop("messages")
+        assert kept == messages[: len(kept)]
+        assert {message["role"] for message in kept} == {"system"}
+        assert last == build_message("user", ".")
+        salt = json.loads(prompt.body)["cache_salt"]
+        assert body == {"model": "model", "cache_salt": salt, "max_tokens": 1, **fields}
+        assert copy.prefixes == prompt.prefixes[: len(copy.prefixes)]
+        assert len(copy.prefixes) <= prefix_count
+        assert copy.prefixes[-1] == build_encoded_prompt(kept, **fields).prefixes[-1]
+
+
+def test_system_message_is_extracted_only_if_its_end_is_common():
+    first, second, other_user = (
+        build_encoded_prompt(
+            [build_message("system", 8 * LONG_TEXT + name), build_message("user", question)]
+        )
+        for name, question in (("Ann", "a"), ("Ann", "b"), ("Bob", "a"))
+    )
+    assert extract_system_prompt(first, len(set(first.prefixes) & set(second.prefixes)))
+    common_count = len(set(first.prefixes) & set(other_user.prefixes))
+    assert common_count
+    assert extract_system_prompt(first, common_count) is None

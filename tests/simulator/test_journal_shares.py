@@ -253,7 +253,7 @@ def test_adopter_of_a_flex_backlog_admits_its_tenant(monkeypatch, is_finished):
 
     async def submit_after_restarts():
         with monkeypatch.context() as patch:
-            patch.setattr("hearthline.router.placement.flex._accepts_flex", lambda *_: False)
+            patch.setattr("hearthline.router.placement.flex.accepts_flex", lambda *_: False)
             await submit_backlog(cluster)
             await restart_routers(cluster)
             if is_finished:
@@ -267,7 +267,7 @@ def test_adopter_of_a_flex_backlog_admits_its_tenant(monkeypatch, is_finished):
 
 
 def test_backlog_that_grows_after_each_rolling_restart_leaves_space_for_others(monkeypatch):
-    monkeypatch.setattr("hearthline.router.placement.flex._accepts_flex", lambda *_: False)
+    monkeypatch.setattr("hearthline.router.placement.flex.accepts_flex", lambda *_: False)
     cluster = create_backlog_cluster(monkeypatch)
 
     async def submit_after_restarts():

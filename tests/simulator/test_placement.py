@@ -193,7 +193,8 @@ def test_shared_system_prompt_is_used_on_every_gpu_that_holds_it(seed):
     cluster = create_metro(60, (GpuClass("gpu", 1.0, 2, 4000, 50, 0.05, 50, 40),), seed=seed)
     rows = [TraceRow(100 * i, METRO, "t", "", 5200, 100, True, "p", 5000) for i in range(250)]
     run = run_requests(cluster, plan_requests(rows, seed))
-    late_runs = sorted(run.history.engine_runs, key=lambda each: each.started_at)[-100:]
+    runs = [each for each in run.history.engine_runs if each.label]  # A copy has no label.
+    late_runs = sorted(runs, key=lambda each: each.started_at)[-100:]
     assert sum(each.cached_tokens > 4900 for each in late_runs) >= 98
 
 

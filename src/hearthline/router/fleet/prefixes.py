@@ -23,7 +23,7 @@ class PrefixMatch:
     """The holders of one prompt's prefixes."""
 
     __slots__ = (
-        "_holders",
+        "_index",
         "_levels",
         "_positions_by_gpu",
         "follow_up_rates",
@@ -32,13 +32,13 @@ class PrefixMatch:
     )
 
     def __init__(self, index: "PrefixIndex", prefixes: Sequence[Prefix]) -> None:
-        self._holders, self._positions_by_gpu = index.holders, index.positions_by_gpu
+        self._index, self._positions_by_gpu = index, index.positions_by_gpu
         self.follow_up_rates = index.follow_up_rates
         self._levels: list[Prefix] = []
         """Longest first. Each has more holders than the one before."""
         holder_count = common_tokens = 0
         for prefix in reversed(prefixes):
-            holders = self._holders.get(prefix.fingerprint)
+            holders = index.holders.get(prefix.fingerprint)
             if holders and (count := _count_holders(holders)) > holder_count:
                 self._levels.append(prefix)
                 holder_count = count
@@ -58,12 +58,7 @@ class PrefixMatch:
 
     def sample_holders(self, count: int, rng: random.Random) -> tuple[list[Gpu], list[Gpu]]:
         """Return up to `count` holders of the longest prefix, and as many of shorter ones."""
-        groups: list[list[Gpu]] = []
-        for prefix in self._levels:
-            holders = self._holders.get(prefix.fingerprint, [])
-            if not isinstance(holders, list):
-                holders = [holders]
-            groups.append(holders if len(holders) <= count else rng.choices(holders, k=count))
+        groups = [self._index.sample_holders(each.fingerprint, count, rng) for each in self._levels]
         return groups[0], list(itertools.islice(itertools.chain(*groups[1:]), count))
 
 
@@ -80,6 +75,23 @@ class PrefixIndex:
         """The GPU's index among the holders of each of its fingerprints, oldest first."""
         self.follow_up_rates: dict[Gpu, DecayingSum] = {}
         """Requests per second that reused a rare prefix, through all routers of the metro."""
+
+    def has_prefix(self, gpu: Gpu, fingerprint: int) -> bool:
+        return fingerprint in self.positions_by_gpu.get(gpu, ())
+
+    def sample_holders(self, fingerprint: int, count: int, rng: random.Random) -> list[Gpu]:
+        holders = self.holders.get(fingerprint, [])
+        if not isinstance(holders, list):
+            return [holders]
+        return holders if len(holders) <= count else rng.choices(holders, k=count)
+
+    def count_common_prefixes(self, prefixes: Sequence[Prefix]) -> int:
+        """Count `prefixes` up to the longest that has over `MAX_RARE_HOLDER_COUNT` holders."""
+        for count in range(len(prefixes), 0, -1):
+            holders = self.holders.get(prefixes[count - 1].fingerprint)
+            if holders and _count_holders(holders) > MAX_RARE_HOLDER_COUNT:
+                return count
+        return 0
 
     def record_prefixes(self, gpu: Gpu, fingerprints: Iterable[int], now: float) -> None:
         if (positions := self.positions_by_gpu.get(gpu)) is None:

@@ -16,7 +16,7 @@ from hearthline.router.fleet.node_link import Gpu
 from hearthline.router.fleet.pools import GpuSet, Pool, predict_prefill_s
 from hearthline.router.placement.demand import Demand
 from hearthline.router.placement.fair_queue import FairQueue, Waiter
-from hearthline.router.placement.reservations import HOLD_S, Reservation
+from hearthline.router.placement.reservations import HOLD_S, Reservation, ReservationOwner
 from hearthline.router.placement.search import Environment, ResultHandler
 
 _QUEUE_MS = 30_000
@@ -62,7 +62,7 @@ class FlexQueue:
         gpu, pool, waiter = reservation.gpu, self._get_pool(), None
         del self._reservations[gpu]
         now = self._environment.get_time()
-        if pool and _accepts_flex(pool.reference, gpu, now):
+        if pool and accepts_flex(pool.reference, gpu, now):
             waiter = self._take_waiter(pool, gpu, now)
         if not waiter:
             reservation.release()
@@ -83,28 +83,14 @@ class FlexQueue:
         loads = {
             gpu: (gpu.state.used_slots, gpu.state.flex_slots, rng.random())
             for gpu in pool.reference.sample_gpus(parameters.SAMPLE_SIZE, now, rng)
-            if gpu not in self._reservations and _accepts_flex(pool.reference, gpu, now)
+            if gpu not in self._reservations and accepts_flex(pool.reference, gpu, now)
         }
         for gpu in sorted(loads, key=loads.__getitem__)[:max_count]:
             self._reserve_gpu(gpu)
 
     def _reserve_gpu(self, gpu: Gpu) -> None:
-        reservation = Reservation(self, gpu, math.inf, self._environment.get_time())
-        self._reservations[gpu] = reservation
-        hold_ms = int(1000 * (HOLD_S + 2 * gpu.node.health.rtt_s))
-        gpu.node.link.send(
-            Reserve(
-                reservation.handle,
-                gpu.index,
-                0,
-                [],
-                _QUEUE_MS,
-                hold_ms,
-                _QUEUE_MS,
-                Priority.FLEX,
-                is_suspect=True,
-            )
-        )
+        now = self._environment.get_time()
+        self._reservations[gpu] = reserve_flex_slot(self, gpu, now, _QUEUE_MS)
 
     def _take_waiter(self, pool: Pool, gpu: Gpu, now: float) -> Waiter | None:
         """End the waits that are past their deadline, which journal time notices a second later."""
@@ -135,6 +121,26 @@ class FlexQueue:
         return gpu_s / self._get_weight(demand.tenant)
 
 
+def reserve_flex_slot(owner: ReservationOwner, gpu: Gpu, now: float, queue_ms: int) -> Reservation:
+    """`queue_ms` is how long the node may wait for `gpu` to have no interactive work."""
+    reservation = Reservation(owner, gpu, math.inf, now)
+    hold_ms = int(1000 * (HOLD_S + 2 * gpu.node.health.rtt_s))
+    gpu.node.link.send(
+        Reserve(
+            reservation.handle,
+            gpu.index,
+            0,
+            [],
+            queue_ms,
+            hold_ms,
+            queue_ms,
+            Priority.FLEX,
+            is_suspect=True,
+        )
+    )
+    return reservation
+
+
 def estimate_gpu_s(pool: Pool, prompt_tokens: int) -> float:
     """Return a request's time on an average GPU whose slots are all in use."""
     gpus = pool.reference
@@ -142,7 +148,7 @@ def estimate_gpu_s(pool: Pool, prompt_tokens: int) -> float:
     return prompt_tokens / gpus.mean_prefill_rate + output_s
 
 
-def _accepts_flex(gpus: GpuSet, gpu: Gpu, now: float) -> bool:
+def accepts_flex(gpus: GpuSet, gpu: Gpu, now: float) -> bool:
     """A home that fails its attempts, or pulls beyond its slots, must not drain the queue."""
     node = gpu.node
     return (

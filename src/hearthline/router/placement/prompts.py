@@ -26,6 +26,8 @@ _CACHE_KEY_FIELDS = (
     *("chat_template_kwargs", "documents", "reasoning_effort"),
 )
 """Beside the messages and tools, these change the engine's cache key or its rendered prompt."""
+_PLACEHOLDER_MESSAGE = {"role": "user", "content": "."}
+"""Many chat templates refuse a prompt without a user message."""
 _TEXT_FIELDS = ("name", "tool_call_id", "reasoning", "reasoning_content", "refusal")
 
 _MEDIA_MARKER = b"\xf7"
@@ -57,9 +59,7 @@ def build_prompt(tenant: str, request: dict[str, Any], body: bytes) -> Prompt:
     are salted with `tenant`, so no tenant can probe another's cache.
     """
     messages = request["messages"]
-    pieces = list(map(_encode_message, messages))
-    if request.get("tools"):
-        pieces[0] = msgspec.json.encode(request["tools"]) + pieces[0]
+    pieces = _encode_messages(request)
     text = b"".join(pieces)
     digest = hashlib.sha256(msgspec.json.encode([tenant, *map(request.get, _CACHE_KEY_FIELDS)]))
     prefixes = []
@@ -74,6 +74,31 @@ def build_prompt(tenant: str, request: dict[str, Any], body: bytes) -> Prompt:
         prefixes.append(Prefix(fingerprint, text_tokens + MEDIA_TOKENS * media_count))
     salted_body = _add_cache_salt(tenant, request, body)
     return Prompt(salted_body, prefixes[-1].token_count, prefixes, extract_features(request))
+
+
+def extract_system_prompt(prompt: Prompt, prefix_count: int) -> Prompt | None:
+    """Return a request for one token, which caches the leading system messages of `prompt`.
+
+    Only messages within its first `prefix_count` prefixes are kept, and the result is None without
+    any. The tools and the cache salt stay.
+    """
+    request = msgspec.json.decode(prompt.body)
+    messages, pieces = request["messages"], _encode_messages(request)
+    offsets = _select_offsets(messages, pieces)[:prefix_count]
+    kept_count = 0
+    for index, end in enumerate(itertools.accumulate(map(len, pieces))):
+        if messages[index]["role"] != "system":
+            break
+        if end in offsets:
+            kept_count, prefix_count = index + 1, offsets.index(end) + 1
+    if not kept_count:
+        return None
+    fields = {name: request[name] for name in (*_CACHE_KEY_FIELDS, "tools") if name in request}
+    if request.get("tool_choice") == "none":
+        fields["tool_choice"] = "none"
+    fields |= {"messages": [*messages[:kept_count], _PLACEHOLDER_MESSAGE], "max_tokens": 1}
+    prefixes = prompt.prefixes[:prefix_count]
+    return Prompt(msgspec.json.encode(fields), prefixes[-1].token_count, prefixes)
 
 
 def estimate_text_tokens(text: str) -> int:
@@ -125,6 +150,13 @@ def _list_inner_offsets(end: int) -> list[int]:
     step = 1 << (end.bit_length() - 4)
     nearest = end - end % step
     return [nearest, nearest - step, 1 << ((nearest - 2 * step).bit_length() - 1)]
+
+
+def _encode_messages(request: dict[str, Any]) -> list[bytes]:
+    pieces = list(map(_encode_message, request["messages"]))
+    if request.get("tools"):
+        pieces[0] = msgspec.json.encode(request["tools"]) + pieces[0]
+    return pieces
 
 
 def _encode_message(message: dict[str, Any]) -> bytes:

@@ -13,6 +13,7 @@ from hearthline.router.config import RouterConfig
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.homes import Homes
 from hearthline.router.placement.placer import Placer
+from hearthline.router.prefix_copies import PrefixCopier
 from hearthline.router.registry.changes import ChangedNames
 from hearthline.router.registry.home_certificates import record_certificates
 from hearthline.router.requests.blame import Blame
@@ -53,6 +54,8 @@ class Capacity:
         )
         self.auditor = Auditor(runtime, fleet, membership, self.catalogue, examiner, quarantines)
         self.blame.completion_observers.append(self.auditor.sample_completion)
+        copier = PrefixCopier(metro, runtime, fleet, self.counters)
+        self.blame.completion_observers.append(copier.handle_completion)
         registry.add_listener(self._apply_registry)
         storage.member_listeners.append(self._announce_absent_models)
 
