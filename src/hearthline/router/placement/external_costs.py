@@ -16,6 +16,8 @@ _CROWDING_KILOJOULES = 0.15
 """The price of a GPU's last slot, which a long prompt may need."""
 _MAX_PACKED_PROMPT_TOKENS = 3000
 """A longer prompt needs a fast GPU, or may begin a conversation that needs a GPU's cache."""
+_MAX_CUT_FRACTION = 0.15
+"""A reclaim of 15% of the homes within a minute reaches 0.025."""
 _ASSUMED_WATTS_PER_SLOT = 45
 _MIN_WATTS = 100
 """A home gains little by reporting a lower draw than any GPU has."""
@@ -33,9 +35,14 @@ def price_blocked_turns(turns_per_s: float, prefill_s: float, occupancy: float) 
     return turns_per_s * blocked_s
 
 
-def compute_energy_weight(prompt_tokens: int, free_fraction: float) -> float:
-    """Return the cost of a kilojoule. It fades as the metro fills, so that capacity stays."""
-    return _KILOJOULE_WEIGHT * free_fraction**2 if prompt_tokens <= _MAX_PACKED_PROMPT_TOKENS else 0
+def compute_energy_weight(prompt_tokens: int, free_fraction: float, cut_fraction: float) -> float:
+    """Return the cost of a kilojoule. It fades as the metro fills, and while budgets flap.
+
+    `cut_fraction` is the number of recent power cuts for each linked home.
+    """
+    if prompt_tokens > _MAX_PACKED_PROMPT_TOKENS or cut_fraction >= _MAX_CUT_FRACTION:
+        return 0.0
+    return _KILOJOULE_WEIGHT * free_fraction**2 * (1 - (cut_fraction / _MAX_CUT_FRACTION) ** 2)
 
 
 def estimate_kilojoules(

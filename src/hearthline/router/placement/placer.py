@@ -123,7 +123,9 @@ class Placer:
         cut_count = round(fleet.recent_cuts.get_value(now), 1)
         energy_weight = 0.0
         if self.saves_energy:
-            energy_weight = compute_energy_weight(demand.prompt.token_count, free_fraction)
+            energy_weight = compute_energy_weight(
+                demand.prompt.token_count, free_fraction, cut_count / max(1, len(fleet.nodes))
+            )
         costs = CostModel(
             pool,
             demand,
