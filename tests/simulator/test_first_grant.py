@@ -125,8 +125,10 @@ def test_refused_key_runs_once_for_its_repeats(monkeypatch, step, repeat_delay_s
     cluster = create_stalling_cluster(monkeypatch, step, 1.2)
     run, (first, repeat, last) = run_submissions(cluster, "key", 0, repeat_delay_s, 6)
     assert first.calls[0].error_code == "router_stalled"
-    assert (repeat.calls[0].error_code, repeat.request_id, repeat.calls[0].is_retry_forbidden) in [
-        ("router_stalled", None, False),
+    (call,) = repeat.calls
+    is_overdue = call.ended_at - call.started_at > 0.8
+    assert (call.error_code, repeat.request_id, call.is_retry_forbidden) in [
+        ("journal_unavailable" if is_overdue else "router_stalled", None, False),
         (None, last.request_id, False),
     ]
     assert last.calls[0].result == "completed"
@@ -329,21 +331,18 @@ def test_keyed_retry_allows_for_the_commit_before_its_grant(monkeypatch):
     assert 50 < targets_ms[100] - targets_ms[200] < 150
 
 
-@pytest.mark.parametrize(
-    ("read_s", "expected_code"), [(0, "fleet_busy"), (1, "journal_unavailable")]
-)
-def test_repeat_gets_no_429_after_a_slow_read_of_its_refused_request(
-    monkeypatch, read_s, expected_code
-):
+@pytest.mark.parametrize("failure", [FLEET_BUSY, ROUTER_STALLED])
+@pytest.mark.parametrize("read_s", [0, 1])
+def test_repeat_gets_no_429_after_a_slow_read_of_its_refused_request(monkeypatch, read_s, failure):
     cluster, open_repeat = create_stalling_cluster(monkeypatch, "commit", 1.2), Repeats.open_repeat
 
     async def open_slowly(*arguments):
         await asyncio.sleep(read_s)
-        monkeypatch.setattr(RequestTable, "submit_request", lambda *_: FLEET_BUSY)
+        monkeypatch.setattr(RequestTable, "submit_request", lambda *_: failure)
         monkeypatch.setattr(LookupBudget, "take_budget", lambda _: False)
         return await open_repeat(*arguments)
 
     monkeypatch.setattr(Repeats, "open_repeat", open_slowly)
     monkeypatch.setattr(NewClaim, "withdraw", lambda _: None)
     _, (_, repeat) = run_submissions(cluster, "key", 0, 3)
-    assert repeat.calls[0].error_code == expected_code
+    assert repeat.calls[0].error_code == ("journal_unavailable" if read_s else failure.code)

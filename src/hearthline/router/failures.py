@@ -38,6 +38,11 @@ JOURNAL_SLOW = Failure(
     "journal_unavailable",
     "The journal is slow. Send the request again, with the same Idempotency-Key.",
 )
+REPEAT_OVERDUE = Failure(
+    503,
+    "journal_unavailable",
+    "The Idempotency-Key's earlier request was not read in time. Send the request again.",
+)
 JOURNAL_FULL = Failure(
     503, "journal_unavailable", "The journal is near its quota and takes no new requests."
 )

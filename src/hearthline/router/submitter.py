@@ -36,6 +36,7 @@ class Submitter:
         self._add_jitter = dependencies.runtime.add_jitter
         self._admission = dependencies.admission
         self._readiness = dependencies.readiness
+        self._loop_lag = dependencies.fleet.loop_lag
         self._metrics = dependencies.metrics
         self._limits = limits
         self._forwarder = forwarder
@@ -75,16 +76,17 @@ class Submitter:
             if not self._is_late_key_refusal(submission, error.failure):
                 self._metrics.record_reply(error.failure)
                 raise
-        self._metrics.record_reply(failures.JOURNAL_SLOW)
-        raise failures.create_client_error(failures.JOURNAL_SLOW, self._add_jitter)
+        self._metrics.record_reply(failures.REPEAT_OVERDUE)
+        raise failures.create_client_error(failures.REPEAT_OVERDUE, self._add_jitter)
 
     def _is_late_key_refusal(self, submission: Submission, failure: Failure) -> bool:
         """A repeat reads its key's earlier request before its own admission, with no time limit.
 
-        If those reads have used up the time for a 429, the cause of the refusal is the journal.
+        If those reads have used up the time for a refusal, they are its cause.
         """
-        return (
-            submission.idempotency_key is not None
-            and failure.status == HTTPStatus.TOO_MANY_REQUESTS
-            and self._get_time() > submission.received_at + TARGET_FIRST_TOKEN_S
-        )
+        now, received_at = self._get_time(), submission.received_at
+        if submission.idempotency_key is None or now <= received_at + TARGET_FIRST_TOKEN_S:
+            return False
+        if failure.code == failures.ROUTER_STALLED.code:
+            return not self._loop_lag.has_stalled_since(received_at, now)
+        return failure.status == HTTPStatus.TOO_MANY_REQUESTS
