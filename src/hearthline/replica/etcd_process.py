@@ -29,11 +29,12 @@ _TIMER_SLACK_NS = 2_000_000
 wake-ups saves an eighth of etcd's CPU time; see journal/journal-cpu.md."""
 _TUNING_VARIABLES = {
     # With more threads, each message wakes and spins several. One loop applies all writes anyway.
-    "GOMAXPROCS": "2",
+    # With two, a spike to three times the peak overloads the leader.
+    "GOMAXPROCS": "4",
     # Each call copies the buffer of uncommitted writes, so most of the heap is garbage.
     "GOGC": "200",
     # Each batch ends with a commit of the database, which stops all writes for two fsyncs.
-    "ETCD_EXPERIMENTAL_COMPACTION_BATCH_LIMIT": "10000",
+    "ETCD_EXPERIMENTAL_COMPACTION_BATCH_LIMIT": "50000",
     "ETCD_EXPERIMENTAL_BACKEND_BBOLT_FREELIST_TYPE": "map",
     # etcd formats the whole of a slow transaction for its warning, even if it then logs nothing.
     "ETCD_EXPERIMENTAL_WARNING_APPLY_DURATION": "1h",
