@@ -34,7 +34,8 @@ One router in each metro, the holder, decides from a lease. It reports what was 
 | The same for spending, through 4 metros | 130% | The first poll removed reservations that the logs did not have yet. It now waits for a minute | Below 110% |
 | 1,000 requests/s for 3 s against a spend limit | 143% | Guess: the average of the demand lags. Predicting from the latest report helped only in part | 99 to 142% |
 | The same | 99 to 142% | Short outputs finish first, so their mean was too low. It counts once 90% have finished | 65 to 93%, and the rest is still available |
-| Retryable refusals before the final one, offered twice | 173 | A remainder below one request took many rounds to reach a lease. It is now final | 35 |
+| Retryable refusals before the final one, offered twice | 173 | A remainder below one request took many rounds to reach a lease. It was made final. Now only one below half of a request is ([K1009](bugs/K1009.md)) | 35, before that change |
+| The coordinator restarts; limits per minute and on spending, three seeds | 102 to 112% | It took the larger of two counts, where it must add them ([K1005](bugs/K1005.md)) | 100 to 104% |
 | A coordinator's CPU, with 2,000 tenants above their limit in all 60 metros | 25% of a core | Each renewal summed all holders. The sum is reused for 1 ms per holder | 5% |
 
 The last row is from `scripts/accounts-benchmark coordinator`, and leaves out the links. No run had more than 13 metros, or many limited tenants on real routers.

@@ -51,3 +51,6 @@ OpenRouter's guide now calls its flat model list legacy. The fields of the two f
 
 At 60 requests/s, a tenant with a request limit and a token limit cost 2.5%, 5.4% and 5.4% more, with the holder in the same router. A price cost the router 0.2 to 1.3%.
 The tokenizer's process, which a price makes mandatory, took another 0.27 to 0.33 ms for a request with SmolLM2's tokenizer, or about 6%.
+
+No simple saving was found there. In one run on shared cores, counting 1,100 tokens took 56 µs in a loop, and 163 µs after a sleep of 16 ms. Two words took 7 and 48 µs. So most of the cost is the wake-up with cold caches.
+Batching would share that, but delays each stream's last event by the batch's interval. Skipping the count for a low claim would leave the home's pay without one. Neither was built.

@@ -10,4 +10,4 @@
 
 **Fix:** Only a failure skips it.
 
-**Test:** None reaches this path.
+**Test:** `tests/simulator/test_false_claims.py::test_completion_is_recounted_although_its_replay_never_ended`

@@ -1,5 +1,6 @@
 """A meter's usage and costs, against sums of the records themselves."""
 
+import asyncio
 import collections
 import contextlib
 import random
@@ -11,10 +12,12 @@ from hearthline.archive import meter as meter_module
 from hearthline.archive import tenant_rows
 from hearthline.archive import totals as totals_module
 from hearthline.archive.archive import Archive
+from hearthline.archive.log import LogEntry
 from hearthline.archive.meter import UsageMeter
 from hearthline.archive.months import get_month
 from hearthline.archive.totals import Totals
 from hearthline.billing.buckets import UsageQuery
+from hearthline.billing.usage import UsageRecord
 from hearthline.objects.interface import ObjectStoreUnavailableError
 from tests.support.usage_log import FaultyObjectStore, UsageLog
 
@@ -79,3 +82,28 @@ async def test_each_record_counts_once_through_failures_restarts_and_a_new_month
             expected = sum(r.cost_nano_usd for r in records if not scope or r.key_id == "k")
             assert meter.get_cost(month, f"acme/{scope}") == expected
     assert len(months) == 2
+
+
+async def test_concurrent_queries_sum_few_rows_in_one_iteration_of_the_loop(monkeypatch):
+    log, row_counts = UsageLog(random.Random(1)), [0]
+    for number in range(8):
+        names = "id", "acme", "model", "home", log.now, "completed"
+        usage = [UsageRecord(*names, key_id=str(index)) for index in range(2000)]
+        await log.archive.log.create_entry(number, LogEntry(1, 0, log.now, 0, usage))
+        log.now += 3600
+    await Totals(log.archive).total_finished_hours(0, log.now)
+    await (meter := UsageMeter(log.archive, lambda: log.now)).refresh()
+    select_rows = UsageQuery.select_rows
+
+    def count_rows(query, rows):
+        row_counts[-1] += len(rows)
+        return select_rows(query, rows)
+
+    monkeypatch.setattr(UsageQuery, "select_rows", count_rows)
+    query = UsageQuery(0, log.now // 60, 1)
+    queries = asyncio.gather(*(meter.read_usage("acme", query) for _ in range(2)))
+    while not queries.done():
+        row_counts.append(0)
+        await asyncio.sleep(0)
+    assert [sum(counts.requests for _, counts in rows) for rows in queries.result()] == [16_000] * 2
+    assert max(row_counts) <= 1000

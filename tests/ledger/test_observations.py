@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from hearthline.journal.sessions import Member
 from hearthline.ledger.records import TICKS_PER_S, GpuHour, add_counts
 from hearthline.protocol.messages import Events, Report, Stopped, StopReason
+from hearthline.router.audit.examiner import Examiner
 from hearthline.router.catalogue import Catalogue
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.ledger import availability
@@ -166,3 +167,21 @@ async def test_claimed_load_is_no_availability(claim):
     router.node.gpus[0].state = replace(router.node.gpus[0].state, **claim)
     await sample_period(clock, [router], 600)
     assert take_totals(router) == {}
+
+
+async def test_unfinished_probe_counts_for_its_own_gpu_and_is_unpaid():
+    clock = Clock()
+    router = create_router(clock)
+    node = connect_node(router.fleet, gpu_count=2, node_id="large")
+    offer = Mock(gpu=node.gpus[1], handle=node.allocate_handle(), predict_first_token=lambda _: 0)
+    placer = Mock(start_search=lambda _, handle_offer: handle_offer(offer))
+    examiner = Examiner("denver", router.runtime, placer)
+    probe = asyncio.create_task(examiner.probe_gpu(node.gpus[1], "text"))
+    await asyncio.sleep(0)
+    node.handle_message(Events(offer.handle, 0, ["word " * 300], token_count=300))
+    clock.now += 61
+    assert not await probe
+    rows = [item for delta in router.recorder.take_deltas().values() for item in delta.gpus.items()]
+    assert {(key, bool(row.busy), bool(row.paid)) for key, row in rows} == {
+        (("large", 1), True, False)
+    }

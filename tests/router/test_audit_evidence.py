@@ -52,7 +52,7 @@ async def test_worker_recounts_tokens_and_an_absent_tokenizer_gives_upper_bounds
     try:
         assert await recount_answer(counter, f"{path}.absent", ANSWER) == TokenCounts(5000, 500)
         assert await recount_answer(counter, path, ANSWER) == RECOUNT
-        assert counter.failed_paths == {f"{path}.absent"}
+        assert set(counter.failed_paths) == {f"{path}.absent"}
     finally:
         counter.close()
         await asyncio.sleep(0.05)

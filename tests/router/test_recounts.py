@@ -4,6 +4,7 @@ import asyncio
 import json
 from unittest.mock import Mock
 
+import psutil
 import pytest
 from tokenizers import Tokenizer, models, pre_tokenizers
 
@@ -15,6 +16,7 @@ from hearthline.billing.usage import (
     compute_usage,
 )
 from hearthline.protocol.events import ChunkSanitizer, TokenCounts
+from hearthline.registry.models import Model
 from hearthline.router.placement.prompts import build_prompt
 from hearthline.router.requests import token_counter
 from hearthline.router.requests.recount import Recounter, estimate_tokens, limit_bill
@@ -88,3 +90,21 @@ def test_bill_is_the_lower_of_the_two_counts(delivery, claimed, expected):
     usage = compute_usage(limit_bill(summary, TokenCounts(800, 101)), delivery)
     assert (usage.prompt_tokens, usage.completion_tokens) == expected
     assert (usage.cached_tokens, usage.is_estimated) == (expected[0], claimed != expected)
+
+
+async def test_recounts_resume_after_the_worker_was_killed(count_tokens, monkeypatch):
+    monkeypatch.setattr("hearthline.router.requests.recount.RECOUNT_TIMEOUT_S", 20)
+    expected = await count_tokens(EVENTS)
+    (worker,) = (e for e in psutil.Process().children() if "tokenizer_worker" in e.cmdline()[-1])
+    worker.kill()
+    assert await count_tokens(EVENTS) == estimate_tokens(PROMPT, EVENTS) != expected
+    monkeypatch.setattr(token_counter, "RETRY_INTERVAL_S", 0)
+    assert await count_tokens(EVENTS) == expected
+    monkeypatch.setattr(token_counter, "RETRY_INTERVAL_S", 1000)
+    assert await count_tokens(EVENTS) == expected
+
+
+def test_padded_output_is_paid_only_up_to_the_context():
+    recounter = Recounter(Mock(entries={"m": Model(context_tokens=8192)}), Mock())
+    total = UsageRecord("req", "tenant", "m", "node", 0.0, "completed", 150, 1 << 20)
+    assert recounter.limit_pay(TokenCounts(100, 1 << 20), total) == TokenCounts(100, 8192)

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from hearthline.archive.archive import Archive
 from hearthline.archive.concurrency import MAX_CONCURRENT_CALLS, map_concurrently
 from hearthline.archive.months import get_month
-from hearthline.archive.tenant_rows import TenantRows, decode_chunks, read_chunks
+from hearthline.archive.tenant_rows import TenantRows, decode_chunk, read_chunks
 from hearthline.archive.totals import DAILY, LogRange, Totals
 from hearthline.billing.buckets import (
     MINUTE_S,
@@ -30,6 +30,7 @@ _RANGE_CHECK_INTERVAL_S = 60.0
 _PAUSE_PER_ROW_S = 5e-6
 """About the CPU time of a row, so that a load or a query takes at most half of the core."""
 _MIN_PAUSE_S = 0.002
+_ROWS_PER_STEP = 500
 
 
 class UsageMeter:
@@ -48,6 +49,8 @@ class UsageMeter:
         self._costs = collections.defaultdict[tuple[int, str], dict[str, int]](dict)
         """In nano-USD, by month and tenant, and then by scope."""
         self._owed_pause_s = 0.0
+        self._chunk_lock = asyncio.Lock()
+        """Queries sum one chunk at a time, because concurrent pauses would limit nothing."""
 
     def get_cost(self, month: int, name: str) -> int:
         """`name` is TENANT/SCOPE."""
@@ -70,11 +73,16 @@ class UsageMeter:
     async def read_usage(self, tenant: str, query: UsageQuery) -> list[Row]:
         """Raises `TooManyResultsError`."""
         sums: dict[Group, Counts] = {}
+        query_lock = asyncio.Lock()  # Only its holder waits for `_chunk_lock`: queries take turns.
 
         async def add_chunks(chunks: list[bytes]) -> None:
-            for rows in decode_chunks(chunks):
-                add_results(sums, query.select_rows(rows))
-                await self._pause(len(rows))
+            for chunk in chunks:
+                async with query_lock, self._chunk_lock:
+                    rows = decode_chunk(chunk)
+                    for start in range(0, len(rows), _ROWS_PER_STEP):
+                        step_rows = rows[start : start + _ROWS_PER_STEP]
+                        add_results(sums, query.select_rows(step_rows))
+                        await self._pause(len(step_rows))
 
         async def add_range(log_range: LogRange) -> None:
             path = self._totals.get_tenant_rows_path(log_range)

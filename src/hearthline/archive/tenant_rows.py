@@ -8,7 +8,6 @@ import collections
 import itertools
 import struct
 import zlib
-from collections.abc import Iterator
 
 import msgspec
 
@@ -23,7 +22,7 @@ SHARD_COUNT = 256
 _HEADER = struct.Struct(f"<{SHARD_COUNT + 1}I")
 _MAX_OPEN_ADDITIONS = 20_000
 """An open row takes eight times the memory of an encoded one."""
-_decode_rows = msgspec.msgpack.Decoder(list[Row]).decode
+decode_chunk = msgspec.msgpack.Decoder(list[Row]).decode
 
 
 class TenantRows:
@@ -43,7 +42,7 @@ class TenantRows:
         self._add_row(row, hour * HOUR_S // MINUTE_S, row.is_batch, row.requests)
 
     def list_chunks(self, tenant: str) -> list[bytes]:
-        """Return the tenant's rows for `decode_chunks`."""
+        """Return the tenant's rows for `decode_chunk`."""
         open_rows = list(self._open_rows.get(tenant, {}).items())
         return [*self._chunks.get(tenant, ()), msgspec.msgpack.encode(open_rows)]
 
@@ -96,10 +95,6 @@ async def read_chunks(objects: ObjectStore, path: str, tenant: str) -> list[byte
         return []
     data = await objects.get_range(path, start, end) if start < end else None
     return decode_object(path, data, dict[str, list[bytes]]).get(tenant, [])
-
-
-def decode_chunks(chunks: list[bytes]) -> Iterator[list[Row]]:
-    return map(_decode_rows, chunks)
 
 
 def _get_shard(tenant: str) -> int:

@@ -16,7 +16,7 @@ class AuditCollector(Collector):
     def collect(self) -> Iterator[Metric]:
         auditor, gpus = self._auditor, self._auditor.list_audited_gpus()
         impaired = auditor.suspended_models | auditor.unconfirmed_models
-        impaired |= auditor.examiner.token_counter.failed_paths
+        impaired.update(auditor.examiner.token_counter.failed_paths)
         for name, description, count in (
             ("audited_gpus", "GPUs whose model has canaries.", len(gpus)),
             (

@@ -234,6 +234,7 @@ class Examiner:
         attempt = Attempt(
             node, offer.handle, listener, runtime.get_time, now, offer.predict_first_token(now)
         )
+        attempt.gpu_index, attempt.is_canary = offer.gpu.index, True
         node.send_grant(Grant(offer.handle, request_id, 1, prompt.body, True, max_overrun_ms=0))
         has_diverged = False
         while not has_diverged and runtime.get_time() < now + _CANARY_TIMEOUT_S:

@@ -23,7 +23,7 @@ class HomeFigures(msgspec.Struct, omit_defaults=True, gc=False):
     lost: dict[str, int] | None = None
     """By `LossCause`."""
     started: int = 0
-    """Those with a first token, unless they were adopted."""
+    """Those with a first token, unless they were adopted, canaries or probes."""
     first_token_ms: int = 0
     """The sum over `started`, from the grant."""
     decode_ms: int = 0

@@ -33,10 +33,11 @@ class _EndedAttempt(msgspec.Struct, gc=False):
     gpu: Gpu
     started_at: float
     first_event_at: float
-    """Infinite for an attempt without events, and for an adopted one."""
+    """Infinite for an attempt without events, for an adopted one, and for a canary."""
     ended_at: float
     token_count: int
     output_bytes: int
+    """0 for a canary that did not complete, which proves no availability."""
     is_late: bool
     is_completed: bool
     loss_cause: LossCause | None
@@ -55,16 +56,18 @@ class Recorder:
         self._deltas = defaultdict[tuple[str, int], Delta](Delta)
 
     def record_attempt(self, attempt: Attempt, result: Completed | AttemptLost | None) -> None:
+        is_timed = attempt.gpu_index is not None and not attempt.is_canary
+        is_completed = type(result) is Completed
         self._attempts.append(
             _EndedAttempt(
                 _get_gpu(attempt),
                 attempt.started_at,
-                math.inf if attempt.gpu_index is None else attempt.first_event_at,
+                attempt.first_event_at if is_timed else math.inf,
                 attempt.ended_at,
                 attempt.token_count,
-                attempt.output_bytes,
+                attempt.output_bytes if is_completed or not attempt.is_canary else 0,
                 attempt.is_late,
-                type(result) is Completed,
+                is_completed,
                 result.cause if type(result) is AttemptLost else None,
             )
         )

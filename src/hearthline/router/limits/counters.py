@@ -85,12 +85,14 @@ class Window:
 class MonthlySpend:
     """The metros' logs have a cost seconds after its request, so reservations run ahead of them."""
 
-    __slots__ = ("_billed_costs", "_created_at", "_estimate", "_recent", "billed")
+    __slots__ = ("_billed_costs", "_created_at", "_estimate", "_first_hint", "_recent", "billed")
 
     def __init__(self, billed: int, now: float) -> None:
         self._created_at = now
         self.billed = billed
         """At least this much is in the logs."""
+        self._first_hint = billed or math.inf
+        """The costs at a reached limit. Unlike a poll's, they include nothing of `_recent`."""
         self._billed_costs: dict[str, int] = {}
         """By metro."""
         self._estimate = 0.0
@@ -108,7 +110,9 @@ class MonthlySpend:
         recent, was_unknown = self._recent.get_used(0, now), not self._billed_costs
         self._billed_costs |= costs
         self.billed = max(hint or 0, sum(self._billed_costs.values()))
-        self.raise_estimate(self.billed + recent * was_unknown)
+        self.raise_estimate(self.billed)
+        if was_unknown:
+            self.raise_estimate(min(self.billed, self._first_hint) + recent)
         if hint is None and now > self._created_at + WINDOW_S:
             # Removes the reservations that were never billed.
             self._estimate = min(self._estimate, self.billed + recent)

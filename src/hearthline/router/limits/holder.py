@@ -143,8 +143,9 @@ class LeaseHolder:
         if quota.unit is Unit.NANO_USD_PER_MONTH:
             # Queued work and a default estimate can reserve far more than will be billed.
             is_accurate = lease.output_tokens and not charge.is_flex
-            # A remainder below one request could take a minute to reach any metro's lease.
-            used = holding.get_used(now) + (0 if wait_s is None else amount)
+            # Some metro's lease admits a request after a mean of `amount` / remainder renewals.
+            # So a remainder is final only if it is below half of the request.
+            used = holding.get_used(now) + (0 if wait_s is None else amount / 2)
             if lease.billed >= limit or (is_accurate and used >= limit):
                 scope = quota.scope
                 kind = "api_key" if scope == charge.key_id else "project"

@@ -220,6 +220,7 @@ class Ledger:
         "_output_tokens",
         "_predicted_at",
         "_predicted_use",
+        "_reported_use",
         "_started_count",
         "created_at",
         "is_known",
@@ -245,6 +246,8 @@ class Ledger:
         self._output_tokens, self._is_mean_known = 0.0, False
         self._started_count = self._finished_count = 0
         self._predicted_at, self._predicted_use = -math.inf, 0.0
+        self._reported_use = 0.0
+        """The sum of this ledger's own reports."""
 
     def remove_silent_holders(self, now: float) -> None:
         timeout_at = now - HOLDER_TIMEOUT_S
@@ -257,6 +260,7 @@ class Ledger:
             self._continue_from(report, limit, now)
         self.reported_at = now
         self._counter.add_amount(report.used, limit, now)
+        self._reported_use += report.used
         self._started_count += report.started_count
         if count := report.finished_count:
             self._finished_count += count
@@ -322,12 +326,15 @@ class Ledger:
 
     def _continue_from(self, report: Report, limit: float, now: float) -> None:
         """Take over what an earlier coordinator has told the holder."""
-        if self.spend and report.known_used and report.month == self.month:
-            self.spend.raise_estimate(report.known_used)
+        if not (used := report.known_used):
+            return
+        if now < self.created_at + HOLDER_TIMEOUT_S:
+            # Holders change coordinators one by one, so `known_used` lacks the earlier ones' use.
+            # Later, it may come from this ledger's own lease.
+            used += self._reported_use
+        if self.spend and report.month == self.month:
+            self.spend.raise_estimate(used)
             self.is_known = True
-        elif isinstance(self._counter, Window) and (
-            report.known_used > self._counter.get_used(limit, now)
-        ):
-            self._counter.fill_evenly(
-                report.known_used, *(now + min(WINDOW_S, e) for e in report.known_expiry_s)
-            )
+        elif isinstance(self._counter, Window) and used > self._counter.get_used(limit, now):
+            expiry_times = (now + min(WINDOW_S, each) for each in report.known_expiry_s)
+            self._counter.fill_evenly(used, *expiry_times)

@@ -68,6 +68,7 @@ class Attempt:
         "first_event_at",
         "gpu_index",
         "has_schema",
+        "is_canary",
         "is_grant_late",
         "is_late",
         "is_urgent",
@@ -101,6 +102,8 @@ class Attempt:
         self.number = 0
         self.has_schema = False
         """Otherwise `Events.is_provisional` is ignored, or a node could delay any stream."""
+        self.is_canary = False
+        """The router's own request: a canary or a probe."""
         self.is_grant_late = False
         """Whether a slow commit has outlasted the hold, so that the node may reject the grant."""
         self.is_late = False

@@ -263,8 +263,9 @@ class JournalEffects:
 
     def _handle_outcome(self, outcome: Outcome, recount: Recount | None, revision: int) -> None:
         self.outcome = outcome
-        if recount and (attempt := self._attempts.current) and attempt.node.observer:
-            attempt.node.observer.record_tokens(attempt, outcome.info.model, recount.texts)
+        if recount and self.usage and (attempt := self._attempts.current) and attempt.node.observer:
+            counts = self.context.dependencies.recounter.limit_pay(recount.texts, self.usage)
+            attempt.node.observer.record_tokens(attempt, outcome.info.model, counts)
         if outcome.info.reserved_tokens and self.usage and not was_refused(outcome):
             for listener in self.context.dependencies.usage_listeners:
                 listener(self.context.work, self.usage)

@@ -13,6 +13,8 @@ import msgspec
 
 MAX_QUEUED_BYTES = 16 << 20
 """Of the texts that the worker has not counted yet."""
+RETRY_INTERVAL_S = 5.0
+"""Between the tries of a tokenizer that has failed."""
 
 _MAX_REPLY_BYTES = 1 << 20
 _WORKER_MODULE = "hearthline.router.requests.tokenizer_worker"
@@ -32,8 +34,8 @@ class TokenCounter:
     """Starts its worker process at the first job, and again after a failure."""
 
     def __init__(self) -> None:
-        self.failed_paths: set[str] = set()
-        """Tokenizers that are not tried again until the owner clears this."""
+        self.failed_paths: dict[str, float] = {}
+        """The tokenizers whose last job failed, each with the loop's time of its last try."""
         self._jobs = collections.deque[_Job]()
         """In the order of the worker's replies."""
         self._queued_bytes = 0
@@ -63,7 +65,7 @@ class TokenCounter:
         """
         async with self._tenant_locks.setdefault(tenant, asyncio.Lock()):
             await self._prompt_lock.acquire()
-            self.failed_paths.discard(tokenizer_path)
+            self.failed_paths.pop(tokenizer_path, None)
             if not (job := self._start_job(tokenizer_path, [msgspec.Raw(request)])):
                 self._prompt_lock.release()
                 return None
@@ -77,10 +79,14 @@ class TokenCounter:
             self._worker_task.cancel()
 
     def _start_job(self, tokenizer_path: str, items: Sequence[str | msgspec.Raw]) -> _Job | None:
-        line = msgspec.json.encode((tokenizer_path, items)) + b"\n"
-        if tokenizer_path in self.failed_paths or self._queued_bytes + len(line) > MAX_QUEUED_BYTES:
-            return None
         loop = asyncio.get_running_loop()
+        if (tried_at := self.failed_paths.get(tokenizer_path)) is not None:
+            if loop.time() < tried_at + RETRY_INTERVAL_S:
+                return None
+            self.failed_paths[tokenizer_path] = loop.time()
+        line = msgspec.json.encode((tokenizer_path, items)) + b"\n"
+        if self._queued_bytes + len(line) > MAX_QUEUED_BYTES:
+            return None
         self._jobs.append(job := _Job(tokenizer_path, line, loop.create_future()))
         self._queued_bytes += len(line)
         if self._worker_input:
@@ -115,6 +121,8 @@ class TokenCounter:
         job.cpu_s = cpu_s
         self._queued_bytes -= len(job.line)
         job.counts.set_result(reply if isinstance(reply, list) else None)
-        if isinstance(reply, str) and job.tokenizer_path not in self.failed_paths:
-            self.failed_paths.add(job.tokenizer_path)
+        if isinstance(reply, list):
+            self.failed_paths.pop(job.tokenizer_path, None)
+        elif job.tokenizer_path not in self.failed_paths:
+            self.failed_paths[job.tokenizer_path] = job.counts.get_loop().time()
             _logger.error("tokens cannot be recounted", extra={"error": reply})

@@ -18,6 +18,7 @@ from hearthline.registry.account_changes import (
 )
 from hearthline.registry.state import Registry, RegistryError, UnauthorizedChangeError
 from hearthline.router import failures
+from hearthline.router.api.calls import CALL_COST_S
 from hearthline.router.api.connection import Request
 from hearthline.router.api.endpoints import Handler
 from hearthline.router.api.inputs import decode_body, get_api_key
@@ -90,7 +91,13 @@ class AccountCall:
                 fields[name] = value
         return validate_fields(fields, query_type, strict=False)
 
+    def charge_metro_calls(self) -> None:
+        """Charge one call to each metro to the tenant's budget for queries."""
+        cost_s = (len(self.router.config.metros) + 1) * CALL_COST_S
+        self.request.call.account.queries.charge_time(cost_s, self.router.runtime.get_time())
+
     async def apply_changes(self, *changes: AccountChange) -> None:
+        self.charge_metro_calls()  # A change without an effect uses none of the change budget.
         self.request.call.release_query_slot()
         await self.router.intake.account_writer.apply_changes(self.tenant, self.admin_key, changes)
 

@@ -11,7 +11,6 @@ from hearthline.billing.prices import NANO_USD_PER_USD
 from hearthline.protocol.validation import create_invalid_request_error
 from hearthline.registry.account_changes import NotFoundError, format_project_id
 from hearthline.registry.state import KEY_ID_LENGTH
-from hearthline.router.api.calls import CALL_COST_S
 from hearthline.router.api.organization.calls import AccountCall, JsonObject
 
 _Time: TypeAlias = Annotated[int, msgspec.Meta(ge=0, le=10**10)]
@@ -156,10 +155,7 @@ async def _read_usage(
     call: AccountCall, usage_query: UsageQuery, query: _UsageQuery | _CostQuery
 ) -> dict[Group, Counts]:
     router, sums = call.router, dict[Group, Counts]()
-    metro_count = len(router.config.metros) + 1
-    call.request.call.account.queries.charge_time(
-        metro_count * CALL_COST_S, router.runtime.get_time()
-    )
+    call.charge_metro_calls()
     key = router.tenants.prove_key(call.admin_key)
     rows = await router.intake.metering.read_usage(call.tenant, key, usage_query)
     for group, counts in sorted(rows.items(), key=lambda row: repr(row[0])):
