@@ -11,4 +11,6 @@
 | After a short outage of the store, a turn whose creation had got 503 appeared beside its retry, and was billed | Its uncertain write had applied, and any reader appended any finished turn | Readers append only background and keyed turns, which a second write confirms. That delays their acknowledgement by one call to the store |
 | A delete left the input of cancelled turns readable | A turn without items was forgotten | The conversation keeps their IDs |
 
-**Tests:** `test_refused_turn_whose_record_was_written_is_not_appended`, `test_turn_completes_only_once_its_conversation_has_it`, `test_reference_is_refused_because_its_response_expires`, `test_delete_erases_the_input_of_a_cancelled_turn`
+The first fix had faults of its own, which the same test found: a read between the two writes dropped a short background turn, a revoked key or a `cancel` skipped the append or delayed the stream, and old fetches depended on the conversation's metro.
+
+**Tests:** `test_confirmation_restores_a_turn_that_a_reader_has_skipped`, `test_fetch_of_a_turn_does_not_need_its_conversation`, `test_refused_turn_whose_record_was_written_is_not_appended`, `test_turn_completes_only_once_its_conversation_has_it`, `test_reference_is_refused_because_its_response_expires`, `test_delete_erases_the_input_of_a_cancelled_turn`

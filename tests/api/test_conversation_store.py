@@ -213,6 +213,29 @@ def test_only_a_clients_resent_items_are_dropped(stored, sent, expected_count):
     assert count_resent_items(encode_items(stored), encode_items(sent)) == expected_count
 
 
+def test_confirmation_restores_a_turn_that_a_reader_has_skipped():
+    begun = Document(0).begin_turn("a")
+    confirmed = begun.confirm_turn("a")
+    assert confirmed.pending_ids == confirmed.confirmed_ids == ("a",)
+    assert begun.skip_turn("a", has_failed=False).confirm_turn("a") == confirmed
+    assert confirmed.skip_turn("a", has_failed=False) is confirmed
+    assert confirmed.skip_turn("a", has_failed=True) == Document(0, unused_ids=("a",))
+
+
+@pytest.mark.usefixtures("finished_service")
+@pytest.mark.parametrize("failure", [failures.METRO_UNAVAILABLE, failures.INVALID_API_KEY])
+async def test_fetch_of_a_turn_does_not_need_its_conversation(
+    sdk, service, conversation_id, monkeypatch, failure
+):
+    async def refuse_call(*arguments):
+        raise RequestError(failure)
+
+    monkeypatch.setattr(access, "_OPTIONAL_APPEND_TIMEOUT_S", 0.1)
+    response = await sdk.responses.create(model=MODEL, input="a", conversation=conversation_id)
+    service.call_conversation = refuse_call
+    assert (await sdk.responses.retrieve(response.id)).output_text == response.output_text
+
+
 def test_running_turns_are_bounded_but_a_repeat_is_free():
     document = Document(0)
     for index in range(MAX_RUNNING_TURNS):

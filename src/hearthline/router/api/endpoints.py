@@ -168,7 +168,9 @@ class Endpoints(abc.ABC):
     @abc.abstractmethod
     async def _create_fetch_response(self, state: RequestInfo | Outcome) -> Response: ...
 
-    async def _prepare_completion(self, request: Request, info: RequestInfo) -> None:  # noqa: B027
+    async def _prepare_completion(  # noqa: B027
+        self, request: Request, info: RequestInfo, *, is_replay: bool
+    ) -> None:
         """Called before a stream reports its completion. A `RequestError` replaces that."""
 
     async def parse_batch_line(self, request: Request) -> ParseResult:
@@ -452,7 +454,7 @@ class Endpoints(abc.ABC):
             else:
                 outcome = state
             if outcome.failure is None:
-                await self._prepare_completion(request, outcome.info)
+                await self._prepare_completion(request, outcome.info, is_replay=outcome is state)
                 return await _render_remainder(outcome, cursor, stream, renderer), outcome
             failure = attribute_failure(outcome.failure, info.request_id, outcome.attempt)
             final_outcome = outcome

@@ -8,7 +8,7 @@ append it. No turn depends on the router that accepted it, and no refused one ap
 import asyncio
 import contextlib
 import weakref
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from http import HTTPStatus
 
@@ -36,7 +36,8 @@ WRITE_TIMEOUT_S = 20.0
 APPEND_TIMEOUT_S = 10.0
 """How long a completion waits for its items to be added to its conversation."""
 
-_APPEND_RETRY_DELAY_S = 0.5
+_OPTIONAL_APPEND_TIMEOUT_S = 2.0
+_RETRY_DELAY_S = 0.5
 _MAX_FAILED_WRITES = 4
 """S3 can refuse a conditional write beside a concurrent one, which looks like an outage."""
 _MAX_RETRY_DELAY_S = 0.2
@@ -119,23 +120,17 @@ class ConversationAccess:
             document = await self._end_turn(response_id, may_append=may_append) or document
         return document
 
-    async def append_turn(self, response_id: str) -> None:
-        """Return once the completed turn is appended, or the conversation is gone."""
-        failure = failures.ARCHIVE_UNAVAILABLE
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(APPEND_TIMEOUT_S):
-                while True:
-                    try:
-                        document, _ = self._snapshot = await self._load_document()
-                        is_missing = document.lacks_items(response_id)
-                        if not is_missing or await self._end_turn(response_id, may_append=True):
-                            return
-                    except RequestError as error:
-                        if is_absence(error):
-                            return
-                        failure = error.failure
-                    await asyncio.sleep(self._runtime.add_jitter(_APPEND_RETRY_DELAY_S))
-        raise RequestError(failure)
+    async def append_turn(self, response_id: str, *, is_required: bool) -> None:
+        """Append a completed turn. Only with `is_required` does an outage raise."""
+
+        async def try_append() -> bool:
+            document, _ = self._snapshot = await self._load_document()
+            is_missing = document.lacks_items(response_id)
+            return not is_missing or bool(await self._end_turn(response_id, may_append=True))
+
+        timeout_s = APPEND_TIMEOUT_S if is_required else _OPTIONAL_APPEND_TIMEOUT_S
+        if (failure := await self._retry_step(try_append, timeout_s)) and is_required:
+            raise RequestError(failure)
 
     async def read_for_addition(self) -> Document:
         """As `read_document`, but refuse a conversation that may not grow."""
@@ -175,8 +170,11 @@ class ConversationAccess:
                 handle.abandon()
                 raise
         if handle.info.mode is Mode.BACKGROUND or handle.info.idempotency_hash:
-            with contextlib.suppress(RequestError):  # A fetch of its completion then appends it.
-                await self.update_document(lambda each: each.confirm_turn(response_id))
+            # If this fails, the call that receives the completion still appends the turn.
+            await self._retry_step(
+                lambda: self.update_document(lambda each: each.confirm_turn(response_id)),
+                APPEND_TIMEOUT_S,
+            )
 
     async def remove_turn(self, response_id: str) -> None:
         try:
@@ -198,15 +196,44 @@ class ConversationAccess:
             if not is_absence(error):
                 raise
 
+    async def _retry_step(
+        self, try_step: Callable[[], Awaitable[object]], timeout_s: float
+    ) -> Failure | None:
+        """Repeat `try_step` until it returns a true value. Return the failure at `timeout_s`.
+
+        A deleted conversation, or a key that was revoked during its call, needs no further try.
+        """
+        failure = failures.ARCHIVE_UNAVAILABLE
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                while True:
+                    try:
+                        if await try_step():
+                            return None
+                    except RequestError as error:
+                        if is_absence(error) or error.failure.status == HTTPStatus.UNAUTHORIZED:
+                            return None
+                        failure = error.failure
+                    await asyncio.sleep(self._runtime.add_jitter(_RETRY_DELAY_S))
+        return failure
+
     async def _end_turn(self, response_id: str, *, may_append: bool) -> Document | None:
-        """Return None if the response is unfinished."""
-        state = await self._read_response(response_id)
+        """Return None if the response is unfinished, or its metro does not answer."""
+        try:
+            state = await self._read_response(response_id)
+        except RequestError as error:
+            if error.failure.code != failures.METRO_UNAVAILABLE.code:
+                raise
+            return None
         if isinstance(state, RequestInfo):
             return None
         if not state:
             return await self.update_document(lambda each: each.append_turn(response_id, ()))
         if state.failure or not may_append:
-            return await self.update_document(lambda each: each.skip_turn(response_id))
+            has_failed = state.failure is not None
+            return await self.update_document(
+                lambda each: each.skip_turn(response_id, has_failed=has_failed)
+            )
         items = await _list_turn_items(state)
         document = await self.update_document(lambda each: each.append_turn(response_id, items))
         if document.lacks_items(response_id):

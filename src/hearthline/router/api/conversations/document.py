@@ -85,9 +85,15 @@ class Document(msgspec.Struct, frozen=True):
         return replace(self, pending_ids=(*self.pending_ids, response_id))
 
     def confirm_turn(self, response_id: str) -> "Document":
-        if response_id not in self.pending_ids or response_id in self.confirmed_ids:
+        """A reader may have skipped the turn since `begin_turn`, so this makes it pending again."""
+        if not self.lacks_items(response_id) or response_id in self.confirmed_ids:
             return self
-        return replace(self, confirmed_ids=(*self.confirmed_ids, response_id))
+        return replace(
+            self,
+            pending_ids=tuple(dict.fromkeys((*self.pending_ids, response_id))),
+            unused_ids=_remove_id(self.unused_ids, response_id),
+            confirmed_ids=(*self.confirmed_ids, response_id),
+        )
 
     def lacks_items(self, response_id: str) -> bool:
         return response_id in self.pending_ids or response_id in self.unused_ids
@@ -98,8 +104,10 @@ class Document(msgspec.Struct, frozen=True):
             return self
         return replace(self.remove_turn(response_id), items=(*self.items, *items))
 
-    def skip_turn(self, response_id: str) -> "Document":
-        if response_id not in self.pending_ids:
+    def skip_turn(self, response_id: str, *, has_failed: bool) -> "Document":
+        """A completed turn stays pending if it was confirmed after the caller's read."""
+        is_appendable = response_id in self.confirmed_ids and not has_failed
+        if response_id not in self.pending_ids or is_appendable:
             return self
         return replace(self.remove_turn(response_id), unused_ids=(*self.unused_ids, response_id))
 

@@ -222,32 +222,39 @@ class ResponsesEndpoints(Endpoints):
 
     async def _handle_create(self, request: Request) -> Response | None:
         response = await super()._handle_create(request)
-        return await self._prepare_response(request, response, is_creation=True)
+        return (
+            await self._prepare_response(request, response, is_replay=False) if response else None
+        )
 
     async def _handle_retrieve(self, request: Request) -> Response | None:
         response = await super()._handle_retrieve(request)
-        return await self._prepare_response(request, response, is_creation=False)
+        return await self._prepare_response(request, response, is_replay=True) if response else None
+
+    async def _handle_cancel(self, request: Request) -> Response:
+        response = await super()._handle_cancel(request)
+        return await self._prepare_response(request, response, is_replay=True)
 
     async def _prepare_response(
-        self, request: Request, response: Response | None, *, is_creation: bool
-    ) -> Response | None:
-        if not (response and response.delivery and response.delivery[1].is_complete):
+        self, request: Request, response: Response, *, is_replay: bool
+    ) -> Response:
+        if not (response.delivery and response.delivery[1].is_complete):
             return response
         info = response.delivery[0]
         try:
-            await self._prepare_completion(request, info)
+            await self._prepare_completion(request, info, is_replay=is_replay)
         except RequestError as error:
-            # Without an idempotency key, a retry of a creation would run the turn twice.
-            may_retry = bool(info.idempotency_hash) or not is_creation
+            # Without an idempotency key, a retry would run the turn twice.
             failure = attribute_failure(error.failure, info.request_id, None)
-            return create_error_response(failure, may_retry=may_retry)
+            return create_error_response(failure, may_retry=bool(info.idempotency_hash))
         return response
 
-    async def _prepare_completion(self, request: Request, info: RequestInfo) -> None:
-        """A client sees a turn's completion only once its conversation has the turn."""
+    async def _prepare_completion(
+        self, request: Request, info: RequestInfo, *, is_replay: bool
+    ) -> None:
+        """A turn completes only once its conversation has it. A fetch must not depend on that."""
         if conversation_id := find_conversation_id(info):
             access = self._conversations.open_conversation(request, conversation_id)
-            await access.append_turn(info.request_id)
+            await access.append_turn(info.request_id, is_required=not is_replay)
 
     def _open_conversation(self, request: Request, own_input: _Input) -> ConversationAccess | None:
         if own_input.conversation_id is None:
