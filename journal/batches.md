@@ -46,12 +46,17 @@ The last change was a wrong guess. It left the CPU time of routers (43 against 4
 
 Only about 62% of the idle slots are in use with prompts of 400 tokens. A node pulls flex work only while its prefill queue is empty, so a round trip passes between two prefills. Running lines decode meanwhile.
 
+The run with three metros misses the goal of 90%. It lasts only 90 s, and by its starts per second the validation, the last lines and the feeder's kill cost about 10 s of that. A longer one was not run.
+Chat without a batch was 100% clean at both loads, with no faults.
+
 The window is by metro. With one window for all, a metro that is busy with chat would collect every line, and the idle ones would get none.
 
 ## Memory
 
 One router first had 107 MiB with one batch of 50,000 lines, 253 MiB with 20 and 702 MiB with 80, because each running batch kept its validator's table of IDs. It now has 106, 122 and 161 MiB.
 The remaining 0.7 MiB for each batch is mostly its next block of lines, which `LineMemory` bounds.
+In the benchmark with a million lines, three routers peaked at 158 to 216 MiB before that fix, and at 141 to 172 MiB in two runs after it, on shared cores. Chat was 99.9% clean in one of those two, and 93.7% in the other, in which
+the batch also stalled for about 5 s. That run kept no logs, so a stall of the shared machine is only a guess.
 
 ## Not stalling chat
 
