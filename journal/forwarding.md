@@ -165,13 +165,14 @@ The first change was kept, because chunks leave 10 ms sooner. The second would d
 ## Two routers of each metro
 
 In [the run at full size](time-breakdown.md), each of 120 entry routers polled all 150 other routers every second, and each of those relayed to all 120.
-Now a router of a large entry polls and uses two of each metro, so a metro's router has 48 such links. At most 64 polls that may need a dial run at once. The gain in CPU time is not measured.
+Now a router of a large entry polls and uses two of each metro, which cuts that entry's links to a metro's router from 60 to 24. At most 64 polls that may need a dial run at once. The gain in CPU time is not measured.
 
 | Choice of the two | Result |
 |---|---|
 | At random | Rejected on paper. A router's load would vary by a tenth, and by much more behind a small entry |
 | By the caller's index, with the next routers in a ring as substitutes | A property test showed that a failed router's neighbour gets a third more than the others |
-| By the caller's index, with pseudorandom substitutes | Chosen. An entry with fewer than four routers for each of the metro's uses all of them |
+| By the caller's index, with pseudorandom substitutes | After a failure, loads differed by a tenth even with 840 callers |
+| The permutation that the caller's index numbers | Chosen. With 60 callers and 7 routers, the busiest has at most 5% more than the mean, and 25% after a failure. With 36 callers that was 17 and 42%, so an entry with fewer than eight routers for each of the metro's uses all of them |
 
 ## A router on a slow machine
 

@@ -10,13 +10,13 @@ from hearthline.testbed.scenario import Links, Metro
 from tests.support.simulation.forwarding import create_requests, submit_once
 from tests.support.simulator import create_cluster
 
-ENTRY_ROUTER_COUNT = 20
+ENTRY_ROUTER_COUNT = 40
 
 
 @pytest.mark.parametrize("router_count", range(3, 9))
 def test_callers_load_the_routers_evenly_with_any_one_failed(router_count):
     routers = tuple(f"router-{index}" for index in range(router_count))
-    indexes = range(7, 7 + 100 * router_count * (router_count - 1))
+    indexes = range(7, 7 + 20 * router_count * (router_count - 1))
     rankings = [rank_routers(routers, index) for index in indexes]
     assert all(tuple(sorted(ranking)) == routers for ranking in rankings)
     for failed in (None, *routers):
@@ -46,7 +46,7 @@ def test_entry_replaces_failed_routers_of_its_subsets_and_returns_to_them():
     async def fail_routers():
         await cluster.wait_until_ready()
         await asyncio.sleep(5)
-        assert list(count_polling_routers(cluster).values()) == [8] * 5
+        assert list(count_polling_routers(cluster).values()) == [16] * 5
         for index in range(2):
             await cluster.kill("router", f"east-router-{index}")
         await asyncio.sleep(0.05)
@@ -57,7 +57,7 @@ def test_entry_replaces_failed_routers_of_its_subsets_and_returns_to_them():
         for index in range(2):
             cluster.routers[f"east-router-{index}"].start()
         await asyncio.sleep(12)
-        assert list(count_polling_routers(cluster).values()) == [8] * 5
+        assert list(count_polling_routers(cluster).values()) == [16] * 5
         await submit_through_each_router()
 
     cluster.scheduler.run(fail_routers())

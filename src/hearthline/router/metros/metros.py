@@ -274,7 +274,7 @@ class RemoteMetros:
         index = sum(each.link_address < own.link_address for each in members.values())
         for metro, routers in self._routers.items():
             missing_count = count_used_routers(len(routers), len(members))
-            addresses: Sequence[str] = tuple(sorted(routers))
+            addresses = sorted(routers)
             if missing_count < len(routers):
                 offset = zlib.crc32(f"{self._metro} {metro}".encode())
                 addresses = rank_routers(addresses, index + offset)
