@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import re
 import time
 
 import httpx2
@@ -57,7 +56,7 @@ def test_rate_limit_counts_the_requests_of_an_idle_metro(cluster):
     refusal = create_chat(second, "rare")
     assert refusal.json()["error"]["code"] == "rate_limit_exceeded"
     assert refusal.headers["x-ratelimit-remaining-requests"] == "0"
-    assert re.fullmatch(r"(\d+m)?[1-9][\d.]*s", refusal.headers["x-ratelimit-reset-requests"])
+    assert 0 < int(refusal.headers["x-ratelimit-reset-requests"].removesuffix("ms")) <= 100_000
 
 
 def test_whole_rate_limit_is_available_through_one_router(cluster):

@@ -34,14 +34,15 @@ def count_polling_routers(cluster):
 
 
 def test_entry_replaces_failed_routers_of_its_subsets_and_returns_to_them():
-    metros = Metro("entry", nodes=0, routers=ENTRY_ROUTER_COUNT), Metro("east", nodes=8, routers=5)
+    metros = Metro("entry", nodes=0, routers=ENTRY_ROUTER_COUNT), Metro("east", nodes=16, routers=5)
     links = Links(rtt_ms=(10, 30), inter_metro_rtt_ms=40)
     cluster = create_cluster(metros=metros, forwarding=True, links=links)
 
     async def submit_through_each_router():
         requests = enumerate(create_requests(ENTRY_ROUTER_COUNT, output_tokens=2))
         calls = (submit_once(cluster, each, f"entry-router-{index}") for index, each in requests)
-        assert {record.calls[0].result for record in await asyncio.gather(*calls)} == {"completed"}
+        first_calls = [record.calls[0] for record in await asyncio.gather(*calls)]
+        assert {call.error_code or call.result for call in first_calls} == {"completed"}
 
     async def fail_routers():
         await cluster.wait_until_ready()
