@@ -47,3 +47,16 @@ A tenant that keeps exceeding its share now gets one round while the metro is ne
 - **Requiring a smaller tenant with the square of the headroom's use.** On 60 homes it refused the tenant just below the fair level: 96.8 and 98.9% on two seeds, against 100 and 99.8% with the fourth power.
 - **Subtracting the margin from tenants that are seldom refused.** It is the same rule, but clips at zero. With a fair level of 2 or 3 slots every level became 0, and the smallest tenants fell to 77%.
 - **A limit of 92% on 60 homes.** Busy replies took 265 ms at p99. The headroom now shrinks with the square root of the slots from 700 on, instead of 1,600.
+
+## The limit of a small metro
+
+On 60 homes, the sustained goodput had fallen to 91.2% of that without any shedding, on one of a test's three seeds. A router now reads a stream's end up to 50 ms later,
+and counts its slot meanwhile, which is about 1% of a stream. That cause is inferred: a run varies by 1% with any change of timing. Simulated clean streams a second, on seeds 1 to 6:
+
+| Limit | Goodput | Mean | Cost |
+|---|---|---|---|
+| 87% | 98.8, 101.1, 98.7, 100.2, 104.7, 100.9 | 100.7 | |
+| **88%** | 100.0, 102.2, 99.9, 101.7, 106.6, 101.1 | 101.9 | One seed served 98.4% within a share, the others at least 99.5% |
+| 88.5% | 101.4, 102.3, 100.8, 101.8, 105.0, 101.0 | 102.1 | The onset's busy p99 was over 250 ms on four seeds, instead of one |
+
+Half the gain of a failed search, at 87%, gave 100.9, 101.2 and 98.2 on the first three seeds, and was not kept.

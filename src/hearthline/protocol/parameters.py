@@ -62,7 +62,7 @@ PROBE_TIMEOUT_S = 0.5
 
 # Fairness.
 
-TARGET_OCCUPANCY = 0.87
+TARGET_OCCUPANCY = 0.88
 """Fraction of a small metro's slots that admission divides by weighted max-min fairness."""
 FAILED_SEARCH_GAIN = 0.1
 """A failed search lowers that limit by this part of the way to `MAX_RESERVE_FRACTION` below it."""
