@@ -10,6 +10,7 @@ import openai
 import pytest
 
 from hearthline.archive import conversation_objects
+from hearthline.archive.concurrency import map_concurrently
 from hearthline.archive.conversation_objects import Action, ConversationObjects, ObjectCall
 from hearthline.archive.encoding import decode_object
 from hearthline.objects.sqlite import SqliteObjectStore
@@ -247,7 +248,7 @@ def test_running_turns_are_bounded_but_a_repeat_is_free():
 
 async def test_sampled_size_enforces_the_tenants_quota(sdk, objects, conversation_id, monkeypatch):
     object_count, call = 3000, ObjectCall(Action.CREATE, b"a")
-    await asyncio.gather(*(objects.run_call("tenant", str(i), call) for i in range(object_count)))
+    await map_concurrently(lambda i: objects.run_call("tenant", str(i), call), range(object_count))
     expected_bytes = object_count * conversation_objects.MIN_COUNTED_BYTES
     for _ in range(5):
         assert await objects.estimate_bytes("tenant") == pytest.approx(expected_bytes, rel=0.15)
