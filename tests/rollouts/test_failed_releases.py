@@ -9,7 +9,12 @@ import pytest
 from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.pki.authority import Authority
 from hearthline.testbed.fake_engine.config import MODEL
-from tests.support.rollouts import build_agent_wheel, corrupt_chunks, start_updated_fleet
+from tests.support.rollouts import (
+    build_agent_wheel,
+    check_stop,
+    corrupt_chunks,
+    start_updated_fleet,
+)
 from tests.support.waiting import wait_until
 
 
@@ -17,17 +22,6 @@ from tests.support.waiting import wait_until
 def fleet(tmp_path_factory):
     with start_updated_fleet(tmp_path_factory.mktemp("fleet"), 2, is_managed=False) as fleet:
         yield fleet
-
-
-def check_stop(fleet, agents, expected_cause, expected_restart_count):
-    status = fleet.wait_for_end()
-    assert status["state"] == "stopped", status
-    assert expected_cause in status["stop_reason"]
-    assert status["metros"]["local"]["phase"] == 1
-    assert sum(not agent.is_running() for agent in agents) == expected_restart_count
-    for node_id in fleet.node_ids:
-        fleet.wait_until_serving(node_id, "")
-    assert expected_cause in fleet.run_command("rollout", "status", exit_code=1)
 
 
 def test_crashing_agent_reverts_although_its_updater_is_killed(fleet, tmp_path):

@@ -87,9 +87,9 @@ class UpdatedFleet:
     def run_command(self, *arguments, exit_code=0):
         return administer_cluster(self.cluster, *arguments, exit_code=exit_code).output
 
-    def start_rollout(self, *publish_flags):
+    def start_rollout(self, *publish_flags, trial_s=1000):
         profile = self.run_command("release", "publish", *publish_flags).strip()
-        flags = "--phases", "1%,100%", "--soak-s", 0, "--max-slowdown", 2
+        flags = "--phases", "1%,100%", "--soak-s", 0, "--trial-s", trial_s, "--max-slowdown", 2
         self.run_command("rollout", "start", profile, *flags)
         return profile
 
@@ -130,3 +130,14 @@ def start_updated_fleet(directory: Path, node_count: int, *, is_managed: bool):
         options["adjust_config"] = functools.partial(substitute_engine, engine)
     with start_cluster(directory / "state", node_count=node_count, **options) as cluster:
         yield UpdatedFleet(cluster)
+
+
+def check_stop(fleet, agents, expected_cause, expected_restart_count):
+    status = fleet.wait_for_end()
+    assert status["state"] == "stopped", status
+    assert expected_cause in status["stop_reason"]
+    assert status["metros"]["local"]["phase"] == 1
+    assert sum(not agent.is_running() for agent in agents) == expected_restart_count
+    for node_id in fleet.node_ids:
+        fleet.wait_until_serving(node_id, "")
+    assert expected_cause in fleet.run_command("rollout", "status", exit_code=1)
