@@ -23,7 +23,7 @@ The cost is that a conversation is unavailable while its metro is, and keeps tha
 | The accepting router appends after the outcome | Its death, or a background request, loses the turn |
 | The outcome's commit records a task in etcd | A second queue, and the owner's metro may not be the conversation's |
 | Record the turn before the submission | It has no ID yet, and each refusal would cost two writes |
-| **Record the ID as pending during the prefill. The call that delivers a completion appends it, and any read appends a finished background or keyed turn** | Chosen |
+| **Record the ID as pending during the prefill. The call that delivers a completion appends it, and any read appends a finished turn that was acknowledged** | Chosen |
 
 The acknowledgement waits for that write, and the request is abandoned if it fails. The call that delivers a completion appends the turn first, and fails if it cannot. At first it gave up silently after 2 s, which lost turns ([K981](bugs/K981.md)).
 Each change is idempotent, because a lost reply makes the writer apply it to its own result. An append counts as a delivery. Otherwise a keyed call could disconnect and read its answer from the items for free.

@@ -22,6 +22,7 @@ from hearthline.router.api.conversations.resent_items import count_resent_items
 from hearthline.runtime import Runtime
 from tests.support.api import MODEL
 from tests.support.sdk import expect_error
+from tests.support.waiting import wait_for_result
 
 QUOTA_BYTES = 10 << 20
 
@@ -212,6 +213,27 @@ def test_only_a_clients_resent_items_are_dropped(stored, sent, expected_count):
         ]
 
     assert count_resent_items(encode_items(stored), encode_items(sent)) == expected_count
+
+
+@pytest.mark.usefixtures("finished_service")
+async def test_turn_that_ends_in_an_outage_is_appended_by_the_next_read(
+    sdk, service, objects, conversation_id, monkeypatch
+):
+    async def is_confirmed():
+        reply = await objects.run_call("tenant", conversation_id, ObjectCall(Action.READ))
+        return decode_object(conversation_id, reply.data, Document).confirmed_ids
+
+    monkeypatch.setattr(access, "APPEND_TIMEOUT_S", 1)
+    service.is_finished.clear()
+    turn = sdk.responses.create(model=MODEL, input="a", conversation=conversation_id)
+    turn = asyncio.create_task(turn)
+    await wait_for_result(is_confirmed)
+    inject_write_faults(service, objects, lambda: False)
+    service.is_finished.set()
+    with expect_error(503, "archive_unavailable"):
+        await turn
+    inject_write_faults(service, objects, lambda: None)
+    assert await list_texts(sdk, conversation_id) == ["Hello", "a"]
 
 
 def test_confirmation_restores_a_turn_that_a_reader_has_skipped():

@@ -1,8 +1,8 @@
 """One call's reads and conditional writes of a conversation, whichever metro stores it.
 
 A turn is recorded as pending before its acknowledgement. Whichever call delivers its completion
-appends it first. A background or keyed turn outlives its call, so a second write lets any read
-append it. No turn depends on the router that accepted it, and no refused one appears.
+appends it first. Once its acknowledgement is certain, a second write lets any read append it
+too. No turn depends on the router that accepted it, and no refused one appears.
 """
 
 import asyncio
@@ -169,12 +169,15 @@ class ConversationAccess:
             if not (handle.is_repeat and is_absence(error)):
                 handle.abandon()
                 raise
+        # If this fails, the call that receives the completion still appends the turn.
+        confirmation = self._retry_step(
+            lambda: self.update_document(lambda each: each.confirm_turn(response_id)),
+            APPEND_TIMEOUT_S,
+        )
         if handle.info.mode is Mode.BACKGROUND or handle.info.idempotency_hash:
-            # If this fails, the call that receives the completion still appends the turn.
-            await self._retry_step(
-                lambda: self.update_document(lambda each: each.confirm_turn(response_id)),
-                APPEND_TIMEOUT_S,
-            )
+            await confirmation  # Such a turn outlives its call.
+        else:
+            self._request.side_task = self._runtime.spawn_task(confirmation)
 
     async def remove_turn(self, response_id: str) -> None:
         try:

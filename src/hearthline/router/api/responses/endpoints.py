@@ -221,7 +221,12 @@ class ResponsesEndpoints(Endpoints):
         return result
 
     async def _handle_create(self, request: Request) -> Response | None:
-        response = await super()._handle_create(request)
+        try:
+            response = await super()._handle_create(request)
+        finally:
+            if task := request.side_task:
+                request.side_task = None
+                task.cancel()
         return (
             await self._prepare_response(request, response, is_replay=False) if response else None
         )
