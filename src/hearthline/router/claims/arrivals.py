@@ -16,11 +16,13 @@ from hearthline.runtime import Runtime
 _MEMORY_S = 3.0
 """By then the first call has committed its claim, or has been refused."""
 _MAX_KEY_COUNT = 20_000
+_MAX_QUIET_S = 0.15
+"""A failed router stays a member for seconds, in which its keys would get no early grant."""
 _REGISTER_KEY = Method[bytes, float | None]("register_key", bytes, float | None, is_urgent=True)
 
 
 class KeyArrivals:
-    """The hash of a key selects the router that remembers its arrival."""
+    """The hash of a key ranks the routers, and the first that answers remembers its arrival."""
 
     def __init__(self, runtime: Runtime, membership: Membership, peers: Peers) -> None:
         self._get_time = runtime.get_time
@@ -31,18 +33,18 @@ class KeyArrivals:
 
     async def register_key(self, key_hash: bytes) -> float | None:
         """Return None for the key's first call, or else that call's age, infinite if unknown."""
-        members, own_id = self._membership.members, self._membership.session_id
-        session_id = min(
-            members,
-            key=lambda each: hashlib.blake2s(each.encode() + key_hash).digest(),
-            default=own_id,
+        members, peers = self._membership.members, self._peers
+        ranking = sorted(
+            members.items(), key=lambda each: hashlib.blake2s(each[0].encode() + key_hash).digest()
         )
-        if not session_id or session_id == own_id:
-            return await self._register_locally(key_hash)
-        if not self._peers.is_unreachable(address := members[session_id].link_address):
-            with contextlib.suppress(PeerUnavailableError):
-                return await self._peers.call(address, _REGISTER_KEY, key_hash)
-        return math.inf
+        for session_id, member in ranking:
+            if session_id == self._membership.session_id:
+                break
+            address = member.link_address
+            if not (peers.is_unreachable(address) or peers.measure_quiet_s(address) > _MAX_QUIET_S):
+                with contextlib.suppress(PeerUnavailableError):
+                    return await peers.call(address, _REGISTER_KEY, key_hash)
+        return await self._register_locally(key_hash)
 
     async def _register_locally(self, key_hash: bytes) -> float | None:
         times, now = self._arrival_times, self._get_time()
