@@ -57,7 +57,18 @@ At full size, 100 ms cost 1.35, 0.79 and, on 16 cores, over 4 s. A probe logged 
 | Cause | Evidence | Change |
 |---|---|---|
 | Admission took a slow disk for an overload. A commit lag over 250 ms lowered each router's limit to 32 requests, and 60 a second of 0.45 s each often exceed that | 165 of 249 unclean streams were refused by that limit, and commits were no faster for it | The target is 400 ms. The former 150 ms dated from when every keyed grant waited for its commit |
-| etcd commits its database after each 2,000 keys of a compaction, and applies writes only in the 10 ms between | Commits took 0.8 s in the second in which one began: 100 unclean streams. On 16 cores they took 1.1 s for 5 s | Batches of 10,000, which halved a compaction's duration. None starts while commits take over 100 ms, for up to 120 s |
+| etcd commits its database after each 2,000 keys of a compaction, and applies writes only in the 10 ms between | Commits took 0.8 s in the second in which one began: 100 unclean streams. On 16 cores they took 1.1 s for 5 s | Larger batches, as below. None starts while commits take over 100 ms, for up to 120 s |
 | A slow journal gets copies of a batch. If a later copy was answered first, a claim counted as undecided, and cost a second write and a read | Simulated with commits of 230 to 460 ms: 31.9% of keyed streams got 503 | The copy's conflict reads show the claim and the filter: 0.13%, against 0.05% unkeyed |
 
-The first two rows were measured together: 0.79 s fell to 0.09 s. [peak-faults.md](peak-faults.md) has the later runs.
+The first two rows were measured together, with batches of 10,000: 0.79 s fell to 0.09 s. In the next run, a compaction began just before the disks slowed, and cost 4.5 s.
+One replica with 120,000 live keys, 30,000 revisions of history and 150 writes a second then gave these figures, in one run on busy cores:
+
+| Keys in a batch | Healthy disk: duration; slowest write | Fsyncs of 100 ms: duration; slowest write |
+|---|---|---|
+| 2,000 | 1.4 to 1.8 s; 48 ms | 20 s; 1.2 s |
+| 10,000 | 0.5 to 0.7 s; 81 ms | 4.7 s; 1.3 s |
+| **50,000** | 0.4 s; 173 ms | 1.8 s; 0.9 s |
+| 250,000 | 0.3 s; 230 ms | 0.85 s; 0.5 s |
+
+A batch blocks writes in proportion to its deletions, at every compaction. With 50,000 that still hides behind a prefill, however long the history is.
+[peak-faults.md](peak-faults.md) has the later runs.

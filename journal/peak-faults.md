@@ -1,9 +1,42 @@
 # What each fault costs at the peak load
 
 `scripts/peak-benchmark NAME` runs a scenario of `scenarios/peak`: stock SDKs behind the generated HAProxy, half of the requests keyed, and a journal of its steady size.
-**Lost** is `lost_traffic_s`. Unless a row says otherwise, it is one run on real processes at an eighth of the size (50 homes, 7 cores), where one stream is 0.03 s.
+**Lost** is `lost_traffic_s`.
 
-| Fault | 0.8.0 | Goal | Now |
+## At full size
+
+Each figure is one run with seed 1 on an otherwise idle VM with 32 cores. "First" is commit 07995949. Its three later figures come from runs with a probe
+that logged each second's refusals, commit lag, loop lag and CPU time. The last column lists every run after the changes below, in order.
+
+FULLTABLE
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Admission and compactions amplified a slow disk | [commit-path.md](commit-path.md#at-full-size) | A lag target of 400 ms, and larger batches |
+| A repeat's refusal had no time limit | Its 429 took up to 3 s | [K950](bugs/K950.md) |
+| With `leastconn`, a restarted router got every new request until it had its share of connections. Its refusals end at once, so it never did | For 8 s one router was at a full core and refused 180 requests/s, while two were at half | `roundrobin`. One pair of runs, both with stolen CPU time: 13.0 s against 1.5 s |
+| Each home saves its list of routers with two fsyncs, and 1,200 shared the replicas' disk | Commits stalled for up to 1 s at a router's start, with etcd nearly idle | The benchmark keeps packed homes' files in memory: 1.5 s to 0.15 s, together with cheaper routers |
+| The host's OpenSSL prefers P-384. A handshake cost HAProxy 4.5 ms and the load generator 6 ms, and a spike opens about 2,300 connections | Both were at 3 to 4 cores, and the journal on the same cores collapsed | The load generator offers P-256, which costs a fifth, like the X25519 of stock clients. Its lag fell from 222 to 17 ms |
+| etcd was briefly limited to two threads | In a spike, commits took up to 3.9 s | Four |
+
+**Wrong guesses.** HAProxy's threads did not contend: one took 4.5 ms for a handshake, and eight 5.3 ms. Neither session tickets nor certificate verification mattered.
+Links between homes and routers keep the host's choice of group, so the 5 ms of [their handshakes](starvation.md#with-1200-links) are mostly P-384's too.
+
+**What remains.**
+
+- `rolling-restart` has three routers, so two carry 150 requests/s each, at 0.7 to 0.99 of a core. That is above the 120 to plan for, and any stall then causes refusals.
+- In a spike, the homes take up to 14.9 of their 15 cores, and each router over 0.9. Most refusals follow from the offered 900 requests/s, of which the GPUs serve about 700.
+- A killed replica votes again only after 20 s under load, with sites 30 ms apart: 2 s to start, 3 s for its log, 2 s for its scan, 9 s to catch up and compare its data, and 4 s to restart.
+  `site-loss` silences the next site after 18 s, so its second event also loses the majority, for 1 to 6 s.
+- While the near site is down, keyed streams are late four times as often as unkeyed ones. The simulator does not show that.
+- Admission does not see the time of the votes on a key. In [the fleet's overload](time-breakdown.md), 83 accepted requests a second of 0.34 s each imply about 30 at each router,
+  which is the floor of its limit. So a further signal would probably have lowered nothing, and none was built. The fleet has not run with the new lag target.
+
+## At an eighth of the size
+
+Unless a row says otherwise, it is one run on 50 homes and 7 cores, where one stream is 0.03 s. These figures are too good: no limit of a router or of etcd binds at that size.
+
+| Fault | 0.8.0 | Goal | Then |
 |---|---|---|---|
 | Every fsync takes 100 ms for 10 s; 30 ms | 7.6 to 8.9 s; 0.65 s | 1 s; 0.2 s | 0.08 s; 0 |
 | A site dies, or a distant one falls silent, for 12 s | 3.3 to 3.7 s, 235 SDK errors | 0.4 s, no error | 0.39 s; 0.10 and 0.26 s. No cut, no error |
@@ -30,7 +63,7 @@ router accepts no byte of a body for 2 s, so an endpoint that takes large upload
 
 Checks every 200 ms, with a timeout of 300 ms, could have flapped in an overload. With three routers and a busy loop on one core, at 380 requests/s, they refused 290 requests and none failed a check.
 
-## The spike at full size
+## The spike's first runs
 
 The first six runs on 32 cores were invalid: 67 to 83% clean, hundreds of late starts and refusals, and an idle timer that woke 0.95 s late. That is the kernel's limit for
 real-time threads. The testbed's HAProxy had two of them, and at a fifth of the size it already peaked at 0.64 cores, mostly for TLS handshakes. It now has a thread for every four cores.
