@@ -13,11 +13,14 @@ FULLTABLE
 | Cause | Evidence | Change |
 |---|---|---|
 | Admission and compactions amplified a slow disk | [commit-path.md](commit-path.md#at-full-size) | A lag target of 400 ms, and larger batches |
-| A repeat's refusal had no time limit | Its 429 took up to 3 s | [K950](bugs/K950.md) |
+| A repeat's refusal had no time limit | Its 429 took up to 3 s | [K950](bugs/K950.md). The client now gets 503, but waits as long, and the checker does not time that. `peak-benchmark` counts those after 1.8 s |
 | With `leastconn`, a restarted router got every new request until it had its share of connections. Its refusals end at once, so it never did | For 8 s one router was at a full core and refused 180 requests/s, while two were at half | `roundrobin`. One pair of runs, both with stolen CPU time: 13.0 s against 1.5 s |
 | Each home saves its list of routers with two fsyncs, and 1,200 shared the replicas' disk | Commits stalled for up to 1 s at a router's start, with etcd nearly idle | The benchmark keeps packed homes' files in memory: 1.5 s to 0.15 s, together with cheaper routers |
 | The host's OpenSSL prefers P-384. A handshake cost HAProxy 4.5 ms and the load generator 6 ms, and a spike opens about 2,300 connections | Both were at 3 to 4 cores, and the journal on the same cores collapsed | The load generator offers P-256, which costs a fifth, like the X25519 of stock clients. Its lag fell from 222 to 17 ms |
 | etcd was briefly limited to two threads | In a spike, commits took up to 3.9 s | Four |
+
+"First" and release 0.8.0 were not run again with P-256 and with the homes' files in memory, so the gains of the spike and of the rolling restart are partly the benchmark's.
+In memory, a handshake took a Python server 4.6 ms and its client 5.1 ms with P-384, 0.7 and 1.2 ms with P-256, and 0.5 and 0.9 ms with X25519.
 
 **Wrong guesses.** HAProxy's threads did not contend: one took 4.5 ms for a handshake, and eight 5.3 ms. Neither session tickets nor certificate verification mattered.
 Links between homes and routers keep the host's choice of group, so the 5 ms of [their handshakes](starvation.md#with-1200-links) are mostly P-384's too.

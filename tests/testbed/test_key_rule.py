@@ -10,6 +10,38 @@ ACCEPTED = {"start": 0, "replied_at": 0.8, "status": 200}
 BUSY = {"start": 0, "replied_at": 0.8, "status": 429}
 
 
+def count_attempt_runs(
+    monkeypatch,
+    first_call,
+    repeat_start,
+    extra_runs,
+    is_forwarding=False,
+    faults=(),
+    sdk_retries=None,
+):
+    monkeypatch.syspath_prepend(Path(__file__).parents[2] / "scripts")
+    records, evidences, keys = (
+        importlib.import_module(f"_promises.{name}")
+        for name in ("record", "evidence", "rules.keys")
+    )
+    repeat = {"start": repeat_start, "replied_at": repeat_start + 0.5, "status": 200}
+    calls = [
+        records.Call("submit", "m-router-0", **each)
+        for each in (first_call, repeat | {"text": "winner.0 "})
+    ]
+    evidence = object.__new__(evidences.Evidence)
+    evidence.record = records.Record(
+        is_forwarding=is_forwarding,
+        faults=[records.Fault(kind, [target], 0.5, 1) for kind, target in faults],
+    )
+    runs = {"winner": (0.3, 5)} | {f"extra-{i}": times for i, times in enumerate(extra_runs)}
+    evidence.generations = {
+        7: [evidences.Generation(name, "home", t[0], False, list(t)) for name, t in runs.items()]
+    }
+    request = records.Request(7, 1, "tenant", key="key", calls=calls, sdk_retries=sdk_retries)
+    return len(keys.list_attempt_runs(evidence, request))
+
+
 @pytest.mark.parametrize(
     ("first_call", "repeat_start", "extra_runs", "is_forwarding", "expected_count"),
     [
@@ -27,21 +59,26 @@ BUSY = {"start": 0, "replied_at": 0.8, "status": 429}
 def test_only_one_brief_unseen_run_of_a_losing_call_is_allowed(
     monkeypatch, first_call, repeat_start, extra_runs, is_forwarding, expected_count
 ):
-    monkeypatch.syspath_prepend(Path(__file__).parents[2] / "scripts")
-    records, evidences, keys = (
-        importlib.import_module(f"_promises.{name}")
-        for name in ("record", "evidence", "rules.keys")
+    count = count_attempt_runs(monkeypatch, first_call, repeat_start, extra_runs, is_forwarding)
+    assert count == expected_count
+
+
+@pytest.mark.parametrize(
+    ("fault", "expected_count"),
+    [(("kill", "m-router-0"), 1), (("kill", "m-router-1"), 2), (("stop", "m-router-0"), 2)],
+)
+def test_only_an_abrupt_fault_of_its_own_router_allows_a_late_stop(
+    monkeypatch, fault, expected_count
+):
+    assert (
+        count_attempt_runs(monkeypatch, REFUSED, 2, [(0.2, 3.5)], faults=[fault]) == expected_count
     )
-    repeat = {"start": repeat_start, "replied_at": repeat_start + 0.5, "status": 200}
-    calls = [
-        records.Call("submit", "router", **each)
-        for each in (first_call, repeat | {"text": "winner.0 "})
-    ]
-    evidence = object.__new__(evidences.Evidence)
-    evidence.record = records.Record(is_forwarding=is_forwarding)
-    runs = {"winner": (0.3, 5)} | {f"extra-{i}": times for i, times in enumerate(extra_runs)}
-    evidence.generations = {
-        7: [evidences.Generation(name, "home", t[0], False, list(t)) for name, t in runs.items()]
-    }
-    request = records.Request(7, 1, "tenant", key="key", calls=calls)
-    assert len(keys.list_attempt_runs(evidence, request)) == expected_count
+
+
+@pytest.mark.parametrize(("faults", "expected_count"), [([], 2), ([("pause", "m-replica-0")], 1)])
+def test_slow_reply_to_an_sdk_implies_a_retry_only_during_a_fault(
+    monkeypatch, faults, expected_count
+):
+    call = ACCEPTED | {"replied_at": 1.5}
+    count = count_attempt_runs(monkeypatch, call, 2, [(0.2, 0.5)], faults=faults, sdk_retries=2)
+    assert count == expected_count

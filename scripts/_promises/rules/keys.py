@@ -16,8 +16,10 @@ def may_lose_key(evidence, request, call):
     if call.status == 429:
         return False
     replied_at = get_reply_time(call)
-    has_hidden_retry = request.sdk_retries and replied_at - call.start > REFUSAL_S
-    if call.status in (0, 502, 503) or has_hidden_retry:
+    may_have_retried = request.sdk_retries and replied_at - call.start > REFUSAL_S
+    if call.status in (0, 502, 503) or (
+        may_have_retried and evidence.list_server_faults(call.start, call.start + REFUSAL_S)
+    ):
         return True
     return any(
         other is not call
@@ -34,11 +36,13 @@ def is_discarded_run(evidence, request, call, generation):
     if any(each.text.startswith(f"{generation.name}.") for each in request.list_calls()):
         return False
     start, end = call.start, generation.active_times[-1]
+    is_forwarding = evidence.record.is_forwarding
+    owner = "-router-" if is_forwarding else call.router  # No reply names a forwarded call's owner.
     return bool(
         end - start <= MAX_DISCARDED_RUN_S
         or evidence.list_faults(generation.home, start, end, ABRUPT_KINDS)
-        or evidence.list_faults("-router-", start, end)
-        or (evidence.record.is_forwarding and evidence.list_server_faults(start, end))
+        or evidence.list_faults(owner, start, end, ABRUPT_KINDS)
+        or (is_forwarding and evidence.list_faults("-replica-", start, end))
     )
 
 
