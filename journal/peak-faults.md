@@ -5,10 +5,23 @@
 
 ## At full size
 
-Each figure is one run with seed 1 on an otherwise idle VM with 32 cores. "First" is commit 07995949. Its three later figures come from runs with a probe
+Each figure is one run with seed 1 on an otherwise idle VM with 32 cores. "First" is commit 07995949. Its second figures, and the last column, come from runs with a probe
 that logged each second's refusals, commit lag, loop lag and CPU time. The last column lists every run after the changes below, in order.
 
-FULLTABLE
+| Fault | Goal | First | With the changes |
+|---|---|---|---|
+| A router is killed; its machine falls silent | 0.1 s; streams end within 3 s | 0.006 s; 2.3 s | Not run |
+| Fsyncs of 30 ms | 0.2 s | 0; 0 | 0; 0 |
+| Fsyncs of 100 ms | 1 s | 1.35 s, 290 replies of 429, one of them late; 0.79 s | 0.09 s; **4.5 s** with batches of 10,000 |
+| Rolling restart | No cut or refusal, 99.5% in every 10 s | 2.9 s, 924 replies of 429, no cut | 1.5 s with the homes on the journal's disk; 0.15 s, **21 refused, 99.25%**, no cut |
+| 3x spike: clean share of the run | A valid run | 77.7% and one late 429; 72.1% and 13. Both invalid, and degraded for 5 s afterwards | 95.7%; 96.3% and **one late start**; **77.8%** with two threads in etcd. All valid |
+| The near site dies | 0.4 s, no SDK error | 0.33 s | **0.83 s, 11 errors; 0.75 s, 1 error** |
+| A distant site falls silent, 18 s after that one's return | The same | 0.12 s | **8.2 s; 1.15 s, 4 errors** |
+| The third site falls silent | The same | 0.46 s, 1 error | **0.50 s, 2 errors;** 0.30 s, none |
+| A majority is killed; silent | 0.5 s | Not run | 0.32 s; **0.94 s,** 0.6 s of it in a stall of all routers |
+| 40% of the homes lose their link for 4 s | No cut | Not run | 0.09 s, no cut |
+| 40% of the homes vanish for 20 s | A valid run | 1.1 to 1.3 s, all invalid | 1.08 s, nearly all the streams on those homes. Their return cost nothing |
+| Every link is gray for 12 s | No needless 429 | Not run | 6.7 s, all late but for 4 refusals |
 
 | Cause | Evidence | Change |
 |---|---|---|
