@@ -66,7 +66,9 @@ It also ignored damage to a replaced version, which no read returns. Such a lead
 
 A scan of 300 MB in values of 1 KB takes 1.6 s. Most of a cold start is now etcd's three loads of its database, 1.5 to 2 s each.
 
-A running member's file changes during a scan, so the periodic scan reads a snapshot that `etcdctl` has saved.
+A running member's file changes during a scan, so the periodic scan first read a snapshot that `etcdctl` had saved. Writing and syncing that copy stalled the log ([K880](bugs/K880.md)).
+The supervisor now starts a snapshot call and reads only its first message, which has the root page. Flow control blocks the call, so etcd keeps a read transaction open and reuses none of those pages, and the file is scanned in place.
+A call that has ended unnoticed can only cause false damage, so a copy is still made to confirm any. The interval is now 300 times the duration instead of 100, because a scan takes a quarter to half of the time.
 
 What no scan finds is a database that is valid and wrong: an outdated page from before the last compaction, or a replica that has missed a write and has since deleted the damaged entry.
 The comparison of hashes finds those, and a copy still counts as no independent vote until it has equalled every other replica.

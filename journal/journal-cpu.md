@@ -69,10 +69,47 @@ Local reads alone left it at 1,600 requests/s. Timing its steps showed that it p
 
 Not built: planning one entry while the previous one is applied. The next plan depends on the bills that the previous entry changes, and the archiver is now idle for a fifth of the time.
 
+The run of ten minutes failed. It had an object store of 20 to 150 ms and the timer slack below, and shared its machine and disk with three other benchmarks, while the hypervisor withheld 3% of the CPU time.
+It committed 2,300 to 3,000 requests/s with a p99 of 2 to 64 s, and the archive fell 191 s behind. We do not know each difference's share. Its damaged objects were the benchmark's own: each client has a separate store, and a second one stepped in.
+
+## Keys on half of the requests
+
+`realistic.toml` cost three times as much as the unkeyed benchmark. On eight cores, five routers made these calls a second:
+
+| Class | Calls | Cost of one, in etcd |
+|---|---|---|
+| Raft entries, each with three fsyncs: shared batches, heartbeats, bulk | 115, 17, 6 | About 2.7 ms |
+| Confirmations: nearly every batch has a claim | 125 | About 1 ms |
+| Stale reads of keys | 150 | About 1 ms |
+
+The costs are derived from a profile, in which the apply loop was only a quarter. The rest was the HTTP/2 server, garbage collection and Go's scheduler, whose wake-ups cost more the more idle cores there are.
+
+| Change | Measured on | etcd, or the replicas | Kept |
+|---|---|---|---|
+| `GOGC=400` | Eight cores, one run | 4.24 to 4.11 ms | As 200, because the heap is gigabytes at high rates |
+| And `GOMAXPROCS=2` | The same | 3.79 ms | Yes |
+| And a database commit every 200 ms | The same | 3.73 ms | No. Slow disks need the second |
+| `GOMAXPROCS=2 GOGC=300`, with local reads | `realistic.toml` for 50 s on 32 idle cores, one run | 6.42 to 4.92 ms | Yes |
+| `GOMAXPROCS=1` instead | The same | 4.02 ms, with the same first tokens | No. Stored turns at 300/s would nearly fill the leader's one core |
+| A timer slack of 2 ms | Eight cores, changed every 5 s in one run, five rounds | 0.88 to 0.77 cores. With 0.5 ms, 0.83. For Go's monitor thread alone, no gain | Yes. Its cost at 3,000 requests/s was not isolated |
+| A heartbeat ends the next shared batch, if that is small and quick | | Up to 16 entries and 16 confirmations a second. Not timed alone | Yes |
+
+All together, alternating on the 32 cores: etcd took 6.42, 6.00 and 6.31 ms before, and 3.69 and 3.85 ms after. The supervisors took 0.53 to 0.57 ms, and then 0.49 and 0.53. The median first token was 261 to 263 ms, and then 259 and 262.
+
+The aim of 3 ms is missed by 1.3. A keyed grant waits for its commit, so keyed requests alone start about 22 batches a second in each router, and fewer batches would delay their first tokens.
+
+| Rejected on paper | Estimated gain | Why not |
+|---|---|---|
+| Grant a new key at once, and commit it behind the prefill | 0.6 ms | Each router's death would leave generations without a record beside their retries. Today that needs a slow journal too |
+| No stale read while commits are quick | 0.6 ms | A crash during the lookup of an archived key would leave a record that an adopter runs |
+| The stale read in place of the confirmation | 0.4 ms | It weakens the rule that two replicas agree on a claim |
+| Stale reads in batches of 10 ms | 0.15 ms | It delays the searches that end sooner |
+
 ## Idle
 
 A replica with its supervisor and without routers takes 0.047 cores in one run and 0.06 in another, against a goal of 0.05. The supervisors' exchange no longer uses aiohttp's client, and a comparison starts no `etcdctl`.
 Raft heartbeats every 40 ms instead of 25 save 0.004 cores, which is not worth a change to elections. The rest is the five ticks a second, on which the recovery rules depend.
+With two threads and the timer slack, three intervals of 20 s gave 0.059, 0.054 and 0.050 cores, beside another benchmark. So the goal is still only touched.
 
 ## The whole metro, with gRPC alone
 

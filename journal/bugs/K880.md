@@ -2,18 +2,21 @@
 
 **Severity:** availability
 
-**Issue:** Under a sustained load, a journal has twice stopped for 10 to 12 s without a fault, and stored turns get bursts of 503 once it exceeds 250 MB
+**Issue:** A journal whose disk or cores other work saturates can still stall for seconds. The supervisor's own copies of the database, which did that every few minutes, are gone
 
-**Workaround:** Give replicas their own cores
+**Workaround:** Give replicas their own cores and disks
 
-**Status:** open
+**Status:** partly fixed
 
-**Found by:** the benchmarks. No test shows it.
+**Found by:** the benchmarks
 
 **Symptom:** `scripts/archive-benchmark --full-filter chat:10 stored:35` stalled for 12 s in one of four runs on seven cores, 25 s after the replicas' start, with "no second journal replica confirms the result".
 A run of `scripts/journal-benchmark load` on saturated cores stalled for 10 s while the supervisors scanned their databases.
-Perhaps related: 39 `journal_unavailable` failures in one of three runs of `realistic-sized.toml`, and 69 in `scripts/check-promises` with `s3-disks`, seed 2.
 
-**Cause:** Unknown. The supervisors' scans are not staggered.
+**Cause:** Each periodic scan saved and synced a copy of the database on the log's disk. With three copies of 250 MB forced to coincide, every replica's fsync waited 0.3 to 0.4 s for them, and 657 turns were refused in 30 s.
+One copy of 2 GB stalled commits for 1.5 s. A stall of 10 s was not reproduced; it matches three copies on a disk of 60 MB/s.
 
-**Failed attempts:** None.
+**Fix:** The file is [scanned in place](../damaged-replicas.md#the-scan). With three scans of 690 MB at once, alternately, the longest gap between commits was 279, 334 and 452 ms with copies, and 111, 212 and 22 ms without.
+Staggering the scans would have left the stall of each single copy.
+
+**Test:** `tests/journal/replicas/test_database_file.py::test_running_member_is_scanned_without_a_copy`
