@@ -87,14 +87,14 @@ The costs are derived from a profile, in which the apply loop was only a quarter
 | Change | Measured on | etcd, or the replicas | Kept |
 |---|---|---|---|
 | `GOGC=400` | Eight cores, one run | 4.24 to 4.11 ms | As 200, because the heap is gigabytes at high rates |
-| And `GOMAXPROCS=2` | The same | 3.79 ms | Yes |
+| And `GOMAXPROCS=2` | The same | 3.79 ms | As 4. With 2, one run of a spike to three times the peak was 77.8% clean, against 95.7 and 96.3% without a limit |
 | And a database commit every 200 ms | The same | 3.73 ms | No. Slow disks need the second |
-| `GOMAXPROCS=2 GOGC=300`, with local reads | `realistic.toml` for 50 s on 32 idle cores, one run | 6.42 to 4.92 ms | Yes |
+| `GOMAXPROCS=2 GOGC=300`, with local reads | `realistic.toml` for 50 s on 32 idle cores, one run | 6.42 to 4.92 ms | As 4 and 200 |
 | `GOMAXPROCS=1` instead | The same | 4.02 ms, with the same first tokens | No. Stored turns at 300/s would nearly fill the leader's one core |
 | A timer slack of 2 ms | Eight cores, changed every 5 s in one run, five rounds | 0.88 to 0.77 cores. With 0.5 ms, 0.83. For Go's monitor thread alone, no gain | Yes. Its cost at 3,000 requests/s was not isolated |
 | A heartbeat ends the next shared batch, if that is small and quick | | Up to 16 entries and 16 confirmations a second. Not timed alone | Yes |
 
-All together, alternating on the 32 cores: etcd took 6.42, 6.00 and 6.31 ms before, and 3.69 and 3.85 ms after. The supervisors took 0.53 to 0.57 ms, and then 0.49 and 0.53. The median first token was 261 to 263 ms, and then 259 and 262.
+All together, with two threads, alternating on the 32 cores: etcd took 6.42, 6.00 and 6.31 ms before, and 3.69 and 3.85 ms after. The supervisors took 0.53 to 0.57 ms, and then 0.49 and 0.53. The median first token was 261 to 263 ms, and then 259 and 262.
 
 The aim of 3 ms is missed by 1.3. A keyed grant waits for its commit, so keyed requests alone start about 22 batches a second in each router, and fewer batches would delay their first tokens.
 

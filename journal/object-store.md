@@ -28,7 +28,7 @@ So `bootstrap` checks where the machine has them anyway, and the check that cann
 ## What failed
 
 - The first check required an answer for each racing writer. SeaweedFS 4.18 makes the losers of one path retry a lock once a second, so some exceeded the 5 s timeout, and an atomic store was refused.
-- Tolerating those timeouts left creations queued in the server, and one followed the check's delete. The losers take 2.6, 5.2 and 7.8 s, so the check now has 32 races of two writers instead of 8 of four. No call times out, and it takes 4 s instead of 10.
+- Tolerating those timeouts left creations queued in the server, and one followed the check's delete. The losers take 2.6, 5.2 and 7.8 s, so the check now has 48 races of two writers instead of 8 of four. No call times out, and it takes 4 s instead of 10.
   A timeout now counts as a loss. The check takes 9.5 s there.
 - SeaweedFS stalls its second write until 15 s after its start. We took that for the growth of its volumes, but limiting it to one volume changed nothing. The test's server waits for two writes.
 - `await anext(stream, default)` raises `SystemError` on obstore 0.12's empty listing. `async for` works.

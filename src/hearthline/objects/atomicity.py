@@ -8,9 +8,12 @@ import contextlib
 
 from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableError
 
-_RACE_COUNT = 32
+_RACE_COUNT = 48
 _WRITER_COUNT = 2
-"""SeaweedFS serves a loser every 2 to 3 s. A third would time out, and could follow the delete."""
+"""SeaweedFS serves a loser every 2 to 3 s. A third would time out, and could follow the delete.
+
+So a fault that needs three concurrent writers goes unseen.
+"""
 
 
 class NonAtomicStoreError(ObjectStoreUnavailableError):
