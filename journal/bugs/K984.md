@@ -12,4 +12,5 @@
 
 **Cause:** Nothing sweeps a deleted tenant's directory. A turn is known to its conversation only by a first write, and to readers only by a second. Also, a page of items that follows a deleted item gets 400.
 
-**Failed attempts:** None.
+**Failed attempts:** Confirming every turn narrowed the last case to an outage that begins between the two writes and lasts over 10 s past the answer. A script that starts the outage at the first event still hit it in one of two runs.
+The creating call then gets an error, but a fetch during the outage says `completed`. Closing it needs the journal to tell a reader whether a turn was delivered.
