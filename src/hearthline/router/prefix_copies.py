@@ -34,7 +34,8 @@ MIN_COPY_DURATION_S = 1.0
 """A copy that ends sooner still counts for this long, which bounds the rate of failing ones."""
 COPY_TIMEOUT_S = 15.0
 
-_MIN_HOLDER_OCCUPANCY = 0.5
+_MIN_HOLDER_OCCUPANCY = 0.75
+"""At 0.5, copies draw agent loops to slow GPUs, where their later turns are late."""
 _SAMPLED_HOLDER_COUNT = 8
 _MIN_PREFILL_S = TARGET_FIRST_TOKEN_S / 2
 """On a GPU that needs less for the prefix, an ordinary request makes the copy in time."""
