@@ -24,6 +24,9 @@ vLLM publishes the capacity of its KV cache, so the agent needs no query of the 
 
 During the reclaim, the last four runs were 98.9%, 95.9%, 99.0% and 98.7% clean. With seed 5, the journal was unavailable for a moment on a shared machine, and 39 requests failed; the cause was not traced.
 
+400 homes at 2.2x need more than 16 cores: 1.2x of `assistants.toml` already takes 13. A run on 16 (seed 9202) refused a fifth of the requests from its start, was 77% clean, and was stopped.
+A run of 100 homes on shared cores (seed 9204) was invalid too: other work saturated them for a quarter of it. It was 74% clean, with 265 late starts and 6 duplicate generations, which were not traced.
+
 A limit from the learned step time would also protect a slow GPU with much memory. It was not built: routers already rank GPUs by that time, and a limit that moves would look like a power cut to them.
 llama-server keeps its slots. It allocates a whole context for each one before it can report anything, and no GPU was there to test a query of the free memory.
 

@@ -13,7 +13,7 @@ Figures are from the simulator on 100 homes, one run each, unless stated. Their 
 ## Every holder of a prefix
 
 The index knew only the last GPU that had computed a prefix, so all others ranked as uncached. It now has a list for each fingerprint, and each GPU keeps its position in that list.
-Adding, removing and drawing a holder take constant time. Ordinary misses make enough copies, so nothing replicates a prefix on purpose.
+Adding, removing and drawing a holder take constant time.
 
 | Assistants at 1.2x, after the reclaim | Clean | Reservations a request |
 |---|---|---|
@@ -23,13 +23,52 @@ Adding, removing and drawing a holder take constant time. Ordinary misses make e
 
 The index drops a GPU when its link closes, because the agent lists its caches on each new link. Before, the entries of departed homes stayed for ever.
 
-### The goal of 99% at 1.2x is not met
+## Copies on idle GPUs
 
-Those rows are a steady state on the tuning seed. On a new seed, the whole scenario had 98.2% in the simulator (100 homes), and 97.9% on real processes (200 homes). A disk stall caused 0.5 points of the latter.
+Those rows are a steady state on the tuning seed, and suggested that ordinary misses make enough holders. On a new seed, the whole scenario had 98.2% in the simulator, and 97.9% on real processes (200 homes).
 
 The GPUs that hold the largest tenant's prompt fill up, while slow ones stand idle. A slow GPU cannot become a holder: it needs 1.7 to 2 s for 5,000 tokens, and the default deadline is 1.6 s.
-A prototype gave a prompt whose prefix has three or more holders a default deadline of 0.2 s plus its tokens at 2,000 a second. That seed then had 98.96% (98.4% during the reclaim), and refusals fell from 0.64 to 0.05%.
-It was not adopted yet, because the default deadlines are part of the API. Computing a popular prefix on idle GPUs as flex work would need no such change, and was not tried.
+
+| Assistants at 1.2x: clean (during the reclaim) | Seed 9101 | Seed 2 | Seed 3 | Seed 4 |
+|---|---|---|---|---|
+| Neither | 98.95% (98.81%) | 98.47% (98.16%) | 99.44% (98.88%) | 99.17% (98.19%) |
+| A prompt whose prefix has three holders gets a default deadline of 0.2 s plus its tokens at 2,000 a second | 98.95% (98.44%) | 98.88% (98.05%) | 99.66% (99.51%) | |
+| Copies while the holders are 30 to 50% full | 99.65% (99.29%) | 99.50% (99.39%) | 99.74% (99.51%) | 99.77% (99.66%) |
+| **Copies while they are 75% full** | 99.66% (99.44%) | 99.36% (99.09%) | | 99.74% (99.59%) |
+
+The longer deadline turns refusals into late streams, one for each new holder, and changes the API. A copy costs no client anything, and removed every refusal.
+Seed 9206, which no tuning had used, gave 99.50%: 99.26% during the reclaim, and 99.61% after it.
+
+The lower threshold drew agent loops to slow GPUs. On seeds 4 and 5, `agents.toml` had 99.46 and 99.41% without copies, 99.09 and 99.46% at 50%, and 99.48 and 99.32% at 75%. Its time per token at p99 was 25, 29 and 26 ms.
+`realistic.toml` at 1.7x and `conversations.toml` gave the same figures with and without copies.
+
+The price is energy: assistants take 360 J a request instead of 285, because the slow GPUs now work. That is the figure of `realistic.toml`.
+
+| Decision | Reason |
+|---|---|
+| A completion starts a copy | An engine has computed that text without a crash, and the router keeps no text for later |
+| Only whole leading system messages, whose end has three holders | A conversation that has moved twice also has three holders. So few-shot turns and a system message with a varying end are not copied |
+| No `store: false` request | The copy would outlive it |
+| Flex priority, on a GPU without any work | It takes no share, and an interactive prefill interrupts it |
+| A crash counts as a quarter, and stops the tenant's copies | A copy has no second try that would prove its guilt, and each completion could start another |
+| The router records the new holder itself | Nodes announce no flex work. The first request there announces it to all routers, so the protocol is unchanged |
+
+No copy has run on a real engine.
+
+## Real processes
+
+Seeds that no tuning had used, one run each, beside other work on the same machine and disk.
+
+| Run | Clean | During the reclaim | After it | Busiest loops |
+|---|---|---|---|---|
+| Agents, 400 homes on 16 cores, seed 9201, before copies existed | 99.26% | 98.73% | 99.84% | 99.04% |
+| Assistants at 1.2x, 400 homes on 16 cores, seed 9203, copies at 50% | 98.43% | 96.32% | 99.72% | |
+| Assistants at 1.2x, 100 homes, seed 9205, copies at 75%. **Invalid:** other work saturated the cores for a quarter of the run | 98.91% | 98.82% | 98.78% | |
+
+The agents meet 98.5% for the busiest loops, and miss 99.4% overall. The reclaim cut 0.15% of the streams.
+
+On 400 homes, the assistants miss 99% during the reclaim. Commits were slow from 78 to 98 s, for up to 2.2 s, and 85% of the slowest first tokens had a key. The other seconds of the reclaim were 99.6% clean.
+The shared disk is the likely cause, but it was not traced, and no valid run has repeated it.
 
 ## Agent loops
 

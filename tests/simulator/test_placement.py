@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from hearthline.node.scheduling.prediction import PrefillModel
 from hearthline.protocol.messages import Decline, Pull, Reserve
+from hearthline.router.placement.external_costs import compute_energy_weight
 from hearthline.testbed.outcomes import get_status, get_ttft_ms, is_clean_800
 from hearthline.testbed.report.phases import PhaseTable
 from hearthline.testbed.report.usage import compute_joules
@@ -252,6 +253,11 @@ def test_save_energy_halves_the_energy_of_a_light_load_and_delays_no_stream(seed
         return compute_joules(cluster.plan, run.history)
 
     assert measure_joules(True) < 0.5 * measure_joules(False)
+
+
+def test_energy_has_a_price_during_a_reclaim_and_none_while_budgets_flap():
+    steady, reclaim, flapping = (compute_energy_weight(500, 0.5, cuts) for cuts in (0, 0.025, 0.5))
+    assert steady > reclaim > 0.9 * steady > flapping == 0
 
 
 def test_document_with_a_changing_question_in_one_message_finds_its_cache():

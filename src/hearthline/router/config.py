@@ -134,10 +134,10 @@ class RouterConfig(Config, frozen=True):
     """After SIGTERM, how long connected streams may run before other routers adopt them."""
     prefix_affinity: bool = True
     save_energy: bool = False
-    """Packs short prompts onto busy, efficient GPUs, which saves 45% of the energy above idle.
+    """Packs short prompts onto busy, efficient GPUs, which saves 40% of the energy above idle.
 
-    It is off because more first tokens are late while power budgets flap, and it costs the routers
-    CPU. Turn it on where power is steady and its price matters. See journal/energy.md.
+    It is off because more streams are late or cut while links are gray or routers fail, and it
+    costs the routers CPU. Turn it on where the price of power matters more. See journal/energy.md.
     """
     chunk_interval_ms: Annotated[int, msgspec.Meta(ge=100, le=1000)] = 100
     """Between the chunks of a stream, while the router uses less than half of its core."""
