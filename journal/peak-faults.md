@@ -11,13 +11,13 @@ that logged each second's refusals, commit lag, loop lag and CPU time. The last 
 | Fault | Goal | First | With the changes |
 |---|---|---|---|
 | A router is killed; its machine falls silent | 0.1 s; streams end within 3 s | 0.006 s; 2.3 s | Not run |
-| Fsyncs of 30 ms | 0.2 s | 0; 0 | 0; 0 |
-| Fsyncs of 100 ms | 1 s | 1.35 s, 290 replies of 429, one of them late; 0.79 s | 0.09 s; **4.5 s** with batches of 10,000 |
+| Fsyncs of 30 ms | 0.2 s | 0; 0 | 0; 0; 0 |
+| Fsyncs of 100 ms | 1 s | 1.35 s, 290 replies of 429, one of them late; 0.79 s | 0.09 s; **4.5 s** and two late refusals, with batches of 10,000; 0.04 s |
 | Rolling restart | No cut or refusal, 99.5% in every 10 s | 2.9 s, 924 replies of 429, no cut | 1.5 s with the homes on the journal's disk; 0.15 s, **21 refused, 99.25%**, no cut |
-| 3x spike: clean share of the run | A valid run | 77.7% and one late 429; 72.1% and 13. Both invalid, and degraded for 5 s afterwards | 95.7%; 96.3% and **one late start**; **77.8%** with two threads in etcd. All valid |
-| The near site dies | 0.4 s, no SDK error | 0.33 s | **0.83 s, 11 errors; 0.75 s, 1 error** |
-| A distant site falls silent, 18 s after that one's return | The same | 0.12 s | **8.2 s; 1.15 s, 4 errors** |
-| The third site falls silent | The same | 0.46 s, 1 error | **0.50 s, 2 errors;** 0.30 s, none |
+| 3x spike: clean share of the run | A valid run | 77.7% and one late 429; 72.1% and 13. Both invalid, and degraded for 5 s afterwards | 95.7%; 96.3% and **one late start**; **77.8%** and 11 late refusals; **78.7%;** 95.9%. All valid. See [K951](bugs/K951.md) |
+| The near site dies | 0.4 s, no SDK error | 0.33 s | **0.83 s, 11 errors; 0.75 s, 1 error; 0.44 s, 2 errors** |
+| A distant site falls silent, 18 s after that one's return | The same | 0.12 s | **8.2 s, 1,882 errors; 1.15 s, 4 errors; 0.77 s, 9 errors** |
+| The third site falls silent | The same | 0.46 s, 1 error | **0.50 s, 2 errors;** 0.30 s and 0.03 s, none |
 | A majority is killed; silent | 0.5 s | Not run | 0.32 s; **0.94 s,** 0.6 s of it in a stall of all routers |
 | 40% of the homes lose their link for 4 s | No cut | Not run | 0.09 s, no cut |
 | 40% of the homes vanish for 20 s | A valid run | 1.1 to 1.3 s, all invalid | 1.08 s, nearly all the streams on those homes. Their return cost nothing |
@@ -30,12 +30,13 @@ that logged each second's refusals, commit lag, loop lag and CPU time. The last 
 | With `leastconn`, a restarted router got every new request until it had its share of connections. Its refusals end at once, so it never did | For 8 s one router was at a full core and refused 180 requests/s, while two were at half | `roundrobin`. One pair of runs, both with stolen CPU time: 13.0 s against 1.5 s |
 | Each home saves its list of routers with two fsyncs, and 1,200 shared the replicas' disk | Commits stalled for up to 1 s at a router's start, with etcd nearly idle | The benchmark keeps packed homes' files in memory: 1.5 s to 0.15 s, together with cheaper routers |
 | The host's OpenSSL prefers P-384. A handshake cost HAProxy 4.5 ms and the load generator 6 ms, and a spike opens about 2,300 connections | Both were at 3 to 4 cores, and the journal on the same cores collapsed | The load generator offers P-256, which costs a fifth, like the X25519 of stock clients. Its lag fell from 222 to 17 ms |
-| etcd was briefly limited to two threads | In a spike, commits took up to 3.9 s | Four |
+| A failed router stayed the registrar of its keys for seconds, which got no early grant | Most late streams of a site's loss were keyed | The next router that answers registers them. Late keyed streams in the three events: 159, 108 and 61 before, and 54, 15 and 27 after, in one run each. The simulator shows no difference |
 
 "First" and release 0.8.0 were not run again with P-256 and with the homes' files in memory, so the gains of the spike and of the rolling restart are partly the benchmark's.
 In memory, a handshake took a Python server 4.6 ms and its client 5.1 ms with P-384, 0.7 and 1.2 ms with P-256, and 0.5 and 0.9 ms with X25519.
 
-**Wrong guesses.** HAProxy's threads did not contend: one took 4.5 ms for a handshake, and eight 5.3 ms. Neither session tickets nor certificate verification mattered.
+**Wrong guesses.** The first collapse of a valid spike was blamed on etcd's limit of two threads. It has four now, and collapsed again.
+HAProxy's threads did not contend: one took 4.5 ms for a handshake, and eight 5.3 ms. Neither session tickets nor certificate verification mattered.
 Links between homes and routers keep the host's choice of group, so the 5 ms of [their handshakes](starvation.md#with-1200-links) are mostly P-384's too.
 
 **What remains.**
@@ -44,7 +45,8 @@ Links between homes and routers keep the host's choice of group, so the 5 ms of 
 - In a spike, the homes take up to 14.9 of their 15 cores, and each router over 0.9. Most refusals follow from the offered 900 requests/s, of which the GPUs serve about 700.
 - A killed replica votes again only after 20 s under load, with sites 30 ms apart: 2 s to start, 3 s for its log, 2 s for its scan, 9 s to catch up and compare its data, and 4 s to restart.
   `site-loss` silences the next site after 18 s, so its second event also loses the majority, for 1 to 6 s.
-- While the near site is down, keyed streams are late four times as often as unkeyed ones. The simulator does not show that.
+- The last `site-loss` run had one `duplicate_generation`. Its record was not kept. P2 allows one for an early grant whose router fails, but the testbed's checker allows none.
+- `long-site-loss` has not run at full size.
 - Admission does not see the time of the votes on a key. In [the fleet's overload](time-breakdown.md), 83 accepted requests a second of 0.34 s each imply about 30 at each router,
   which is the floor of its limit. So a further signal would probably have lowered nothing, and none was built. The fleet has not run with the new lag target.
 

@@ -29,7 +29,7 @@ _TIMER_SLACK_NS = 2_000_000
 wake-ups saves an eighth of etcd's CPU time; see journal/journal-cpu.md."""
 _TUNING_VARIABLES = {
     # With more threads, each message wakes and spins several. One loop applies all writes anyway.
-    # With two, a spike to three times the peak overloads the leader.
+    # Three replicas take up to five cores together in a spike, and the leader the most.
     "GOMAXPROCS": "4",
     # Each call copies the buffer of uncommitted writes, so most of the heap is garbage.
     "GOGC": "200",
