@@ -73,7 +73,9 @@ But most 503s came in the intervals of compactions, whose first phase visits eve
 
 The run's own check of its bills failed on a timeout, so we read its object store instead. It had 1,073,727 completions, none billed twice and each with an intact record. The clients had counted 1,071,599, without those that ended between two steps.
 
-The change of the compactions was not timed alone. With it, on seven cores and with the backlog of 30 minutes written beforehand, 4 of 80,030 streams were unclean. No whole outage has run on cores of its own.
+The change of the compactions was not timed alone. With it, on seven cores and with the backlog of 30 minutes written beforehand, 4 of 80,030 streams were unclean. 
+Two more whole outages ran later, with keys on half of the streams. At 120 streams/s on saturated cores, 97.8% were clean, mostly lost in intervals in which the emulated homes starved. None of 239,685 completions was lost or billed twice, and the archiver caught up in two minutes.
+At 200 streams/s, four reserved cores were about half idle. After 16 minutes the run was moved to four others, which other work used for two more minutes: those were 81 to 92% clean. The whole outage was 99.1% clean, and 99.98% without them.
 
 ## CPU time
 
@@ -96,6 +98,8 @@ An hour of stored responses stayed level from its third minute, and none of its 
 ## Faults
 
 The black-box check has five scenarios on SeaweedFS behind faulty proxies, and none has shown a lost or wrong answer. A recovery during an outage of the store took 9 s after the store's return, so the replay now reads 16 entries at once.
+
+`s3-disks` passed with seed 1 and 29,398 checks. An earlier run of that seed, beside three benchmarks that saturated the disk, failed: some calls got `journal_unavailable` without an injected fault.
 
 A third of the simulator's seeds end with the loss of every disk. The first run reported answers that changed to `request_deleted`. Each had a delete without a confirmation, which may take effect later.
 
