@@ -87,7 +87,7 @@ The costs are derived from a profile, in which the apply loop was only a quarter
 | Change | Measured on | etcd, or the replicas | Kept |
 |---|---|---|---|
 | `GOGC=400` | Eight cores, one run | 4.24 to 4.11 ms | As 200, because the heap is gigabytes at high rates |
-| And `GOMAXPROCS=2` | The same | 3.79 ms | As 4. With 2, one run of a spike to three times the peak was 77.8% clean, against 95.7 and 96.3% without a limit |
+| And `GOMAXPROCS=2` | The same | 3.79 ms | As 4, which was not measured. A spike collapsed once with 2, but then also with 4 ([K951](bugs/K951.md)) |
 | And a database commit every 200 ms | The same | 3.73 ms | No. Slow disks need the second |
 | `GOMAXPROCS=2 GOGC=300`, with local reads | `realistic.toml` for 50 s on 32 idle cores, one run | 6.42 to 4.92 ms | As 4 and 200 |
 | `GOMAXPROCS=1` instead | The same | 4.02 ms, with the same first tokens | No. Stored turns at 300/s would nearly fill the leader's one core |
