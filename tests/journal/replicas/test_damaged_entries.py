@@ -155,7 +155,16 @@ async def test_leader_that_differs_from_a_follower_is_copied_by_no_replica(
         group.erase_disk("c")
     group.start("c")
     await wait_for_result(lambda: has_refused_snapshot(group, "c"))
-    assert "data differ" in (await group.run_command("b", "status")).stderr
+
+    async def get_error_after_scans():
+        """After the refusal, `a` and `b` each restart etcd, and cannot be compared meanwhile."""
+        status = await group.run_command("b", "status")
+        assert status.returncode == 1
+        is_scanning = "restarting etcd to scan" in status.stdout and not status.stderr
+        return None if is_scanning else [status.stderr]
+
+    (error,) = await wait_for_result(get_error_after_scans)
+    assert "data differ" in error
     group.kill("a")
     if is_c_empty:
         await operations.force_recovery(group.get_config("b"))
