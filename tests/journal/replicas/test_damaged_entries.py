@@ -156,15 +156,14 @@ async def test_leader_that_differs_from_a_follower_is_copied_by_no_replica(
     group.start("c")
     await wait_for_result(lambda: has_refused_snapshot(group, "c"))
 
-    async def get_error_after_scans():
+    async def get_status_after_scans():
         """After the refusal, `a` and `b` each restart etcd, and cannot be compared meanwhile."""
         status = await group.run_command("b", "status")
         assert status.returncode == 1
-        is_scanning = "restarting etcd to scan" in status.stdout and not status.stderr
-        return None if is_scanning else [status.stderr]
+        phases = {line.split()[1] for line in status.stdout.splitlines()[:2]}
+        return status if status.stderr or phases == {"leader", "voter"} else None
 
-    (error,) = await wait_for_result(get_error_after_scans)
-    assert "data differ" in error
+    assert "data differ" in (await wait_for_result(get_status_after_scans)).stderr
     group.kill("a")
     if is_c_empty:
         await operations.force_recovery(group.get_config("b"))
