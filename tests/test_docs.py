@@ -39,6 +39,12 @@ def test_known_issues_page_is_current():
     assert result.returncode == 0, result.stderr
 
 
+def test_configuration_page_is_current_and_describes_every_setting():
+    command = [sys.executable, REPOSITORY / "scripts/generate-configuration", "--check"]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 0, result.stderr
+
+
 def test_known_issues_page_lists_every_bug_that_has_an_expected_failure():
     paths = REPOSITORY.glob("tests/known_issues/*.py")
     tested_ids = {each for path in paths for each in re.findall(r"\bK\d+", path.read_text())}

@@ -29,11 +29,13 @@ class Price(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fiel
     """In USD per million tokens, with a resolution of six decimal places."""
 
     input: _UsdPerMillionTokens
+    """The price of prompt tokens."""
     output: _UsdPerMillionTokens
+    """The price of completion tokens."""
     cached_input: _UsdPerMillionTokens | None = None
-    """With None, that of `input`."""
+    """The price of cached prompt tokens. Defaults to `input`, its maximum."""
     batch_multiplier: Annotated[float, msgspec.Meta(ge=0, le=1)] = 1.0
-    """Applies to all three for flex requests, which include the lines of a batch."""
+    """The factor for flex requests and batches."""
 
     def __post_init__(self) -> None:
         # Otherwise a home could raise a bill by claiming cached tokens.

@@ -12,10 +12,13 @@ from hearthline.protocol.addresses import is_loopback_address
 
 class MetroAddresses(Config, frozen=True):
     name: Name
+    """The metro's name."""
     admin_urls: Annotated[tuple[Url, ...], msgspec.Meta(min_length=1)]
+    """The routers' admin ports. `http` requires loopback."""
     link_addresses: tuple[Address, ...] = ()
-    """With `enrolment_addresses`, for the configuration in a home's token."""
+    """The `routers` of new homes."""
     enrolment_addresses: tuple[Address, ...] = ()
+    """The `enrolment_addresses` of new homes."""
 
     def __post_init__(self) -> None:
         for url in self.admin_urls:
@@ -25,8 +28,10 @@ class MetroAddresses(Config, frozen=True):
 
 class AdminConfig(Config, frozen=True):
     token_path: Path
+    """A file with the admin token."""
     metros: Annotated[tuple[MetroAddresses, ...], msgspec.Meta(min_length=1)]
+    """Every metro and entry."""
     trust_directory: Path | None = None
-    """Has the `authority.pem`, and any `trust.json`, that verify routers with `admin_tls`."""
+    """The directory of `authority.pem`, `trust.json` and `signers.json`."""
     hardware: dict[Name, dict[str, Any]] = msgspec.field(default_factory=dict)
-    """For each kind of home, the keys of its configuration that do not depend on its metro."""
+    """As in the fleet file."""

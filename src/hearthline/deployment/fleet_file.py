@@ -29,32 +29,44 @@ _Host = Annotated[
 
 class Ports(Config, frozen=True):
     api: _Port = 443
-    """HAProxy's."""
+    """HAProxy's TLS port for customers."""
     router_api: _Port = 8400
-    """Router N adds N to this, to `admin` and to `link`."""
+    """The first router's API, on loopback. Router N adds N."""
     admin: _Port = 8500
+    """The first router's admin port, on `private_host`."""
     link: _Port = 8600
+    """The first router's public port for homes and routers, with mutual TLS."""
     enrolment: _Port = 8700
+    """The public TLS port for enrolment and rollouts."""
     journal: _Port = 2379
-    """A replica also uses the next two."""
+    """The first of a replica's three ports, on `private_host`."""
 
 
 class Machine(Config, frozen=True):
     name: Annotated[Name, msgspec.Meta(max_length=60)]
+    """The machine's name. Its routers are `NAME-0`, `NAME-1` and so on."""
     router_count: Annotated[int, msgspec.Meta(ge=0, le=64)] = 0
+    """The number of routers. Include a spare for restarts."""
     site: Name | None = None
-    """Machines of one site may fail together."""
+    """The machine's failure domain. Set it on all of a metro's machines, or on none."""
     is_replica: bool = False
+    """Runs a journal replica. Set it on 3 or 5 machines, or 1 for a trial."""
     enrols_homes: bool = False
+    """Enrols homes, which store its `public_host`. Set it on two machines."""
     exports_usage: bool = False
+    """Exports the fleet's usage to `usage.jsonl` in `state_directory`. Set it on one machine."""
     public_host: _Host = ""
+    """Overrides the fleet's `public_host`."""
     private_host: _Host = ""
+    """Overrides the fleet's `private_host`."""
     listen_host: _Host = "0.0.0.0"
-    """Of the public ports."""
+    """Where the public ports listen."""
     ports: Ports = Ports()
+    """The machine's ports."""
     state_directory: Annotated[str, msgspec.Meta(pattern=r"^(/[\w.-]+){2,}\Z")] = (
         DEFAULT_STATE_DIRECTORY
     )
+    """Where the machine stores data."""
 
     def __post_init__(self) -> None:
         if not (self.router_count or self.is_replica or self.exports_usage):
@@ -80,7 +92,9 @@ class Entry(Config, frozen=True):
     """Routers and a journal without homes. They forward every request."""
 
     name: Name
+    """The name of the metro or entry."""
     machines: tuple[Machine, ...]
+    """Its servers."""
 
     def __post_init__(self) -> None:
         _check_unique(f"machine of {self.name}", (machine.name for machine in self.machines))
@@ -131,8 +145,9 @@ class Entry(Config, frozen=True):
 
 class Metro(Entry, frozen=True):
     weight: Annotated[float, msgspec.Meta(ge=0, le=1e9)]
+    """The metro's relative share of forwarded requests."""
     neighbours: tuple[Name, ...] = ()
-    """Each pair shares its homes in both directions."""
+    """The metros with which it shares homes, in both directions."""
 
     def __post_init__(self) -> None:
         super().__post_init__()
@@ -142,27 +157,40 @@ class Metro(Entry, frozen=True):
 
 class FleetFile(Config, frozen=True):
     metros: Annotated[tuple[Metro, ...], msgspec.Meta(min_length=1)]
+    """The metros with homes."""
     api_certificate_path: Path
+    """The public API's PEM chain. `{machine}` and `{metro}` are replaced, here and in the key and
+    hosts.
+    """
     api_key_path: Path
-    """In both paths, `{machine}` and `{metro}` are replaced."""
+    """That certificate's PEM key."""
     object_store: ObjectStoreConfig | None = None
-    """Required unless all routers have one `private_host`."""
+    """Required for routers on several hosts. With several metros, `credentials_path` must contain
+    `{metro}`.
+    """
     entries: tuple[Entry, ...] = ()
+    """Metros without homes, which forward nearby customers' requests."""
     public_host: _Host = ""
-    """With `private_host`, the default for each machine."""
+    """Each machine's address for homes and routers. Required here or for each machine."""
     private_host: _Host = ""
+    """Each machine's address for operators and the journal. Required likewise."""
     authority_directory: str = "authority"
+    """Where the authorities' private keys are stored."""
     output_directory: str = "generated"
+    """Where the generated files are written."""
     ssh_command: Annotated[tuple[str, ...], msgspec.Meta(min_length=1)] = (
         *("ssh", "-l", "root"),
         *("-oBatchMode=yes", "-oConnectTimeout=10", "-oServerAliveInterval=10"),
     )
+    """The command that `push` runs, followed by `private_host`."""
     admin_tokens: dict[Name, Scope] = msgspec.field(default_factory=lambda: {"admin": "all"})
+    """The scope of each admin token, by name."""
     hardware: dict[Name, dict[str, Any]] = msgspec.field(default_factory=dict)
-    """For each kind of home, keys of its configuration."""
+    """The home agent's settings for each kind of home, by name."""
     router: dict[str, Any] = msgspec.field(default_factory=dict)
-    """Further keys of every router's configuration."""
+    """Additional settings of every router."""
     replica: dict[str, Any] = msgspec.field(default_factory=dict)
+    """Additional settings of every replica."""
 
     def __post_init__(self) -> None:
         _check_unique("metro or entry", (metro.name for metro in self.all_metros))

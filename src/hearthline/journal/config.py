@@ -30,17 +30,26 @@ class Retention(NamedTuple):
 
 class JournalConfig(Config, frozen=True):
     sqlite_path: Path | None = None
-    """The embedded, single-machine store. Set either this or `etcd_endpoints`."""
+    """The embedded journal's file, on a local disk. Set either this or `etcd_endpoints`."""
     etcd_endpoints: tuple[Url, ...] = ()
-    """The client URL of every replica."""
+    """The client URL of every replica. `http` requires loopback."""
     credentials_directory: Path | None = None
-    """A journal credential, required for `https` endpoints."""
+    """The router's journal credential. Required for `https`."""
     witness_directory: Path | None = None
-    """Where the router stores what must outlast a restore. `state_directory` has the default."""
+    """A writable local directory for the replicas' histories. Defaults to `credentials_directory`.
+
+    With SQLite, the default is `NAME-routers` beside `NAME.db`. With `http` endpoints, it is the
+    router's own `credentials_directory`. The routers of one machine may share the directory, which
+    also holds the newest trust lists and the mirror of the registry's log.
+    """
     retention_s: PositiveFloat = DEFAULT_RETENTION_S
+    """How long outcomes are kept."""
     quota_bytes: PositiveInt = DEFAULT_QUOTA_BYTES
+    """The journal's size limit. New requests are refused from 80 to 90% of it."""
     stored_retention_s: PositiveFloat | None = None
-    """By default 30 days, or `retention_s` if that is longer."""
+    """How long stored and background responses are kept. Defaults to 30 days, or a longer
+    `retention_s`.
+    """
 
     def __post_init__(self) -> None:
         if bool(self.sqlite_path) == bool(self.etcd_endpoints):

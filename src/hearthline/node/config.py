@@ -41,45 +41,72 @@ class EngineConfig(Config, frozen=True, omit_defaults=True, kw_only=True):
     """One GPU and the inference server that runs on it."""
 
     kind: EngineKind | None = None
-    """None is any OpenAI-compatible server. The agent then recognizes the known kinds itself."""
+    """The engine's type. Required with `model_path`, and otherwise detected.
+
+    None is any OpenAI-compatible server. "fake" is the testbed's engine.
+    """
     model: Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
+    """The model name that customers request."""
     model_version: _OptionalName = ""
-    """It selects the canaries of audits. A profile with a model sets it."""
+    """Selects the canaries for audits. A rollout of a model sets it."""
     url: Annotated[str, msgspec.Meta(pattern=r"^http://[!-~]+$")] = ""
-    """The server's root, without `/v1`. A managed engine has a default on loopback."""
+    """The server's root on loopback, without `/v1`. Required without `model_path`, and otherwise
+    port 18600 + the engine's index.
+    """
     slots: Annotated[int, msgspec.Meta(ge=1, le=256)] = 0
-    """An upper limit: the engine may report fewer. 0, until it is resolved, is the engine's own."""
+    """The maximum number of concurrent requests. Required without `kind`. Managed engines default
+    to 4, and vLLM derives it.
+
+    A lower value of the engine wins. 0, until it is resolved, is the engine's own.
+    """
     context_tokens: Annotated[int, msgspec.Meta(ge=1, le=MAX_COUNT)] = 0
-    """Of each slot. An upper limit, like `slots`."""
+    """The maximum context of each slot. Required without `kind`. Managed engines default to 16,384.
+
+    A lower value of the engine or the model wins.
+    """
     kv_cache_tokens: Annotated[int, msgspec.Meta(ge=0, le=MAX_COUNT)] = 0
-    """The capacity of a KV cache that the slots share, or 0. vLLM reports its own."""
+    """The capacity of a KV cache that the slots share. vLLM reports its own."""
     idle_watts: Annotated[float, msgspec.Meta(ge=0)]
+    """The GPU's draw without work."""
     active_watts: Annotated[float, msgspec.Meta(ge=0)] | None = None
-    """The least that a working GPU draws above `idle_watts`. None is the draw of all slots."""
+    """A working GPU's additional draw. Use its power limit plus the host's share. Defaults to
+    `slots` x `watts_per_slot`.
+    """
     watts_per_slot: Annotated[float, msgspec.Meta(ge=0)] = 0.0
+    """The draw of each active slot, where that sum exceeds `active_watts`. Required without it."""
     prefill_tokens_per_s: _Rate = 2000.0
-    """A first estimate. The agent learns the real rate."""
+    """The first estimate of the prefill rate. Lower it on a CPU.
+
+    The agent learns the real rate. A prefill that is over four times slower than its estimate can
+    count as a stall.
+    """
     decode_tokens_per_s: _Rate = 60.0
-    """A first estimate. The agent learns the real rate."""
+    """The first estimate of the decode rate."""
     model_path: Path | None = None
-    """The model's weights. With it the engine is managed: the watchdog runs it."""
+    """A GGUF file, or vLLM's model directory. It makes the engine managed: the watchdog runs it."""
     ram_cache_gib: Annotated[int, msgspec.Meta(ge=0, le=4096)] | None = None
-    """The RAM in which a managed vLLM caches prefixes. None derives it from the machine."""
+    """A managed vLLM's prefix cache in RAM. Derived from the machine by default."""
     program: str | None = None
-    """A managed engine's executable, if it is not the usual name on `PATH`."""
+    """A managed engine's executable, if it is not on `PATH`."""
     arguments: tuple[str, ...] = ()
-    """Appended to a managed engine's command."""
+    """Additional arguments of a managed engine."""
     environment: dict[str, str] = msgspec.field(default_factory=dict)
-    """Added to a managed engine's environment."""
+    """Additional environment variables of a managed engine. With several engines,
+    `CUDA_VISIBLE_DEVICES` defaults to the index.
+    """
     pid_path: Path | None = None
-    """A file with the process ID of an engine that is not managed, which the watchdog signals."""
+    """A file with the process ID of an unmanaged engine. The watchdog requires it."""
     health_path: Annotated[str, msgspec.Meta(pattern=r"^/[!-~]*$")] = "/health"
+    """The health check, which must return 200 within 2 s."""
     active_requests_metric: str | None = None
-    """A gauge in the engine's `/metrics`. It reveals work that outlives its connection."""
+    """A gauge of running requests in the engine's `/metrics`. `kind` supplies a default.
+
+    It reveals work that outlives its connection.
+    """
     stall_timeout_s: Annotated[float, msgspec.Meta(ge=2)] = 10.0
-    """Longest silence of a generation, beyond what the GPU's prefills explain."""
+    """How long a generation may be silent, excluding prefills, before it moves."""
     extra_request_fields: dict[str, Any] = msgspec.field(default_factory=dict)
-    """Added to each request."""
+    """Fields to add to each request."""
 
     @property
     def is_managed(self) -> bool:
@@ -109,42 +136,59 @@ class EngineConfig(Config, frozen=True, omit_defaults=True, kw_only=True):
 
 class NodeConfig(Config, frozen=True, omit_defaults=True):
     node_id: Name
+    """The home's ID, as in its certificate."""
     metro: Name
+    """The home's metro."""
     credentials_directory: Path
+    """The directory of `authority.pem` and `credential.pem`."""
     state_directory: Path
+    """The directory for status, logs and earnings. It never holds a prompt."""
     routers: Annotated[tuple[Address, ...], msgspec.Meta(min_length=1)]
-    """Link addresses of some of the metro's routers, which tell the agent about the others."""
+    """The link addresses of some of the metro's routers, which name the others."""
     engines: Annotated[
         tuple[EngineConfig, ...], msgspec.Meta(min_length=1, max_length=MAX_GPU_COUNT)
     ]
+    """One entry for each GPU, up to 16."""
     panel: PanelConfig | None = None
+    """The source of the power budget. Set either this or `panel_url`."""
     panel_url: HttpUrl | None = None
-    """Short for a `panel` of the kind "http" with only this `url`."""
+    """Shorthand for an `http` panel with only a `url`."""
     enrolment_addresses: tuple[Address, ...] = ()
-    """Routers' enrolment ports. With none, the agent does not renew its credential."""
+    """The routers' enrolment addresses. Required to enrol and to renew the certificate."""
     source_host: str | None = None
-    """Local address from which to dial routers."""
+    """The local address from which to dial routers."""
     coalesce_ms: Annotated[float, msgspec.Meta(ge=0, le=1000)] = 50.0
-    """Delay of a token after the first, unless its stream is ahead of a reader. 0 is no delay."""
+    """How long a token after the first may wait to be sent with others.
+
+    From 50 up, a stream that is ahead of a reader is sent at its router's `chunk_interval_ms`.
+    """
     quiet_hours: tuple[str, ...] = ()
-    """Ranges of local time, such as "22:00-07:00", in which the home runs nothing."""
+    """Ranges of local time in which nothing runs, such as `"22:00-07:00"`."""
     watchdog: Literal["spawn", "external", "off"] = "spawn"
-    """Who runs the watchdog: the agent, or a service manager.
+    """Who starts the watchdog: the agent, a service manager, or nobody. `off` is unsafe with real
+    engines.
 
     "off" saves a process, but then a hung agent or engine can overrun a reclaim. It is for fake
     engines that share a process and so cannot be signalled (journal/power-lease.md).
     """
     engine_user: str = "nobody"
-    """The user that runs managed engines. It should have no access to `credentials_directory`."""
+    """The user that runs managed engines. Deny it access to `credentials_directory`."""
     releases_directory: Path | None = None
-    """Where the updater installs profiles. Without it, the home takes no part in rollouts."""
+    """Where rollouts install profiles, readable by `engine_user`. Without it, the home ignores
+    rollouts.
+    """
     releases_limit_gib: PositiveFloat = 100.0
-    """The most that the running, the previous and the next installation may take together."""
+    """The disk limit for installed profiles.
+
+    It covers the running, the previous and the next installation. A download also leaves 2 GiB of
+    the disk free.
+    """
     download_mbit_s: PositiveFloat = 50.0
+    """The bandwidth limit for rollouts."""
     hardware: Annotated[str, msgspec.Meta(max_length=63)] = ""
-    """The kind of home, by which a rollout can select it."""
+    """A label for `rollout start --select`."""
     profile: _OptionalName = ""
-    """Not for the file: the newest profile that has been applied to this configuration."""
+    """Internal: the newest profile that has been applied to this configuration."""
 
     def __post_init__(self) -> None:
         if (self.panel is None) == (self.panel_url is None):

@@ -20,17 +20,22 @@ _Prefix = Annotated[
 
 class ObjectStoreConfig(Config, frozen=True, omit_defaults=True):
     sqlite_path: Path | None = None
-    """The embedded store, for a fleet on one machine. Set either this or `endpoint`."""
+    """The embedded store's file, on a local disk. Excludes all other keys."""
     endpoint: _Endpoint | None = None
-    """The URL of an S3 service, without the bucket."""
+    """The URL of an S3 service, without the bucket. `http` requires loopback."""
     bucket: _Bucket | None = None
+    """An existing bucket. Required with `endpoint`."""
     prefix: _Prefix = ""
     """The fleet's directory in the bucket."""
     region: str = "us-east-1"
+    """The region in request signatures."""
     credentials_path: Path | None = None
-    """A file in the format of `~/.aws/credentials`. No other source of credentials is used."""
+    """A file in the format of `~/.aws/credentials`. Required with `endpoint`.
+
+    A router reads it at its start, and uses no other source of credentials.
+    """
     authority_path: Path | None = None
-    """A PEM certificate to trust for `endpoint`, beside the system's."""
+    """An additional PEM certificate to trust."""
 
     def __post_init__(self) -> None:
         if bool(self.sqlite_path) == bool(self.endpoint):

@@ -30,12 +30,19 @@ class Sampling(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_f
     """The values of the sampling fields that a request omits. The defaults are OpenAI's."""
 
     temperature: Temperature = 1.0
+    """The sampling temperature."""
     top_p: Probability = 1.0
+    """The cumulative probability to sample from."""
     top_k: TopK = _NO_TOP_K
+    """The number of candidate tokens."""
     min_p: Probability = 0.0
+    """The minimum relative probability."""
     repetition_penalty: RepetitionPenalty = 1.0
+    """The multiplicative repetition penalty."""
     frequency_penalty: Penalty = 0.0
+    """The penalty for each occurrence."""
     presence_penalty: Penalty = 0.0
+    """The penalty for any occurrence."""
 
 
 DEFAULT_SAMPLING = Sampling()

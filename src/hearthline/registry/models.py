@@ -27,12 +27,16 @@ class Canary(Stored, frozen=True):
     """A prompt whose answer at temperature 0 is known. It has `answers` or a `pattern`."""
 
     prompt: Annotated[str, Meta(min_length=1, max_length=20_000)]
+    """The user message."""
     answers: Annotated[tuple[_Answer, ...], Meta(max_length=32)] = ()
-    """The beginnings of the answers that a trusted engine gives, depending on rounding errors."""
+    """The beginnings of a trusted engine's answers.
+
+    They differ by rounding errors.
+    """
     pattern: Annotated[str, Meta(max_length=1000)] = ""
-    """A regular expression that occurs in every correct answer."""
+    """A regular expression that matches every correct answer, instead of `answers`."""
     prompt_tokens: Annotated[int, Meta(ge=1)] | None = None
-    """As the trusted engine counted them."""
+    """The trusted engine's count."""
 
     def __post_init__(self) -> None:
         if bool(self.answers) == bool(self.pattern):
@@ -48,32 +52,47 @@ _Canaries: TypeAlias = Annotated[tuple[Canary, ...], Meta(max_length=MAX_CANARY_
 
 class Model(Stored, frozen=True, kw_only=True):
     context_tokens: Annotated[int, Meta(ge=1, lt=1 << 31)] | None = None
-    """With None, the largest context among the linked homes applies."""
+    """The context length. Defaults to the largest among the homes."""
     capabilities: tuple[Capability, ...] | None = None
-    """With None they are unknown, and the engine decides about each request."""
+    """A request that needs another capability gets 400. By default the engine decides."""
     allowed_fields: Annotated[tuple[_FieldPattern, ...], Meta(max_length=32)] = ()
-    """Shell-style patterns for the names of further request fields, which pass unchecked."""
+    """Shell-style patterns of additional request fields, which reach the engine unchecked."""
     sampling: Sampling = DEFAULT_SAMPLING
+    """The values of omitted sampling fields. Use those that the model's makers recommend."""
     tokenizer_path: Annotated[str, Meta(pattern=r"\A/", max_length=1000)] | None = None
-    """The model's `tokenizer.json`, at this absolute path on every router."""
+    """The absolute path of `tokenizer.json` on every router. Keep `tokenizer_config.json` and any
+    `chat_template.jinja` beside it.
+    """
     canaries: _Canaries = ()
-    """With none, the model is not audited."""
+    """Prompts with known answers, which enable audits."""
     version_canaries: Annotated[dict[str, _Canaries], Meta(max_length=MAX_VERSION_COUNT)] = {}
-    """They replace `canaries` on a GPU with that `model_version`. No other version is exempt."""
+    """The canaries for each `model_version`.
+
+    They replace `canaries` on a GPU with that version. No other version is exempt.
+    """
     max_tokens_per_s: Annotated[float, Meta(gt=0, le=1e9)] = 2000.0
-    """No home GPU generates one stream of this model faster."""
+    """A faster stream fails an audit."""
     kv_cache_bits: Literal[8, 16] | None = None
-    """Of managed engines. With None, vLLM has 16 bits, and the engines for GGUF files have 8."""
+    """The precision of managed engines' KV cache. Defaults to 16 on vLLM, and otherwise 8.
+
+    8 bits hold twice the tokens and change answers slightly, so canaries must be recorded with the
+    same setting.
+    """
     price: Price | None = None
-    """With None, its requests cost nothing."""
+    """The price in USD per million tokens. Requires `tokenizer_path`."""
     aliases: Annotated[tuple[ModelName, ...], Meta(max_length=32)] = ()
-    """Further names in requests. Homes, replies and usage records have the model's own."""
+    """Additional names that requests may use.
+
+    Homes, replies and usage records have the model's own name.
+    """
     display_name: ModelName | None = None
+    """Shown in `/v1/models`."""
     hugging_face_id: ModelName | None = None
+    """Shown in `/v1/models`."""
     quantization: Quantization | None = None
-    """These three only describe the model in `/v1/models`."""
+    """Shown in `/v1/models`."""
     is_removed: bool = False
-    """The entry stays, so that neither a router's file nor a home's claim restores the model."""
+    """Internal: the entry stays, so that no router's file or home's claim restores the model."""
 
     def __post_init__(self) -> None:
         if self.price and not self.tokenizer_path:

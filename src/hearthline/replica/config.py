@@ -11,25 +11,38 @@ REPLICA_COUNTS = (1, 3, 5)
 
 class ReplicaConfig(Config, frozen=True):
     name: Name
+    """The replica's name."""
     client_address: Address
     """Where etcd serves routers."""
     peer_address: Address
     """Where etcd serves the other replicas."""
     supervisor_address: Address
+    """Where the supervisor serves routers and replicas."""
 
 
 class SupervisorConfig(Config, frozen=True):
     name: Name
-    """Which of `replicas` this is."""
+    """This replica's name in `replicas`."""
     data_directory: Path
+    """Where the replica stores its data."""
     replicas: tuple[ReplicaConfig, ...]
+    """All 1, 3 or 5 replicas. The count is fixed at bootstrap."""
     credentials_directory: Path | None = None
-    """A journal credential. Without one, every address must be on loopback."""
+    """The replica's journal credential. Without one, addresses must be loopback, and any local user
+    can read the journal.
+    """
     etcd_command: str = "etcd"
+    """The etcd executable.
+
+    It is looked up on `PATH`, then among the Python environment's programs. etcd's tools are first
+    looked up beside it.
+    """
     heartbeat_interval_ms: PositiveInt = 25
+    """Raft's heartbeat interval. Raise it for replicas more than a few milliseconds apart."""
     election_timeout_ms: PositiveInt = 200
+    """Raft's election timeout: at least five heartbeats, and longer than an fsync."""
     backend_quota_bytes: PositiveInt = 16 << 30
-    """etcd's limit on its file. Keep it well above the routers' `journal.quota_bytes`."""
+    """The size limit of etcd's file. Keep it well above the routers' `quota_bytes`."""
     trust_disks_after_power_loss: bool = False
     """Lets a bare majority start although the routers' machines have lost power too.
 
@@ -38,7 +51,7 @@ class SupervisorConfig(Config, frozen=True):
     will not return. See journal/cold-start.md.
     """
     object_store: ObjectStoreConfig | None = None
-    """`bootstrap` checks it, and `backup` and `restore` include an embedded store."""
+    """The store that `bootstrap` checks. `backup` and `restore` include an embedded one."""
 
     def __post_init__(self) -> None:
         names = [replica.name for replica in self.replicas]

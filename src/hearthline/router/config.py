@@ -20,20 +20,24 @@ _ORIGIN = re.compile(r"\*|(?!http:.*:80$|https:.*:443$)[a-z-]+://[a-z0-9._:\[\]-
 
 class AdminToken(Config, frozen=True):
     name: Name
+    """The token's name in the logs."""
     scope: Scope
+    """What the token may do."""
     hash: SecretHash
+    """The token's SHA-256 hash."""
 
 
 class TenantConfig(Config, frozen=True):
     """A tenant that the metro imports once, unless the registry has ever had it."""
 
     name: Name
+    """The tenant's name."""
     key_hashes: tuple[SecretHash, ...]
-    """SHA-256 of each API key."""
+    """The SHA-256 hash of each API key."""
     weight: Annotated[float, msgspec.Meta(gt=0, le=1e9)] = 1.0
-    """Relative share of an overloaded fleet."""
+    """The tenant's relative share of an overloaded fleet."""
     requests_per_s: Annotated[float, msgspec.Meta(ge=0, le=1e9)] | None = None
-    """Rate limit in the whole fleet. 0 is no limit."""
+    """The fleet-wide rate limit. 0 is no limit."""
 
 
 class ModelConfig(Model, frozen=True, forbid_unknown_fields=True):
@@ -44,9 +48,11 @@ class MetroConfig(Config, frozen=True):
     """Another metro, whose request IDs this router answers for."""
 
     name: Name
+    """The other metro's name."""
     link_addresses: Annotated[tuple[Address, ...], msgspec.Meta(min_length=1)]
+    """The link addresses of some of its routers."""
     is_neighbour: bool = False
-    """Whether this metro's homes also dial one of that metro's routers."""
+    """Whether this metro's homes also serve that metro."""
 
     def __post_init__(self) -> None:
         check_addresses(*self.link_addresses)
@@ -67,80 +73,107 @@ class EnrolmentConfig(Config, frozen=True):
     """Makes the router an issuer of homes' certificates."""
 
     address: Address
+    """Where homes enrol, renew certificates and download rollouts."""
     authority_directory: Path
+    """The directory of the issuer that signs homes' certificates."""
     credential_lifetime_s: Annotated[float, msgspec.Meta(ge=2, le=365 * 86_400)] = 90 * 86_400.0
+    """The lifetime of a home's certificate."""
 
 
 class TracingConfig(Config, frozen=True):
     endpoint: Annotated[str, msgspec.Meta(pattern=r"^https?://[!-~]+\Z")] | None = None
-    """An OTLP/HTTP collector, without `/v1/traces`. None is `OTEL_EXPORTER_OTLP_ENDPOINT`."""
+    """An OTLP/HTTP collector, without `/v1/traces`. Defaults to `OTEL_EXPORTER_OTLP_ENDPOINT`."""
     sample_ratio: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.01
-    """Of the requests that are on time, succeed, and do not ask for a trace."""
+    """The share of successful, punctual requests to trace."""
     max_traces_per_s: Annotated[float, msgspec.Meta(ge=0.1, le=1000)] = 2.0
+    """The router's limit. One tenant gets at most half."""
 
 
 class BatchLimits(Config, frozen=True):
     """Of one tenant in one metro."""
 
     stored_mib: Annotated[int, msgspec.Meta(ge=0)] = 0
-    """0 selects 100 GiB, or 10 GiB in the embedded object store."""
+    """The storage for files. 0 selects 100 GiB, or 10 GiB in the embedded store."""
     unfinished_count: PositiveInt = 200
+    """The maximum number of unfinished batches."""
 
 
 class RouterConfig(Config, frozen=True):
     router_id: Name
+    """The router's name, as in its certificate."""
     metro: Name
+    """The router's metro, as in its certificate."""
     credentials_directory: Path
+    """The output of `credentials issue-router`."""
     journal: JournalConfig
+    """The metro's journal."""
     object_store: ObjectStoreConfig | None = None
-    """One for the whole fleet. `resolve_object_store` has the default."""
+    """The fleet's object store. Required with etcd; otherwise a file beside the journal."""
     api_address: Address = "127.0.0.1:8400"
+    """Where the public API listens."""
     admin_address: Address = "127.0.0.1:8500"
+    """Where the admin port listens."""
     link_address: Address = "127.0.0.1:8600"
     """Where homes and other routers connect."""
     advertised_link_address: Address | None = None
-    """`link_address` as others must dial it, if that differs."""
+    """The address that others dial, if it differs from `link_address`."""
     api_certificate_path: Path | None = None
-    """With `api_key_path`, serves the public API over TLS."""
+    """A PEM certificate chain, which enables TLS on the API."""
     api_key_path: Path | None = None
+    """That certificate's PEM key."""
     api_allows_plain_http: bool = False
-    """Beyond loopback. Set it only on a private network, behind a proxy that terminates TLS."""
+    """Allows plain HTTP beyond loopback. Use it only on a private network behind a TLS proxy."""
     standby_socket_path: Path | None = None
-    """Where `hearthline standby` listens, which continues the streams if this router dies."""
+    """The `--socket` of `hearthline standby`, which runs as the same user. Excludes
+    `api_certificate_path`.
+    """
     cors_origins: tuple[str, ...] = ()
-    """The origins whose pages may call the public API, or `*`."""
+    """The origins whose web pages may call the API, or `*`."""
     admin_tls: bool = False
-    """Serves the admin port over TLS, with the router's credential. Required beyond loopback."""
+    """Enables TLS on the admin port. Required beyond loopback."""
     admin_tokens: tuple[AdminToken, ...] = ()
+    """The tokens that the admin port accepts."""
     admin_token_hashes: tuple[SecretHash, ...] = ()
-    """Tokens without a name, whose scope is `all`."""
+    """The SHA-256 hashes of unnamed tokens with the scope `all`."""
     enrolment: EnrolmentConfig | None = None
+    """Lets this router enrol homes."""
     tracing: TracingConfig = TracingConfig()
+    """The export of OpenTelemetry spans."""
     tenants: tuple[TenantConfig, ...] = ()
+    """Tenants to import into the registry once."""
     metros: tuple[MetroConfig, ...] = ()
+    """The other metros."""
     forwarding_weights: dict[Name, Annotated[float, msgspec.Meta(ge=0, le=1e9)]] = msgspec.field(
         default_factory=dict
     )
-    """By metro. Imported once, if the registry has no forwarding table."""
+    """The first forwarding table, by metro. Imported once."""
     models: dict[ModelName, ModelConfig] = msgspec.field(default_factory=dict)
-    """Imported once, each unless the registry has a model of that name."""
+    """Catalogue entries, by model name. Imported once."""
     api_connection_limit: PositiveInt = 10_000
+    """The maximum number of client connections."""
     api_memory_limit_mib: Annotated[int, msgspec.Meta(ge=128)] = 256
-    """For the bodies and outcomes of the calls in progress."""
+    """The memory for the bodies and outcomes of calls in progress."""
     batch_limits: BatchLimits = BatchLimits()
+    """Each tenant's batch limits in this metro."""
     conversation_limit_gib: PositiveFloat = 1024.0
-    """What each tenant's `/v1/conversations` of this metro may take in the object store."""
+    """Each tenant's storage for conversations in this metro."""
     drain_timeout_s: PositiveFloat = 3600.0
-    """After SIGTERM, how long connected streams may run before other routers adopt them."""
+    """How long connected streams may run after SIGTERM."""
     prefix_affinity: bool = True
+    """Prefers homes that have cached a prompt's prefix."""
     save_energy: bool = False
-    """Packs short prompts onto busy, efficient GPUs, which saves 40% of the energy above idle.
+    """Packs short prompts onto busy, efficient GPUs. It saves energy, but more streams are late
+    during faults.
 
-    It is off because more streams are late or cut while links are gray or routers fail, and it
-    costs the routers CPU. Turn it on where the price of power matters more. See journal/energy.md.
+    It saves 40% of the energy above idle. It is off because more streams are late or cut while
+    links are gray or routers fail, and it costs the routers CPU. Turn it on where the price of
+    power matters more. See journal/energy.md.
     """
     chunk_interval_ms: Annotated[int, msgspec.Meta(ge=100, le=1000)] = 100
-    """Between the chunks of a stream, while the router uses less than half of its core."""
+    """The interval between a stream's chunks. A longer one saves CPU time.
+
+    It applies while the router uses less than half of its core.
+    """
 
     def __post_init__(self) -> None:
         if bool(self.api_certificate_path) != bool(self.api_key_path):

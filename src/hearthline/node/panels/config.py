@@ -21,18 +21,22 @@ class _PanelConfig(Config, frozen=True, omit_defaults=True, tag_field="kind"):
 
 class FixedPanelConfig(_PanelConfig, frozen=True, tag="fixed"):
     budget_watts: Watts
+    """The budget. A change requires a restart."""
 
 
 class HttpPanelConfig(_PanelConfig, frozen=True, tag="http"):
     url: HttpUrl
+    """The URL to poll."""
     token_path: Path | None = None
     """A file with a bearer token."""
     json_path: _JsonPath = "budget_watts"
+    """The budget's path in the reply: keys and indexes, joined by dots."""
     watts_per_unit: PositiveFloat = 1.0
+    """The budget's unit: 1000 for kilowatts."""
     timestamp_path: _JsonPath | None = None
-    """A field that changes with each new measurement, for a server that repeats the last one."""
+    """A field that changes with each measurement, for a server that repeats the last one."""
     max_age_s: PositiveFloat | None = None
-    """An answer counts only if the field at `timestamp_path` has changed within this time."""
+    """A reply counts only if that field has changed within this time."""
 
     def __post_init__(self) -> None:
         if (self.timestamp_path is None) != (self.max_age_s is None):
@@ -41,13 +45,19 @@ class HttpPanelConfig(_PanelConfig, frozen=True, tag="http"):
 
 class MqttPanelConfig(_PanelConfig, frozen=True, tag="mqtt"):
     url: Annotated[str, Meta(pattern=r"^mqtts?://[^\s/]+/?\Z")]
+    """The MQTT 5 broker, as `mqtt://` or `mqtts://`."""
     topic: Annotated[str, Meta(min_length=1, max_length=1000)]
+    """The budget's topic."""
     username: str | None = None
+    """The broker's user name."""
     password_path: Path | None = None
+    """A file with the password."""
     authority_path: Path | None = None
-    """A PEM certificate to trust for `mqtts`, instead of the system's."""
+    """A PEM certificate to trust instead of the system's."""
     json_path: _JsonPath = ""
+    """As for `http`. Defaults to the whole message."""
     watts_per_unit: PositiveFloat = 1.0
+    """The budget's unit: 1000 for kilowatts."""
 
     def __post_init__(self) -> None:
         if any(character in self.topic for character in "+#\0"):
