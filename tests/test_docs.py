@@ -46,8 +46,9 @@ def test_configuration_page_is_current_and_describes_every_setting():
 
 
 def test_known_issues_page_lists_every_bug_that_has_an_expected_failure():
-    paths = REPOSITORY.glob("tests/known_issues/*.py")
-    tested_ids = {each for path in paths for each in re.findall(r"\bK\d+", path.read_text())}
+    source = "".join(path.read_text() for path in REPOSITORY.glob("tests/*/**/test_*.py"))
+    reasons = re.findall(r'expect_failure(?:_if)?\(\s*(?:"\w+",\s*)?"([^:"]*)', source)
+    tested_ids = {bug_id for reason in reasons for bug_id in reason.split(", ")}
     listed_ids = set(re.findall(r"\bK\d+", (REPOSITORY / "docs/known-issues.md").read_text()))
     assert tested_ids
     assert tested_ids - listed_ids == set()

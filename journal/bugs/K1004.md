@@ -10,4 +10,4 @@
 
 **Fix:** Changes are charged to the tenant's budget for queries in the same way.
 
-**Test:** `tests/router/test_account_calls.py`
+**Test:** `tests/router/test_admission.py::test_change_without_an_effect_is_charged_for_its_call_to_each_metro`

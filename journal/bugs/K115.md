@@ -10,7 +10,7 @@
 
 **Fix:** If the stream of a POST has rendered no output, the API follows the next attempt with a new cursor and renderer.
 
-**Test:** `tests/api/test_unseen_moves.py`
+**Test:** `tests/api/test_deliveries.py::test_stream_continues_with_the_next_attempt_after_a_held_back_call`
 
 **Cost:** The record still counts the move as seen, so a later resume of that stream must name its `attempt`, or gets `attempt_abandoned`.
 

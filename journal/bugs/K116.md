@@ -10,7 +10,7 @@
 
 **Fix:** A claim also stores a canonical hash, if that differs. A claim or a router of 0.7.0 has none, so it may still need the same form. [K344](K344.md) has the other forms.
 
-**Test:** `tests/api/test_body_hashes.py`, and `test_repeat_may_write_a_number_in_another_form` in `tests/e2e/test_main_job.py`
+**Test:** `tests/api/test_normalization.py::test_canonical_hashes_are_equal_exactly_for_equal_bodies`, and `test_repeat_may_write_a_number_in_another_form` in `tests/e2e/test_main_job.py`
 
 **Cost:** One more scan of a keyed body that contains `.0`, and 32 bytes in its claim.
 

@@ -6,7 +6,7 @@
 
 **Workaround:** Resume or fetch after `attempt_abandoned`
 
-**Status:** partly fixed. A request restarts if journal calls take over about 2 s. That is an expected failure in `tests/known_issues/test_interrupted_work.py`.
+**Status:** partly fixed. A request restarts if journal calls take over about 2 s. That is an expected failure in `tests/simulator/test_adoption.py::test_attempt_is_adopted_while_commits_take_5_s`.
 
 **Found by:** an independent model-run test
 

@@ -19,7 +19,7 @@ and large prompts use the bulk queue.
 
 **Test:** `tests/simulator/test_adoption.py::test_adoption_reads_few_large_prompts_at_a_time`
 
-**Expected failure:** `tests/known_issues/test_large_adoptions.py`. If a simulated journal reads prompts at 3 MB/s, 37 of 48 requests with 1 MB each restart, and none of 12.
+**Expected failure:** `tests/simulator/test_adoption.py::test_attempts_with_large_prompts_survive_their_router`. If a simulated journal reads prompts at 3 MB/s, 37 of 48 requests with 1 MB each restart, and none of 12.
 
 **Cost:** About 20 bytes in such a record. A router of release 0.7.0 omits the field, so its requests count as small. An adopter that cannot read all
 running prompts within the node's 10 s still restarts the rest.

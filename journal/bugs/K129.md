@@ -21,7 +21,7 @@ A Responses poll then takes the request's fields from the journal. A search now 
 of a history, gives 503 `router_stalled` whatever the deadline, instead of a 429 for which no home was asked. The other late refusals remain, as part of [K49](K49.md), and so does the wait for
 a silent router of another metro, without which nothing is known about the request.
 
-**Test:** `tests/simulator/test_poll_limits.py`, `tests/simulator/test_refusal_times.py`, and the wait for another metro in `tests/known_issues/test_time_limits.py`
+**Test:** `tests/simulator/test_poll_limits.py`, `tests/simulator/test_refusal_times.py`, and the wait for another metro in `tests/simulator/test_poll_limits.py::test_fetch_from_a_silent_metro_returns_within_its_wait`
 
 **Cost:** While an owner is silent, each Responses poll reads the prompt from the journal. A search, and the lookup of a key before a refusal, have 50 ms less. The fix caused [K331](K331.md).
 

@@ -12,6 +12,6 @@
 and two honest GPUs disagree too. So audits sample, and a sample misses a rare or selective cheat.
 A stream's tokens also reach the client before any verdict on the whole answer. Inflated counts are [K15](K15.md).
 
-**Expected failure:** `tests/known_issues/test_design_limits.py::test_audited_fleet_completes_no_request_with_a_truncated_answer`
+**Expected failure:** `tests/simulator/test_audits.py::test_audited_fleet_completes_no_request_with_a_truncated_answer`
 
 **Failed attempts:** None was built; this is an argument, not a measurement.

@@ -10,7 +10,7 @@
 
 **Fix:** A failed turn keeps its history. It still cannot be a `previous_response_id`.
 
-**Test:** `tests/api/test_histories.py` and `tests/simulator/test_stored_history.py`.
+**Test:** `tests/api/test_histories.py` and `tests/simulator/test_conversations.py::test_history_is_stored_until_a_delete`.
 
 **Cost:** The input of a failed stored response stays in the journal until it expires or is deleted.
 

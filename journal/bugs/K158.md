@@ -10,7 +10,7 @@
 
 **Fix:** The limit is on the bytes that a request needs, not on the number of responses. An engine's request may have one more message than a client's.
 
-**Test:** `tests/api/test_many_references.py` and `tests/api/test_responses.py::test_instructions_do_not_count_towards_the_limit_on_items`
+**Test:** `tests/api/test_histories.py::test_unrelated_conversations_are_accepted_and_read_in_few_round_trips` and `tests/api/test_responses.py::test_instructions_do_not_count_towards_the_limit_on_items`
 
 **Cost:** A home of 0.7.0 still refuses the 4,097th message.
 

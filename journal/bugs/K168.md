@@ -21,7 +21,7 @@ The [registry log](../registry-log.md) keeps every list with a revocation. A dir
 until they have fetched the routers' lists, those of the journal too, or the operator passes `--offline`. A backup of release 0.8.0 has no such note.
 
 **Test:** `tests/operations/test_fleet_file.py::test_backup_of_the_authority_loses_no_revocation_and_no_certificate`,
-`test_backup_from_before_a_rotation_is_refused` and `test_machine_refuses_files_from_before_a_revocation`. Also `tests/protocol/test_revocation_cache.py` and
+`test_backup_from_before_a_rotation_is_refused` and `test_machine_refuses_files_from_before_a_revocation`. Also `tests/protocol/test_trust.py::test_restarted_router_keeps_a_revocation_that_a_newer_list_lacks` and
 `tests/operations/test_authority_restores.py`. On another machine: `tests/operations/test_generated_fleet.py::test_backup_of_the_authority_on_another_machine_gets_the_revocations`.
 
 **Cost:** Two small files for each router, one for each home, and one for each root on the operator's machine.

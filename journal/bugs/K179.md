@@ -24,7 +24,7 @@ The other learned values, checked by reading only:
 | Round-trip time | Pings measure it |
 | The router's work limit | Inactive at a low rate of work |
 
-**Test:** `tests/node/test_learning.py` and `tests/simulator/test_slow_tenants.py`. The former expected failure sent every request without a tenant, and so contradicted `test_slow_period_is_forgotten_without_traffic`. It now names two tenants.
+**Test:** `tests/node/test_learning.py` and `tests/simulator/test_fairness.py::test_idle_gpu_takes_requests_between_another_tenants_slow_ones`. The former expected failure sent every request without a tenant, and so contradicted `test_slow_period_is_forgotten_without_traffic`. It now names two tenants.
 
 **Cost:** A GPU that stays slow accepts a few requests that it starts late, after each 20 s without a sample, and the first requests of up to three further tenants. Four tenants with slow requests still count as a slow GPU. A home can tell which requests share a tenant, even if they set their own `cache_salt`. Older routers and agents keep one estimate.
 

@@ -7,7 +7,7 @@
 **Workaround:** Size `quota_bytes` for them
 
 **Status:** partly fixed. The outputs of running interactive requests can still fill a small journal.
-That is an expected failure in `tests/known_issues/test_partial_fixes.py`.
+That is an expected failure in `tests/simulator/test_journal_shares.py::test_running_requests_of_one_tenant_do_not_fill_the_journal`.
 
 **Found by:** an independent model-run test.
 

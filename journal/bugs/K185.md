@@ -18,7 +18,7 @@
 
 **Test:** `test_schema_of_one_tenant_does_not_affect_another` in `tests/engines/test_real_homes.py`
 
-**Expected failure:** `tests/known_issues/test_ambiguous_schemas.py`. After 14 opening brackets, llama-server has 16,384 parses of that schema. With two CPU threads, those 14 tokens, forced with `logit_bias`, took 12.8 s in one run, against 0.7 s with the unambiguous schema.
+**Expected failure:** `tests/engines/test_grammar.py::test_only_an_unambiguous_recursion_is_in_the_grammar`. After 14 opening brackets, llama-server has 16,384 parses of that schema. With two CPU threads, those 14 tokens, forced with `logit_bias`, took 12.8 s in one run, against 0.7 s with the unambiguous schema.
 
 **Cost:** As for K139. An ambiguous recursive schema can still make sampling slow.
 

@@ -13,7 +13,7 @@ throws for a header outside Latin-1.
 **Fix:** A router pings each second while a home uses more slots than it may. Drained and quarantined homes have 0 allowed slots. Such a token is sent
 with placeholders, and gets the usual 401.
 
-**Test:** `tests/simulator/test_reported_slots.py`, and the tests of a drained home and of the dashboard in `tests/operations/test_fleet_view.py`.
+**Test:** `tests/simulator/test_placement.py::test_every_router_learns_that_work_has_stopped_after_a_power_cut`, and the tests of a drained home and of the dashboard in `tests/operations/test_fleet_view.py`.
 
 **Cost:** A few more pings after a cut.
 

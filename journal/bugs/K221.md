@@ -20,7 +20,7 @@ sampled. Two tenants that provoke an anomaly in under one sample of eight could 
 
 **Test:** `tests/simulator/test_audits.py::test_anomalies_that_every_home_shows_quarantine_none`
 
-**Expected failure:** `tests/known_issues/test_audit_errors.py`. It places the six anomalous requests of 86 on one home, so it shows the quarantine but not its probability.
+**Expected failure:** `tests/simulator/test_audits.py::test_rare_requests_that_fail_any_homes_recount_quarantine_none`. It places the six anomalous requests of 86 on one home, so it shows the quarantine but not its probability.
 
 **Cost:** Inflated counts that only samples show are caught later, and not at all if many homes inflate them for the same tenants.
 

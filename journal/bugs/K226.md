@@ -6,7 +6,7 @@
 
 **Workaround:** Use an engine that sends either
 
-**Status:** partly fixed. Two such calls of one function still merge. That is an expected failure in `tests/known_issues/test_engine_finds.py`.
+**Status:** partly fixed. Two such calls of one function still merge. That is an expected failure in `tests/node/test_sse.py::test_calls_of_one_function_without_index_and_id_stay_separate`.
 
 **Found by:** an independent model-run test
 

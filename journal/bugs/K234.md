@@ -10,7 +10,7 @@
 
 **Fix:** The agent repeats the save every 2 s until it succeeds.
 
-**Test:** `tests/node/test_trust_list_file.py`.
+**Test:** `tests/node/test_links.py::test_list_is_saved_once_the_disk_has_space_again`.
 
 **Cost:** None.
 

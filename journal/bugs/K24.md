@@ -17,6 +17,6 @@ router has run out of memory in a test.
 
 **Fix:** None.
 
-**Test:** `tests/known_issues/test_time_limits.py::test_admitted_prompts_fit_in_1_gib` shows what admission accepts. It does not measure memory.
+**Test:** `tests/simulator/test_flex_queue.py::test_admitted_prompts_fit_in_1_gib` shows what admission accepts. It does not measure memory.
 
 **Failed attempts:** None was run. Budgets that fit in 1 GiB would refuse the flex batches of 500 MiB that release 0.7.0 documents. Reading a queued flex prompt from the journal at its grant would remove one budget, but not that of background prompts or the output.

@@ -10,7 +10,7 @@
 
 **Fix:** It bills the prompt of any attempt that had been granted.
 
-**Test:** `tests/simulator/test_prefill_cancels.py`
+**Test:** `tests/simulator/test_bills.py::test_request_that_is_cancelled_in_its_prefill_pays_for_the_prompt`
 
 **Cost:** A request that is cancelled while its prefill waits at the node pays for the prompt too.
 

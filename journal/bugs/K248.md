@@ -7,7 +7,7 @@
 **Workaround:** Leave a margin in the limit
 
 **Status:** partly fixed. While neither the granting router nor its standby answers, each router still has the whole burst.
-That is an expected failure in `tests/known_issues/test_core_finds.py`.
+That is an expected failure in `tests/simulator/test_rate_limits.py::test_burst_of_a_rate_limit_holds_just_after_any_two_routers_are_paused`.
 
 **Found by:** an independent model-run test
 

@@ -21,7 +21,7 @@ an answer no longer fails only because of a limit of the check: `1e999`, a lone 
 
 **What remains:** An engine that does not apply the grammar still streams text before the failure. Closing that needs every validated answer withheld, or a bill for a failed request.
 
-**Test:** `tests/simulator/test_schema_violations.py`, `tests/engines/test_validation.py` and `tests/engines/test_grammar.py`. The remainder is in `tests/known_issues/test_late_refusals.py`.
+**Test:** `tests/simulator/test_schema_violations.py`, `tests/engines/test_validation.py` and `tests/engines/test_grammar.py`. The remainder is in `tests/simulator/test_schema_violations.py::test_streamed_text_that_violates_its_schema_is_not_free`.
 
 **Cost:** A stream whose grammar is inexact gets its first token with its last.
 

@@ -17,7 +17,7 @@
 **Fix:** None. It needs commits in a separate process, which can be paused too, or routers that kill each other. No data is lost, and etcd
 has no such lock.
 
-**Test:** `tests/known_issues/test_storage.py`, expected to fail.
+**Test:** `tests/journal/test_sqlite_store.py::test_router_that_is_paused_in_a_commit_blocks_no_other`, expected to fail.
 
 **Cost:** None.
 

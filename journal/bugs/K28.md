@@ -16,7 +16,7 @@
 
 **Fix:** None. Shorter waits would widen [K3](K3.md), whose fix also needs the routers' answers, and this round prefers correctness to availability.
 
-**Test:** An expected failure in `tests/known_issues/test_replicas.py`.
+**Test:** An expected failure in `tests/journal/test_recovery_rules.py::test_bare_majority_with_one_router_starts_within_15_seconds`.
 
 **Cost:** None.
 

@@ -18,7 +18,7 @@
 
 Still open: text that some templates drop is not counted, namely the assistant's before `</think>`, messages with tool calls, and tools. Counting it could bill a cancelled request more than a completed one. Only the model's template and tokenizer could be exact.
 
-**Test:** `tests/router/test_billed_estimates.py`. The open part is in `tests/known_issues/test_partial_fixes.py`.
+**Test:** `tests/router/test_billed_estimates.py`. The open part is in `tests/router/test_billed_estimates.py`.
 
 **Cost:** None.
 

@@ -17,7 +17,7 @@
 
 **Fix:** Half of the usable homes, up to 16, and those that are restarting, get no such request. `GpuAnomalies.is_isolating` keeps the choice stable. Still open: these requests wait for each other, and a fleet with one usable home refuses other work meanwhile.
 
-**Test:** `tests/simulator/test_crash_isolation.py::test_requests_that_two_crashes_hit_leave_a_gpu_to_new_work`. The open part is in `tests/known_issues/test_crashes.py`.
+**Test:** `tests/simulator/test_crash_isolation.py::test_requests_that_two_crashes_hit_leave_a_gpu_to_new_work`. The open part is in `tests/simulator/test_crash_isolation.py::test_requests_that_two_crashes_hit_restart_while_slots_are_free`.
 
 **Cost:** On a small fleet, such requests wait up to twice as long.
 

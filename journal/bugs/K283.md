@@ -18,7 +18,7 @@
 
 For an unknown server no fix is possible. One that obeys a disconnect and one that ignores it send the same bytes, so sparing the first lets the second exceed the lease ([K277](K277.md)), and a signal cannot stop a single stream.
 
-**Test:** `tests/node/test_unseen_work.py`; the open part is in `tests/known_issues/test_homes.py`.
+**Test:** `tests/node/test_unseen_work.py`; the open part is in `tests/node/test_unseen_work.py::test_partial_cut_spares_the_stream_of_an_unknown_server_that_fits`.
 
 **Cost:** A partial cut relies on Ollama's measured behaviour, and not on a reading.
 

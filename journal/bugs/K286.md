@@ -7,7 +7,7 @@
 **Workaround:** Allow for that in its deadline
 
 **Status:** partly fixed. The request completes, but its first three preemptions remain, and release 0.7.0 had none.
-That is an expected failure in `tests/known_issues/test_crashes.py`.
+That is an expected failure in `tests/node/test_suspects.py::test_flex_request_that_two_crashes_hit_is_not_preempted_beside_free_slots`.
 
 **Found by:** an independent model-run test
 

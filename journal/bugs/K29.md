@@ -14,6 +14,6 @@
 
 **What a design could avoid:** An incremental collector, or a router that drains and restarts instead of collecting, has no such pause. A router that gets no CPU is the limit [K47](K47.md).
 
-**Expected failure:** `tests/known_issues/test_collection_pauses.py`. It counts the scanned objects, because their time depends on the machine.
+**Expected failure:** `tests/router/test_memory.py::test_collection_scans_a_bounded_number_of_live_objects`. It counts the scanned objects, because their time depends on the machine.
 
 **Failed attempts:** None was built; this is an argument, not a measurement.

@@ -16,7 +16,7 @@
 
 **Fix:** For Ollama, the agent takes the lost bytes from the content. They are null for an alternative, and if the entries do not spell the content. For llama-server, the token count in `timings` shows an entry of several tokens, and its `logprob` becomes -9999 ([K487](K487.md)). Still open: the true probability.
 
-**Test:** `tests/node/test_llama_tokens.py`. The open part is in `tests/known_issues/test_engine_finds.py`.
+**Test:** `tests/node/test_llama_tokens.py`. The open part is in `tests/node/test_llama_tokens.py::test_logprobs_have_an_entry_for_each_token`.
 
 **Cost:** A program that adds up `logprob` must handle -9999.
 

@@ -18,7 +18,7 @@
 
 Still open for other servers, and for Ollama with `tool_choice: none` ([K504](K504.md)). For an unknown server no fix is possible: a buffered call and a hang send the same bytes, so any shorter limit fails long calls. Nor can a non-streaming call that waits for power send anything: its status comes first and is unknown until it ends, and failing it early would drop a request that may wait for an hour.
 
-**Test:** `tests/node/test_silent_calls.py`. The first symptom on other engines is in `tests/known_issues/test_homes.py`.
+**Test:** `tests/node/test_silent_calls.py`. The first symptom on other engines is in `tests/node/test_silent_calls.py::test_hung_request_with_tools_is_noticed_within_a_minute`.
 
 **Cost:** None.
 

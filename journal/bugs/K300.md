@@ -20,7 +20,7 @@ If the gauge still shows work then, and the lease covers a model load, the watch
 
 Still open: during a cut, that engine stays suspended. No fix is possible within the lease. A stopped process can be continued, which runs work that is known to ignore its cancel; or killed, which loads a model during the cut ([K404](K404.md)); or left. Waiting for power means that the watchdog does not exit.
 
-**Test:** `test_suspended_engine_with_a_charged_call_runs_after_a_clean_exit` and `test_engine_that_drops_a_call_after_the_agents_exit_outlives_the_watchdog` in `tests/node/test_engine_lifecycle.py`. The open part is in `tests/known_issues/test_homes.py`. `test_engine_that_ignores_a_cancel_is_killed_at_the_last_exit_only_under_a_lease` shows the kill.
+**Test:** `test_suspended_engine_with_a_charged_call_runs_after_a_clean_exit` and `test_engine_that_drops_a_call_after_the_agents_exit_outlives_the_watchdog` in `tests/node/test_engine_lifecycle.py`. The open part is in `tests/node/test_engine_lifecycle.py::test_engine_that_a_cut_suspends_after_the_agents_exit_is_continued`. `test_engine_that_ignores_a_cancel_is_killed_at_the_last_exit_only_under_a_lease` shows the kill.
 
 **Cost:** As for K194, the engine runs its old work during the cut until it reads the cancels. The watchdog's exit can take 30 s. A gauge also counts the owner's own requests, which the kill then ends.
 

@@ -10,7 +10,7 @@
 
 **Fix:** The start's load ends when Ollama reports that no model is loaded. It loads one only at the agent's request, which is counted separately.
 
-**Test:** `tests/node/test_model_loads.py`
+**Test:** `tests/node/test_ollama_models.py::test_refused_model_is_not_loading`
 
 **Cost:** While Ollama imports its file, another GPU can take the power. The load then waits for it.
 

@@ -12,8 +12,6 @@
 
 **Test:** `tests/journal/test_receipt_orders.py`
 
-**Expected failure:** `tests/known_issues/test_upgrade_bills.py`. With an emulated delete of 0.7.0, a stream's 40 tokens are not billed.
-
 **Cost:** A cancelled stream that received less than was relayed has its record 30 s later. In format 1, one that was closed just before its cancel
 has it at the expiry ([K18](K18.md)). In format 2, a router of 0.7.0 that deletes the request drops what is still unbilled.
 

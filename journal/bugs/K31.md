@@ -18,7 +18,7 @@
 
 A stopped process can only be continued or killed. Continuing it runs its old work above the lease. Killing the owner's engine is possible, but was rejected: that engine has done nothing wrong, and the node cannot start it again.
 
-**Test:** `tests/node/test_unseen_work.py`; the open part is in `tests/known_issues/test_homes.py`.
+**Test:** `tests/node/test_unseen_work.py`; the open part is in `tests/node/test_watchdog.py::test_owners_engine_returns_under_a_lasting_partial_cut`.
 
 **Cost:** A model load.
 

@@ -10,7 +10,7 @@
 
 **Fix:** Only a published commit index counts.
 
-**Test:** `tests/journal/test_log_check.py`.
+**Test:** `tests/journal/test_data_check.py::test_only_a_published_commit_index_shows_a_short_log`.
 
 **Cost:** None.
 

@@ -10,7 +10,7 @@
 
 **Fix:** The latest response is read first, then its conversation's copy, and then all others together.
 
-**Test:** `tests/api/test_many_references.py`
+**Test:** `tests/api/test_histories.py::test_unrelated_conversations_are_accepted_and_read_in_few_round_trips`
 
 **Cost:** None.
 

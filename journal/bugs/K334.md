@@ -14,4 +14,4 @@
 
 **Failed attempts:** The first fix assumed that etcd's restore cannot write, and relied on the usage batch alone.
 
-**What remains:** A supervisor of 0.7.0 stores no marker, and neither does one whose isolated etcd refuses the write. Running requests then still fail if 0.7.0 has written no format 2 batch since the restore, or if the registering router was cut off from before it. The journal does not show which requests are from the backup, and failing one is safer than a second answer. If a router of 0.7.0 writes a batch first, the backup's requests run again, as they do under 0.7.0. `tests/known_issues/test_operator_finds.py` shows the first case.
+**What remains:** A supervisor of 0.7.0 stores no marker, and neither does one whose isolated etcd refuses the write. Running requests then still fail if 0.7.0 has written no format 2 batch since the restore, or if the registering router was cut off from before it. The journal does not show which requests are from the backup, and failing one is safer than a second answer. If a router of 0.7.0 writes a batch first, the backup's requests run again, as they do under 0.7.0. `tests/operations/test_models.py::test_model_accepts_the_most_canaries_with_the_longest_prompts` shows the first case.

@@ -10,7 +10,7 @@
 
 **Fix:** If a reply's fingerprint is Ollama's, `model record` uses the native API and the agent's own translation of the request.
 
-**Test:** `tests/operations/test_ollama_canaries.py`
+**Test:** `tests/operations/test_models.py::test_canary_is_recorded_with_the_agents_options`
 
 **Cost:** Canaries that 0.7.0 recorded on Ollama still fail on upgraded homes. They must be removed before the homes' upgrade, and recorded again after it.
 

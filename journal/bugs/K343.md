@@ -10,7 +10,7 @@
 
 **Fix:** `RequestInfo.is_streamed_background` records it. A router of 0.7.0 ignores the field, and so grants as before.
 
-**Test:** `tests/e2e/test_background_streams.py`
+**Test:** `tests/e2e/test_stream_fidelity.py::test_background_stream_is_not_held_for_a_second`
 
 **Cost:** Such a request costs its router as much as any stream.
 

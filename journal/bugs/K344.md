@@ -10,7 +10,7 @@
 
 **Fix:** It also writes negative zero and exponents from 16 to 20 as integers. From 1e21 on, clients write an exponent, and expanding it would let a body grow 50-fold.
 
-**Test:** `tests/api/test_body_hashes.py`
+**Test:** `tests/api/test_normalization.py::test_canonical_hashes_are_equal_exactly_for_equal_bodies`
 
 **Cost:** One more scan of some keyed bodies.
 

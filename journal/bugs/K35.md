@@ -18,7 +18,7 @@ etcd has no setting that overwrites a freed page or shortens a log segment, and 
 
 **Test:** `test_deleted_or_replaced_text_is_in_no_file` in `tests/journal/test_sqlite_faults.py`, and `tests/journal/test_replica_disk.py`.
 
-**Expected failure:** `tests/known_issues/test_design_limits.py::test_deleted_completion_cannot_be_read_from_a_backup`.
+**Expected failure:** `tests/simulator/test_erasures.py::test_deleted_completion_cannot_be_read_from_a_backup`.
 
 **Cost:** An operator has one day to copy `archived/`.
 

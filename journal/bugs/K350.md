@@ -18,7 +18,7 @@
 
 **Open:** A GPU whose slots stay taken is not examined until a canary finds one free. While no control frees a slot, the other routers still use a failed GPU.
 
-**Test:** `tests/simulator/test_audits.py::test_examining_router_withholds_a_bad_home_while_the_other_homes_have_no_free_slot`, and the expected failure in `tests/known_issues/test_busy_audits.py`
+**Test:** `tests/simulator/test_audits.py::test_examining_router_withholds_a_bad_home_while_the_other_homes_have_no_free_slot`, and the expected failure in `tests/simulator/test_audits.py::test_bad_home_is_quarantined_while_slots_stay_taken`
 
 **Cost:** See K380.
 

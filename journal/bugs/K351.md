@@ -10,7 +10,7 @@
 
 **Fix:** It tries again at each update interval.
 
-**Test:** `tests/node/test_status_file.py`, in which a directory blocks the path
+**Test:** `tests/node/test_command.py::test_status_is_published_once_its_file_can_be_created`, in which a directory blocks the path
 
 **Cost:** None.
 

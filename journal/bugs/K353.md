@@ -7,7 +7,7 @@
 **Workaround:** Keep a first-token timeout in the client
 
 **Status:** partly fixed. Each further tenant's first request, and one after each 25 s without a sample, is still accepted and late.
-That is an expected failure in `tests/known_issues/test_homes.py`.
+That is an expected failure in `tests/node/test_learning.py::test_throttled_gpu_refuses_the_first_request_of_another_tenant`.
 
 **Found by:** an independent model-run test. The fix of [K179](K179.md) caused it.
 

@@ -11,7 +11,7 @@
 **Fix:** Without a spare voter, etcd restarts after 5 s, or after 60 s while another replica is restarting for the same reason.
 A router saves both trust lists in `witness_directory`.
 
-**Test:** `tests/journal/replicas/test_witnesses.py` and `tests/protocol/test_trust_cache.py`.
+**Test:** `tests/journal/replicas/test_witnesses.py` and `tests/protocol/test_trust.py::test_list_from_a_peer_survives_a_restart_under_the_same_root`.
 
 **Cost:** With a replica down, a revocation stops writes for each restart of etcd.
 

@@ -11,6 +11,6 @@
 **Why it remains:** An engine needs a prompt as plaintext, and its owner controls the machine. Consumer GPUs have no trusted execution, and inference on encrypted data is far too slow for a first token within 800 ms.
 A home also recognises a tenant by its cache salt: a cache that only one tenant's requests share must know which those are.
 
-**Expected failure:** `tests/known_issues/test_design_limits.py::test_home_cannot_read_a_prompt`
+**Expected failure:** `tests/simulator/test_audits.py::test_home_cannot_read_a_prompt`
 
 **Failed attempts:** None was built; this is an argument, not a measurement.

@@ -16,7 +16,7 @@
 
 **Fix:** None. A home cannot tell this partition from a journal outage beside a stopped router. Any fix restarts the generations in such an outage, and misses a router that was never seen.
 
-**Test:** The expected failure in `tests/known_issues/test_unknown_adopter.py`
+**Test:** The expected failure in `tests/simulator/test_overlap.py::test_attempt_stops_if_its_home_does_not_know_of_the_adopter`
 
 **Cost:** None.
 

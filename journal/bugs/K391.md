@@ -22,7 +22,7 @@ Admission also estimates the wait at the concurrency that the reservations allow
 Still open: that estimate is low on purpose, and a router that has completed no prompt of a similar size takes the output for empty.
 Assuming the token limit instead would refuse batches with short answers that fit.
 
-**Test:** `tests/simulator/test_journal_shares.py::test_flex_reservation_follows_the_token_limit` and the test after it; the open part in `tests/known_issues/test_partial_fixes.py`.
+**Test:** `tests/simulator/test_journal_shares.py::test_flex_reservation_follows_the_token_limit` and the test after it; the open part in `tests/simulator/test_journal_shares.py::test_flex_batch_that_its_reservations_delay_is_refused_or_completes`.
 
 **Cost:** One more pass over the body at the admission and at each start of a flex request.
 

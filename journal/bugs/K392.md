@@ -18,7 +18,7 @@
 
 **Test:** `tests/simulator/test_journal_shares.py::test_queued_prompts_count_until_their_requests_end`
 
-**Expected failure:** `tests/known_issues/test_forgotten_shares.py`
+**Expected failure:** `tests/simulator/test_journal_shares.py::test_tenant_whose_outcomes_fill_its_share_stays_refused`
 
 **Cost:** The first version caused [K445](K445.md). A restarted router still forgets the outcomes that it wrote.
 

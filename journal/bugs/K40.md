@@ -18,7 +18,7 @@ Any smaller number of refusals can come from as many faulty homes.
 
 **Test:** `tests/simulator/test_blame.py::test_one_refusal_does_not_stand_while_another_home_is_merely_busy`
 
-**Expected failure:** `tests/known_issues/test_design_limits.py::test_valid_request_completes_although_its_first_homes_refuse`
+**Expected failure:** `tests/simulator/test_blame_evidence.py::test_valid_request_completes_although_its_first_homes_refuse`
 
 **Cost:** An invalid request can wait longer for its 400 in a busy fleet.
 

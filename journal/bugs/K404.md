@@ -18,7 +18,7 @@
 
 Still open: an owner's engine is continued, so the scenario `homes` can fail, as it did with seed 2. A kill would end its owner's own work, and nothing may restart it. Withholding the stop would delay the request for the whole cut.
 
-**Test:** `test_managed_engine_never_continues_calls_that_have_moved` in `tests/node/test_watchdog.py`. The open part is in `tests/known_issues/test_homes.py`.
+**Test:** `test_managed_engine_never_continues_calls_that_have_moved` in `tests/node/test_watchdog.py`. The open part is in `tests/node/test_watchdog.py::test_owners_engine_never_continues_calls_that_have_moved`.
 
 **Cost:** A model load and the prefix cache, whenever a hung agent or watchdog, or a freeze, gets a busy managed engine suspended.
 

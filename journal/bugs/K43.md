@@ -19,7 +19,7 @@ traced, and the simulator has none.
 
 Still open: a stall that begins after that check, or that leaves the engine's HTTP server answering; a server whose check always takes over 10 ms, for which no pull waits; and the late starts in an overload. Only a 200 that waits for the engine's output could exclude them, which is the failed attempt below.
 
-**Test:** `tests/simulator/test_stalled_engines.py` and `tests/node/test_pull_checks.py`. A stall after the pull is in `tests/known_issues/test_time_limits.py`.
+**Test:** `tests/simulator/test_stalled_engines.py` and `tests/node/test_pull_checks.py`. A stall after the pull is in `tests/simulator/test_stalled_engines.py::test_request_is_refused_or_starts_in_time_if_its_engine_stalls_after_the_pull`.
 
 **Cost:** Up to one HTTP request to the engine for each pull. Its median was 0.2 to 0.7 ms on a real llama-server and Ollama, idle or busy, and its maximum 6 ms. A server whose health check is slow only under load loses requests to other homes then.
 

@@ -23,7 +23,7 @@ etcd serves no metrics before its first election. Until then, the supervisors us
 Still open: the outage under Cost. A supervisor of 0.7.0 never raises the timeout.
 
 **Test:** `tests/journal/replicas/test_slow_disk.py::test_leader_is_elected_although_each_fsync_exceeds_the_election_timeout` and `tests/journal/test_election_timeout.py`.
-`tests/journal/replicas/test_slow_start.py` covers a start, and `tests/known_issues/test_replicas.py` shows the open part.
+`tests/journal/replicas/test_slow_start.py` covers a start, and `tests/journal/test_election_timeout.py::test_election_timeout_rises_within_5_seconds_on_slow_disks` shows the open part.
 
 **Cost:** The outage still lasts about 25 s with fsyncs of 0.35 s, 40 s with 0.6 s and 70 s with 1.1 s, and longer if a supervisor restarts too. Open calls can therefore still get `journal_unavailable`.
 Each restart loads the database twice, which can prolong an outage whose disks recover meanwhile; only small databases were measured. Until the timeout is lowered, a leader's death takes that long to detect.

@@ -16,7 +16,7 @@
 
 **Fix:** None is known. The survivors see the same journal whether the router died just before or just after the write, and erasing in both cases would lose an unread completion, as in [K130](K130.md).
 
-**Test:** The expected failure in `tests/known_issues/test_lost_receipt.py`
+**Test:** The expected failure in `tests/simulator/test_pending_receipts.py::test_delivered_unstored_text_is_erased_without_its_receipt`
 
 **Cost:** None.
 

@@ -6,7 +6,7 @@
 
 **Workaround:** Watch for `never_fetched` in the usage
 
-**Status:** partly fixed. A receipt is lost if every router that has it dies before its commit. That is an expected failure in `tests/known_issues/test_lost_receipt.py`.
+**Status:** partly fixed. A receipt is lost if every router that has it dies before its commit. That is an expected failure in `tests/simulator/test_pending_receipts.py::test_delivery_is_billed_if_its_router_dies_during_a_journal_outage`.
 
 **Found by:** the fault simulator at 88f712d, seeds 4009 and 9609
 

@@ -10,7 +10,7 @@
 
 **Fix:** That 503 has its own message, and no other metro is tried after it.
 
-**Test:** `tests/simulator/test_refused_creations.py`
+**Test:** `tests/simulator/test_forwarded_refusals.py::test_request_runs_once_if_its_refused_record_is_adopted`
 
 **Cost:** The unkeyed requests whose writes fail at the start of a journal outage get 503 instead of another metro. Both the entering and the owning router need this release.
 

@@ -10,7 +10,7 @@
 
 **Fix:** Before it refuses, a search waits for each healthy link for 1.5 times that link's own round trip. For a tenant that is already being refused, it waits at most 140 ms.
 
-**Test:** `tests/simulator/test_distant_homes.py`
+**Test:** `tests/simulator/test_gray_links.py::test_idle_distant_home_gets_the_requests_that_near_homes_decline`
 
 **Cost:** A tenant's first 429 can come about 0.2 s later, still within 800 ms.
 

@@ -6,7 +6,7 @@
 
 **Workaround:** Repair either fault
 
-**Status:** partly fixed. Generations still restart if commits take over 4.8 s. That is an expected failure in `tests/known_issues/test_interrupted_work.py`.
+**Status:** partly fixed. Generations still restart if commits take over 4.8 s. That is an expected failure in `tests/simulator/test_absent_routers.py::test_commits_of_7_s_restart_no_attempt_while_homes_miss_a_router`.
 
 **Found by:** an independent model-run test. The lease of [K111](K111.md) caused it.
 

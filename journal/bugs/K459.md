@@ -10,7 +10,7 @@
 
 **Fix:** A keyed request's 400 or 404 always follows a lookup, as those from the API's own checks did.
 
-**Test:** `tests/simulator/test_forwarded_catalogue.py`, without a lookup budget
+**Test:** `tests/simulator/test_forwarding.py::test_owner_refuses_a_new_request_and_attaches_a_repeat`, without a lookup budget
 
 **Cost:** Only the tenant's CPU budget for refused bodies limits these lookups.
 

@@ -10,6 +10,6 @@
 
 **Fix:** The fleet has one catalogue, in the [registry log](../registry-log.md). Routers' files are only imported into it. The owner also checks the model, its capabilities, its context and `allowed_fields`, because the entry may be cut off from the object store.
 
-**Test:** `tests/simulator/test_forwarded_catalogue.py`
+**Test:** `tests/simulator/test_forwarding.py::test_owner_refuses_a_new_request_and_attaches_a_repeat`
 
 **Failed attempts:** None.

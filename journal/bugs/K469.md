@@ -16,7 +16,7 @@
 
 **Fix:** Slots go to the request with the earliest timeout, and a flex request may wait 10 s.
 
-**Test:** `tests/api/test_histories.py::test_burst_of_turns_is_read_in_order`. The open part is in `tests/known_issues/test_turn_bursts.py`.
+**Test:** `tests/api/test_histories.py::test_burst_of_turns_is_read_in_order`. The open part is in `tests/api/test_histories.py::test_burst_of_interactive_turns_from_a_distant_metro_is_accepted`.
 
 **Cost:** A flex turn's acknowledgement or refusal can take 10 s.
 

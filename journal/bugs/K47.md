@@ -11,6 +11,6 @@
 **Why it remains:** A process that gets no CPU sends nothing, and no other process holds its clients' connections. A proxy that held them could lose its CPU in the same way.
 What remains in a router's control is to accept no request whose deadline passed during the stall, so it answers `router_stalled`.
 
-**Expected failure:** `tests/known_issues/test_design_limits.py::test_request_is_refused_or_starts_within_800_ms`
+**Expected failure:** `tests/simulator/test_refusal_times.py::test_request_is_refused_or_starts_within_800_ms`
 
 **Failed attempts:** None was built; this is an argument, not a measurement.

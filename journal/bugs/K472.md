@@ -6,7 +6,7 @@
 
 **Workaround:** Send an `Idempotency-Key`
 
-**Status:** partly fixed. A router without memory for flex work cannot keep the request. That is an expected failure in `tests/known_issues/test_interrupted_work.py`.
+**Status:** partly fixed. A router without memory for flex work cannot keep the request. That is an expected failure in `tests/simulator/test_isolated_owner.py::test_polls_through_a_full_router_keep_a_queued_flex_request`.
 
 **Found by:** an independent model-run test
 

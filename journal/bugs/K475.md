@@ -11,7 +11,7 @@
 **Fix:** At each tick, `Ticket.record_wait` takes such a request out of `SlotShares` if the only slots left are free ones of smaller GPUs.
 With one context size the count is unchanged.
 
-**Test:** `tests/simulator/test_waiting_shares.py`
+**Test:** `tests/simulator/test_waiting_work.py::test_long_prompts_that_wait_leave_a_small_gpu_to_their_tenant`
 
 **Cost:** A new request that is admitted for a small GPU can take a large one's slot before a waiting request does.
 

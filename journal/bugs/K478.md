@@ -10,7 +10,7 @@
 
 **Fix:** A recovery drops all `store: false` text. A read refuses any that predates it, and the first router deletes it.
 
-**Test:** `tests/simulator/test_restored_texts.py`
+**Test:** `tests/simulator/test_restores.py::test_restore_returns_no_unstored_text`
 
 **Cost:** A restore or a forced recovery loses the `store: false` answers that nobody had received.
 

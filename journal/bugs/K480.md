@@ -10,7 +10,7 @@
 
 **Fix:** System messages that alone follow an answer keep their position, as a user's message.
 
-**Test:** `tests/api/test_system_turns.py`
+**Test:** `tests/api/test_responses.py::test_system_messages_that_form_a_turn_keep_their_position`
 
 **Cost:** They lose the system role. A request that adds no input at all is still a prefill.
 

@@ -17,7 +17,7 @@
 **Fix:** Any other suitable home counts, and the request waits for it, unless the engine has served a request since the first crash.
 Still open: three crashes of such an engine are blamed on the request while no other home is usable. One engine cannot show which of the two is at fault.
 
-**Test:** `tests/simulator/test_waiting_work.py::test_one_faulty_home_does_not_use_up_the_attempts`; the open part in `tests/known_issues/test_crashes.py`
+**Test:** `tests/simulator/test_waiting_work.py::test_one_faulty_home_does_not_use_up_the_attempts`; the open part in `tests/simulator/test_waiting_work.py::test_late_crashes_of_the_only_usable_engine_are_not_blamed_on_a_request`
 
 **Cost:** A request that does crash engines is proven, and counts against its tenant, only once a second home has power or the first has served another request. Until then each such request can crash the one usable engine twice.
 

@@ -14,7 +14,7 @@
 
 **Cause:** The router waits for the timeout of the record's commit, which starts after the placement.
 
-**Test:** `tests/known_issues/test_time_limits.py::test_refusal_without_a_journal_takes_at_most_800_ms`
+**Test:** `tests/simulator/test_refusal_times.py::test_refusal_without_a_journal_takes_at_most_800_ms`
 
 **Failed attempts:** With `_CREATION_TIMEOUT_S` at 0.5 s instead of 1.5 s, the test passes, but six of `tests/simulator/test_first_grant.py` fail: requests that a slow commit would let complete are refused, also within their deadlines.
 At 0.65 s, the next tick comes too late. When the refusal is due, the router cannot tell a slow journal from an absent one.

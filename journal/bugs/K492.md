@@ -16,7 +16,7 @@
 
 **Fix:** It also reports those that finished in the last 10 s and are unconfirmed, if their link is closed or had missed a ping by then.
 
-**Test:** `tests/simulator/test_isolated_owner.py::test_attempt_that_finishes_while_its_owner_is_cut_off_is_adopted`, and the expected failure in `tests/known_issues/test_finished_attempts.py`
+**Test:** `tests/simulator/test_isolated_owner.py::test_attempt_that_finishes_while_its_owner_is_cut_off_is_adopted`, and the expected failure in `tests/simulator/test_isolated_owner.py::test_attempt_that_finishes_right_after_the_partition_is_adopted`
 
 **Cost:** After a router's death, each such attempt costs a few reads of the journal, also if its outcome is committed.
 

@@ -17,7 +17,7 @@ Beside a tenant that filled the journal, one stream got 503.
 
 **Fix:** The writes since the last status count against the free space, and a flex request is checked again at its turn to commit. Small tenants are admitted up to 90% of the quota, by the lowest of three statuses. `full-journal` then passed with seeds 2 to 4. Still open: floods of connections and of requests.
 
-**Test:** `tests/simulator/test_journal_shares.py` (the two bursts) and `tests/journal/test_space.py::test_history_of_a_large_tenant_does_not_refuse_a_small_one`. `tests/known_issues/test_api.py::test_new_connection_outlasts_a_flood_of_silent_ones` is an expected failure: until its first headers, a tenant's connection is evicted like the flood's. The delays from the accept backlog and the shared core need `scripts/isolation-benchmark` and `scripts/overload-benchmark`.
+**Test:** `tests/simulator/test_journal_shares.py` (the two bursts) and `tests/journal/test_space.py::test_history_of_a_large_tenant_does_not_refuse_a_small_one`. `tests/api/test_connection_limit.py::test_new_connection_outlasts_a_flood_of_silent_ones` is an expected failure: until its first headers, a tenant's connection is evicted like the flood's. The delays from the accept backlog and the shared core need `scripts/isolation-benchmark` and `scripts/overload-benchmark`.
 
 **Cost:** With many small tenants, 10% of the quota instead of 20% remains for accepted requests' outcomes.
 

@@ -10,7 +10,7 @@
 
 **Fix:** The expected count omits the homes that are paused when the wait begins.
 
-**Test:** `tests/cluster/test_paused_up.py`
+**Test:** `tests/cluster/test_up.py::test_cluster_with_a_paused_home_is_ready`
 
 **Cost:** None.
 

@@ -16,7 +16,7 @@
 
 **Fix:** None yet.
 
-**Test:** `tests/known_issues/test_api.py::test_concurrent_repeats_get_their_busy_reply_within_800_ms`
+**Test:** `tests/api/test_gate.py::test_concurrent_repeats_get_their_busy_reply_within_800_ms`
 
 **Cost:** None.
 

@@ -10,7 +10,7 @@
 
 **Fix:** The log of deliveries is gone. A restore drops all `store: false` text at once, as the documentation now says ([K478](K478.md)), so none is served late.
 
-**Test:** `tests/simulator/test_restored_texts.py`
+**Test:** `tests/simulator/test_restores.py::test_restore_returns_no_unstored_text`
 
 **Cost:** See K478.
 

@@ -14,6 +14,6 @@
 
 **Cause:** They need a fast GPU, and only one is reserved.
 
-**Test:** `tests/known_issues/test_time_limits.py::test_flood_of_long_prompts_leaves_a_fast_gpu_of_a_small_fleet`
+**Test:** `tests/simulator/test_fairness.py::test_flood_of_long_prompts_leaves_a_fast_gpu_of_a_small_fleet`
 
 **Failed attempts:** Both were simulated on 12 homes, and neither was kept. A second fast GPU in the reserve ended the light tenant's 4 refusals of 137 (five seeds), but cost a tenant that is alone 35% of its throughput. Reserving it only for 30 s after a light tenant's long prompt left 9 refusals of 590 instead of 15 (20 seeds), and cost the flood 25%. [shares-by-cost.md](../shares-by-cost.md) has the earlier attempts.

@@ -17,7 +17,7 @@
 **Fix:** For an hour, a home reports the age of an engine's first completion after a crash to every router, as `GpuAnomalies.recovery_age_ms`. The same run now ends after 12 crashes.
 Still open: while that engine completes nothing, and the other homes are unusable, each new request can crash it twice and then waits without a verdict. Homes of 0.7.0 send no such report.
 
-**Test:** `tests/simulator/test_waiting_work.py::test_crashing_tenant_is_refused_while_the_other_home_has_no_power`; the open part in `tests/known_issues/test_crashes.py`
+**Test:** `tests/simulator/test_waiting_work.py::test_crashing_tenant_is_refused_while_the_other_home_has_no_power`; the open part in `tests/simulator/test_waiting_work.py::test_crashing_tenant_is_refused_although_the_only_usable_engine_completes_nothing`
 
 **Cost:** Up to 7 bytes in each report of that GPU. The open part of [K481](K481.md) no longer depends on the router.
 

@@ -18,7 +18,7 @@
 
 **Open:** The error remains if the home is lost, speaks protocol 1, or stops the attempt before that probe, about a second after the adoption. An adopter without the home's count cannot know what a client has seen.
 
-**Test:** `tests/simulator/test_adopted_prefills.py`, and the expected failure in `tests/known_issues/test_adopted_prefills.py`
+**Test:** `tests/simulator/test_adopted_prefills.py`, and the expected failure in `tests/simulator/test_adopted_prefills.py::test_stream_carries_the_next_attempt_if_the_home_of_an_adopted_prefill_is_lost`
 
 **Cost:** None.
 

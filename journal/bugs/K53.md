@@ -16,7 +16,7 @@
 
 **Fix:** None. With "off" the node has no process to signal, and HTTP cannot stop an engine that ignores it; the only remedy is to remove the setting, which fake engines in a shared process need. A frozen machine runs no code, and at the thaw the kernel decides whether the engine or the watchdog runs first. The panel reports no draw, so wrong watts look the same as right ones; that needs a meter.
 
-**Test:** `tests/known_issues/test_homes.py`, for the first case.
+**Test:** `tests/node/test_reclaim.py::test_home_without_a_watchdog_stops_an_engine_that_ignores_cancels`, for the first case.
 
 **Cost:** None.
 

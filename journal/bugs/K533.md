@@ -25,7 +25,7 @@ With the default election timeout, a router had no write for 130 s with fsyncs o
 
 Still open: such a start takes three to four times as long as in 0.7.0, because etcd starts four times. In the runs with the default timeout, the slow replica then reported "no write has committed through etcd for 5 s" although the journal served. `journal status` and a rejoin keep their 2 s, so by reading they can still fail on such disks.
 
-**Test:** `tests/journal/test_slow_checks.py::test_writes_of_a_start_get_time_for_the_slowest_disk`. `tests/known_issues/test_replicas.py` shows the open part.
+**Test:** `tests/journal/test_slow_checks.py::test_writes_of_a_start_get_time_for_the_slowest_disk`. `tests/journal/replicas/test_slow_start.py::test_replicas_on_slow_disks_serve_within_30_seconds_of_a_power_cut` shows the open part.
 
 **Cost:** While any replica's fsyncs take over 0.2 s, a start or a comparison notices a lost write later.
 

@@ -18,7 +18,7 @@
 
 Still open: the limits of the single fields allow more, such as 200 prompts of 20,000 characters.
 
-**Test:** `tests/operations/test_models.py::test_canaries_may_fill_a_registry_entry`. `tests/known_issues/test_operator_finds.py` shows the open part.
+**Test:** `tests/operations/test_models.py::test_canaries_may_fill_a_registry_entry`. `tests/operations/test_models.py::test_model_accepts_the_most_canaries_with_the_longest_prompts` shows the open part.
 
 **Cost:** An admin request can buffer 1 MiB.
 

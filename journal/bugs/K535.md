@@ -17,7 +17,7 @@ One of 3,900 tokens was in its fifth attempt after 130 s, also after eight short
 
 **Fix:** None. Set `prefill_tokens_per_s` to the engine's rate.
 
-**Expected failure:** `tests/known_issues/test_slow_prefills.py`
+**Expected failure:** `tests/node/test_silent_calls.py::test_slow_prefill_that_reports_each_batch_is_no_stall`
 
 **Failed attempts:** The plan was to count reported progress as a sign of life, but each `prompt_progress` already restarts the timeout. The silence is within one batch:
 for 2,501 tokens, llama-server reported at 0, 2,048 and 2,501, and with `-b 256` after every 256. Its metrics also answer only between batches, and Ollama reports nothing.

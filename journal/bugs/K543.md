@@ -10,7 +10,7 @@
 
 **Fix:** After every four silences, that call alone tries the next router. The client's other calls stay, so K515 does not return for them.
 
-**Test:** `tests/api/test_silent_router.py`
+**Test:** `tests/api/test_client.py::test_call_leaves_a_router_that_never_receives_its_body`
 
 **Cost:** It takes 60 s, instead of the 15 s before that fix. A healthy call of over 60 s loses up to 17 s if the next router hangs.
 

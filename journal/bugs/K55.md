@@ -11,6 +11,6 @@
 **Why it remains:** Two GPUs do not produce the same tokens, even with one seed, and an engine's sampler and grammar state cannot be exported.
 Continuing from the streamed text would join the output of two attempts, which the second promise forbids.
 
-**Expected failure:** `tests/known_issues/test_design_limits.py::test_stream_completes_in_one_response`
+**Expected failure:** `tests/simulator/test_cut_streams.py::test_stream_completes_in_one_response`
 
 **Failed attempts:** None was built; this is an argument, not a measurement.

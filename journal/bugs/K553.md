@@ -17,7 +17,7 @@ A valid request that two early crashes had hit still waited after 55 s.
 
 **Fix:** None. It needs the GPU's index in each abandoned attempt of the stored record. The wait ends when a second home is usable, or at the request's timeout.
 
-**Test:** `tests/known_issues/test_crashes.py::test_crashing_tenant_is_refused_although_the_second_gpu_of_the_home_is_stopped`
+**Test:** `tests/simulator/test_waiting_work.py::test_crashing_tenant_is_refused_although_the_second_gpu_of_the_home_is_stopped`
 
 **Cost:** None.
 

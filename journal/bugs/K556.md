@@ -18,7 +18,7 @@ and the node's `is_isolated` holds for the whole call.
 
 **Fix:** None. The node would have to count or estimate the buffered tokens.
 
-**Test:** `tests/known_issues/test_crashes.py::test_buffered_call_without_text_survives_crashes_at_two_different_points` and
+**Test:** `tests/node/test_suspects.py::test_buffered_call_without_text_survives_crashes_at_two_different_points` and
 `test_gpu_takes_new_work_while_a_suspect_buffers_a_long_call`
 
 **Cost:** None.

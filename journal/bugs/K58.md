@@ -16,6 +16,6 @@
 
 **Fix:** None. No design can promise the arrival time: after the router's last decision, any segment to the client can still be lost. A promise on the engine's start needs the sign that [K43](K43.md) lacks.
 
-**Test:** `tests/known_issues/test_time_limits.py::test_accepted_requests_start_in_time_on_lossy_links`
+**Test:** `tests/simulator/test_gray_links.py::test_accepted_requests_start_in_time_on_lossy_links`
 
 **Failed attempts:** With the prototype of [K43](K43.md), of 40 simulated requests at 20% loss, late first tokens fell from 7 to 3, but refusals rose from 2 to 16, and five of those took 1.0 s. It was not kept.

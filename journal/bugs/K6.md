@@ -13,6 +13,6 @@
 **Why it remains:** Those writes were on the lost disks only. With one disk left, `force-recovery` keeps what it holds.
 Waiting for the object store in each commit would stop every stream during its outages.
 
-**Expected failure:** `tests/known_issues/test_design_limits.py::test_completion_outlasts_a_restore`
+**Expected failure:** `tests/simulator/test_restores.py::test_completion_outlasts_a_restore`
 
 **Failed attempts:** None was built; this is an argument, not a measurement.

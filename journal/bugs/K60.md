@@ -22,7 +22,7 @@ A completed lookup does not prove absence either, because the first call may not
 only move the wait: one silent router would stop all keyed requests. The remaining choice is the status. A 503 would go to new keyed requests too, which
 must get a busy reply. Retries cannot be singled out, because SDKs mark the retry of a 429 in the same way.
 
-**Test:** `tests/api/test_chat.py::test_busy_reply_does_not_deny_an_earlier_call_with_its_key`. `tests/known_issues/test_metros.py::test_repeat_attaches_in_an_overload` shows the 429.
+**Test:** `tests/api/test_chat.py::test_busy_reply_does_not_deny_an_earlier_call_with_its_key`. `tests/simulator/test_keys.py::test_repeat_attaches_in_an_overload` shows the 429.
 
 **Failed attempts:** Without `KeyLookup.resolve_overload`, every refusal waits for its lookup, and the expected failure passes. That was not kept.
 It gives up the busy reply within 150 ms, which `test_overloaded_owner_waits_for_a_slow_key_lookup_only_for_a_retry` requires for the same input,

@@ -11,7 +11,7 @@
 **Fix:** The input is always stored, and the tenant's share refuses new requests instead. That a deleted turn ends the conversations that
 need it is intended.
 
-**Test:** `tests/simulator/test_stored_history.py`.
+**Test:** `tests/simulator/test_conversations.py::test_history_is_stored_until_a_delete`.
 
 **Cost:** A tenant that leaves `store` at its default reaches its share sooner.
 

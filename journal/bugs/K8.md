@@ -12,6 +12,6 @@
 
 **Why it remains:** Data on one disk cannot outlive that disk. The replicated journal is the fix, and the first promise names it.
 
-**Expected failure:** `tests/known_issues/test_design_limits.py::test_completion_outlasts_a_restart_on_sqlite`
+**Expected failure:** `tests/journal/test_sqlite_faults.py::test_completion_outlasts_a_restart_on_sqlite`
 
 **Failed attempts:** None was built; this is an argument, not a measurement.

@@ -15,6 +15,6 @@ It was seen on engines whose prefill slows less with depth than that prior. In a
 
 **Fix:** None.
 
-**Test:** `tests/known_issues/test_slow_prefills.py::test_turns_of_a_long_conversation_keep_the_estimate_of_a_whole_prompt` is an expected failure.
+**Test:** `tests/node/test_learning.py::test_turns_of_a_long_conversation_keep_the_estimate_of_a_whole_prompt` is an expected failure.
 
 **Failed attempts:** None.

@@ -3,16 +3,18 @@
 import asyncio
 import json
 
+import httpx2
 import openai
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 from msgspec.structs import replace
 
-from hearthline.client import Client, Reconnect, Restart
+from hearthline.client import Client, Reconnect, Restart, ResumingHttpClient
 from hearthline.router import failures
 from hearthline.router.api.errors import build_error_headers, render_error
 from tests.support.api import API_KEY, MESSAGES, MODEL, REQUEST_ID, build_chunk_fields
+from tests.support.api_calls import BASE_URLS
 
 BUSY = replace(failures.FLEET_BUSY, retry_after_ms=1)
 ABANDONED = failures.describe_abandonment(REQUEST_ID, 1, 2)
@@ -140,3 +142,19 @@ async def test_restart_keeps_the_extra_headers_and_query():
     events = await run_client(responses, requests, parameters | {"timeout": 30})
     assert events == ["1.0", Restart(REQUEST_ID, 2), "2.0"]
     assert (requests[1].headers["Authorization"], requests[1].query["a"]) == ("Bearer other", "b")
+
+
+def test_call_leaves_a_router_that_never_receives_its_body():
+    """The Python client beside a router that answers only its probes."""
+    silent_posts = []
+
+    def handle_request(request):
+        if (request.method, request.url.port) != ("POST", 1):
+            return httpx2.Response(200, json={})
+        silent_posts.append(request)
+        assert len(silent_posts) <= 5
+        raise httpx2.ReadTimeout("no response")
+
+    with ResumingHttpClient(BASE_URLS, transport=httpx2.MockTransport(handle_request)) as client:
+        assert client.post(f"{BASE_URLS[0]}/responses", json={}).status_code == 200
+        assert client.get(f"{BASE_URLS[0]}/models").url.port == 1

@@ -1,6 +1,7 @@
 """At the connection limit, idle connections are closed before working ones."""
 
 import asyncio
+import contextlib
 import random
 
 import pytest
@@ -8,6 +9,7 @@ import pytest
 from hearthline.router.api.connection_limit import ConnectionLimit
 from tests.support.api import API_KEY, MAX_CONNECTION_COUNT, OTHER_API_KEY
 from tests.support.api_calls import encode_head, encode_post, read_status
+from tests.support.expected_failures import expect_failure
 
 
 async def start_calls(send_bytes, service, call_count, key=API_KEY):
@@ -80,3 +82,22 @@ def test_only_a_much_smaller_tenants_call_closes_a_working_connection(seed):
         if rng.random() < 0.3:
             limit.mark_idle(rng.choice(list(limit.connections)), is_anonymous=rng.random() < 0.5)
     assert cut_count
+
+
+@expect_failure("K50: a new connection has no tenant")
+async def test_new_connection_outlasts_a_flood_of_silent_ones(port):
+    with contextlib.ExitStack() as stack:
+
+        async def open_connection():
+            reader, writer = await asyncio.open_connection("127.0.0.1", port)
+            stack.callback(writer.close)
+            return reader, writer
+
+        reader, writer = await open_connection()
+        for _ in range(MAX_CONNECTION_COUNT + 20):
+            await open_connection()
+        status_line = b""
+        with contextlib.suppress(ConnectionError):
+            writer.write(encode_post())
+            status_line = await reader.readline()
+    assert status_line.startswith(b"HTTP/1.1 200")

@@ -19,6 +19,7 @@ from tests.support.api import (
     REQUEST_ID,
     build_chunk,
     build_text_events,
+    parse_sse,
 )
 from tests.support.api_calls import CHAT, REQUEST, UnbilledService, wait_for_handlers
 
@@ -173,3 +174,27 @@ async def test_events_that_follow_a_close_during_a_stall_are_not_in_the_receipt(
     time.sleep(0.05)  # The loop must not read the close.
     service.sinks[0].write_events(1, 2, ["buffered"] * 50)
     assert await wait_for_receipt(service) == Receipt(attempt=1, token_count=2)
+
+
+def build_call(arguments):
+    function = {"name": "patch", "arguments": arguments}
+    return build_chunk({"tool_calls": [{"index": 0, "id": "call_1", "function": function}]})
+
+
+async def test_stream_continues_with_the_next_attempt_after_a_held_back_call(http, service):
+    """A move does not fail a stream whose events have all been held back."""
+    service.events = [build_call('{"input":"second"}'), build_chunk({}, "tool_calls")]
+    service.attempt, follow = 2, service.follow
+
+    async def abandon_first_attempt(tenant, request_id, cursor, sink):
+        service.follow = follow
+        write_new_events(cursor, sink, 1, [build_call('{"input":"first')])
+        raise RequestError(failures.describe_abandonment(REQUEST_ID, 1, 2))
+
+    service.follow = abandon_first_attempt
+    tools = [{"type": "custom", "name": "patch"}]
+    request = {"model": MODEL, "input": "Hi", "tools": tools, "stream": True}
+    events = parse_sse(await (await http.post("/v1/responses", json=request)).read())
+    assert events[-1].get("type") == "response.completed"
+    assert [item["input"] for item in events[-1]["response"]["output"]] == ["second"]
+    assert [event["sequence_number"] for event in events] == list(range(len(events)))

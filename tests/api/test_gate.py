@@ -7,17 +7,21 @@ import tracemalloc
 
 import pytest
 
+from hearthline.protocol.errors import RequestError
 from hearthline.router import failures
 from hearthline.router.api import accounts, connection, server
 from hearthline.router.api.calls import MAX_READER_COUNT
 from tests.support.api import (
     API_KEY,
     MAX_HELD_BYTES,
+    MESSAGES,
+    MODEL,
     OTHER_API_KEY,
     REQUEST_ID,
     build_text_events,
 )
 from tests.support.api_calls import BODY, CHAT, REQUEST, encode_head, encode_post, read_status
+from tests.support.expected_failures import expect_failure
 
 OTHER_TENANT = {"Authorization": f"Bearer {OTHER_API_KEY}"}
 
@@ -303,3 +307,19 @@ async def test_waiting_repeat_does_not_delay_a_fetch(http, service):
             elapsed_s = time.monotonic() - started_at
         service.is_finished.set()
     assert elapsed_s < 0.2
+
+
+@expect_failure("K508: repeats wait for query slots")
+async def test_concurrent_repeats_get_their_busy_reply_within_800_ms(http, service):
+    async def refuse_after_search(submission):
+        await asyncio.sleep(0.5)
+        raise RequestError(failures.FLEET_BUSY)
+
+    async def measure_busy_reply_s():
+        body, started_at = {"model": MODEL, "messages": MESSAGES}, time.monotonic()
+        headers = {"Idempotency-Key": "key"}
+        async with http.post("/v1/chat/completions", json=body, headers=headers) as response:
+            return time.monotonic() - started_at if response.status == 429 else 0
+
+    service.submit = refuse_after_search
+    assert max(await asyncio.gather(*(measure_busy_reply_s() for _ in range(5)))) <= 0.8

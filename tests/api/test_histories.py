@@ -12,6 +12,9 @@ from hearthline.router import failures
 from hearthline.router.api.accounts import MAX_CONCURRENT_READS
 from tests.support.api import MODEL, build_text_events
 from tests.support.api_conversations import Responses, build_question
+from tests.support.expected_failures import expect_failure
+
+CONVERSATION_COUNT = 64
 
 
 def build_reference(response_id):
@@ -259,3 +262,60 @@ async def test_request_is_refused_only_for_reads_of_other_requests(http, service
     finally:
         is_released.set()
     assert await first_request == (200, False)
+
+
+@expect_failure("K469: 32 concurrent reads of 60 ms serve about 30 turns in 0.5 s without copies")
+async def test_burst_of_interactive_turns_from_a_distant_metro_is_accepted(http, service):
+    responses, latest_id = Responses(), None
+    for _ in range(8):
+        latest_id, *_ = await responses.add_turn(latest_id, [build_question("a")])
+
+    async def read_output(tenant, response_id, key):
+        await asyncio.sleep(0.06)
+        return await responses.read_state(response_id)
+
+    async def read_expired_copy(tenant, response_id, copy, key):
+        await asyncio.sleep(0.06)
+        return b""
+
+    async def send_request():
+        body = {"model": MODEL, "input": "a", "previous_response_id": latest_id}
+        async with http.post("/v1/responses", json=body) as reply:
+            return reply.status
+
+    service.read_output, service.read_conversation = read_output, read_expired_copy
+    assert set(await asyncio.gather(*(send_request() for _ in range(96)))) == {200}
+
+
+class RemoteResponses(Responses):
+    """Counts the reads that follow one another, as a distant metro would show them."""
+
+    round_trip_count = 0
+
+    async def read_state(self, response_id):
+        await self._count_round_trip()
+        return await super().read_state(response_id)
+
+    async def read_copy(self, response_id, root_id):
+        await self._count_round_trip()
+        return await super().read_copy(response_id, root_id)
+
+    async def _count_round_trip(self):
+        started_count = self.round_trip_count
+        await asyncio.sleep(0)
+        self.round_trip_count = max(self.round_trip_count, started_count + 1)
+
+
+@pytest.mark.parametrize("turn_count", [1, 3, 9])
+async def test_unrelated_conversations_are_accepted_and_read_in_few_round_trips(turn_count):
+    """A request may refer to the items of many unrelated conversations."""
+    responses, last_ids = RemoteResponses(), []
+    for _ in range(CONVERSATION_COUNT):
+        response_id = None
+        for _ in range(turn_count):
+            response_id, _ = await responses.add_turn(response_id, [build_question("a")])
+        last_ids.append(response_id)
+    responses.round_trip_count = 0
+    references = [{"type": "item_reference", "id": f"msg_{each}_1_0"} for each in last_ids]
+    assert (await responses.add_turn(None, references))[1] == last_ids
+    assert responses.round_trip_count <= 3  # The latest response, its copy, and then the rest.

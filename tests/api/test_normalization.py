@@ -1,5 +1,6 @@
 """The router decides what a request means, so that a home's engine cannot."""
 
+import itertools
 import json
 
 import pytest
@@ -11,6 +12,7 @@ from hearthline.protocol.engine_request import decode_granted_request, rebuild_r
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.normalization import Sampling
 from hearthline.registry.models import Model
+from hearthline.router.api.body_hashes import hash_body
 from hearthline.router.api.parsing import build_engine_request
 from hearthline.router.failures import describe_missing_capabilities
 from tests.support.api import MESSAGES, OPENAI_SAMPLING
@@ -22,6 +24,9 @@ EMPTY_QUESTION = {"role": "user", "content": ""}
 PREFILL = {"continue_final_message": True, "add_generation_prompt": False}
 TOOLS = [{"type": "function", "function": {"name": "f"}}]
 SCHEMA_FORMAT = {"type": "json_schema", "json_schema": {}}
+NUMBERS = [0, 0.0, 1, 1.0, -1.0, 1.05, 10, 10.0, 105, 1e15, 10**15]
+NUMBERS += [-0.0, -0.05, 1e18, 10**18, -1.5e20, -15 * 10**19, 1e180]
+STRINGS = ["0,", "-0.0,", "1,", "1.0,", '"1,', '"1.0,', "\\", '\\"1.0]', '\\"1]']
 
 
 def build_switches(is_enabled):
@@ -177,3 +182,11 @@ def test_refused_prefill_names_the_setting_for_a_new_answer():
     (capability,) = features.capabilities
     failure = describe_missing_capabilities("model", [capability], features.get_field(capability))
     assert "`continue_final_message: false`" in failure.message
+
+
+def test_canonical_hashes_are_equal_exactly_for_equal_bodies():
+    """Bodies have one canonical hash exactly if they are equal as JSON."""
+    bodies = [{"a": [x, y], "b": y} for x, y in itertools.product(NUMBERS + STRINGS, repeat=2)]
+    hashed = [(body, hash_body("/path", body)) for body in bodies]
+    for (first, x), (second, y) in itertools.combinations(hashed, 2):
+        assert ((x.canonical or x.literal) == (y.canonical or y.literal)) == (first == second)

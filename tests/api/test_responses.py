@@ -15,6 +15,7 @@ from hearthline.protocol.errors import RequestError
 from hearthline.protocol.normalization import Sampling
 from hearthline.registry.models import Model
 from hearthline.router import failures
+from hearthline.router.api.responses.input_items import merge_messages
 from hearthline.router.catalogue import Catalogue
 from tests.support.api import (
     MODEL,
@@ -38,6 +39,7 @@ MIXED_EVENTS = [
     *map(build_chunk, build_tool_call_deltas()),
     build_chunk({}, "tool_calls"),
 ]
+ROLES = {"s": "system", "u": "user", "a": "assistant"}
 
 
 class City(pydantic.BaseModel):
@@ -465,3 +467,19 @@ async def test_input_items_are_listed_in_pages(sdk, http):
         assert error["param"] == query.partition("=")[0]
     await sdk.responses.create(**REQUEST, store=False)
     assert (await http.get(f"{RESPONSES}/{REQUEST_ID}/input_items")).status == 404
+
+
+@pytest.mark.parametrize(
+    ("roles", "expected"),
+    [
+        ("uas", "u0 a1 u2"),
+        ("uass", "u0 a1 u2\n\n3"),
+        ("suasau", "s0 u1 a2 u3 a4 u5"),
+        ("uasu", "s2 u0 a1 u3"),
+        ("usa", "s1 u0 a2"),
+    ],
+)
+def test_system_messages_that_form_a_turn_keep_their_position(roles, expected):
+    """A turn without a user's message is no prefill."""
+    messages = [{"role": ROLES[key], "content": str(index)} for index, key in enumerate(roles)]
+    assert " ".join(m["role"][0] + m["content"] for m in merge_messages(messages)) == expected

@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import contextlib
+import datetime
 import io
 import random
 
@@ -16,7 +17,13 @@ from hearthline.archive.totals import Totals
 from hearthline.billing.totals import HOUR_S
 from hearthline.billing.usage import UsageRecord
 from hearthline.objects.interface import ObjectStoreUnavailableError
+from tests.support.cluster import start_cluster
+from tests.support.operations import TWO_METROS, administer_cluster, invoke_command
+from tests.support.sdk import build_chat_request
 from tests.support.usage_log import FIRST_HOUR, FaultyObjectStore, UsageLog
+from tests.support.waiting import wait_until
+
+GROUPS = [each for name in ("tenant", "home", "model", "key", "metro") for each in ("--by", name)]
 
 
 async def read_totals(archive, hours, between_pages=lambda: asyncio.sleep(0)):
@@ -97,3 +104,26 @@ async def test_month_is_read_from_few_objects():
 
     assert await read_totals(log.archive, month) == (log.sum_records(month), 0)
     assert len(read_paths) < 32 + totals_module.MERGED_RANGE_COUNT
+
+
+def test_totals_equal_the_report_of_the_exported_file(tmp_path):
+    """`usage totals`, against `usage report` of the same records."""
+    path = tmp_path / "usage.jsonl"
+    with start_cluster(tmp_path / "state", scenario=TWO_METROS, router_count=1) as cluster:
+        for index in range(6):
+            with cluster.create_client(index % 2, tenant_index=index // 4) as client:
+                client.chat.completions.create(**build_chat_request(index + 1))
+
+        def count_exported_records():
+            administer_cluster(cluster, "usage", "export", path)
+            return len(path.read_text().splitlines())
+
+        wait_until(lambda: count_exported_records() == 6)
+        later_day = (datetime.datetime.now(datetime.UTC) + datetime.timedelta(2)).date().isoformat()
+        for options in [("--csv",), ("--to", later_day), ("--from", later_day)]:
+            totals = administer_cluster(cluster, "usage", "totals", *GROUPS, *options).stdout
+            assert totals == invoke_command("usage", "report", path, *GROUPS, *options).stdout
+            assert ("tenant-2" in totals) == ("--from" not in options)
+        options = "--from", "2027-01-01T00:00+05:30"
+        refusal = administer_cluster(cluster, "usage", "totals", *options, exit_code=2).stderr
+        assert "--from must be a whole hour" in refusal

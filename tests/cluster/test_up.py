@@ -11,6 +11,8 @@ import openai
 import psutil
 import pytest
 
+from hearthline.node.config import load_node_config
+from hearthline.node.pauses import set_paused
 from tests.support.cluster import fetch_json, start_cluster
 from tests.support.commands import UpProcess, run_hearthline, run_up
 from tests.support.operations import administer_cluster
@@ -165,3 +167,12 @@ def test_restart_does_not_wait_for_a_revoked_home(tmp_path):
                 administer_cluster(cluster, "home", "revoke", "local-node-0")
             with cluster.create_client() as client:
                 assert client.chat.completions.create(**build_chat_request()).choices
+
+
+def test_cluster_with_a_paused_home_is_ready(tmp_path):
+    with start_cluster(tmp_path, node_count=2, router_count=1) as cluster:
+        set_paused(load_node_config(cluster.state_directory / "local-node-0/node.toml", {}), True)
+        status_url = f"{cluster.description.routers[0].admin_url}/status"
+        wait_until(lambda: fetch_json(status_url)["local_node_count"] == 1)
+        cluster.wait_until_ready()
+        assert fetch_json(status_url)["local_node_count"] == 1

@@ -23,7 +23,14 @@ from tests.support.scripted_engine import (
     encode_frame,
     serve_scripted_engine,
 )
-from tests.support.sdk import expect_error, fetch_text, join_text, read_until_error, resume_chat
+from tests.support.sdk import (
+    build_response_request,
+    expect_error,
+    fetch_text,
+    join_text,
+    read_until_error,
+    resume_chat,
+)
 
 PRIVATE_FIELDS = {"user": "u", "safety_identifier": "s", "metadata": {"k": "v"}, "store": True}
 FINISH = build_chunk_fields({}, "stop")
@@ -260,3 +267,17 @@ def test_structured_output_without_a_finish_reason_starts_again(engine, client, 
     assert (chunks, error.code) == ([], "attempt_abandoned")
     assert json.loads(fetch_text(other_client, request_id)) == {"name": "B"}
     assert script.requests[1] == script.requests[0]
+
+
+def test_background_stream_is_not_held_for_a_second(tmp_path):
+    """A background request with `stream: true` is relayed at a stream's pace."""
+    with (
+        start_cluster(tmp_path, node_count=1, router_count=1) as cluster,
+        cluster.create_client() as client,
+    ):
+        request = build_response_request(300, background=True, stream=True)
+        events = client.responses.create(**request)
+        deltas = [event.delta for event in events if event.type == "response.output_text.delta"]
+    # The engine needs about 3 s, so chunks of 1 s would be at most five.
+    assert len("".join(deltas).split()) == 300
+    assert len(deltas) >= 8

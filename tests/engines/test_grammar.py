@@ -1,5 +1,6 @@
 """The grammar against the validator: it blocks no valid value, and if exact, allows no other."""
 
+import contextlib
 import itertools
 import json
 import random
@@ -8,11 +9,14 @@ import re
 import jsonschema_rs
 import pytest
 
+from hearthline.node.engines.structured.compiler import AnswerCompiler
 from hearthline.node.engines.structured.notation import SchemaError
 from hearthline.node.engines.structured.patterns import build_integer_pattern
+from hearthline.node.engines.structured.plan import CompileJob
 from hearthline.node.engines.structured.schemas import find_violation
-from tests.support.exact_answers import STRING, build_object
-from tests.support.grammars import match_schema
+from tests.support.exact_answers import STRING, build_format, build_object
+from tests.support.expected_failures import check_setup, expect_failure_if
+from tests.support.grammars import build_plan, match_schema
 
 INTEGER = {"type": "integer"}
 NAMES = ("a", "ab", "größe", 'x"y')
@@ -225,3 +229,21 @@ def test_schema_without_a_value_is_refused():
 def test_validator_takes_each_text_of_the_grammar(text):
     schema = {"anyOf": [{"type": "number", "multipleOf": 0.1}, {"type": "array"}]}
     assert find_violation(schema, text) is None
+
+
+def build_schema(is_ambiguous):
+    """Return nested pairs, whose alternatives differ in the last item or in the first."""
+    alternatives = [{"type": "null"}]
+    for tag in (1, 2):
+        items = [{"$ref": "#"}, {"const": tag}] if is_ambiguous else [{"const": tag}, {"$ref": "#"}]
+        alternatives.append({"type": "array", "prefixItems": items, "minItems": 2, "maxItems": 2})
+    return {"anyOf": alternatives}
+
+
+@expect_failure_if("is_ambiguous", "K185: each level of nesting doubles the parses")
+def test_only_an_unambiguous_recursion_is_in_the_grammar(is_ambiguous):
+    plan, is_exact = build_plan(response_format=build_format(build_schema(is_ambiguous))), False
+    with contextlib.suppress(SchemaError):
+        is_exact = AnswerCompiler(CompileJob(plan, "gbnf", {})).compile_plan().is_exact
+    check_setup(is_exact or is_ambiguous, "the unambiguous schema to have an exact grammar")
+    assert is_exact != is_ambiguous

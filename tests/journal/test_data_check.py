@@ -5,10 +5,12 @@ from unittest import mock
 import pytest
 
 from hearthline.config import load_config
-from hearthline.replica import membership
+from hearthline.replica import isolation, membership
 from hearthline.replica.config import SupervisorConfig
 from hearthline.replica.consistency import Digest
 from hearthline.replica.data_check import DataCheck, Verdict
+from hearthline.replica.state import ReplicaState
+from hearthline.replica.supervisor import Supervisor
 from hearthline.store.interface import StoreUnavailableError
 from tests.support.replica_states import REPLICAS
 
@@ -60,3 +62,15 @@ async def test_two_equal_databases_of_five_are_no_source(create_check, databases
 @pytest.mark.parametrize("databases", ["xxyx-", "xx", "xx-"])
 async def test_majority_of_the_voters_is_a_source(create_check, databases):
     await create_check(databases, "b").check_source("a", "bcde")
+
+
+@pytest.mark.parametrize(("commit_index", "is_stale"), [(0, False), (189, True), (297, False)])
+async def test_only_a_published_commit_index_shows_a_short_log(monkeypatch, commit_index, is_stale):
+    """etcd reports that it leads before the fsync of its election, and its commit index after."""
+    progress = isolation.Progress(applied_index=189, commit_index=commit_index, has_leader=1)
+    replay = isolation.Replay(progress=progress)
+    monkeypatch.setattr(isolation, "replay_log", mock.AsyncMock(return_value=replay))
+    exchange = mock.AsyncMock(state=ReplicaState("a", durable_index=295))
+    replica = mock.Mock(exchange=exchange, failed_start_count=0, revocations=None)
+    await Supervisor(replica)._check_log(mock.Mock())
+    assert bool(exchange.state.stale_reason) == is_stale

@@ -3,6 +3,7 @@
 import pytest
 
 from hearthline.replica.election_timeout import Sample
+from tests.support.expected_failures import expect_failure
 from tests.support.replica_states import list_timeouts_ms
 
 HEALTHY = Sample(slowest_fsync_s=0.002, has_leader=1, commit_index=7, fsync_count=0)
@@ -46,3 +47,8 @@ def test_slow_disk_or_election_postpones_the_lower_timeout(change):
 
 def test_replica_that_the_majority_needs_keeps_its_timeout():
     assert set(list_timeouts_ms([HEALTHY] * 50, 1400, is_spare=False)) == {1400}
+
+
+@expect_failure("K439: ten elections fail before the timeout rises")
+def test_election_timeout_rises_within_5_seconds_on_slow_disks():
+    assert list_timeouts_ms([Sample(0.35, 0, 7, count) for count in range(5)])[-1] > 350

@@ -3,13 +3,16 @@
 import functools
 import itertools
 import random
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
-from hearthline.replica import rules
+from hearthline.replica import membership, rules
 from hearthline.replica.leadership import choose_successor
 from hearthline.replica.state import ReplicaState, create_first_epoch
+from hearthline.store.etcd.codec import Header
+from hearthline.store.etcd.maintenance import MemberStatus
 from hearthline.store.witness.histories import (
     MAX_INCARNATIONS,
     MAX_MEMBERS_PER_NAME,
@@ -18,6 +21,7 @@ from hearthline.store.witness.histories import (
     list_forks,
     merge_histories,
 )
+from tests.support.expected_failures import expect_failure
 from tests.support.replica_states import create_states, decide_action, draw_entropy
 
 
@@ -228,3 +232,28 @@ def test_regression_stops_its_own_generation_only():
     )
     assert not receive_from(recovered, b).regression
     assert not receive_from(recovered, receive_from(b, recovered)).regression
+
+
+@expect_failure("K28: a start waits up to 60 s for silent routers")
+def test_bare_majority_with_one_router_starts_within_15_seconds():
+    a, b, _ = create_states()
+    b = replace(b, router_machines=frozenset("xyz"))
+    assert isinstance(decide_action(a, [b], router_machines={"x"}, uptime_s=15), rules.Announce)
+
+
+@pytest.mark.parametrize(("applied_index", "is_promoted"), [(99, False), (100, True)])
+async def test_learner_is_promoted_at_the_leaders_commit_index(
+    monkeypatch, applied_index, is_promoted
+):
+    """A learner votes only after it has applied everything that its leader has committed."""
+    leader = MemberStatus(Header(member_id=1), raft_index=100)
+    own = MemberStatus(Header(), raft_index=100, raft_applied_index=applied_index, is_learner=True)
+    monkeypatch.setattr(membership, "fetch_status", mock.AsyncMock(return_value=own))
+    monkeypatch.setattr(membership, "call_method", call_method := mock.AsyncMock())
+    group = mock.Mock(
+        find_leader=mock.AsyncMock(return_value=("b", leader)), get_write_timeout_s=lambda: 0.2
+    )
+
+    await membership.promote_if_caught_up(group, "a")
+
+    assert call_method.called is is_promoted

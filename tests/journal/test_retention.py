@@ -1,11 +1,15 @@
 """Scans and archiving at sizes where one read must not span a whole prefix."""
 
+import itertools
 import random
+from types import SimpleNamespace
 
 import pytest
 
 from hearthline.billing.bills import Bill
+from hearthline.journal.clock import JournalClock
 from hearthline.journal.config import JournalConfig
+from hearthline.journal.expiry import expire_texts
 from hearthline.journal.outcomes import encode_outcome
 from hearthline.journal.records import Record
 from hearthline.journal.stores import open_store
@@ -13,15 +17,19 @@ from hearthline.protocol.request_ids import format_request_id
 from hearthline.store import keys
 from hearthline.store.interface import KeyRange, Transaction, select_prefix
 from hearthline.store.values import encode_value
+from hearthline.testbed.simulator.database import MemoryDatabase
+from tests.support.receipts import UNSTORED_RECEIPT, send_receipt
 from tests.support.records import (
     NOW,
     RETENTION_S,
     build_ending,
     build_work,
     create_journal,
+    finish_request,
     read_usage,
 )
 from tests.support.retention import run_maintenance
+from tests.support.simulator import MemoryStore
 
 
 class ObservedStore:
@@ -87,3 +95,26 @@ async def test_backlog_is_archived_with_short_reads(store):
     await run_maintenance(store, 400)
     for prefix in (keys.OUTCOME, keys.BILL, keys.QUEUE, keys.ARCHIVED):
         assert await store.count_keys(prefix) == 0
+
+
+async def test_only_an_older_text_expires_by_the_time_of_a_space_alarm():
+    """Time in which a full store refused the clock's writes ages only what is older."""
+    store = await MemoryStore.open(database := MemoryDatabase(0), 1 << 30)
+    await store.transact(Transaction(puts=[(keys.SESSION + b"a", b"")]))
+    journal, runtime = create_journal(store), SimpleNamespace(get_time=itertools.count().__next__)
+    clock = JournalClock(store, journal.state, runtime)
+
+    async def deliver_text(request_id):
+        await finish_request(journal, build_work(request_id, is_stored=False))
+        await send_receipt(journal, request_id, UNSTORED_RECEIPT)
+
+    await deliver_text("older")
+    await clock.advance_time()
+    database.is_quota_hard, database.quota_bytes = True, 1
+    for _ in range(100):
+        await clock.advance_time()
+    database.quota_bytes = 1 << 30
+    await deliver_text("newer")
+    await expire_texts(store, await clock.read_expiry_time())
+    outcomes = [await journal.read_outcome(each, "acme") for each in ("older", "newer")]
+    assert [outcome.is_deleted for outcome in outcomes] == [True, False]

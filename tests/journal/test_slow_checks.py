@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.config import load_config
-from hearthline.replica import consistency, member, rules, server
+from hearthline.replica import consistency, member, membership, rules, server
 from hearthline.replica.config import SupervisorConfig
 from hearthline.replica.data_check import DataCheck, Verdict
 from hearthline.replica.disk import ReplicaDisk
@@ -18,6 +18,7 @@ from hearthline.replica.replica import Replica
 from hearthline.store.etcd.endpoint import Endpoint
 from hearthline.store.etcd.schema import Method
 from hearthline.store.interface import StoreUnavailableError
+from hearthline.store.witness.messages import Phase
 from tests.support.replica_states import REPLICAS
 
 START_TIMEOUT_S = 0.2
@@ -135,3 +136,29 @@ async def test_planned_stop_heeds_a_stop_that_overtakes_an_answer(replica, monke
     await wait_until_spare(replica)
     seen = [[e.name for e in call.args[1] if e.is_stopping] for call in may_stop.call_args_list]
     assert seen == [["b"], []]
+
+
+@pytest.mark.parametrize(
+    ("phase", "has_leader", "is_member", "expected"),
+    [
+        (Phase.STARTING, True, True, "did not become a voter in time"),
+        (Phase.LEARNER, True, False, "has removed this learner"),
+        (Phase.STARTING, False, True, None),
+        (Phase.VOTER, True, True, None),
+    ],
+)
+async def test_start_fails_only_beside_a_leader(
+    monkeypatch, phase, has_leader, is_member, expected
+):
+    """The supervisor stops an etcd that cannot become a voter."""
+    monkeypatch.setattr(member, "START_TIMEOUT_S", 0.003)
+    monkeypatch.setattr(member, "_START_CHECK_INTERVAL_S", 0.001)
+    monkeypatch.setattr(membership, "has_own_member", mock.AsyncMock(return_value=is_member))
+    replica = mock.Mock(phase=phase, failed_start_count=0)
+    replica.group.find_leader = mock.AsyncMock(return_value=("b", None) if has_leader else None)
+    detection = member.MemberRunner(replica, lambda: False)._detect_failed_start()
+    if expected:
+        assert expected in await detection
+    else:
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(detection, 0.1)

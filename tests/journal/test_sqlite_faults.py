@@ -21,6 +21,9 @@ from hearthline.store.interface import (
 )
 from hearthline.store.sqlite.store import SqliteStore
 from hearthline.store.values import encode_value
+from tests.support.expected_failures import expect_failure_if
+from tests.support.receipts import COMPLETION, finish_request
+from tests.support.records import archive_outcomes, create_journal, open_store_with_sessions
 from tests.support.sqlite_journal import QUOTA_BYTES, open_journal, run_on_small_disk
 
 PAGE_BYTES = 4096
@@ -277,3 +280,15 @@ async def test_small_updates_get_a_bounded_part_of_the_reserved_space(
 
 def test_embedded_object_store_deletes_after_it_has_filled_the_disk(tmp_path):
     assert run_on_small_disk(tmp_path, FULL_OBJECT_STORE_SCRIPT) == ""
+
+
+@expect_failure_if("is_disk_lost", "K8: SQLite has one copy")
+async def test_completion_outlasts_a_restart_on_sqlite(tmp_path, is_disk_lost):
+    async with open_store_with_sessions(tmp_path) as store:
+        outcome = await finish_request(create_journal(store), 0, COMPLETION)
+    if is_disk_lost:
+        shutil.rmtree(tmp_path)
+        tmp_path.mkdir()
+    async with open_store_with_sessions(tmp_path) as store:
+        await archive_outcomes(store)
+        assert await create_journal(store).read_outcome(outcome.info.request_id, "acme")

@@ -15,6 +15,7 @@ from hearthline.testbed.simulator.cluster import SimulatedCluster
 from hearthline.testbed.simulator.configs import SimulationSettings
 from hearthline.testbed.simulator.runner import replay_scenario
 from hearthline.testbed.workload.schedule import build_requests
+from tests.support.expected_failures import expect_failure
 
 REFERENCE = load_scenario(Path(__file__).parents[2] / "scenarios" / "reference.toml")
 REQUESTS_PER_HOME_S = 0.75
@@ -69,7 +70,7 @@ def test_metro_spills_onto_neighbours_without_delaying_their_customers(changes):
         assert report["per_metro"][neighbour]["on_time_share"] >= 0.99
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K83: a speed goal; 90% are on time")
+@expect_failure("K83: a speed goal; 90% are on time")
 def test_hot_metros_load_reaches_metros_beyond_its_neighbours():
     """At twice the peak load, only a neighbour that passes its own work on has enough room."""
     metros = tuple(Metro(f"metro-{index}", 25, 0.25, routers=1) for index in range(5))

@@ -12,12 +12,15 @@ import sys
 import threading
 import time
 import tomllib
+from asyncio import sleep
+from unittest.mock import Mock
 
 import psutil
 import pytest
 import tomli_w
 from msgspec.structs import replace
 
+from hearthline.node import status
 from hearthline.node.config import NodeConfig
 from hearthline.node.engine_record import EngineRecord
 from hearthline.node.state_files import WATCHDOG_PID_FILE, find_process
@@ -29,7 +32,7 @@ from hearthline.testbed.fake_engine.config import FakeEngineConfig
 from tests.support.cluster import override_config
 from tests.support.commands import HEARTHLINE, run_hearthline
 from tests.support.managed_home import ManagedHome
-from tests.support.node import ScriptedEngine, build_engine_config, build_node_config
+from tests.support.node import ScriptedEngine, build_engine_config, build_node_config, with_home
 from tests.support.waiting import wait_for_result, wait_until
 
 NODE_ID = "local-node-0"
@@ -301,3 +304,15 @@ async def test_gpu_is_withheld_unless_the_watchdog_can_enforce_the_agents_lease(
     setattr(record, field, 0)
     await wait_for_result(lambda: verdicts[-1], 0.01)
     await runtime.cancel_tasks()
+
+
+@with_home()
+async def test_status_is_published_once_its_file_can_be_created(home, tmp_path, monkeypatch):
+    monkeypatch.setattr(status, "_build_status", Mock(return_value={}))
+    path, agent = tmp_path / "status.json", Mock(config=Mock(state_directory=tmp_path))
+    path.mkdir()
+    home.runtime.spawn_task(status.publish_status(agent, [], home.runtime))
+    await sleep(5)
+    path.rmdir()
+    await sleep(5)
+    assert path.read_bytes() == b"{}"

@@ -5,6 +5,7 @@ import contextlib
 import os
 import pwd
 import signal
+import socket
 import subprocess
 import sys
 from hashlib import sha256
@@ -24,6 +25,8 @@ from hearthline.node.watchdog.main import serve_watchdog_until_stopped
 from hearthline.node.watchdog.processes import ExternalEngine
 from hearthline.router.config import ModelConfig, RouterConfig
 from hearthline.runtime import Runtime, read_lease_clock
+from hearthline.testbed.cluster.ports import PortReservations
+from tests.support.expected_failures import expect_failure
 from tests.support.managed_home import ManagedHome
 from tests.support.node import build_engine_config, build_node_config
 from tests.support.waiting import wait_until
@@ -163,3 +166,49 @@ async def test_spawned_watchdog_awaits_the_agents_exit_if_an_owners_engine_could
             await asyncio.sleep(0)
         assert watchdog.done() == (has_agent_exited or not fields)
     await asyncio.wait([watchdog])
+
+
+@expect_failure("K300: its work exceeds the lease")
+async def test_engine_that_a_cut_suspends_after_the_agents_exit_is_continued(tmp_path, monkeypatch):
+    assert not await stop_watchdog_beside_orphaned_call(
+        tmp_path, monkeypatch, [1], 0, AgentPhase.EXITED
+    )
+
+
+@pytest.mark.parametrize(
+    ("url_host", "own_host", "other_host", "is_accepted"),
+    [
+        ("127.0.0.1", "127.0.0.1", "127.0.0.2", True),
+        ("127.0.0.1", "127.0.0.2", "127.0.0.1", False),
+        ("127.0.0.1", "0.0.0.0", "127.0.0.2", True),
+        ("127.0.0.1", "0.0.0.0", "127.0.0.1", False),
+        ("127.0.0.1", "127.0.0.1", "127.0.0.1", False),
+        ("0.0.0.0", "127.0.0.1", "127.0.0.2", True),
+        ("localhost", "127.0.0.1", "127.0.0.2", True),
+        ("localhost", "127.0.0.2", "127.0.0.1", False),
+        ("127.1", "127.0.0.1", "127.0.0.2", True),  # Only the resolver parses this form.
+        ("127.1", "127.0.0.2", "127.0.0.1", False),
+    ],
+)
+def test_engine_must_hold_every_socket_that_serves_its_url(
+    tmp_path, url_host, own_host, other_host, is_accepted
+):
+    """`pid_path` must name the process that serves the address of `url`, not only its port."""
+
+    async def find_process_id(port):
+        engine = build_engine_config(url=f"http://{url_host}:{port}", pid_path=tmp_path / "pid")
+        config = build_node_config(state_directory=tmp_path, engines=(engine,))
+        watched = ExternalEngine(config, engine, Runtime())
+        await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task()})
+        return watched.find_process_id()
+
+    # An outgoing connection may use an ephemeral port on the other host.
+    with contextlib.closing(PortReservations()) as reservations:
+        port = reservations.reserve_free_port()
+    with (
+        socket.create_server((own_host, port), reuse_port=True) as listener,
+        socket.create_server((other_host, port), reuse_port=True),
+        subprocess.Popen(["cat"], stdin=subprocess.PIPE, pass_fds=[listener.fileno()]) as process,
+    ):
+        (tmp_path / "pid").write_text(f"{process.pid}\n")
+        assert asyncio.run(find_process_id(port)) == (process.pid if is_accepted else None)

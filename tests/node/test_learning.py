@@ -8,6 +8,7 @@ import pytest
 from hearthline.node.scheduling.cache_model import MAX_PREFIX_COUNT, CacheModel
 from hearthline.node.scheduling.prediction import PrefillModel
 from hearthline.protocol.messages import Cached, Cancel, Prefix, Pull, Report
+from tests.support.expected_failures import expect_failure, expect_failure_if
 from tests.support.node import build_engine_config, with_home
 from tests.support.node_scheduling import serve_short_requests
 
@@ -260,3 +261,22 @@ async def test_slowdown_applies_before_the_tenants_slow_request_has_finished(hom
     await sleep(1)
     assert not isinstance(home.router.reserve(30, tenant_key=2), Pull)
     assert isinstance(home.router.reserve(30, tenant_key=3), Pull)
+
+
+@expect_failure("K353: one tenant's samples only")
+@with_home()
+async def test_throttled_gpu_refuses_the_first_request_of_another_tenant(home):
+    """The agent gets the same inputs if tenant 1's requests are slow by themselves."""
+    await serve_short_requests(home, 1.5, 30, tenant_key=1)
+    assert not isinstance(home.router.reserve(30, tenant_key=2), Pull)
+
+
+@expect_failure_if("has_only_turns", "K860: short prefills at deep positions rescale the curve")
+def test_turns_of_a_long_conversation_keep_the_estimate_of_a_whole_prompt(has_only_turns):
+    model = PrefillModel(build_engine_config(prefill_tokens_per_s=7000, context_tokens=32_768))
+    for turn in range(40):
+        cached_tokens = (6000 + 400 * turn) * has_only_turns
+        new_tokens = 400 if has_only_turns else 400 + 400 * turn
+        features = model.build_features(cached_tokens + new_tokens, cached_tokens, False)
+        model.add_sample(features, new_tokens / 7000)
+    assert model.predict_s(model.build_features(12_000, 0, False)) > 0.8 * 12_000 / 7000

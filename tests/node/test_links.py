@@ -2,14 +2,19 @@
 
 import asyncio
 from asyncio import sleep
+from types import SimpleNamespace
 from unittest import mock
 
 import pytest
 
+from hearthline.node import main
 from hearthline.node.directory_file import load_directories, save_directories
 from hearthline.protocol.capabilities import Capability
 from hearthline.protocol.errors import ProtocolError
+from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.messages import Directory, Hello, Welcome
+from hearthline.protocol.pki.authority import Authority
+from hearthline.protocol.pki.trust import TRUST_FILE
 from hearthline.runtime import Runtime
 from tests.support.node import ScriptedHome, ScriptedRouter, build_node_config, with_home
 from tests.support.waiting import wait_for_result
@@ -201,3 +206,20 @@ async def test_routers_learn_of_changed_capabilities_at_once_and_on_a_new_link(h
     await sleep(3)
     hellos = [message for message in home.router.received if type(message) is Hello]
     assert hellos[-1].capabilities == (("stop", "tools"),) != hellos[0].capabilities
+
+
+async def test_list_is_saved_once_the_disk_has_space_again(tmp_path, monkeypatch):
+    """A home stores the trust list that it receives."""
+    monkeypatch.setattr(main, "_SAVE_RETRY_DELAY_S", 0.01, raising=False)
+    authority, directory = Authority.create(tmp_path / "authority"), tmp_path / "home"
+    authority.issue_credentials(directory, Identity(Role.NODE, "garage", "denver"))
+    config = SimpleNamespace(credentials_directory=directory, source_host=None)
+    network = main._create_network(config)
+    authority.rotate_root("add")
+    content = (authority.directory / TRUST_FILE).read_bytes()
+    with mock.patch("os.fsync", side_effect=OSError("full")):
+        network.trust.merge_list(content)
+    async with asyncio.timeout(30):
+        while not (directory / TRUST_FILE).exists():
+            await asyncio.sleep(0.01)
+    assert (directory / TRUST_FILE).read_bytes() == content

@@ -1,6 +1,7 @@
 """Log probabilities that llama-server omits. The steps are those of b9222 with SmolLM2."""
 
-from tests.support.engine_calls import STREAM_HEAD, adapt_request, encode_stream
+from tests.support.engine_calls import STREAM_HEAD, adapt_request, encode_stream, read_recording
+from tests.support.expected_failures import expect_failure
 
 
 def build_step(token_count, token, content, own_text=None):
@@ -27,3 +28,12 @@ def test_character_of_several_tokens_has_no_wrong_logprob():
 def test_logprobs_spell_content_that_the_parser_withheld():
     steps = build_step(1, " <", " "), build_step(6, " tag", "<tool_call> tag")
     assert list_logprobs(*steps) == [(" <", -1), ("tool_call>", -9999), (" tag", -1)]
+
+
+@expect_failure("K299: llama-server omits some entries")
+def test_logprobs_have_an_entry_for_each_token():
+    _, decoder = adapt_request("llama-server", logprobs=True)
+    *chunks, last, _ = decoder.decode_chunks(read_recording("llama_multibyte_logprobs.sse"))
+    entries = [chunk["choices"][0].get("logprobs") for chunk in chunks]
+    entry_count = sum(len(logprobs["content"]) for logprobs in entries if logprobs)
+    assert entry_count == last["usage"]["completion_tokens"]

@@ -4,17 +4,25 @@ import os
 import pwd
 from asyncio import sleep
 from pathlib import Path
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 
 from hearthline.node.engine_record import EngineRecord
 from hearthline.node.engines.client import HttpEngine
+from hearthline.node.engines.health import HealthMonitor
 from hearthline.node.main import _create_agent
 from hearthline.node.status import _build_status
 from hearthline.node.watchdog.managed_engine import ManagedEngine
 from hearthline.runtime import Runtime
-from tests.support.node import FULL_WATTS, build_engine_config, build_node_config, with_home
+from tests.support.node import (
+    FULL_WATTS,
+    build_engine_config,
+    build_node_config,
+    run_in_virtual_time,
+    with_home,
+)
+from tests.support.watchdog import create_managed_home
 
 
 @pytest.mark.parametrize(
@@ -82,3 +90,26 @@ def test_import_spares_the_model_of_the_owners_ollama(tmp_path, kind, order):
     user_name = pwd.getpwuid(os.geteuid()).pw_name
     config = build_node_config(state_directory=tmp_path, engines=engines, engine_user=user_name)
     assert "OLLAMA_MODELS" in ManagedEngine(config, managed, Runtime())._environment
+
+
+@pytest.mark.parametrize("failing_method", ["fetch_limits", "load_model", None])
+@run_in_virtual_time(create_managed_home)
+async def test_refused_model_is_not_loading(home, failing_method):
+    """A managed Ollama holds power for a load only while one may be running."""
+
+    async def load_slowly():
+        await sleep(60)
+
+    await home.set_budget(FULL_WATTS, 1)
+    record = home.engine.record
+    monitor = HealthMonitor(build_engine_config(kind="ollama"), record, home.runtime)
+    monitor.adapter.fetch_limits, monitor.adapter.load_model = AsyncMock(), load_slowly
+    if failing_method:
+        setattr(monitor.adapter, failing_method, AsyncMock(side_effect=ValueError("refused")))
+    with patch(
+        "hearthline.node.engines.health.fetch_body", AsyncMock(return_value=b'{"models":[]}')
+    ):
+        home.runtime.spawn_task(monitor.watch_health(lambda _: None))
+        await sleep(10)
+    assert not record.is_loading
+    assert record.has_hidden_work(home.runtime.get_time()) == (failing_method is None)

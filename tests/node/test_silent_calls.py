@@ -12,11 +12,14 @@ from hearthline.node.engines.connection import EngineConnection
 from hearthline.node.engines.structured.adapter import TemplateAdapter
 from hearthline.router.requests.stalls import STALL_TIMEOUT_S, TOOL_STALL_TIMEOUT_S
 from tests.support.engine_calls import TOOLS, build_request, encode_stream
+from tests.support.expected_failures import expect_failure, expect_failure_if
 from tests.support.node import build_engine_config, with_home
 
 PREFILL = {"choices": [], "prompt_progress": {"total": 31, "processed": 31}}
 UNUSED_TOOLS = {"tools": TOOLS, "tool_choice": "none"}
 TEXT = {"choices": [{"delta": {"content": "Hi"}}]}
+PROMPT_TOKENS = 4096
+TOKENS_PER_S = 50
 
 
 async def start_silent_call(home, monkeypatch, chunks, get_step_count, **fields):
@@ -95,3 +98,28 @@ async def test_ollamas_slow_prefill_is_no_hang(home, monkeypatch):
         listener.reset_mock()
         await sleep(5)
         assert listener.handle_progress.called == expected
+
+
+@expect_failure("K30: it is taken for a tool call")
+@with_home()
+async def test_hung_request_with_tools_is_noticed_within_a_minute(home):
+    engine, listener = HttpEngine(build_engine_config(), EngineRecord(), home.runtime), Mock()
+    engine.send_request = Mock()
+    tools = b'"tools": [{"type": "function", "function": {"name": "f"}}]'
+    body = b'{"model": "m", "messages": [{"role": "user", "content": "Hi"}], %b}' % tools
+    engine.start_call(body, listener)
+    await sleep(60)
+    listener.reset_mock()
+    await sleep(5)
+    assert not listener.handle_progress.called
+
+
+@expect_failure_if("has_default_batch_size", "K535: llama-server is silent during a batch")
+@with_home(engine_keys={"prefill_tokens_per_s": 2000})
+async def test_slow_prefill_that_reports_each_batch_is_no_stall(home, has_default_batch_size):
+    batch_tokens = 2048 if has_default_batch_size else 256
+    handle = home.router.start_attempt(prompt_tokens=PROMPT_TOKENS, time_left_ms=300_000)
+    for _ in range(PROMPT_TOKENS // batch_tokens):
+        home.engine.calls[0].listener.handle_progress()
+        await sleep(batch_tokens / TOKENS_PER_S)
+        assert home.router.get_stop_reasons(handle) == []

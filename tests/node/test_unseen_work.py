@@ -19,6 +19,7 @@ from hearthline.node.status import _build_status
 from hearthline.node.watchdog.processes import ExternalEngine
 from hearthline.protocol.messages import Priority, Pull, StopReason
 from hearthline.runtime import Runtime, read_lease_clock
+from tests.support.expected_failures import expect_failure
 from tests.support.node import (
     FULL_WATTS,
     IDLE_WATTS,
@@ -467,3 +468,15 @@ async def test_cancelled_prefill_is_a_failure_only_after_its_stall_timeout(home,
     assert has_failed() != is_prefill
     await sleep(10)
     assert has_failed()
+
+
+@expect_failure("K283: no evidence of the stops")
+@with_idle_home
+async def test_partial_cut_spares_the_stream_of_an_unknown_server_that_fits(home):
+    calls = create_calls(home)
+    _, *excess_calls = [calls.start_call(b"", Mock()) for _ in range(4)]
+    await home.set_budget(2 * IDLE_WATTS + SLOT_WATTS, 2.3)
+    for call in excess_calls:
+        call.cancel()
+    await sleep(5)
+    assert not home.engine.signals

@@ -8,6 +8,7 @@ import pytest
 
 from hearthline.node.engine_record import Phase
 from hearthline.node.time_budget import KILL_TIMER_S
+from tests.support.expected_failures import expect_failure
 from tests.support.node import (
     FULL_WATTS,
     IDLE_WATTS,
@@ -305,3 +306,22 @@ async def test_load_of_an_owners_engine_is_under_the_lease_after_a_kill(home, ha
     await home.set_budget(0, 2.9)
     await home.set_budget(FULL_WATTS, 10)
     assert home.engine.signals == [SIGSTOP, SIGKILL] + [SIGSTOP, SIGCONT] * (not has_loaded)
+
+
+@expect_failure("K31: it waits for the full budget")
+@with_busy_home
+async def test_owners_engine_returns_under_a_lasting_partial_cut(home):
+    await home.set_budget(2 * IDLE_WATTS + SLOT_WATTS, 5)
+    home.engine.set_counts(0, 0)
+    await sleep(600)
+    assert SIGCONT in home.engine.signals
+
+
+@expect_failure("K404: it must run to read cancels")
+@with_busy_home
+async def test_owners_engine_never_continues_calls_that_have_moved(home):
+    await home.set_budget(0, 4.5)
+    home.cancel_calls(home.engine)
+    await sleep(1.5)
+    await home.set_budget(10_000, 1)
+    assert SIGCONT not in home.engine.signals

@@ -1,17 +1,21 @@
 """The model catalogue and the audits of homes, on a running cluster."""
 
+import asyncio
 import json
 
 import openai
 import pytest
 
 from hearthline.config import ConfigError
+from hearthline.router.audit.evidence import CANARY_TOKENS
 from hearthline.router.config import ModelConfig, RouterConfig
 from hearthline.testbed.cluster.registry_updates import check_forwarding_metros
 from hearthline.testbed.cluster.state import open_state_directory
 from hearthline.testbed.fake_engine.config import MODEL
-from tests.support.api import MESSAGES, USAGE, build_chunk_fields
+from tests.support.api import MESSAGES, OPENAI_SAMPLING, USAGE, build_chunk_fields
 from tests.support.cluster import override_config, start_cluster, use_mock_engine
+from tests.support.engine_calls import adapt_request, encode_response, serve_script
+from tests.support.expected_failures import expect_failure
 from tests.support.operations import (
     administer_cluster,
     invoke_command,
@@ -183,3 +187,34 @@ def test_state_directory_with_a_forwarding_table_of_other_metros_is_refused(tmp_
             check_forwarding_metros(state, weights)
         with pytest.raises(ConfigError, match="forwarding table of east, west"):
             check_forwarding_metros(state, {})
+
+
+@expect_failure("K534: a model has at most 1 MiB")
+def test_model_accepts_the_most_canaries_with_the_longest_prompts(tmp_path):
+    add_large_canaries(tmp_path, prompt_length=20_000)
+
+
+async def test_canary_is_recorded_with_the_agents_options(tmp_path):
+    """Canaries are recorded on Ollama with the options with which a home answers them."""
+
+    async def respond(body, writer):
+        reply = {"system_fingerprint": "fp_ollama", "usage": {"prompt_tokens": 10}}
+        reply["choices"] = [{"message": {"content": "penalized"}}]
+        if options := json.loads(body).get("options"):
+            received_options.append(options)
+            reply = {"done": True, "done_reason": "length", "prompt_eval_count": 10}
+            reply["message"] = {"thinking": "a", "content": "b"}
+        writer.write(encode_response(200, json.dumps(reply).encode()))
+
+    received_options, prompts_path = [], tmp_path / "prompts.txt"
+    prompts_path.write_text("Hello")
+    async with serve_script(respond) as url:
+        arguments = "model", "record", "m", prompts_path, "--engine-url", url
+        result = await asyncio.to_thread(invoke_command, *arguments)
+    assert json.loads(result.output) == [
+        {"prompt": "Hello", "answers": ["ab"], "prompt_tokens": 10}
+    ]
+    options = {"max_tokens": CANARY_TOKENS, "temperature": 0, "seed": 0}
+    body, _ = adapt_request("ollama", **OPENAI_SAMPLING | options)
+    del body["options"]["num_ctx"]
+    assert received_options[0] == body["options"]

@@ -10,7 +10,8 @@ from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.pki.authority import Authority, generate_key, read_certificate
 from hearthline.protocol.pki.certificates import verify_chain
 from hearthline.protocol.pki.credentials import parse_identity
-from hearthline.protocol.pki.trust import TrustList, TrustStore
+from hearthline.protocol.pki.trust import TRUST_FILE, TrustList, TrustStore
+from hearthline.protocol.pki.trust_cache import attach_trust_cache
 
 ROUTER = Identity(Role.ROUTER, "r1", "denver")
 
@@ -83,3 +84,40 @@ def test_attribute_after_the_constrained_ones_does_not_change_the_role():
     subject = [[pair] for pair in zip(names, ("denver", "node", "x", "router"), strict=True)]
     fields = {"issuer": [], "serialNumber": "01", "notAfter": "Jan  1 00:00:00 2030 GMT"}
     assert parse_identity({"subject": subject, **fields}).role is Role.NODE
+
+
+def test_restarted_router_keeps_a_revocation_that_a_newer_list_lacks(tmp_path):
+    """A list from a restored authority directory takes no revocation from a machine that has it."""
+    authority = Authority.create(tmp_path / "authority")
+    for name in ("router", "first", "second"):
+        authority.issue_credentials(tmp_path / name, Identity(Role.ROUTER, name, "denver"))
+    restored = Authority.load(shutil.copytree(authority.directory, tmp_path / "backup"))
+    expected_numbers = set()
+    for version, (name, signer) in enumerate([("first", authority), ("second", restored)]):
+        serial_number = read_certificate(tmp_path / name).serial_number
+        expected_numbers.add(serial_number)
+        signer._publish_trust_list([f"{serial_number:x}"], seen_version=2**40 + version)
+        signer.write_trust_files(tmp_path / "router")
+        for _ in range(2):  # The first start replaces the cached list with the newer one.
+            attach_trust_cache(trust := TrustStore(tmp_path / "router"), tmp_path / "cache.json")
+            assert trust.revoked_serial_numbers == expected_numbers
+
+
+def start_store(credentials_directory, cache_path):
+    attach_trust_cache(trust := TrustStore(credentials_directory), cache_path)
+    return trust
+
+
+def test_list_from_a_peer_survives_a_restart_under_the_same_root(tmp_path):
+    """A router keeps a trust list that it got only from a peer."""
+    for name in ("other", "own"):
+        authority = Authority.create(tmp_path / f"{name}-authority")
+        authority.issue_credentials(tmp_path / name, Identity(Role.ROUTER, "r1", "denver"))
+    certificate, cache_path = read_certificate(tmp_path / "own"), tmp_path / "cache.json"
+    authority.revoke_certificates([certificate])
+    content = (authority.directory / TRUST_FILE).read_bytes()
+    start_store(tmp_path / "own", cache_path).merge_list(content)
+    assert start_store(tmp_path / "own", cache_path).revoked_serial_numbers == {
+        certificate.serial_number
+    }
+    assert not start_store(tmp_path / "other", cache_path).revoked_serial_numbers

@@ -1,14 +1,32 @@
 import math
+import subprocess
 
 import pytest
 
 from hearthline.node.status import GpuStatus, NodeStatus
-from hearthline.node.updates.state import TrialRecord
+from hearthline.node.updates.state import TrialRecord, UpdateState, locate_component, save_state
 from hearthline.node.updates.trial import Trial
 from hearthline.release.messages import Directive
+from hearthline.release.plan import Artifact, Component, Installation, Profile
+from tests.support.commands import HEARTHLINE
 
 LOADING = "the health check of http://127.0.0.1:18600 fails: status 503"
 EXITED = "the engine exited with status 1: failed to load model"
+CONFIG = """
+node_id = "home"
+metro = "denver"
+credentials_directory = "credentials"
+state_directory = "state"
+releases_directory = "releases"
+routers = ["127.0.0.1:1"]
+panel_url = "http://127.0.0.1:1"
+[[engines]]
+kind = "fake"
+model = "m"
+url = "http://127.0.0.1:1"
+idle_watts = 0
+active_watts = 1
+"""
 
 
 def create_status(second_gpu_failure):
@@ -31,3 +49,16 @@ def test_gpu_that_stops_working_fails_the_trial(failure, timeout_s):
 
 def test_gpu_that_had_failed_before_does_not_hold_the_trial():
     assert Trial(TrialRecord(1000, (1,))).has_passed(create_status(EXITED))
+
+
+def test_first_installations_updater_replaces_one_that_has_crashed(tmp_path):
+    agent = Component(Artifact(("0" * 64,), 1))
+    package = locate_component(tmp_path / "releases", agent) / "hearthline"
+    package.mkdir(parents=True)
+    (package / "__init__.py").write_text("raise SystemExit('a broken build')")
+    save_state(tmp_path / "releases", UpdateState(Installation("1", "p", Profile(agent))))
+    (tmp_path / "node.toml").write_text(CONFIG)
+    command = [*HEARTHLINE, "node", "updater", "--config", tmp_path / "node.toml"]
+    # Without `enrolment_addresses`, a working updater exits at once too.
+    for expected_error in ("a broken build", "needs `releases_directory` and", "a broken build"):
+        assert expected_error in subprocess.run(command, capture_output=True, text=True).stderr

@@ -3,16 +3,24 @@
 import math
 import random
 from collections import Counter, deque
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from hearthline.budget import SharedBudget
+from hearthline.journal.records import Prompt
 from hearthline.protocol import parameters
+from hearthline.protocol.messages import Priority
 from hearthline.router.admission.flex import MAX_CONCURRENT_COMMITS, CommitTurns
+from hearthline.router.admission.permits import AdmissionPermit, TenantAllocations
 from hearthline.router.admission.rate_limits import HedgeBudget
 from hearthline.router.admission.refusals import MAX_RETRY_AFTER_S, RefusalHistory
 from hearthline.router.admission.saturation import WorkLimiter
+from hearthline.router.api.calls import CALL_COST_S
+from hearthline.router.api.organization.calls import AccountCall
 from hearthline.router.decay import DecayingSums
+from hearthline.router.fleet.pools import Pool
+from hearthline.router.placement.demand import Demand
 from hearthline.router.placement.shares import (
     MAX_SHARED_TENANT_COUNT,
     SlotShares,
@@ -227,3 +235,33 @@ def test_flood_of_keyed_requests_leaves_lookups_for_retries_and_other_tenants():
     for _ in range(20):
         assert budget.take_reading_budget("flood", 100, is_retry=True)
         assert budget.take_reading_budget("light", 100, is_retry=False)
+
+
+async def test_change_without_an_effect_is_charged_for_its_call_to_each_metro():
+    """What a call with an admin key costs its tenant."""
+    router, request = Mock(), Mock()
+    router.config.metros, router.intake.account_writer = [Mock()] * 59, AsyncMock()
+    request.call.head.headers = {b"authorization": b"Bearer key"}
+    await AccountCall(router, request).apply_changes()
+    charges = request.call.account.queries.charge_time.call_args_list
+    assert sum(each.args[0] for each in charges) == pytest.approx(60 * CALL_COST_S)
+
+
+@pytest.mark.parametrize(
+    ("deadline_s", "failed_at", "is_lowered"),
+    [(0.8, 0.16, True), (0.8, 0.75, False), (0.05, 0.0, False)],
+    ids=["declines", "timeout", "short deadline"],
+)
+def test_only_declines_lower_the_slot_limit_and_it_recovers(deadline_s, failed_at, is_lowered):
+    """Which failed searches lower the limit on a metro's slots."""
+    allocations, shares, pool = TenantAllocations(lambda: 0.0), SlotShares(), Pool()
+    pool.local.slot_count = 100
+    shares.add_local_slots("large", 82)
+    prompt = Prompt(body=b"", token_count=10, prefixes=[])
+    demand = Demand("small", "model", prompt, 0.0, deadline_s, Priority.NEW, True)
+    for _ in range(10):
+        permit = AdmissionPermit(allocations, shares, pool, demand, 100)
+        permit.record_offer(None, failed_at)
+        permit.release()
+    assert shares.is_above_share("large", 100, lambda _: 1, 1.0) == is_lowered
+    assert not shares.is_above_share("large", 100, lambda _: 1, 15.0)

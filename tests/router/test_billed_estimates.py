@@ -13,6 +13,7 @@ from hearthline.router.requests import prompt_tokens
 from hearthline.router.requests.attempt import Attempt
 from hearthline.router.requests.outcomes import Progress, settle_request
 from hearthline.router.requests.prompt_tokens import estimate_billed_tokens
+from tests.support.expected_failures import expect_failure
 from tests.support.router_parts import connect_node, estimate_request, fleet  # noqa: F401
 
 # With the count of Llama 3's tokenizer.
@@ -100,3 +101,14 @@ def test_pattern_reads_a_bounded_part_of_a_large_prompt(monkeypatch):
 
 def test_horizontal_rule_is_one_token():
     assert estimate_request(f"{'-' * 80} {'=' * 64}") == 2
+
+
+@expect_failure("K280: a template may drop this text, so the estimate omits it")
+def test_cancelled_prompt_with_1000_words_before_a_reasoning_tag_costs_over_100_tokens():
+    assert estimate_request("word " * 1000 + "</think>", role="assistant") > 100
+
+
+@expect_failure("K280: a template may drop the tools, so the estimate omits them")
+def test_cancelled_prompt_with_1000_words_in_a_tool_costs_over_100_tokens():
+    function = {"name": "f", "description": "word " * 1000}
+    assert estimate_request(tools=[{"type": "function", "function": function}]) > 100

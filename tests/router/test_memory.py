@@ -6,7 +6,13 @@ import weakref
 import pytest
 
 from hearthline.router.memory import collect_excess_garbage
+from tests.support.expected_failures import expect_failure_if
 from tests.support.router_parts import Cycle
+
+STREAM_COUNT = 2000
+OBJECTS_PER_STREAM = 130
+MAX_SCANNED_COUNT = 150_000
+"""About 150 ms, the goal for a busy reply."""
 
 
 @pytest.fixture
@@ -26,3 +32,33 @@ def test_garbage_is_collected_only_beyond_what_requests_explain(
         Cycle()
     collect_excess_garbage(request_count)
     assert (reference() is None) == is_collected
+
+
+@pytest.fixture
+def scanned_counts():
+    """The number of objects in each collection, without those from before the test."""
+    counts = []
+
+    def count_objects(phase, details):
+        if phase == "start":
+            generations = range(details["generation"] + 1)
+            counts.append(sum(len(gc.get_objects(each)) for each in generations))
+
+    gc.collect()
+    gc.disable()
+    gc.freeze()
+    gc.callbacks.append(count_objects)
+    yield counts
+    gc.callbacks.remove(count_objects)
+    gc.enable()
+
+
+@expect_failure_if("has_garbage", "K29: one collection scans the objects of every stream")
+def test_collection_scans_a_bounded_number_of_live_objects(scanned_counts, has_garbage):
+    streams = [[[] for _ in range(OBJECTS_PER_STREAM)] for _ in range(STREAM_COUNT)]
+    live_count = len(gc.get_objects())
+    for _ in range(500_000 if has_garbage else 0):
+        Cycle()
+    garbage_count = len(gc.get_objects()) - live_count
+    collect_excess_garbage(len(streams))
+    assert max(scanned_counts, default=0) - garbage_count <= MAX_SCANNED_COUNT

@@ -6,6 +6,7 @@ import contextlib
 import pytest
 
 from hearthline.testbed.simulator.network import cut_routes
+from tests.support.expected_failures import expect_failure
 from tests.support.simulation.failover import (
     cut_journal_routes,
     list_busy_homes,
@@ -73,3 +74,9 @@ def test_late_heartbeats_allow_no_overlap_after_a_partition(monkeypatch, duratio
             assert busy_home is not home
 
     cluster.scheduler.run(partition_network())
+
+
+@expect_failure("K457: an attempt's lease expires between two heartbeats")
+def test_commits_of_7_s_restart_no_attempt_while_homes_miss_a_router():
+    run_count, _ = run_on_slow_journal([7] * 4, "cut")
+    assert run_count == 1

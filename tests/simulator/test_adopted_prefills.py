@@ -2,6 +2,7 @@
 
 import asyncio
 
+from tests.support.expected_failures import expect_failure
 from tests.support.simulation.bills import count_received_tokens, submit
 from tests.support.simulation.failover import follow_moved_prefill
 from tests.support.simulator import create_cluster, make_call
@@ -27,3 +28,8 @@ def test_stream_does_not_carry_the_next_attempt_if_an_earlier_owner_relayed_toke
         return await make_call(cluster, record, "resume", other.host.name, None, 0)
 
     assert cluster.scheduler.run(follow_request()).error_code == "attempt_abandoned"
+
+
+@expect_failure("K521: only the home can tell an adopter that an attempt had no token")
+def test_stream_carries_the_next_attempt_if_the_home_of_an_adopted_prefill_is_lost():
+    assert follow_moved_prefill(is_home_lost=True).result == "completed"

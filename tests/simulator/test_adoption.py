@@ -21,8 +21,10 @@ from tests.support.background_requests import (
     read_records,
     submit_background,
 )
+from tests.support.expected_failures import expect_failure, expect_failure_if
+from tests.support.simulation.failover import start_long_request
 from tests.support.simulation.large_adoptions import count_runs_after_adoption
-from tests.support.simulator import METRO, make_call
+from tests.support.simulator import METRO, create_cluster, make_call
 
 
 def assert_one_complete_run_each(cluster, request_count):
@@ -317,3 +319,27 @@ def test_handover_in_a_journal_outage_of_7_s_restarts_no_attempt():
 
 def test_100_large_prompts_are_adopted_over_1_gbit_without_a_restart(monkeypatch):
     assert count_runs_after_adoption(monkeypatch, 100, 1e9 / 8) == 100
+
+
+@expect_failure("K118: the home stops the attempt before the adopter's claim commits")
+def test_attempt_is_adopted_while_commits_take_5_s():
+    cluster = create_cluster()
+    owner_id = next(iter(cluster.routers))
+
+    async def kill_owner():
+        await start_long_request(cluster, owner_id)
+        cluster.journals[METRO].commit_delay_s = 5
+        await asyncio.sleep(20)
+        await cluster.kill("router", owner_id)
+        await asyncio.sleep(20)
+        cluster.journals[METRO].commit_delay_s = 0.002
+        await asyncio.sleep(30)
+
+    cluster.scheduler.run(kill_owner())
+    assert len(cluster.collect_history(0, [], []).engine_runs) == 1
+
+
+@expect_failure_if("has_many_prompts", "K121: a claim waits for the read of its prompt")
+def test_attempts_with_large_prompts_survive_their_router(monkeypatch, has_many_prompts):
+    request_count = 48 if has_many_prompts else 12
+    assert count_runs_after_adoption(monkeypatch, request_count, 3e6) == request_count

@@ -1,14 +1,20 @@
 """Audits over minutes of simulated traffic."""
 
 import asyncio
+import json
 
 import pytest
 from msgspec.structs import replace
 
-from hearthline.registry.models import Model
+from hearthline.registry.models import Canary, Model
+from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.outcomes import get_status
 from hearthline.testbed.scenario import Event, GpuClass, Metro
+from hearthline.testbed.simulator.home import SimulatedAgent
+from hearthline.testbed.workload.bodies import build_body
 from tests.support.background_requests import submit_background
+from tests.support.expected_failures import check_setup, expect_failure, expect_failure_if
+from tests.support.journal_simulation import run_script
 from tests.support.simulation.audits import (
     TENANTS,
     corrupt_home,
@@ -18,7 +24,19 @@ from tests.support.simulation.audits import (
     run_overload,
     truncate_answer,
 )
-from tests.support.simulator import METRO, create_cluster, create_request, run_requests
+from tests.support.simulation.bills import count_received_tokens
+from tests.support.simulation.requests import complete_request
+from tests.support.simulator import (
+    METRO,
+    create_cluster,
+    create_request,
+    run_requests,
+    submit_request,
+)
+
+ROUTER_ID = f"{METRO}-router-0"
+SHORT_CANARY = Canary("Describe the tides.", pattern=r"^\w+\.0 ?$")
+WRONG_CANARY = Canary("Describe the tides.", pattern="^never")
 
 
 def run_traffic(cluster, corrupted_ids=(), edit_request=None, tenant_count=2):
@@ -192,3 +210,122 @@ def test_gpus_with_another_routers_flex_work_are_examined_within_a_minute():
         return sorted(cluster.routers[router_id].router.auditor.quarantines.by_home)
 
     assert cluster.scheduler.run(corrupt_homes()) == corrupted_ids
+
+
+def inflate_marked_prompt(request):
+    if request.get("fake_label") == "anomalous":
+        inflate_customers_prompt(request)
+
+
+@expect_failure_if("is_on_one_home", "K221: the other homes' samples lack the rare requests")
+def test_rare_requests_that_fail_any_homes_recount_quarantine_none(monkeypatch, is_on_one_home):
+    """6 of 86 requests are anomalous. The test selects their homes, which placement samples."""
+    monkeypatch.setattr("hearthline.router.audit.evidence.is_plain_request", lambda request: True)
+    metros = (Metro(METRO, nodes=4, routers=1),)
+    cluster = create_cluster(audits=True, tenants=TENANTS, metros=metros)
+    ((router_id, server),) = cluster.routers.items()
+    for home in cluster.homes.values():
+        corrupt_home(home, inflate_marked_prompt)
+
+    async def submit_to_home(home_index, label):
+        for index, node_id in enumerate(cluster.homes):
+            server.router.fleet.set_withheld(node_id, "test", index != home_index)
+        for tenant in TENANTS:
+            record = await submit_background(cluster, router_id, 20, 100, tenant.name, label)
+            check_setup(record.request_id, "every request to be accepted")
+            await asyncio.sleep(7)
+
+    async def submit_requests():
+        await asyncio.sleep(5)
+        for index in range(40):
+            await submit_to_home(index % 4, "plain")
+        for index in range(3):
+            await submit_to_home(0 if is_on_one_home else index, "anomalous")
+
+    run_script(cluster, submit_requests)
+    assert not server.router.auditor.quarantines.by_home
+
+
+@expect_failure("K350: a GPU whose slots stay taken is not examined")
+@pytest.mark.parametrize("is_bad_home_busy", [False, True])
+def test_bad_home_is_quarantined_while_slots_stay_taken(is_bad_home_busy):
+    node_id, quarantined_ids, _ = run_overload(is_bad_home_busy)
+    assert quarantined_ids == [[node_id]] * 3
+
+
+@expect_failure_if("is_corrupted", "K14: a home serves until its next examination")
+def test_audited_fleet_completes_no_request_with_a_truncated_answer(is_corrupted):
+    cluster = create_cluster(audits=True)
+
+    def truncate_every_answer(request):
+        request.pop("metadata", None)  # It has the length of a customer's answer.
+        truncate_answer(request)
+
+    async def submit_requests():
+        await cluster.wait_until_ready()
+        await asyncio.sleep(5)
+        if is_corrupted:
+            corrupt_home(cluster.homes[find_fastest_home(cluster)], truncate_every_answer)
+        return [await submit_request(cluster, ROUTER_ID, 20) for _ in range(8)]
+
+    records = cluster.scheduler.run(submit_requests())
+    completed = [record for record in records if record.calls[0].result == "completed"]
+    check_setup(completed, "a request to complete")
+    assert set(map(count_received_tokens, completed)) == {20}
+
+
+@expect_failure("K39: an engine needs the prompt as plaintext")
+def test_home_cannot_read_a_prompt():
+    cluster, engine_requests = create_cluster(), []
+    for home in cluster.homes.values():
+        corrupt_home(home, engine_requests.append)
+
+    async def submit_prompt():
+        await cluster.wait_until_ready()
+        await complete_request(cluster, ROUTER_ID)
+
+    cluster.scheduler.run(submit_prompt())
+    messages = json.loads(build_body(create_request(), MODEL, "r0"))["messages"]
+    assert messages not in [request["messages"] for request in engine_requests]
+
+
+@pytest.mark.parametrize(
+    ("version_canaries", "expected_result"),
+    [
+        ({"v2": (SHORT_CANARY,)}, "served"),
+        ({"v1": (SHORT_CANARY,)}, "quarantined"),
+        ({"v2": (WRONG_CANARY,)}, "withheld"),
+    ],
+)
+def test_homes_with_other_answers_serve_only_with_their_versions_canaries(
+    monkeypatch, version_canaries, expected_result
+):
+    updated_ids = [f"{METRO}-node-{index}" for index in range(3)]
+    create_agent = SimulatedAgent.__init__
+
+    def create_updated_agent(self, fabric, config, home, probes):
+        if config.node_id in updated_ids:
+            engines = tuple(replace(engine, model_version="v2") for engine in config.engines)
+            config = replace(config, engines=engines)
+        create_agent(self, fabric, config, home, probes)
+
+    monkeypatch.setattr(SimulatedAgent, "__init__", create_updated_agent)
+    cluster = create_cluster(audits=True, metros=(Metro(METRO, nodes=8, routers=1),))
+
+    async def switch_homes():
+        await cluster.wait_until_ready()
+        (router,) = (server.router for server in cluster.routers.values())
+        entry = replace(router.catalogue.entries[MODEL], version_canaries=version_canaries)
+        router.catalogue.set_entries({MODEL: entry})
+        router.auditor.apply_changes()
+        for node_id in updated_ids:
+            corrupt_home(cluster.homes[node_id], truncate_answer)
+        await asyncio.sleep(90)
+        gpus = router.auditor.list_audited_gpus()
+        withheld_ids = {gpu.node.node_id for gpu in gpus if gpu.is_withheld}
+        quarantined_ids = set(router.auditor.quarantines.by_home)
+        assert quarantined_ids == set(updated_ids * (expected_result == "quarantined"))
+        assert withheld_ids - quarantined_ids == set(updated_ids * (expected_result == "withheld"))
+        assert not router.auditor.suspended_models
+
+    cluster.scheduler.run(switch_homes())

@@ -8,6 +8,7 @@ import pytest
 
 from hearthline.protocol.request_ids import parse_metro
 from hearthline.store import keys
+from hearthline.testbed.scenario import GpuClass, Metro
 from hearthline.testbed.simulator.network import cut_routes
 from hearthline.testbed.simulator.usage import predict_usage
 from tests.support.simulation.bills import (
@@ -20,7 +21,7 @@ from tests.support.simulation.bills import (
     stop_router,
     submit,
 )
-from tests.support.simulator import METRO, make_call
+from tests.support.simulator import METRO, create_cluster, make_call
 
 
 async def run_random_client(cluster, rng, index):
@@ -297,3 +298,18 @@ def test_completion_is_billed_within_half_a_second_of_its_reply(router_id, is_st
 
     run_and_read_bills(cluster, run_script)
     assert records[0].calls[0].result == "completed"
+
+
+def test_request_that_is_cancelled_in_its_prefill_pays_for_the_prompt():
+    """A cancel before the first token is billed like any other."""
+    gpu_class = GpuClass("test", 1.0, 12, 8000, 30, 0.0, 50, 25)
+    cluster = create_cluster(metros=(Metro(METRO, nodes=1, routers=1),), gpu_classes=(gpu_class,))
+    (router_id,) = cluster.routers
+
+    async def cancel_request():
+        record = await submit(cluster, router_id, prompt_tokens=24_000, is_background=True)
+        await asyncio.sleep(2)
+        await make_call(cluster, record, "cancel", router_id)
+
+    ((prompt_tokens, completion_tokens),) = run_and_read_bills(cluster, cancel_request)[0].values()
+    assert (prompt_tokens > 0, completion_tokens) == (True, 0)

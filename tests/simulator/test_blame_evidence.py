@@ -9,8 +9,11 @@ from msgspec.structs import replace
 from hearthline.protocol.messages import StopReason
 from hearthline.router.requests.state import REFUSAL_CONFIRMATION_TIMEOUT_S
 from hearthline.testbed.scenario import Metro
+from tests.support.expected_failures import expect_failure_if
 from tests.support.simulation.blame import intercept_runs, report_crash, submit_labelled_request
 from tests.support.simulator import METRO, create_cluster, create_request, make_call, submit_request
+
+ROUTER_ID = f"{METRO}-router-0"
 
 
 def test_request_returns_to_its_restarted_home_while_the_other_is_full():
@@ -222,3 +225,23 @@ def test_only_home_is_asked_again_after_it_refused_a_request_that_had_output(
         return await make_call(cluster, record, "fetch", adopter_id, 120)
 
     assert cluster.scheduler.run(run_script()).result == "completed"
+
+
+@expect_failure_if("has_second_refusal", "K40: two refusals resemble those of an invalid request")
+def test_valid_request_completes_although_its_first_homes_refuse(monkeypatch, has_second_refusal):
+    cluster, refusing_engines = create_cluster(), set()
+
+    def refuse_run(engine, label, connection):
+        if len(refusing_engines) < 1 + has_second_refusal:
+            refusing_engines.add(engine)
+        if engine in refusing_engines:
+            connection.refuse(StopReason.INVALID_REQUEST, "refused by the test")
+        return engine in refusing_engines
+
+    async def submit_valid_request():
+        await cluster.wait_until_ready()
+        return await submit_request(cluster, ROUTER_ID)
+
+    intercept_runs(monkeypatch, refuse_run)
+    (call,) = cluster.scheduler.run(submit_valid_request()).calls
+    assert (call.error_code, call.result) == (None, "completed")

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from hearthline.testbed.outcomes import get_last_call, get_status
 from hearthline.testbed.scenario import Engines, Metro
+from tests.support.expected_failures import expect_failure
 from tests.support.simulation.bills import submit
 from tests.support.simulation.blame import (
     GPU_CLASS,
@@ -175,3 +176,25 @@ def test_request_survives_two_crashes_at_one_token_during_long_prefills():
         return await make_call(cluster, record, "fetch", router_id, 300)
 
     assert cluster.scheduler.run(run_script()).error_code != "engine_crashed"
+
+
+@expect_failure("K281: each runs alone on its GPU")
+def test_requests_that_two_crashes_hit_restart_while_slots_are_free():
+    cluster = create_metro(2)
+    (crashed_id, other_id), (router_id,) = cluster.homes, cluster.routers
+
+    async def crash_engines():
+        await cluster.set_budget(other_id, 0)
+        await cluster.wait_until_ready()
+        for _ in range(6):
+            await submit_request(cluster, router_id, 900, is_background=True)
+        await cluster.set_budget(other_id, 1000)
+        for home_id, delay_s in ((crashed_id, 3), (other_id, 8)):
+            await asyncio.sleep(delay_s)
+            (engine,) = cluster.homes[home_id].engines
+            report_crash(engine)
+            engine.start()
+        await asyncio.sleep(10)
+        return sum(len(home.engines[0].outputs) for home in cluster.homes.values())
+
+    assert cluster.scheduler.run(crash_engines()) == 6

@@ -13,6 +13,7 @@ from hearthline.store.interface import StoreUnavailableError
 from hearthline.testbed.scenario import Metro
 from hearthline.testbed.simulator.scheduler import ProcessState
 from hearthline.testbed.simulator.usage import list_written_usage
+from tests.support.expected_failures import check_setup, expect_failure_if
 from tests.support.journal_simulation import (
     call_router,
     delete_and_restore,
@@ -21,7 +22,10 @@ from tests.support.journal_simulation import (
     restore_database,
     run_script,
 )
-from tests.support.simulator import METRO, create_cluster, submit_request
+from tests.support.simulation.requests import complete_request
+from tests.support.simulator import METRO, create_cluster, make_call, submit_request
+
+ROUTER_ID = f"{METRO}-router-0"
 
 
 async def delete_request(cluster, router_id, request_id):
@@ -195,3 +199,30 @@ def test_usage_is_exported_after_a_restore_while_deletes_are_erased(monkeypatch)
         assert request_id in {each.request_id for each in list_written_usage(cluster, METRO)}
 
     run_script(cluster, run_steps)
+
+
+@expect_failure_if("is_deleted_after_backup", "K35: a delete cannot reach a backup")
+def test_deleted_completion_cannot_be_read_from_a_backup(is_deleted_after_backup):
+    cluster = create_cluster()
+    database = cluster.journals[METRO].database
+
+    async def delete_completion():
+        await cluster.wait_until_ready()
+        record = await complete_request(cluster, ROUTER_ID)
+        backup = dict(database.entries)
+        call = await make_call(cluster, record, "delete", ROUTER_ID)
+        check_setup(call.http_status == 200, "the delete to succeed")
+        return record.request_id, backup if is_deleted_after_backup else dict(database.entries)
+
+    request_id, backup = cluster.scheduler.run(delete_completion())
+    other_cluster = create_cluster()
+    restore_database(other_cluster.journals[METRO].database, backup)
+    for path, stored in cluster.object_service.database.objects.items():
+        if path.startswith("registry/"):  # The other fleet lacks only the erasure marker.
+            other_cluster.object_service.database.write_object(path, stored.data, None)
+
+    async def fetch_from_backup():
+        await asyncio.sleep(30)
+        return await fetch_result(other_cluster, ROUTER_ID, request_id)
+
+    assert other_cluster.scheduler.run(fetch_from_backup()) == "request_deleted"

@@ -13,6 +13,9 @@ from hearthline.testbed.scenario import (
     Metro,
     Tenant,
 )
+from hearthline.testbed.simulator.engine import SimulatedEngine
+from tests.support.expected_failures import expect_failure
+from tests.support.simulation.blame import create_bad_request, create_metro
 from tests.support.simulation.limits import LIGHT, simulate_tenants
 from tests.support.simulator import METRO, create_cluster, create_request, run_requests
 
@@ -122,3 +125,38 @@ def test_flex_work_that_cannot_start_by_its_deadline_is_refused_at_once():
     assert 150 < len(calls) < 240
     assert max(call.ended_at - call.started_at for call in calls) < 0.01
     assert max(each.started_at for each in run.history.engine_runs) < run.history.started_at + 13
+
+
+@expect_failure("K51: long prompts take the fast GPUs that are not reserved")
+def test_flood_of_long_prompts_leaves_a_fast_gpu_of_a_small_fleet():
+    light = replace(LIGHT, prompt_tokens=(300, 4000))
+    heavy = Tenant("heavy", requests_per_s=25, prompt_tokens=4000, output_tokens=20)
+    if simulate_tenants(light)["light"]["refused_share"]:
+        raise RuntimeError("the light tenant is refused without the flood")
+    assert simulate_tenants(light, heavy)["light"]["refused_share"] == 0
+
+
+@pytest.mark.parametrize("is_flex", [False, True])
+@pytest.mark.parametrize("prompt_tokens", [50, 2000])
+def test_idle_gpu_takes_requests_between_another_tenants_slow_ones(
+    monkeypatch, prompt_tokens, is_flex
+):
+    """Requests that are slow to start do not make a GPU look slow to other tenants."""
+    cluster = create_metro(1)
+    start_run = SimulatedEngine.start_run
+
+    def delay_run(engine, body, connection):
+        delay_s = 3 if b'"bad' in body else 0
+        cluster.scheduler.main_process.call_later(delay_s, start_run, engine, body, connection)
+
+    monkeypatch.setattr(SimulatedEngine, "start_run", delay_run)
+    requests = []
+    for index in range(24):
+        slow = create_bad_request(index, 8000 * index, "other")
+        slow = replace(slow, row=replace(slow.row, prompt_tokens=prompt_tokens))
+        requests.append(replace(slow, is_background=True, is_flex=is_flex))
+        if index >= 20:
+            requests.append(create_request(100 + index, 8000 * index + 6000, 5, prompt_tokens))
+    records = run_requests(cluster, requests).history.requests
+    others = [record for record in records if record.tenant == "tenant"]
+    assert [record.calls[0].http_status for record in others] == [200] * 4

@@ -5,7 +5,12 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from hearthline.journal.records import Mode
 from hearthline.node.scheduling.ledger import GrantRejectedError, SlotLedger
+from hearthline.protocol.errors import Failure
+from hearthline.router.placement.prompts import build_prompt
+from hearthline.router.policy import build_policy
+from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.simulator import cluster as cluster_module
 from tests.support.background_requests import (
     create_uniform_metro,
@@ -13,7 +18,10 @@ from tests.support.background_requests import (
     read_records,
     submit_background,
 )
-from tests.support.simulator import METRO, make_call
+from tests.support.expected_failures import expect_failure
+from tests.support.simulator import METRO, create_cluster, make_call
+
+ROUTER_ID = f"{METRO}-router-0"
 
 
 async def start_without_power(cluster):
@@ -120,3 +128,30 @@ def test_prompts_that_fit_no_usable_gpu_block_no_other(monkeypatch, tenant_count
     cluster.scheduler.run(submit_batch())
     assert [run.label for run in list_runs(cluster)] == ["short"] * 6
     assert len(read_records(cluster)) == 40
+
+
+@expect_failure("K24: the budgets for waiting prompts are outside the router's bound")
+def test_admitted_prompts_fit_in_1_gib():
+    """Only the sizes are submitted, so that the test needs no such memory."""
+    cluster, byte_count = create_cluster(), 4 << 20
+    admission = cluster.routers[ROUTER_ID].router.requests._dependencies.admission
+    body = b'{"messages":[{"role":"user","content":"a"}]}'
+    prompt = build_prompt("tenant", {"messages": [{"role": "user", "content": "a"}]}, body)
+
+    async def admit_requests():
+        await cluster.wait_until_ready()
+        now = cluster.routers[ROUTER_ID].router.runtime.get_time()
+        options = {"byte_count": byte_count, "deadline_ms": None, "waited_s": 0}
+        arguments = (
+            MODEL,
+            prompt,
+            build_policy(Mode.BACKGROUND, is_flex=True),
+            now,
+        )
+        return [
+            admission.admit_request(f"t{index % 8}", *arguments, **options) for index in range(300)
+        ]
+
+    results = cluster.scheduler.run(admit_requests())
+    admitted_count = sum(not isinstance(result, Failure) for result in results)
+    assert 1.4 * admitted_count * byte_count < 1 << 30

@@ -6,9 +6,12 @@ import pytest
 
 from hearthline.protocol.errors import RequestError
 from hearthline.router.failures import JOURNAL_UNAVAILABLE, ROUTER_STALLED
+from hearthline.store import keys
 from hearthline.testbed.scenario import Metro
+from tests.support.simulation.failover import measure_overlap_s
 from tests.support.simulation.forwarding import (
     create_requests,
+    set_weights,
     submit_once,
     submit_to_busy_metros,
 )
@@ -55,3 +58,33 @@ def test_local_stall_does_not_hide_that_another_metro_may_run_the_request(remote
     expected_code = remote_failure.code if remote_failure else "metro_unavailable"
     assert cluster.scheduler.run(submit_requests()) == {expected_code}
     assert remote_count == 8
+
+
+@pytest.mark.parametrize("router_id", ["east-router-0", "west-router-0"])
+def test_request_runs_once_if_its_refused_record_is_adopted(router_id):
+    """A refused request whose record may still commit is not sent to a second metro."""
+    metros = (Metro("east", nodes=3, routers=2), Metro("west", nodes=3, routers=1))
+    cluster, killed_names = create_cluster(metros=metros, forwarding=True), []
+    database = cluster.journals["east"].database
+
+    def kill_owner_at_creation(sender, transaction, result):
+        if not killed_names and any(key.startswith(keys.WORK) for key, _ in transaction.puts):
+            killed_names.append(sender.name)
+            cluster.scheduler.main_process.call_soon(sender.kill)
+
+    async def submit_to_full_journal():
+        await cluster.wait_until_ready()
+        await set_weights(cluster, east=1000.0, west=0.001)
+        await asyncio.sleep(3)
+        quota_bytes, database.quota_bytes, database.is_quota_hard = database.quota_bytes, 1, True
+        (request,) = create_requests(1, output_tokens=3000)
+        call = asyncio.create_task(submit_once(cluster, request, router_id, is_background=True))
+        await asyncio.sleep(0.5)
+        database.quota_bytes = quota_bytes
+        overlap_s = await measure_overlap_s(cluster, 15)
+        await call
+        return overlap_s
+
+    cluster.journals["east"].observers.append(kill_owner_at_creation)
+    assert cluster.scheduler.run(submit_to_full_journal()) == 0
+    assert killed_names

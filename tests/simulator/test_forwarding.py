@@ -8,22 +8,29 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from hearthline.protocol import capabilities
 from hearthline.protocol.framing import encode_frame
 from hearthline.protocol.peer_messages import Call
 from hearthline.protocol.request_ids import parse_metro
+from hearthline.registry.models import Model
+from hearthline.registry.routing import Routing
 from hearthline.router.admission.readiness import RouterPhase
 from hearthline.router.failures import ROUTER_BUSY
+from hearthline.router.submission.key_lookup import LookupBudget
 from hearthline.testbed.scenario import Event, Links, Metro
 from hearthline.testbed.workload.bodies import Request
 from tests.support.simulation.forwarding import (
     ENTRY_ROUTER,
     create_fleet,
     create_requests,
+    set_routing,
     set_weights,
     submit_keyed,
     submit_once,
 )
-from tests.support.simulator import create_cluster, run_requests
+from tests.support.simulator import METRO, create_cluster, create_request, run_requests
+
+METROS = (Metro(METRO, nodes=1, routers=1), Metro("boulder", nodes=2, routers=1))
 
 
 def is_on_time(record):
@@ -301,3 +308,57 @@ def test_requests_skip_metros_that_know_the_model_but_have_no_gpu_for_it():
 
     run_requests(cluster, [], submit_requests)
     assert results == ["completed"] * 16
+
+
+@pytest.mark.parametrize("is_fixed", [False, True])
+@pytest.mark.parametrize(
+    ("arrival_ms", "is_flex"),
+    [(1000, False), (8000, False), (8000, True)],
+    ids=["moved", "new", "flex"],
+)
+def test_work_spills_only_without_a_fixed_metro(is_fixed, arrival_ms, is_flex):
+    """The work of a tenant with a fixed metro never runs on a neighbour's homes."""
+    reclaim = Event(2, "reclaim", metro=METRO, share=1, for_s=12)
+    cluster = create_cluster(metros=METROS, events=(reclaim,))
+    routing = Routing(1, {METRO: 1.0}, {"tenant" if is_fixed else "other": METRO})
+
+    request = replace(create_request(0, arrival_ms, output_tokens=900), is_flex=is_flex)
+    run = run_requests(cluster, [request], lambda: set_routing(cluster, routing))
+    node_ids = {engine_run.node_id for engine_run in run.history.engine_runs}
+    assert any(node_id.startswith("boulder") for node_id in node_ids) != is_fixed
+
+
+@pytest.mark.parametrize("has_lookup_budget", [False, True])
+@pytest.mark.parametrize(
+    ("model", "expected_status"),
+    [
+        (Model(is_removed=True), 404),
+        (Model(capabilities=(), allowed_fields=("fake_*",)), 400),
+        (Model(context_tokens=8, allowed_fields=("fake_*",)), 400),
+        (Model(allowed_fields=("other_*",)), 400),
+        (Model(allowed_fields=("fake_*",)), 200),
+    ],
+)
+def test_owner_refuses_a_new_request_and_attaches_a_repeat(
+    monkeypatch, model, expected_status, has_lookup_budget
+):
+    """A metro's catalogue applies to the requests that an entry with an older one forwards."""
+    required = [(capabilities.Capability.TOOLS, "tools")]
+    monkeypatch.setattr(capabilities, "list_required_capabilities", lambda _: required)
+    monkeypatch.setattr(LookupBudget, "take_budget", lambda _: has_lookup_budget)
+    cluster, requests = create_fleet(), create_requests(2, output_tokens=2)
+
+    async def change_catalogues():
+        await cluster.wait_until_ready()
+        (first,) = await submit_keyed(cluster, requests[:1])
+        entry_catalogue = cluster.routers[ENTRY_ROUTER].router.catalogue
+        (name,) = entry_catalogue.list_names()
+        for router_id, server in cluster.routers.items():
+            server.router.catalogue.set_entries({} if router_id == ENTRY_ROUTER else {name: model})
+        await asyncio.sleep(3)
+        assert list(entry_catalogue.list_remote_models()) == [name] * (not model.is_removed)
+        return first, *await submit_keyed(cluster, requests)
+
+    first, repeat, new = cluster.scheduler.run(change_catalogues())
+    assert repeat.request_id == first.request_id is not None
+    assert new.calls[0].http_status == expected_status

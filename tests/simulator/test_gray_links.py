@@ -1,5 +1,6 @@
 """Placement while every link turns gray, in virtual time."""
 
+import asyncio
 import statistics
 
 import pytest
@@ -7,7 +8,10 @@ from msgspec.structs import replace
 
 from hearthline.protocol.messages import Reserve
 from hearthline.testbed.outcomes import get_status, get_ttft_ms
-from hearthline.testbed.scenario import Event, Links, Metro
+from hearthline.testbed.plan import LinkState
+from hearthline.testbed.scenario import Event, GpuClass, Links, Metro
+from tests.support.expected_failures import expect_failure
+from tests.support.simulation.bills import OWNER_ROUTER, submit
 from tests.support.simulator import METRO, create_cluster, create_request, run_requests
 
 METROS = (Metro(METRO, nodes=40, routers=2),)
@@ -34,7 +38,7 @@ def run_with_lossy_links(seed):
     return run_requests(cluster, requests)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K86: 1.3% are refused on average")
+@expect_failure("K86: 1.3% are refused on average")
 def test_99_percent_are_accepted_while_every_link_turns_gray():
     """A lost segment can delay a pull beyond the 800 ms that a refusal may take."""
     for run in map(run_with_lossy_links, range(1, 9)):
@@ -103,3 +107,39 @@ def test_deadline_that_the_client_has_set_is_not_extended():
     requests = [replace(each, deadline_ms=800) for each in create_onset_requests(200)]
     records = run_requests(cluster, requests).history.requests
     assert {record.deadline_ms for record in records if record.request_id} == {800}
+
+
+def list_late_starts_ms(records):
+    accepted = [each for each in records if each.calls[0].first_token_at]
+    return [get_ttft_ms(each) for each in accepted if get_ttft_ms(each) > each.deadline_ms]
+
+
+@expect_failure("K58: a lost segment delays the grant of an accepted request")
+def test_accepted_requests_start_in_time_on_lossy_links():
+    event = Event(0, "degrade_link", share=1, rtt_ms=30, loss=0.2)
+    cluster = create_cluster(links=Links(rtt_ms=30), events=(event,))
+    run = run_requests(cluster, [create_request(i, 200 * i, 2) for i in range(40)])
+    assert list_late_starts_ms(run.history.requests) == []
+
+
+@pytest.mark.parametrize("rtt_ms", [55, 120])
+def test_idle_distant_home_gets_the_requests_that_near_homes_decline(rtt_ms):
+    """A search waits for a home whose link is healthy but slower than the metro's median."""
+    cluster = create_cluster(
+        metros=(Metro(METRO, nodes=3, dual_gpu_share=0, routers=1),),
+        gpu_classes=(GpuClass("fast", 1.0, 4, 8000, 60, 0.05, 60, 50),),
+        links=Links(rtt_ms=2, uplink_mbit=20),
+    )
+
+    async def fill_slots():
+        await cluster.set_link(next(iter(cluster.homes)), LinkState(rtt_ms=rtt_ms))
+        await cluster.wait_until_ready()
+        statuses = []
+        for index in range(10):
+            await asyncio.sleep(0.5)
+            options = {"token_count": 3000, "is_background": True, "is_streaming": False}
+            record = await submit(cluster, OWNER_ROUTER, index, **options)
+            statuses.append(record.calls[0].http_status)
+        return statuses
+
+    assert cluster.scheduler.run(fill_slots()) == [200] * 10

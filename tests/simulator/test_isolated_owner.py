@@ -8,7 +8,9 @@ from msgspec.structs import replace
 from hearthline.node import agent
 from hearthline.node.unclaimed import assign_unclaimed
 from hearthline.protocol.messages import UNCLAIMED_TIMEOUT_S
+from hearthline.router.admission.control import AdmissionControl
 from hearthline.testbed.simulator.network import cut_routes
+from tests.support.expected_failures import expect_failure
 from tests.support.simulation.failover import (
     LONG_OUTPUT_TOKENS,
     count_runs_after_partition,
@@ -189,3 +191,14 @@ def test_finished_attempt_of_a_live_owner_is_not_reported(monkeypatch):
 
     cluster.scheduler.run(submit_requests())
     assert not reports
+
+
+@expect_failure("K492: a link that fails just before an attempt's end looks idle")
+def test_attempt_that_finishes_right_after_the_partition_is_adopted():
+    assert count_runs_after_partition(60) == 1
+
+
+@expect_failure("K472: a router without memory for flex work cannot adopt the request")
+def test_polls_through_a_full_router_keep_a_queued_flex_request(monkeypatch):
+    monkeypatch.setattr(AdmissionControl, "can_adopt_flex", lambda _: False)
+    assert poll_queued_request_in_partition(wait_s=1).error_code != "request_cancelled"

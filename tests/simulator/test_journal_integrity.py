@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from unittest.mock import Mock
 
 import pytest
 
@@ -11,6 +12,7 @@ from hearthline.registry.changes import (
     CreateTenant,
     RevokeKey,
 )
+from hearthline.router import maintenance as journal_maintenance
 from hearthline.store import keys
 from hearthline.store.corruption import count_corrupt_values
 from hearthline.store.interface import Transaction
@@ -90,3 +92,19 @@ def test_router_applies_a_revocation_before_it_serves_again():
         assert set(results) == {"journal_unavailable", "invalid_api_key"}
 
     run_script(cluster, check_revocation)
+
+
+def test_outcomes_expire_although_another_step_always_fails(monkeypatch):
+    """An unexpected exception in the journal's maintenance ends no router."""
+    monkeypatch.setattr(journal_maintenance, "expire_texts", Mock(side_effect=ValueError))
+    monkeypatch.setattr(journal_maintenance, "_logger", logger := Mock(), raising=False)
+    cluster = create_cluster(journal=Journal(retention_s=8, stored_retention_s=8))
+    router_id = next(iter(cluster.routers))
+
+    async def check_expiry():
+        request_id = (await submit_request(cluster, router_id)).request_id
+        await asyncio.sleep(20)
+        assert await fetch_result(cluster, router_id, request_id) == "request_expired"
+
+    run_script(cluster, check_expiry)
+    assert logger.exception.called

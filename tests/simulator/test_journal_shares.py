@@ -13,9 +13,11 @@ from hearthline.store.interface import Transaction
 from hearthline.testbed.history import Call, RequestRecord
 from hearthline.testbed.load.transport import CallRecorder
 from hearthline.testbed.scenario import GpuClass, Journal, Metro
+from tests.support.expected_failures import check_setup, expect_failure, expect_failure_if
 from tests.support.journal_simulation import call_router, fetch_result, run_script
 from tests.support.simulation.blame import submit_labelled_request
 from tests.support.simulation.limits import QUOTA_BYTES, run_logprob_batch
+from tests.support.simulation.requests import submit_background
 from tests.support.simulator import METRO, create_cluster, create_request, submit_request
 
 
@@ -279,3 +281,55 @@ def test_backlog_that_grows_after_each_rolling_restart_leaves_space_for_others(m
         assert await list_error_codes(cluster, "other") == [None] * 3
 
     run_script(cluster, submit_after_restarts)
+
+
+@expect_failure_if("is_restarted", "K392: the size of a tenant's outcomes is only in memory")
+def test_tenant_whose_outcomes_fill_its_share_stays_refused(monkeypatch, is_restarted):
+    monkeypatch.setattr("hearthline.store.values._MIN_COMPRESSED_BYTES", 1 << 30)
+    cluster = create_cluster(
+        gpu_classes=(GpuClass("fast", 1, 2, 8000, 4000, 0.0, 50, 40),),
+        metros=(Metro(METRO, nodes=2, routers=1),),
+        journal=Journal(quota_bytes=1_200_000),
+    )
+    (router_id,) = cluster.routers
+
+    async def submit_large_request():
+        return (await submit_request(cluster, router_id, 4000)).calls[0].error_code
+
+    async def submit_beyond_share():
+        await cluster.wait_until_ready()
+        for _ in range(40):
+            error_code = await submit_large_request()
+            await asyncio.sleep(1)
+        check_setup(error_code == "journal_unavailable", "the tenant to fill its share")
+        if is_restarted:
+            await cluster.restart("router", router_id, "intact")
+        await asyncio.sleep(10)
+        return await submit_large_request()
+
+    assert cluster.scheduler.run(submit_beyond_share()) == "journal_unavailable"
+
+
+@expect_failure("K183: the outputs of interactive requests are not reserved in the journal")
+def test_running_requests_of_one_tenant_do_not_fill_the_journal(monkeypatch):
+    monkeypatch.setattr("hearthline.store.values._MIN_COMPRESSED_BYTES", 1 << 30)
+    cluster = create_cluster(
+        gpu_classes=(GpuClass("fast", 1, 12, 8000, 1000, 0.0, 50, 40),),
+        metros=(Metro(METRO, nodes=2, routers=1),),
+        journal=Journal(quota_bytes=1_200_000),
+    )
+    (router_id,), request = cluster.routers, create_request(output_tokens=4000, prompt_tokens=10)
+    request = replace(request, row=replace(request.row, tenant="batch"))
+
+    async def submit_after_batch():
+        await cluster.wait_until_ready()
+        await asyncio.gather(*(submit_background(cluster, router_id, request) for _ in range(24)))
+        await asyncio.sleep(30)
+        return await submit_request(cluster, router_id, 2)
+
+    assert cluster.scheduler.run(submit_after_batch()).calls[0].error_code is None
+
+
+@expect_failure("K391: before its first completion, a router cannot know how long requests run")
+def test_flex_batch_that_its_reservations_delay_is_refused_or_completes(monkeypatch):
+    assert set(run_logprob_batch(monkeypatch, max_tokens=8000)) == {"completed"}

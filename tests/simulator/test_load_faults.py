@@ -10,6 +10,7 @@ from hearthline.protocol.messages import IDLE_PING_INTERVAL_S, Pull
 from hearthline.testbed.history import FaultRecord
 from hearthline.testbed.outcomes import get_status, get_ttft_ms
 from hearthline.testbed.scenario import Event, GpuClass, Links, Metro
+from tests.support.expected_failures import expect_failure
 from tests.support.simulator import METRO, create_cluster, create_request, run_requests
 
 UNIFORM_GPUS = (GpuClass("uniform", 1, 4, 4000, 60, 0.05, 50, 40),)
@@ -46,9 +47,7 @@ def simulate_gray_home(seed):
     return run_requests(cluster, create_steady_requests(30)), gray_id, pull_times, reply_times
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="K82: a speed goal; an idle link is probed every 5 s"
-)
+@expect_failure("K82: a speed goal; an idle link is probed every 5 s")
 def test_gray_home_stops_pulling_within_2_s():
     """About half of all seeds miss the goal."""
     for seed in range(1, 11):

@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from hearthline.registry.changes import SetRouting
 from hearthline.registry.routing import Routing
@@ -14,7 +15,7 @@ from tests.support.simulation.forwarding import (
     set_weights,
 )
 from tests.support.simulation.restores import commit_change
-from tests.support.simulator import create_cluster
+from tests.support.simulator import create_cluster, run_requests
 
 
 def test_table_reaches_a_metro_that_forwards_nothing():
@@ -82,3 +83,33 @@ def test_metro_of_weight_0_makes_an_entry_ready_only_with_a_fixed_tenant(tenant_
         return router.service.is_ready
 
     assert cluster.scheduler.run(check_readiness()) == bool(tenant_metros)
+
+
+def set_metros(cluster, metros):
+    router = cluster.routers["east-router-0"].router
+    router.apply_config(replace(router.config, metros=metros))
+
+
+def list_linked_routers(cluster):
+    """Return the routers that have a link to a home of the metro `east`."""
+    return sorted(
+        router_id
+        for router_id, each in cluster.routers.items()
+        if any(node.link.peer.metro == "east" for node in each.router.fleet.nodes.values())
+    )
+
+
+def test_home_leaves_a_former_neighbour_and_learns_every_router_of_a_new_one():
+    """Homes follow the routers' `[[metros]]` and the sessions of neighbouring metros."""
+    east = Metro("east", nodes=1, routers=1)
+    cluster, linked_ids = create_cluster(metros=(east, Metro("west", nodes=1, routers=2))), []
+
+    async def change_neighbours():
+        (west,) = cluster.routers["east-router-0"].router.config.metros
+        for changes in ({"is_neighbour": False}, {"link_addresses": west.link_addresses[:1]}):
+            set_metros(cluster, (replace(west, **changes),))
+            await asyncio.sleep(5)
+            linked_ids.append(list_linked_routers(cluster))
+
+    run_requests(cluster, [], change_neighbours)
+    assert linked_ids == [["east-router-0"], ["east-router-0", "west-router-0", "west-router-1"]]

@@ -2,15 +2,19 @@
 
 import asyncio
 
+import pytest
+
 from hearthline.protocol.messages import UNCLAIMED_TIMEOUT_S
 from hearthline.store import keys
 from hearthline.testbed.scenario import Metro
 from hearthline.testbed.simulator.network import cut_routes
+from tests.support.expected_failures import expect_failure
 from tests.support.simulation.failover import (
     LONG_OUTPUT_TOKENS,
     cut_journal_routes,
     list_busy_homes,
     measure_overlap_s,
+    measure_overlap_with_late_adopter,
     start_long_request,
 )
 from tests.support.simulation.forwarding import (
@@ -176,3 +180,9 @@ def test_client_gets_no_token_of_an_attempt_after_the_next_has_started(monkeypat
     runs = cluster.collect_history(0, [], []).engine_runs
     _, second_started_at = sorted(run.started_at for run in runs)
     assert call.last_token_at <= second_started_at
+
+
+@expect_failure("K390: a home takes a partition from an unknown router for a journal outage")
+@pytest.mark.parametrize("stop_method", ["kill", "drain"])
+def test_attempt_stops_if_its_home_does_not_know_of_the_adopter(monkeypatch, stop_method):
+    assert measure_overlap_with_late_adopter(monkeypatch, stop_method) == 0

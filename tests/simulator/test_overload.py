@@ -22,6 +22,7 @@ from hearthline.testbed.scenario import (
 )
 from hearthline.testbed.simulator.configs import SimulationSettings
 from hearthline.testbed.simulator.runner import simulate_scenario
+from tests.support.expected_failures import expect_failure
 from tests.support.simulator import METRO, create_cluster, create_request, run_requests
 
 SEEDS = 1, 2, 3
@@ -89,7 +90,7 @@ def test_sustained_overload_keeps_goodput_and_deadlines(runs, index):
     assert figures["recovery_s"] <= 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K59: it takes three round trips")
+@expect_failure("K59: it takes three round trips")
 def test_tenant_within_its_share_gets_a_busy_reply_within_the_target():
     """Such replies are the slowest of an overload's onset, and are its p99 for some seeds."""
     links = Links(rtt_ms=(80, 80))

@@ -3,13 +3,16 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
+from tests.support.expected_failures import expect_failure
 from tests.support.simulation.bills import (
     ENTRY_ROUTER,
     OWNER_ROUTER,
     TOKEN_COUNT,
 )
 from tests.support.simulation.receipts import bill_delivery_during_outage
+from tests.support.simulator import create_cluster, make_call, submit_request
 
 
 def test_drain_waits_for_pending_receipts(monkeypatch):
@@ -43,3 +46,38 @@ def test_repeated_receipt_is_kept_and_billed_once(monkeypatch):
 def test_delivery_is_billed_after_a_journal_outage_of_6_minutes(monkeypatch, router_id):
     billed_count = bill_delivery_during_outage(monkeypatch, router_id, lambda _: asyncio.sleep(360))
     assert billed_count == TOKEN_COUNT
+
+
+def fetch_unstored_text(monkeypatch, is_receipt_lost):
+    cluster = create_cluster()
+    owner_id, other_id, _ = cluster.routers
+
+    async def fetch_after_delivery():
+        await cluster.wait_until_ready()
+        service = cluster.routers[owner_id].router.service
+        submit = service.submit
+        monkeypatch.setattr(service, "submit", lambda each: submit(replace(each, is_stored=False)))
+        if is_receipt_lost:
+            monkeypatch.setattr(service, "report_delivery", lambda *_: None)
+        record = await submit_request(cluster, owner_id)
+        await asyncio.sleep(90)
+        return await make_call(cluster, record, "fetch", other_id, 1)
+
+    return cluster.scheduler.run(fetch_after_delivery())
+
+
+def test_unstored_text_is_erased_after_its_receipt(monkeypatch):
+    assert fetch_unstored_text(monkeypatch, is_receipt_lost=False).http_status == 410
+
+
+@expect_failure("K440: only the receipt starts the erasure")
+def test_delivered_unstored_text_is_erased_without_its_receipt(monkeypatch):
+    assert fetch_unstored_text(monkeypatch, is_receipt_lost=True).http_status == 410
+
+
+@expect_failure("K130, K448: only a router's memory has a receipt before its commit")
+def test_delivery_is_billed_if_its_router_dies_during_a_journal_outage(monkeypatch):
+    async def kill_router(cluster):
+        await cluster.kill("router", OWNER_ROUTER)
+
+    assert bill_delivery_during_outage(monkeypatch, OWNER_ROUTER, kill_router) == TOKEN_COUNT

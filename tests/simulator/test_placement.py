@@ -12,10 +12,16 @@ from hearthline.router.placement.external_costs import compute_energy_weight
 from hearthline.testbed.outcomes import get_status, get_ttft_ms, is_clean_800
 from hearthline.testbed.report.phases import PhaseTable
 from hearthline.testbed.report.usage import compute_joules
-from hearthline.testbed.scenario import Event, GpuClass, Metro
+from hearthline.testbed.scenario import Engines, Event, GpuClass, Metro
 from hearthline.testbed.workload.bodies import Request, plan_requests
 from hearthline.testbed.workload.trace import TraceRow
-from tests.support.simulator import METRO, create_cluster, create_request, run_requests
+from tests.support.simulator import (
+    METRO,
+    create_cluster,
+    create_request,
+    run_requests,
+    submit_request,
+)
 
 SLOW = GpuClass(
     name="slow",
@@ -281,3 +287,30 @@ def test_homes_whose_power_flaps_get_no_long_streams_after_their_first_cut():
         if each.node_id in flapping_ids
     ]
     assert 0 < max(start_times_s) < 9
+
+
+def test_unexpected_cache_miss_is_not_moved_as_a_stall():
+    """A prefix that the agent expects in the cache, but that the engine has evicted."""
+    gpu_class = GpuClass("uniform", 1, 4, 3000, 60, 0.05, 50, 40)
+    cluster = create_cluster(gpu_classes=(gpu_class,), engines=Engines(cache_tokens=16))
+    rows = [TraceRow(8000 * i, METRO, "tenant", "c", 12_000 + 100 * i, 20, True) for i in range(2)]
+    run = run_requests(cluster, plan_requests(rows, seed=1))
+    first, second = run.history.engine_runs
+    assert (first.node_id, run.violations) == (second.node_id, [])
+
+
+def test_every_router_learns_that_work_has_stopped_after_a_power_cut():
+    """What routers know of a home's slots, which the dashboard shows."""
+    cluster = create_cluster(metros=(Metro(METRO, nodes=1, routers=5),))
+    (node_id,) = cluster.homes
+
+    async def count_used_slots():
+        await cluster.wait_until_ready()
+        await submit_request(cluster, f"{METRO}-router-0", 3000, is_background=True)
+        await asyncio.sleep(1)
+        await cluster.set_budget(node_id, 0)
+        await asyncio.sleep(3)
+        nodes = [each.router.fleet.nodes[node_id] for each in cluster.routers.values()]
+        return sum(gpu.state.used_slots for node in nodes for gpu in node.gpus)
+
+    assert cluster.scheduler.run(count_used_slots()) == 0

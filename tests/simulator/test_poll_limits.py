@@ -7,7 +7,8 @@ import pytest
 from hearthline.journal.records import RequestInfo
 from hearthline.journal.requests import RequestJournal
 from hearthline.testbed.simulator.network import cut_routes
-from tests.support.simulation.bills import submit
+from tests.support.expected_failures import expect_failure
+from tests.support.simulation.bills import ENTRY_ROUTER, create_fleet, submit
 from tests.support.simulator import METRO, create_cluster, make_call, submit_request
 
 OWNER_ID, OTHER_ID = f"{METRO}-router-0", f"{METRO}-router-1"
@@ -98,3 +99,18 @@ def test_polls_read_a_bounded_amount_of_prompts_at_once(monkeypatch):
     monkeypatch.setattr(RequestJournal, "read_info", read_and_measure)
     assert cluster.scheduler.run(poll_large_request()) == {RequestInfo}
     assert 0 < max(in_flight_bytes) <= 512 << 10
+
+
+@expect_failure("K129: a fetch waits for the timeouts of another metro's silent routers")
+def test_fetch_from_a_silent_metro_returns_within_its_wait():
+    cluster, wait_s = create_fleet(), 0.2
+
+    async def fetch_from_silent_metro():
+        await cluster.wait_until_ready()
+        record = await submit(cluster, ENTRY_ROUTER, is_background=True)
+        for router_id in cluster.plan.metros[METRO].router_ids:
+            cluster.hosts[router_id].is_partitioned = True
+        return await make_call(cluster, record, "fetch", ENTRY_ROUTER, wait_s)
+
+    call = cluster.scheduler.run(fetch_from_silent_metro())
+    assert call.ended_at - call.started_at <= wait_s + 0.5

@@ -11,6 +11,7 @@ from hearthline.router.admission.tenants import Tenants
 from hearthline.router.failures import ROUTER_BUSY
 from hearthline.router.limits.counters import Bucket
 from hearthline.router.submission.local import LocalSubmitter
+from tests.support.expected_failures import expect_failure
 from tests.support.simulation.blame import submit_labelled_request
 from tests.support.simulation.forwarding import (
     create_fleet,
@@ -196,3 +197,9 @@ def test_repeats_attach_above_the_rate_limit_and_do_not_raise_it(monkeypatch, me
     *repeats, new = run_keyed_calls(monkeypatch, [f"{metro}-router-0"], schedule)
     assert {record.request_id for record in repeats} == {repeats[0].request_id} != {None}
     assert get_error_code(new) == "rate_limit_exceeded"
+
+
+@expect_failure("K248: without the granting router and its standby, each has the whole burst")
+def test_burst_of_a_rate_limit_holds_just_after_any_two_routers_are_paused(monkeypatch):
+    for paused_indexes in itertools.combinations(range(4), 2):
+        assert count_burst_after_pause(monkeypatch, paused_indexes) <= 7

@@ -6,9 +6,12 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.testbed.plan import LinkState
+from tests.support.expected_failures import expect_failure, expect_failure_if
 from tests.support.simulation.bills import ENTRY_ROUTER, OWNER_ROUTER, create_fleet, submit
 from tests.support.simulation.forwarding import submit_to_busy_metros
-from tests.support.simulator import METRO, create_cluster
+from tests.support.simulator import METRO, create_cluster, submit_request
+
+ROUTER_ID = f"{METRO}-router-0"
 
 
 def submit_to_silent_homes(router_id, owner_rtt_ms=0):
@@ -61,3 +64,32 @@ def test_idle_fleet_is_not_busy_after_a_slow_read_of_a_history(monkeypatch, read
 
     monkeypatch.setattr(service, "submit", submit_after_slow_read)
     assert cluster.scheduler.run(submit_turn()).error_code == "router_stalled"
+
+
+@expect_failure_if("is_paused", "K47: a router without CPU time sends nothing")
+def test_request_is_refused_or_starts_within_800_ms(is_paused):
+    cluster = create_cluster()
+
+    async def submit_during_pause():
+        await cluster.wait_until_ready()
+        if is_paused:
+            cluster.routers[ROUTER_ID].pause()
+            asyncio.get_running_loop().call_later(2, cluster.routers[ROUTER_ID].resume)
+        return await submit_request(cluster, ROUTER_ID)
+
+    (call,) = cluster.scheduler.run(submit_during_pause()).calls
+    assert (call.first_token_at or call.ended_at) - call.started_at <= 0.8
+
+
+@expect_failure("K49: a refusal waits for the timeout of the record's commit")
+def test_refusal_without_a_journal_takes_at_most_800_ms():
+    cluster = create_cluster()
+
+    async def submit_without_journal():
+        await cluster.wait_until_ready()
+        for replica_id in cluster.plan.metros[METRO].replica_ids:
+            await cluster.pause("journal", replica_id)
+        return await submit_request(cluster, ROUTER_ID, 2)
+
+    (call,) = cluster.scheduler.run(submit_without_journal()).calls
+    assert call.ended_at - call.started_at <= 0.8

@@ -6,13 +6,19 @@ import pytest
 
 from hearthline.store import keys
 from hearthline.testbed.simulator.scheduler import ProcessState
+from tests.support.expected_failures import expect_failure_if
 from tests.support.journal_simulation import (
     delete_and_restore,
     fetch_result,
+    replace_machine,
     restore_database,
     run_script,
 )
+from tests.support.simulation.requests import complete_request
+from tests.support.simulation.restores import restore_erased_texts
 from tests.support.simulator import METRO, create_cluster, submit_request
+
+ROUTER_ID = f"{METRO}-router-0"
 
 
 @pytest.mark.parametrize("expected", ["completed", "request_lost"])
@@ -96,3 +102,29 @@ def test_stream_that_a_restore_interrupts_ends_as_lost(is_in_backup):
         assert (await stream).calls[0].error_code == "request_lost"
 
     run_script(cluster, interrupt_stream)
+
+
+@expect_failure_if(
+    "is_after_backup", "K6: the write was not archived, so only the lost disks had it"
+)
+def test_completion_outlasts_a_restore(is_after_backup):
+    cluster = create_cluster()
+    database = cluster.journals[METRO].database
+
+    async def fetch_after_restore():
+        await cluster.wait_until_ready()
+        earlier_backup, cluster.object_service.state = dict(database.entries), ProcessState.DEAD
+        record = await complete_request(cluster, ROUTER_ID)
+        restore_database(database, earlier_backup if is_after_backup else dict(database.entries))
+        cluster.object_service.state = ProcessState.RUNNING
+        await asyncio.sleep(20)
+        return await fetch_result(cluster, ROUTER_ID, record.request_id)
+
+    assert cluster.scheduler.run(fetch_after_restore()) == "completed"
+
+
+@pytest.mark.parametrize("disturb_router", [lambda simulated: None, replace_machine])
+def test_restore_returns_no_unstored_text(monkeypatch, disturb_router):
+    """A restore drops all `store: false` text, because it can lose the delivery that erased it."""
+    results, text_keys = restore_erased_texts(monkeypatch, disturb_router)
+    assert (results, text_keys) == (["request_deleted"] * 3, [])

@@ -6,6 +6,7 @@ import pytest
 
 from hearthline.protocol.messages import StopReason
 from hearthline.testbed.scenario import Metro
+from tests.support.expected_failures import expect_failure
 from tests.support.failed_answers import (
     add_response_format,
     fail_answers,
@@ -91,3 +92,16 @@ def test_only_a_request_with_a_schema_is_withheld(monkeypatch, has_schema):
     bills, _ = run_and_read_bills(cluster, run_script)
     assert (count_received_tokens(records[0]) == 0) == has_schema
     assert (bills[records[0].request_id][1] == 0) == has_schema
+
+
+@expect_failure("K267: the received text is free")
+def test_streamed_text_that_violates_its_schema_is_not_free(monkeypatch):
+    cluster, records = create_cluster(metros=(Metro(METRO, nodes=1, routers=1),)), []
+    add_response_format(monkeypatch)
+    fail_answers(monkeypatch, StopReason.INVALID_OUTPUT, lambda index: True)
+
+    async def run_script():
+        records.append(await submit(cluster, OWNER_ROUTER))
+
+    bills, _ = run_and_read_bills(cluster, run_script)
+    assert bills[records[0].request_id][1] == count_received_tokens(records[0])

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from hearthline.node.scheduling.ledger import GrantRejectedError
 from hearthline.protocol.messages import StopReason
+from hearthline.testbed.scenario import Metro
 from hearthline.testbed.simulator import cluster as cluster_module
 from tests.support.background_requests import (
     create_uniform_metro,
@@ -15,12 +16,15 @@ from tests.support.background_requests import (
     read_records,
     submit_background,
 )
+from tests.support.expected_failures import expect_failure
+from tests.support.journal_simulation import run_script
 from tests.support.simulation.blame import (
+    GPU_CLASS,
     crash_only_usable_engine,
     report_crash,
     submit_crashing_requests,
 )
-from tests.support.simulator import METRO, make_call
+from tests.support.simulator import METRO, create_cluster, make_call
 
 
 @pytest.mark.parametrize("large_index", range(6))
@@ -170,3 +174,53 @@ def test_moved_work_leaves_the_reserved_slots_of_an_idle_gpu():
         return await submit_background(cluster, router_id, tenant="other")
 
     assert cluster.scheduler.run(restore_one_home()).request_id
+
+
+@expect_failure("K481: the engine seems to work")
+def test_late_crashes_of_the_only_usable_engine_are_not_blamed_on_a_request():
+    assert crash_only_usable_engine([3, 15, 20]).error_code != "engine_crashed"
+
+
+@expect_failure("K519: the engine may be faulty")
+def test_crashing_tenant_is_refused_although_the_only_usable_engine_completes_nothing():
+    cluster = create_uniform_metro(2, 1)
+    assert submit_crashing_requests(cluster, has_valid_requests=False) == "crash_limit_exceeded"
+
+
+@expect_failure("K553: each GPU needs a completion")
+def test_crashing_tenant_is_refused_although_the_second_gpu_of_the_home_is_stopped():
+    metro = Metro(METRO, nodes=2, dual_gpu_share=1.0)
+    cluster = create_cluster(metros=(metro,), gpu_classes=(GPU_CLASS,))
+    assert submit_crashing_requests(cluster, has_valid_requests=True) == "crash_limit_exceeded"
+
+
+@pytest.mark.parametrize("budget_watts", [0, 100])
+def test_long_prompts_that_wait_leave_a_small_gpu_to_their_tenant(monkeypatch, budget_watts):
+    """Requests that wait to move count only against the slots that they could use."""
+    build_node_config = cluster_module.build_node_config
+
+    def build_config_with_context(plan, home, settings):
+        config = build_node_config(plan, home, settings)
+        context_tokens = 32_768 if home.node_id == next(iter(plan.homes)) else 600
+        return replace(config, engines=(replace(config.engines[0], context_tokens=context_tokens),))
+
+    monkeypatch.setattr(cluster_module, "build_node_config", build_config_with_context)
+    cluster = create_uniform_metro(2, 1)
+    (router_id,), (large_id, _) = cluster.routers, cluster.homes
+
+    async def run_steps():
+        for _ in range(2):  # The second pass fails if the first leaves a wrong count.
+            for index in range(11):
+                record = await submit_background(cluster, router_id, 900, 1000, text_key=str(index))
+                assert record.request_id
+                await asyncio.sleep(1)
+            await cluster.set_budget(large_id, budget_watts)
+            await asyncio.sleep(5)
+            for _ in range(5):
+                assert (await submit_background(cluster, router_id, 300)).request_id
+                await asyncio.sleep(1)
+            await cluster.set_budget(large_id, 10_000)
+            await asyncio.sleep(150)
+            assert not read_records(cluster)
+
+    run_script(cluster, run_steps)

@@ -3,9 +3,14 @@
 import pytest
 
 
+def expect_failure(reason: str, raises: type[Exception] = AssertionError):
+    """Mark the test of an open bug. `reason` starts with the bug's ID in `journal/bugs/`."""
+    return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
+
+
 def expect_failure_if(parameter_name: str, reason: str):
     """Run a test with `parameter_name` False, which must pass, and True, which must fail."""
-    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+    mark = expect_failure(reason)
     cases = [pytest.param(False, id="control"), pytest.param(True, id="trigger", marks=mark)]
     return pytest.mark.parametrize(parameter_name, cases)
 

@@ -1,6 +1,8 @@
 """A replica whose log or database is damaged neither decides an election nor answers a router."""
 
+import asyncio
 import contextlib
+import resource
 import sys
 
 import pytest
@@ -11,6 +13,7 @@ from hearthline.store.witness.messages import Phase
 from tests.support.journal import (
     BLOCK_BYTES,
     ReplicaGroup,
+    WriteLoad,
     assert_recovered,
     start_router_load,
 )
@@ -129,3 +132,23 @@ async def test_damaged_leader_is_the_source_of_no_backup(start_group, tmp_path):
     assert (backup.returncode != 0, "differ" in backup.stderr) == (True, True)
     group.start(empty)
     assert await group.read_replica(empty, b"KEY") == {b"KEY": value}
+
+
+async def test_replicas_lose_nothing_and_resume_by_themselves_once_space_is_freed(tmp_path):
+    with contextlib.closing(ReplicaGroup(tmp_path, 3)) as group:
+        await group.bootstrap()
+        async with contextlib.AsyncExitStack() as stack:
+            load = WriteLoad(await group.open_store())
+            stack.push_async_callback(load.close)
+            await load.wait_for_writes()
+
+            leader = await group.wait_for_leader()
+            group.set_file_size_limit(0, *group.names)
+            await group.wait_for_phase(leader, Phase.WAITING)
+            with pytest.raises(StoreUnavailableError):
+                await load.store.transact(Transaction(puts=[(b"key", b"value")]))
+            await asyncio.sleep(2)  # The supervisors try to restart etcd on the full disks.
+
+            group.set_file_size_limit(resource.RLIM_INFINITY, *group.names)
+            await group.wait_for_voters()
+            assert await load.find_lost_keys() == []

@@ -3,16 +3,26 @@
 import asyncio
 import contextlib
 import functools
+import os
 import signal
+import sys
 
 import pytest
 
 from hearthline.replica import operations
 from hearthline.store.interface import Transaction
+from hearthline.store.witness.messages import Phase
 from tests.support.journal import WITNESS_DELAY_S, ReplicaGroup, WriteLoad, assert_recovered
 from tests.support.waiting import wait_for_result
 
 UNSEEN_COMMIT_COUNT = 200
+NO_ELECTION_TIMEOUT_COMMAND = (
+    sys.executable,
+    "-c",
+    "import runpy, hearthline.replica.rules as rules;"
+    "rules.ELECTION_TIMEOUT_S = 3600;"
+    "runpy.run_module('hearthline', run_name='__main__')",
+)
 
 
 @pytest.fixture
@@ -96,3 +106,16 @@ async def test_paused_leader_confirms_no_write_that_it_does_not_store(group, sta
         await wait_for_result(lambda name=name: any((group.directory / name).glob("archived/*")))
     await assert_recovered(group, load)
     assert (await operations.describe_group(group.config)).is_healthy
+
+
+async def test_start_does_not_await_an_election_that_needs_a_paused_etcd(start_group):
+    """A paused etcd takes no part in an election, although its supervisor answers."""
+    group, load = await start_group(commands={"b": NO_ELECTION_TIMEOUT_COMMAND})
+    await load.wait_for_writes(200)
+    etcd_pid = (await group.fetch_status("a")).etcd_pid
+    os.kill(etcd_pid, signal.SIGSTOP)
+    group.kill("b")
+    group.start("b")
+    await group.wait_for_phase("b", Phase.VOTER)
+    os.kill(etcd_pid, signal.SIGCONT)
+    await assert_recovered(group, load)

@@ -8,6 +8,7 @@ import psutil
 
 from hearthline.replica import operations
 from hearthline.store.witness.messages import Phase
+from tests.support.expected_failures import expect_failure
 from tests.support.journal import ReplicaGroup
 from tests.support.waiting import wait_for_result
 
@@ -60,3 +61,14 @@ async def test_slow_disk_that_no_majority_needs_does_not_raise_the_timeout(tmp_p
         group.start("a", "b")
         status = await group.wait_for_phase("a", Phase.VOTER)
         assert "--election-timeout=500" in psutil.Process(status.etcd_pid).cmdline()
+
+
+@expect_failure("K533: etcd starts four times", raises=TimeoutError)
+async def test_replicas_on_slow_disks_serve_within_30_seconds_of_a_power_cut(tmp_path):
+    with contextlib.closing(ReplicaGroup(tmp_path, 3, election_timeout_ms=3000)) as group:
+        group.enable_fsync_delays()
+        await group.bootstrap()
+        group.set_fsync_delay(0.7, *group.names)
+        group.kill(*group.names)
+        group.start(*group.names)
+        await asyncio.wait_for(group.wait_for_phase("a", Phase.VOTER), 30)

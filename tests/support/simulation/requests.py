@@ -1,17 +1,14 @@
 """Creates a simulated metro, and submits requests to it."""
 
-import pytest
+import asyncio
 
 from hearthline.testbed.history import Call, RequestRecord
 from hearthline.testbed.load.transport import CallRecorder
 from hearthline.testbed.scenario import GpuClass, Metro
-from tests.support.simulator import METRO, create_cluster
+from tests.support.expected_failures import check_setup
+from tests.support.simulator import METRO, create_cluster, submit_request
 
 GPU_CLASS = GpuClass("test", 1.0, 12, 8000, 30, 0.0, 50, 25)
-
-
-def expect_failure(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 def create_metro(node_count, router_count):
@@ -43,3 +40,10 @@ async def start_request(cluster, router_id, request):
 
 def get_error_code(record):
     return record.calls[0].error_code
+
+
+async def complete_request(cluster, router_id):
+    record = await submit_request(cluster, router_id)
+    check_setup(record.calls[0].result == "completed", "the request to complete")
+    await asyncio.sleep(3)
+    return record
