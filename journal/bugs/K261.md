@@ -8,7 +8,7 @@
 
 **Cause:** The tasks were started once, and an exception was only logged.
 
-**Fix:** `etcd/background_loops.py` restarts them after 1 s. The witness's loops end and restart together.
+**Fix:** `etcd/store.py` restarts them after 1 s. The witness's loops end and restart together.
 
 **Test:** `tests/journal/test_background_loops.py`.
 

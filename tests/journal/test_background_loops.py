@@ -5,8 +5,7 @@ import socket
 
 import pytest
 
-from hearthline.store.etcd.background_loops import restart_on_error
-from hearthline.store.etcd.store import EtcdStore
+from hearthline.store.etcd.store import EtcdStore, restart_on_error
 from hearthline.store.witness.client import Witness
 from hearthline.store.witness.state_file import StateFile
 from tests.support.waiting import wait_for_result

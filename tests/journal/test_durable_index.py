@@ -2,8 +2,7 @@ import asyncio
 import itertools
 from unittest.mock import AsyncMock, Mock
 
-from hearthline.replica.durable_index import DurableIndexTracker
-from hearthline.replica.log_progress import LogProgress
+from hearthline.replica.log_progress import DurableIndexTracker, LogProgress
 from hearthline.replica.state import ReplicaState
 from tests.support.waiting import wait_for_result
 

@@ -13,8 +13,8 @@ from hearthline.replica.config import SupervisorConfig
 from hearthline.replica.data_check import DataCheck, Verdict
 from hearthline.replica.disk import ReplicaDisk
 from hearthline.replica.group import Group
-from hearthline.replica.planned_stop import wait_until_spare
 from hearthline.replica.replica import Replica
+from hearthline.replica.server import wait_until_redundant
 from hearthline.store.etcd.endpoint import Endpoint
 from hearthline.store.etcd.schema import Method
 from hearthline.store.interface import StoreUnavailableError
@@ -133,7 +133,7 @@ async def test_planned_stop_heeds_a_stop_that_overtakes_an_answer(replica, monke
         return answer
 
     monkeypatch.setattr(Group, "exchange_reports", exchange_reports)
-    await wait_until_spare(replica)
+    await wait_until_redundant(replica)
     seen = [[e.name for e in call.args[1] if e.is_stopping] for call in may_stop.call_args_list]
     assert seen == [["b"], []]
 

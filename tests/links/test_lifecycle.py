@@ -14,10 +14,10 @@ import psutil
 import pytest
 
 from hearthline.testbed.links import LinkError, LinkProfile, MetroTopology, open_links
+from hearthline.testbed.links.backends import summarize_counters
 from hearthline.testbed.links.device_pair import ShaperCounters
 from hearthline.testbed.links.namespaces import open_process_descriptor
 from hearthline.testbed.links.netem import has_netem
-from hearthline.testbed.links.statistics import summarize_counters
 from tests.support.links import count_delivered, create_socket, measure_rtt_ms, requires_links
 
 METROS = [MetroTopology({"home": LinkProfile(rtt_ms=20)}, ["router"])]

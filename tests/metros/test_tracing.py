@@ -10,7 +10,7 @@ import pytest
 from msgspec.structs import replace
 from opentelemetry.proto.collector.trace.v1.trace_service_pb2 import ExportTraceServiceRequest
 
-from hearthline.router.api.tracing.sampling import WINDOW_S, Sampler
+from hearthline.router.api.tracing.tracer import WINDOW_S, Sampler
 from hearthline.router.config import RouterConfig, TracingConfig
 from hearthline.runtime import Runtime
 from hearthline.testbed.scenario import Metro

@@ -10,7 +10,7 @@ from hearthline.journal.space import JournalSpace
 from hearthline.journal.state import JournalState
 from hearthline.router.admission.counters import MAX_RECIPIENT_COUNT, MetroCounters
 from hearthline.router.placement.shares import SlotShares
-from hearthline.router.rpc.load_exchange import send_counters
+from hearthline.router.rpc.peers import send_counters
 
 POOL = SimpleNamespace(local=SimpleNamespace(slot_count=1000))
 

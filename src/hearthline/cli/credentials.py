@@ -20,7 +20,7 @@ from hearthline.deployment.published_lists import (
     track_published_lists,
 )
 from hearthline.deployment.revocation import revoke_holder
-from hearthline.migrations.authority import migrate_authority
+from hearthline.migrations.operator_files import migrate_authority
 from hearthline.objects.policy import format_policy
 from hearthline.protocol.files import write_private_file
 from hearthline.protocol.link import Identity, Role

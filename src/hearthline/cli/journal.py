@@ -12,8 +12,8 @@ import click
 from hearthline.cli._errors import convert_errors
 from hearthline.cli.credentials import Holder
 from hearthline.config import ConfigError, load_config
+from hearthline.migrations.old_values import is_backup_entry_intact
 from hearthline.migrations.replica_directory import migrate_replica_directory
-from hearthline.migrations.sqlite_backup import is_backup_entry_intact
 from hearthline.objects.atomicity import check_atomicity
 from hearthline.objects.config import ObjectStoreConfig
 from hearthline.objects.interface import ObjectStoreUnavailableError

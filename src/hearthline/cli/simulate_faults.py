@@ -9,8 +9,7 @@ from collections import Counter
 import click
 
 from hearthline.testbed.simulator.cluster import SimulatedCluster
-from hearthline.testbed.simulator.random_faults.batch import run_trials
-from hearthline.testbed.simulator.random_faults.trial import TrialResult, run_trial
+from hearthline.testbed.simulator.random_faults.trial import TrialResult, run_trial, run_trials
 from hearthline.testbed.simulator.trace import Tracer
 
 _MAX_PRINTED_FAILURES = 3

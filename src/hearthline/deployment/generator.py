@@ -25,8 +25,7 @@ from hearthline.deployment.configs import ADMIN_TOKEN_FILE
 from hearthline.deployment.fleet_file import Entry, FleetFile, Machine
 from hearthline.deployment.home_addresses import HomeAddresses, update_home_addresses
 from hearthline.deployment.revocation import revoke_holder
-from hearthline.migrations.authority import migrate_authority
-from hearthline.migrations.generated_files import migrate_manifest
+from hearthline.migrations.operator_files import migrate_authority, migrate_manifest
 from hearthline.objects.config import ObjectStoreConfig
 from hearthline.objects.policy import format_policy
 from hearthline.objects.s3 import S3ObjectStore

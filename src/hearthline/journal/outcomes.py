@@ -7,9 +7,10 @@ from collections.abc import Callable, Mapping, Sequence
 from msgspec.structs import replace
 
 from hearthline.archive.archive import INDEX_MARGIN_S, Absence, Archive
+from hearthline.archive.concurrency import map_concurrently
 from hearthline.archive.index import IndexCache
 from hearthline.archive.log import KeyEvidence
-from hearthline.archive.markers import create_marker, request_erasure
+from hearthline.archive.markers import create_marker, is_erasure_requested, request_erasure
 from hearthline.billing.bills import Bill
 from hearthline.billing.usage import LOST_STATUS, Delivery, OutcomeSummary
 from hearthline.journal.archive_position import VIEW_KEYS, ArchivePosition, decode_journal_view
@@ -45,7 +46,9 @@ from hearthline.store.interface import (
     StoreFullError,
     StoreUnavailableError,
     Transaction,
+    select_prefix,
 )
+from hearthline.store.scans import PAGE_SIZE
 from hearthline.store.values import Stored, encode_value
 
 UNDELIVERED_RETENTION_S = 3600.0
@@ -59,6 +62,8 @@ LOST = Failure(
 _MAX_TIME_LAG_S = MAX_STEP_S + SESSION_TIMEOUT_S
 """How far `JournalState.time_s` can be behind during a session."""
 _MAX_CLOCK_SKEW_S = 60.0
+_MARKER_TIMEOUT_S = 60.0
+"""A delete that has written no object by then is abandoned, and its request stays."""
 
 
 class ErasureIntent(Stored, frozen=True):
@@ -274,3 +279,25 @@ def _decode_outcome(entry: Entry, unknown_info: RequestInfo) -> Outcome:
 def _predates_recovery(request_id: str, position: ArchivePosition) -> bool:
     created_at = parse_creation_time(request_id) or math.inf
     return bool(position.recovered_at) and created_at < position.recovered_at + _MAX_CLOCK_SKEW_S
+
+
+async def finish_erasures(store: Store, objects: ObjectStore, outcomes: OutcomeStore) -> None:
+    """Complete the deletes whose router stopped between their marker and their tombstone.
+
+    That router may still be at work, which is harmless.
+    """
+
+    async def finish_erasure(entry: Entry) -> None:
+        if intent := decode_entry(entry, ErasureIntent):
+            request_id = entry.key.removeprefix(keys.ERASURE).decode()
+            is_overdue = abs(outcomes.state.time_s - intent.journal_s) > _MARKER_TIMEOUT_S
+            if await is_erasure_requested(objects, request_id):
+                if outcome := await outcomes.read_outcome(request_id, intent.tenant):
+                    await outcomes.complete_erasure(request_id, outcome)
+            elif not is_overdue:
+                return
+        delete = Transaction([(entry.key, entry.revision)], deletes=[entry.key], is_bulk=True)
+        await store.transact(delete)
+
+    read = Transaction(reads=[select_prefix(keys.ERASURE, PAGE_SIZE)])
+    await map_concurrently(finish_erasure, (await store.transact(read)).entries)

@@ -11,8 +11,10 @@ from typing import TypeVar
 import msgspec
 import zstandard
 
+from hearthline.store.checksums import UNVERIFIED_PREFIX, has_checksum
 from hearthline.store.corruption import decode_entry
 from hearthline.store.interface import Entry
+from hearthline.store.values import CorruptValueError, decode_value
 
 _UNVERIFIED_PREFIX = b"\0"
 """What a store puts before a value that lacks the checksum of the current format."""
@@ -47,3 +49,19 @@ def remove_old_checksum(key: bytes, stored: bytes) -> bytes:
 def decode_old(entry: Entry | None, value_type: type[_T]) -> _T | None:
     """Return None if `entry` is None, or if its value is corrupt, which is reported."""
     return decode_entry(entry, value_type) if entry else None
+
+
+def is_backup_entry_intact(key: bytes, stored: bytes) -> bool:
+    """Verify an entry of an SQLite backup of release 0.6.0 or 0.7.0, which has no digest.
+
+    A value without any checksum must at least be decodable.
+    """
+    if has_checksum(key, stored) or key.startswith(b"corrupt/"):
+        return True
+    if (value := remove_old_checksum(key, UNVERIFIED_PREFIX + stored)) != stored:
+        return value != UNVERIFIED_PREFIX + stored
+    try:
+        decode_value(value, msgspec.Raw)
+    except CorruptValueError:
+        return False
+    return True

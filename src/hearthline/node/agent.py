@@ -12,7 +12,6 @@ from hearthline.node.attempt import Attempt
 from hearthline.node.attempts import AttemptTable
 from hearthline.node.coalescer import Coalescer
 from hearthline.node.config import NodeConfig
-from hearthline.node.holder_leases import HolderLeases
 from hearthline.node.interfaces import Announcement, CallHandler, Panel
 from hearthline.node.links import LinkManager
 from hearthline.node.power import PowerLease, compute_work_watts
@@ -26,7 +25,7 @@ from hearthline.node.time_budget import (
     STREAM_LEASE_S,
 )
 from hearthline.node.tracked_engine import TrackedEngine
-from hearthline.node.unclaimed import assign_unclaimed
+from hearthline.node.unclaimed import HolderLeases, assign_unclaimed
 from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.grants import read_grant_body
 from hearthline.protocol.link import Link, Message, Network

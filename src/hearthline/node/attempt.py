@@ -13,11 +13,10 @@ from collections.abc import Callable
 
 from hearthline.node.coalescer import NON_STREAMING_DELAY_S, Coalescer, FlushPeriod
 from hearthline.node.interfaces import EngineCall, JsonObject
-from hearthline.node.output import Output, OutputTooLargeError
+from hearthline.node.output import Output, OutputTooLargeError, build_usage
 from hearthline.node.scheduling.ledger import Reservation, Route
 from hearthline.node.scheduling.suspects import is_suspected
 from hearthline.node.time_budget import NOTICE_S, STOP_TIMEOUT_S
-from hearthline.node.usage import build_usage
 from hearthline.protocol.events import get_event_size
 from hearthline.protocol.link import Link, Message
 from hearthline.protocol.messages import Events, Finish, Grant, Stopped, StopReason

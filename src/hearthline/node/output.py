@@ -1,9 +1,20 @@
-"""The numbered events of one attempt. An event never changes once it has a number."""
+"""An attempt's output: its numbered events, which never change, and its final `usage` object."""
+
+import contextlib
 
 import msgspec
 
 from hearthline.node.interfaces import JsonObject
-from hearthline.protocol.events import MAX_OUTPUT_BYTES, Chunk, Event, get_event_size
+from hearthline.protocol.errors import ProtocolError
+from hearthline.protocol.events import (
+    MAX_OUTPUT_BYTES,
+    Chunk,
+    Event,
+    TokenCounts,
+    decode_usage,
+    encode_usage,
+    get_event_size,
+)
 
 _OBJECT_OVERHEAD_BYTES = 100
 """What Python spends on an event beyond its content."""
@@ -53,3 +64,30 @@ class Output:
         if self._size_bytes > MAX_OUTPUT_BYTES:
             raise OutputTooLargeError(f"the output exceeds the limit of {MAX_OUTPUT_BYTES} bytes")
         self.events.append(event)
+
+
+class Usage(msgspec.Struct, frozen=True):
+    counts: TokenCounts
+    cached_share: float | None
+    """The share of the prompt that the engine found in its cache, if it said so."""
+
+    def encode_report(self, own_share: float) -> bytes:
+        """Return the JSON for the router. The tenant had sent `own_share` of the prompt before.
+
+        An engine that ignores `cache_salt` also counts what other tenants' prompts began with.
+        """
+        counts = self.counts
+        cached_tokens = min(counts.cached_tokens, int(own_share * counts.prompt_tokens))
+        return encode_usage(msgspec.structs.replace(counts, cached_tokens=cached_tokens))
+
+
+def build_usage(reported: JsonObject | None, prompt_tokens: int, completion_tokens: int) -> Usage:
+    """Return the engine's report or, if it is absent or unusable, the node's own counts."""
+    with contextlib.suppress(ProtocolError):
+        counts = decode_usage(msgspec.json.encode(reported))
+        if reported and reported.keys() >= {"prompt_tokens", "completion_tokens"}:
+            details = reported.get("prompt_tokens_details") or {}
+            if details.get("cached_tokens") is None or not counts.prompt_tokens:
+                return Usage(counts, None)
+            return Usage(counts, counts.cached_tokens / counts.prompt_tokens)
+    return Usage(TokenCounts(prompt_tokens, completion_tokens), None)

@@ -47,8 +47,8 @@ class ElectionMonitor:
         self._fsync_ms = 0.0
         """The slowest since `_baseline`, because a replica that restarts etcd reports none."""
 
-    def choose_timeout_ms(self, sample: Sample, now: float, is_spare: bool) -> int:
-        """`is_spare` is whether a majority votes without this replica."""
+    def choose_timeout_ms(self, sample: Sample, now: float, is_redundant: bool) -> int:
+        """`is_redundant` is whether a majority votes without this replica."""
         baseline = self._baseline
         if not baseline or sample.has_leader or sample.commit_index != baseline.commit_index:
             baseline = self._baseline = sample
@@ -59,6 +59,6 @@ class ElectionMonitor:
         self._fast_since = min(self._fast_since, now) if is_fast else math.inf
         if is_slow and sample.fsync_count - baseline.fsync_count >= MAX_FAILED_ELECTIONS:
             return max(self._current_ms, compute_timeout_ms(self._configured_ms, self._fsync_ms))
-        if is_spare and now - self._fast_since >= self._fast_period_s:
+        if is_redundant and now - self._fast_since >= self._fast_period_s:
             return self._configured_ms
         return self._current_ms

@@ -7,7 +7,6 @@ import math
 from msgspec.structs import replace
 
 from hearthline.replica.disk_monitor import parse_metrics
-from hearthline.replica.durable_index import DurableIndexTracker
 from hearthline.replica.group import REQUEST_TIMEOUT_S
 from hearthline.replica.replica import Replica
 from hearthline.store.etcd.maintenance import MemberStatus, commit_barrier, fetch_status
@@ -17,6 +16,30 @@ _SAMPLE_INTERVAL_S = 0.15
 _PROBE_INTERVAL_S = 1.0
 """Between the empty commits that show this replica to be a voter."""
 _COMMIT_INDEX_METRIC = "etcd_server_proposals_committed_total"
+
+
+class DurableIndexTracker:
+    """Derives a commit index that one etcd process's log holds on disk.
+
+    etcd works in rounds. Each publishes a commit index, and appends it to a buffer for the log. A
+    round with new entries then writes the buffer to the file, and syncs it. So a commit index is on
+    disk once the file has changed after its publication, and a later round has begun.
+    """
+
+    def __init__(self) -> None:
+        self.durable_index = 0
+        self.commit_index = 0
+        self._log_version: object = None
+        self._written_index = 0
+        """In the file, but not known to be synced."""
+
+    def add_sample(self, version_before: object, commit_index: int, version_after: object) -> None:
+        """Pass values in the order of their reads. Each write changes the log file's version."""
+        if commit_index > self.commit_index:
+            self.durable_index = self._written_index
+        if version_before != self._log_version:
+            self._written_index = self.commit_index
+        self.commit_index, self._log_version = max(self.commit_index, commit_index), version_after
 
 
 class LogProgress:

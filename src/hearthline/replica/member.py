@@ -216,7 +216,7 @@ class MemberRunner:
                 timeout_ms = monitor.choose_timeout_ms(
                     election_timeout.Sample(slowest_fsync_s, *values),
                     self._runtime.get_time(),
-                    is_spare=voter_count >= rules.count_majority(len(config.replicas)),
+                    is_redundant=voter_count >= rules.count_majority(len(config.replicas)),
                 )
             elif replica.etcd_responded_at == math.inf and self._runtime.get_time() > due_at:
                 timeout_ms = self._choose_first_election_timeout_ms(is_overdue=True)

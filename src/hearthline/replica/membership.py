@@ -197,8 +197,8 @@ def _find_next_removal(members: Sequence[_Member], config: SupervisorConfig) -> 
 
 def _list_removable_voters(members: Sequence[_Member], config: SupervisorConfig) -> list[_Member]:
     voter_count = sum(not member.is_learner for member in members)
-    is_spare = may_remove_voter(voter_count, len(config.replicas))
-    return _list_unlisted_voters(members, config) if is_spare else []
+    is_redundant = may_remove_voter(voter_count, len(config.replicas))
+    return _list_unlisted_voters(members, config) if is_redundant else []
 
 
 def _list_unlisted_voters(members: Sequence[_Member], config: SupervisorConfig) -> list[_Member]:

@@ -86,11 +86,13 @@ class Revocations:
                 continue
             self._is_restarting = True
             statuses, pending_s = await self._fetch_statuses(), loop.time() - pending_since
-            is_spare = sum(status.is_voter for status in statuses) > replica_count // 2
-            if any(status.is_restarting for status in statuses if status.is_voter or not is_spare):
+            is_redundant = sum(status.is_voter for status in statuses) > replica_count // 2
+            if any(
+                status.is_restarting for status in statuses if status.is_voter or not is_redundant
+            ):
                 if pending_s > _RESTARTING_REPLICA_TIMEOUT_S:
                     return
-            elif is_spare or replica_count == 1 or pending_s > _ABSENT_REPLICA_TIMEOUT_S:
+            elif is_redundant or replica_count == 1 or pending_s > _ABSENT_REPLICA_TIMEOUT_S:
                 return
 
     async def _fetch_statuses(self) -> list[RevocationStatus]:

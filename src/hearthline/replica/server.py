@@ -9,23 +9,30 @@ from functools import partial
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
+from msgspec.structs import replace
 
 from hearthline.config import ConfigError
 from hearthline.process import watch_stop_signals
 from hearthline.protocol.addresses import split_address
 from hearthline.protocol.pki.credentials import create_server_context, parse_identity
+from hearthline.replica import rules
 from hearthline.replica.config import SupervisorConfig
 from hearthline.replica.consistency import fetch_digest
 from hearthline.replica.credentials import check_journal_credentials
 from hearthline.replica.disk import ReplicaDisk
 from hearthline.replica.group import SNAPSHOT_CONTENT_TYPE, Group
-from hearthline.replica.planned_stop import wait_until_spare
 from hearthline.replica.programs import check_etcd_version, find_tool
 from hearthline.replica.replica import Replica
 from hearthline.replica.state import PeerEpoch, PeerReport
 from hearthline.replica.supervisor import Supervisor
 from hearthline.store.interface import StoreUnavailableError
-from hearthline.store.witness.messages import WITNESS_PATH, Phase, WitnessRequest, WitnessResponse
+from hearthline.store.witness.messages import (
+    TICK_INTERVAL_S,
+    WITNESS_PATH,
+    Phase,
+    WitnessRequest,
+    WitnessResponse,
+)
 
 _MAX_JSON_BYTES = 256 << 10
 _SNAPSHOT_CHUNK_BYTES = 1 << 20
@@ -72,7 +79,7 @@ async def serve_replica(config: SupervisorConfig) -> bool:
 
 async def _wait_for_planned_stop(replica: Replica) -> None:
     await watch_stop_signals([signal.SIGTERM]).get()
-    await wait_until_spare(replica)
+    await wait_until_redundant(replica)
 
 
 class _Endpoints:
@@ -188,3 +195,31 @@ async def _guard_request(request: web.Request, handler: Handler) -> web.StreamRe
         raise web.HTTPConflict(text=str(error)) from error
     except (ValueError, msgspec.DecodeError) as error:
         raise web.HTTPBadRequest(text=str(error)) from error
+
+
+async def wait_until_redundant(replica: Replica) -> None:
+    """Delay a planned stop while the other replicas could not serve without this one.
+
+    Each exchange delivers `is_stopping`, so of two replicas that stop at once, one sees the other.
+    """
+    config, exchange, get_time = replica.config, replica.exchange, asyncio.get_running_loop().time
+    replica.is_stopping, started_at = True, get_time()
+    while replica.is_voting():
+        exchange.stopping_names.clear()
+        report = exchange.build_own_report()
+        calls = (replica.group.exchange_reports(other, report) for other in config.other_replicas)
+        answers = [answer for answer in await asyncio.gather(*calls) if answer]
+        for answer in answers:
+            await exchange.receive_report(answer)
+        reports = exchange.get_reports()
+        # An answer from before a replica's own stop can arrive after the report of that stop.
+        present = [
+            replace(reports[each.name], is_stopping=each.name in exchange.stopping_names)
+            for each in answers
+            if each.name in reports
+        ]
+        if rules.may_stop(config.name, present, len(config.replicas), get_time() - started_at):
+            break
+        replica.set_phase(replica.phase, "waiting to stop until the others have a majority")
+        await asyncio.sleep(TICK_INTERVAL_S)
+    replica.set_phase(Phase.WAITING, "stopping")

@@ -12,12 +12,12 @@ from hearthline.protocol.messages import LINK_TIMEOUT_S, Ping
 from hearthline.registry.publisher import RouterCredentials
 from hearthline.router.admission.readiness import RouterPhase
 from hearthline.router.config import RouterConfig
+from hearthline.router.fleet.fleet import SessionReports
 from hearthline.router.fleet.node_link import TICK_INTERVAL_S
-from hearthline.router.fleet.session_reports import SessionReports
 from hearthline.router.metrics import Metrics
 from hearthline.router.placement.placer import Placer
 from hearthline.router.registry.files import build_seeds
-from hearthline.router.rpc.load_exchange import send_counters
+from hearthline.router.rpc.peers import send_counters_to_successors
 from hearthline.router.subsystems import Loop
 from hearthline.router.subsystems.capacity import Capacity
 from hearthline.router.subsystems.execution import Execution
@@ -161,7 +161,7 @@ class Router:
             self.fleet.handle_tick(now)
             session_reports.publish_state(self.fleet.nodes.values(), now)
             self.placer.handle_tick()
-            send_counters(self.capacity.counters, self.membership, self.peers, now)
+            send_counters_to_successors(self.capacity.counters, self.membership, self.peers, now)
             self.peers.handle_tick()
             self.requests.handle_tick(now)
             self.execution.transfers.handle_tick(now)

@@ -27,7 +27,7 @@ from hearthline.registry.mirror import LogMirror
 from hearthline.router.admin.application import create_admin_application
 from hearthline.router.admin.enrolment import create_enrolment_application
 from hearthline.router.admin.views import Views
-from hearthline.router.api.batches.setup import serve_batches
+from hearthline.router.api.batches.endpoints import serve_batches
 from hearthline.router.api.organization.routes import build_organization_routes
 from hearthline.router.api.server import ApiServer
 from hearthline.router.api.standby import StandbyClient

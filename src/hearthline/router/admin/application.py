@@ -24,7 +24,7 @@ from hearthline.router.admin.registry_routes import RegistryRoutes, hash_admin_t
 from hearthline.router.admin.schema import ForwardingState, RouterRemoval
 from hearthline.router.admin.usage_routes import list_usage_routes
 from hearthline.router.admin.views import Views
-from hearthline.router.audit.collector import AuditCollector
+from hearthline.router.audit.auditor import AuditCollector
 from hearthline.router.core import Router
 from hearthline.router.rpc.methods import PeerUnavailableError
 from hearthline.store.interface import StoreUnavailableError

@@ -10,6 +10,10 @@ import msgspec
 from msgspec.structs import replace
 
 from hearthline.journal.sessions import Member
+from hearthline.store import keys
+from hearthline.store.corruption import decode_entry
+from hearthline.store.interface import Store, Transaction
+from hearthline.store.values import encode_value
 
 _MAX_REMOVED_COUNT = 256
 
@@ -45,3 +49,28 @@ class Roster:
             self.entries.setdefault(member.router_id, RosterEntry(0, False, member.link_address))
             addresses[member.router_id] = member.link_address
         return addresses
+
+
+class StoredRoster:
+    """The roster's copy in the journal, which outlives a restart of all of a metro's routers."""
+
+    def __init__(self, store: Store, roster: Roster) -> None:
+        self._store = store
+        self._roster = roster
+        self._stored_entries: dict[str, RosterEntry] = {}
+
+    async def merge_copies(self) -> None:
+        """Make both copies equal if the roster has changed, or raise `StoreUnavailableError`."""
+        while self._roster.entries != self._stored_entries:
+            result = await self._store.transact(Transaction(reads=[keys.ROSTER]))
+            entry = result.find_entry(keys.ROSTER)
+            stored = (decode_entry(entry, dict[str, RosterEntry]) if entry else None) or {}
+            self._roster.merge_entries(stored)
+            merged = dict(self._roster.entries)
+            write = Transaction(
+                [(keys.ROSTER, result.get_revision(keys.ROSTER))],
+                [(keys.ROSTER, encode_value(merged))],
+                is_quota_exempt=True,
+            )
+            if merged == stored or (await self._store.transact(write)).is_applied:
+                self._stored_entries = merged

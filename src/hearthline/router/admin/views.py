@@ -20,11 +20,15 @@ from hearthline.journal.stores import get_witness
 from hearthline.ledger.records import format_month
 from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.router.admin import summaries
-from hearthline.router.admin.clean_share import HISTORY_HOURS, StreamsByHour, summarize_history
-from hearthline.router.admin.history import read_history
-from hearthline.router.admin.lost_streams import LostStreams
+from hearthline.router.admin.clean_share import (
+    HISTORY_HOURS,
+    LostStreams,
+    StreamsByHour,
+    summarize_history,
+)
 from hearthline.router.admin.monitor import Monitor
-from hearthline.router.admin.roster import Roster, RosterEntry
+from hearthline.router.admin.request_history import read_history
+from hearthline.router.admin.roster import Roster, RosterEntry, StoredRoster
 from hearthline.router.admin.schema import (
     CleanHistory,
     FleetView,
@@ -34,7 +38,6 @@ from hearthline.router.admin.schema import (
     RequestHistory,
     RouterView,
 )
-from hearthline.router.admin.stored_roster import StoredRoster
 from hearthline.router.admin.summaries import RouterReport
 from hearthline.router.admin.traffic import INTERVAL_S, TrafficHistory
 from hearthline.router.core import Router

@@ -10,10 +10,14 @@ import contextlib
 import logging
 import math
 import zlib
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 import msgspec
 from msgspec.structs import replace
+from prometheus_client import Metric
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
+from prometheus_client.registry import Collector
 
 from hearthline.journal.records import Work
 from hearthline.journal.sessions import Membership
@@ -344,3 +348,36 @@ def _is_same_agent(previous: Gpu, gpu: Gpu) -> bool:
         item.node.hello.instance_id if item.node.hello else b"" for item in (previous, gpu)
     }
     return len(instance_ids) == 1 and all(instance_ids) and previous.info == gpu.info
+
+
+class AuditCollector(Collector):
+    """Exports the state of an `Auditor` as Prometheus metrics."""
+
+    def __init__(self, auditor: Auditor) -> None:
+        self._auditor = auditor
+
+    def collect(self) -> Iterator[Metric]:
+        auditor, gpus = self._auditor, self._auditor.list_audited_gpus()
+        impaired = auditor.suspended_models | auditor.unconfirmed_models
+        impaired.update(auditor.examiner.token_counter.failed_paths)
+        for name, description, count in (
+            ("audited_gpus", "GPUs whose model has canaries.", len(gpus)),
+            (
+                "unexamined_gpus",
+                "GPUs that must pass an examination first.",
+                sum(gpu.is_withheld for gpu in gpus),
+            ),
+            ("quarantined_homes", "Homes that failed an audit.", len(auditor.quarantines.by_home)),
+            (
+                "impaired_audits",
+                "Models that no home passes, and unusable tokenizers.",
+                len(impaired),
+            ),
+        ):
+            yield GaugeMetricFamily(f"hearthline_{name}", description, count)
+        canaries = CounterMetricFamily(
+            "hearthline_canaries", "Answered canaries.", labels=["result"]
+        )
+        for result, count in auditor.examiner.canary_counts.items():
+            canaries.add_metric([result], count)
+        yield canaries

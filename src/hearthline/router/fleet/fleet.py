@@ -1,13 +1,22 @@
 """The homes that are linked to this router."""
 
 import logging
+import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
+from hearthline.journal.sessions import Membership
 from hearthline.protocol import parameters
 from hearthline.protocol.link import Link
-from hearthline.protocol.messages import PROTOCOL_VERSION, Directory, Welcome
+from hearthline.protocol.messages import (
+    LINK_TIMEOUT_S,
+    PROTOCOL_VERSION,
+    UNCLAIMED_TIMEOUT_S,
+    Directory,
+    Ping,
+    Welcome,
+)
 from hearthline.protocol.peer_messages import Call, Reply
 from hearthline.router.decay import DecayingSum
 from hearthline.router.fleet.loop_lag import LoopLag
@@ -28,6 +37,9 @@ _REDIAL_TIMEOUT_S = 30.0
 """For this long after its link has closed, a node may be merely restarting."""
 _ABSENCE_TIMEOUT_S = 3600.0
 """For this long after that, its capabilities make a refusal temporary."""
+
+_REPEAT_INTERVAL_S = LINK_TIMEOUT_S / 2
+"""Such a link counts as idle here, but its node closes it after `LINK_TIMEOUT_S` of silence."""
 
 _logger = logging.getLogger(__name__)
 
@@ -242,3 +254,31 @@ class Fleet:
         groups = [[address] for address in self._router_addresses]
         neighbours = {name: list(each) for name, each in self._neighbour_addresses.items()}
         node.link.send(Directory(groups, neighbours if node.is_local else None))
+
+
+class SessionReports:
+    """Warns each node while this router is uncertain of its session, and withdraws the warning."""
+
+    def __init__(self, membership: Membership) -> None:
+        self._membership = membership
+        self._warned_nodes: dict[NodeLink, float] = {}
+        """With the `Membership.renewed_at` of each one's latest warning."""
+        self._repeat_at = 0.0
+
+    def publish_state(self, nodes: Iterable[NodeLink], now: float) -> None:
+        """Send a node the changes, and repeat a warning every `_REPEAT_INTERVAL_S`.
+
+        A node without receivers may still run an attempt whose `Cancel` awaits a commit.
+        """
+        if self._membership.is_session_certain:
+            warned_nodes, self._warned_nodes = self._warned_nodes, {}
+            for node in warned_nodes:
+                node.link.send(Ping(node.allocate_handle(), is_session_certain=True))
+            return
+        renewed_at = self._membership.renewed_at
+        age_ms = math.ceil(1000 * min(now - renewed_at, UNCLAIMED_TIMEOUT_S))
+        if is_repeated := now >= self._repeat_at:
+            self._repeat_at = now + _REPEAT_INTERVAL_S
+        for node in [n for n in nodes if is_repeated or self._warned_nodes.get(n) != renewed_at]:
+            self._warned_nodes[node], handle = renewed_at, node.allocate_handle()
+            node.link.send(Ping(handle, is_session_certain=False, heartbeat_age_ms=age_ms))

@@ -1,29 +1,27 @@
 """Links between routers, and the calls on them. `methods.py` has the types of a call."""
 
 import asyncio
+import bisect
 import logging
 import math
-from collections.abc import Awaitable, Callable, Mapping, Sequence
-from dataclasses import dataclass
-from typing import Any, TypeAlias, TypeVar
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Any, TypeVar
 
 import msgspec
 
-from hearthline.protocol.errors import ProtocolError, RequestError
-from hearthline.protocol.grants import compress_payload, decompress_payload
-from hearthline.protocol.link import Link, Message, Network
+from hearthline.journal.sessions import Membership
+from hearthline.protocol.errors import RequestError
+from hearthline.protocol.link import Link, Network
 from hearthline.protocol.messages import Counters
-from hearthline.protocol.peer_messages import (
-    Abort,
-    Call,
-    ItemReceipt,
-    PeerPing,
-    PeerPong,
-    Reply,
-    StreamItem,
+from hearthline.router.admission.counters import MAX_RECIPIENT_COUNT, MetroCounters
+from hearthline.router.rpc.links import (
+    CalleeLink,
+    CallerLink,
+    CallHandler,
+    CountsHandler,
+    WriteBatcher,
+    encode_payload,
 )
-from hearthline.router.fleet.node_link import TICK_INTERVAL_S
-from hearthline.router.rpc.batching import WriteBatcher
 from hearthline.router.rpc.methods import (
     IncomingCall,
     Item,
@@ -34,217 +32,16 @@ from hearthline.router.rpc.methods import (
     Response,
     StreamMethod,
 )
-from hearthline.router.rpc.pacing import Pacer
 from hearthline.runtime import Runtime
 
 _DIAL_TIMEOUT_S = 1.0
-_CALLER_TIMEOUT_TICK_COUNT = round(1.4 / TICK_INTERVAL_S)
-"""Shorter than a session, so that a reader has found another router before the session ends."""
-_PING_TICK_COUNT = 2
-"""A caller pings once a whole tick has passed without a message."""
-_SUSPECT_TICK_COUNT = _PING_TICK_COUNT + 2
-"""An urgent call then fails, because a new request cannot wait for the link's timeout."""
-_KEEP_ALIVE_TICK_COUNT = round(2.0 / TICK_INTERVAL_S)
-_CALLEE_TIMEOUT_TICK_COUNT = round(5.0 / TICK_INTERVAL_S)
-_IDLE_TICK_COUNT = round(10.0 / TICK_INTERVAL_S)
 _FAILURE_MEMORY_S = 5.0
 _TIMEOUT_MEMORY_S = 2 * _DIAL_TIMEOUT_S
 """Long enough for the next dial to end."""
 
-CountsHandler: TypeAlias = Callable[[str, Counters, float], None]
-"""Takes a router's ID, its counters and the time."""
-_Handler: TypeAlias = Callable[[bytes, IncomingCall[Any]], Awaitable[object]]
 _T = TypeVar("_T")
 
 _logger = logging.getLogger(__name__)
-_encode_payload = msgspec.msgpack.Encoder().encode
-
-
-@dataclass(slots=True)
-class _PendingCall:
-    handle_item: Callable[[bytes], None] | None
-    reply: asyncio.Future[Reply]
-    is_urgent: bool
-
-
-class _CallerLink:
-    """The dialling end of a link: it matches replies to calls, and detects a silent callee."""
-
-    def __init__(self, link: Link, record_failure: Callable[[], None]) -> None:
-        self.link = link
-        self.is_open = True
-        self.pacer = Pacer(link)
-        self.unsent_counters: Counters | None = None
-        self._calls: dict[int, _PendingCall] = {}
-        self._record_failure = record_failure
-        self._last_handle = 0
-        self._silent_tick_count = 0
-        self.idle_tick_count = 0
-        self._unsent_tick_count = 0
-        """Since the last call or ping."""
-        self.awaited_since: float | None = None
-        """When the first call began that no message has followed."""
-        self.has_answered = asyncio.Event()
-        """Set by the first `PeerPong`, or when the link is closed."""
-        link.send(PeerPing())
-
-    async def call(
-        self, method: Method[Any, Any], payload: bytes, handle_item: Callable[[bytes], None] | None
-    ) -> Reply:
-        await self.has_answered.wait()
-        compressed = compress_payload(payload)
-        await self.pacer.wait_for_buffer(len(compressed or payload))
-        if not self.is_open:
-            raise PeerUnavailableError
-        self._last_handle = handle = self._last_handle + 1
-        reply = asyncio.get_running_loop().create_future()
-        call = self._calls[handle] = _PendingCall(handle_item, reply, method.is_urgent)
-        self._unsent_tick_count = self.idle_tick_count = 0
-        self.link.send(Call(handle, method.name, compressed or payload, bool(compressed)))
-        try:
-            return await call.reply
-        finally:
-            if self._calls.pop(handle, None):
-                self.link.send(Abort(handle))
-
-    @property
-    def is_silent(self) -> bool:
-        return self._silent_tick_count >= _SUSPECT_TICK_COUNT
-
-    def handle_tick(self) -> None:
-        self._unsent_tick_count += 1
-        counters, self.unsent_counters = self.unsent_counters, None
-        self.idle_tick_count = 0 if self._calls or counters else self.idle_tick_count + 1
-        is_waiting = not (self.idle_tick_count and self.has_answered.is_set())
-        if is_waiting or self._silent_tick_count >= _PING_TICK_COUNT:
-            self._silent_tick_count += 1
-        for call in self._calls.values() if self.is_silent else ():
-            if call.is_urgent and not call.reply.done():
-                call.reply.set_result(Reply(0))
-        if self._silent_tick_count > _CALLER_TIMEOUT_TICK_COUNT:
-            self.link.close("the peer is silent")
-        elif self.idle_tick_count > _IDLE_TICK_COUNT:
-            self.link.close("the link is idle")
-        elif (
-            counters
-            or self._silent_tick_count >= _PING_TICK_COUNT
-            or self._unsent_tick_count >= _KEEP_ALIVE_TICK_COUNT
-        ):
-            self._unsent_tick_count = 0
-            self.link.send(PeerPing(counters))
-
-    def handle_message(self, message: Message) -> None:
-        self._silent_tick_count, self.awaited_since = 0, None
-        if isinstance(message, StreamItem):
-            call = self._calls.get(message.handle)
-            if call and call.handle_item and not call.reply.done():
-                call.is_urgent = False
-                call.handle_item(message.payload)
-                if message.needs_receipt:
-                    self.link.send(ItemReceipt(message.handle))
-        elif isinstance(message, Reply):
-            call = self._calls.pop(message.handle, None)
-            if call and not call.reply.done():
-                call.reply.set_result(message)
-        elif isinstance(message, PeerPong):
-            self.has_answered.set()
-        else:
-            raise ProtocolError(f"unexpected {type(message).__name__} from a called router")
-
-    def handle_close(self, reason: str) -> None:
-        self.is_open = False
-        self.has_answered.set()
-        if self.idle_tick_count <= _IDLE_TICK_COUNT:
-            self._record_failure()
-        for handle in list(self._calls):
-            self.handle_message(Reply(handle))
-
-
-class _CalleeLink:
-    """The accepting end of a link: it runs one task for each call."""
-
-    def __init__(
-        self,
-        link: Link,
-        runtime: Runtime,
-        batcher: WriteBatcher,
-        record_counts: CountsHandler | None,
-        handlers: Mapping[str, _Handler],
-    ) -> None:
-        self.link = link
-        self.is_open = True
-        self._runtime = runtime
-        self._pacer = Pacer(link)
-        self._batcher = batcher
-        self._record_counts = record_counts
-        self._handlers = handlers
-        self._tasks: dict[int, asyncio.Task[None]] = {}
-        self._receipts: dict[int, asyncio.Future[None]] = {}
-        self._silent_tick_count = 0
-
-    def handle_tick(self) -> None:
-        self._silent_tick_count += 1
-        if self._silent_tick_count > _CALLEE_TIMEOUT_TICK_COUNT:
-            self.link.close("the peer is silent")
-
-    def handle_message(self, message: Message) -> None:
-        self._silent_tick_count = 0
-        if isinstance(message, Call):
-            self._tasks[message.handle] = self._runtime.spawn_task(self._serve_call(message))
-        elif isinstance(message, ItemReceipt):
-            if (receipt := self._receipts.get(message.handle)) and not receipt.done():
-                receipt.set_result(None)
-        elif isinstance(message, Abort):
-            if task := self._tasks.pop(message.handle, None):
-                task.cancel()
-        elif isinstance(message, PeerPing):
-            if message.counters and self._record_counts:
-                self._record_counts(self.link.peer.name, message.counters, self._runtime.get_time())
-            self.link.send(PeerPong())
-        else:
-            name = type(message).__name__
-            raise ProtocolError(f"unexpected {name} from a router, which may run another release")
-
-    def handle_close(self, reason: str) -> None:
-        """The caller's clients stop counting as readers, and have the usual time to resume."""
-        self.is_open = False
-        while self._tasks:
-            self._tasks.popitem()[1].cancel()
-
-    async def _serve_call(self, call: Call) -> None:
-        batcher, link, handle = self._batcher, self.link, call.handle
-        reply = Reply(handle)
-
-        def send_item(item: object) -> None:
-            batcher.send_message(link, StreamItem(handle, _encode_payload(item)))
-
-        def batch_item(item: object) -> None:
-            batcher.batch_message(link, StreamItem(handle, _encode_payload(item)))
-
-        async def deliver_item(item: object) -> None:
-            self._receipts[handle] = receipt = asyncio.get_running_loop().create_future()
-            batcher.send_message(
-                link, StreamItem(handle, _encode_payload(item), needs_receipt=True)
-            )
-            try:
-                await receipt
-            finally:
-                del self._receipts[handle]
-
-        try:
-            if handler := self._handlers.get(call.method):
-                request = decompress_payload(call.payload) if call.is_compressed else call.payload
-                incoming = IncomingCall(self.link.peer.metro, send_item, batch_item, deliver_item)
-                payload = _encode_payload(await handler(request, incoming))
-                await self._pacer.wait_for_buffer(len(payload))
-                reply = Reply(handle, payload)
-        except RequestError as error:
-            reply = Reply(handle, failure=error.failure)
-        except PeerUnavailableError:
-            pass
-        finally:
-            if self._tasks.pop(handle, None):
-                batcher.send_message(link, reply)
 
 
 class Peers:
@@ -252,20 +49,20 @@ class Peers:
 
     def __init__(self, metro: str, network: Network, runtime: Runtime) -> None:
         self._batcher = WriteBatcher()
-        self._handlers: dict[str, _Handler] = {}
+        self._handlers: dict[str, CallHandler] = {}
         """By `Method.name`."""
-        self._fleet_wide_handlers: dict[str, _Handler] = {}
+        self._fleet_wide_handlers: dict[str, CallHandler] = {}
         self._metro = metro
         self._network = network
         self._runtime = runtime
-        self._callers: dict[str, _CallerLink] = {}
+        self._callers: dict[str, CallerLink] = {}
         self._dials: dict[str, asyncio.Task[None]] = {}
         self._failed_at: dict[str, float] = {}
         self._timed_out_at: dict[str, float] = {}
         self._refused_at: dict[str, float] = {}
         self._waiting_counters: dict[str, Counters] = {}
         """By address, until its dial ends."""
-        self._links: list[_CallerLink | _CalleeLink] = []
+        self._links: list[CallerLink | CalleeLink] = []
 
     def register_handler(
         self, method: Method[Request, Response], handler: Callable[[Request], Awaitable[Response]]
@@ -284,13 +81,11 @@ class Peers:
             lambda payload, call: handler(_decode_payload(method.request_decoder, payload), call),
         )
 
-    def accept_link(self, link: Link, record_counts: CountsHandler) -> _CalleeLink:
+    def accept_link(self, link: Link, record_counts: CountsHandler) -> CalleeLink:
         if link.peer.metro == self._metro:
-            callee = _CalleeLink(link, self._runtime, self._batcher, record_counts, self._handlers)
+            callee = CalleeLink(link, self._runtime, self._batcher, record_counts, self._handlers)
         else:
-            callee = _CalleeLink(
-                link, self._runtime, self._batcher, None, self._fleet_wide_handlers
-            )
+            callee = CalleeLink(link, self._runtime, self._batcher, None, self._fleet_wide_handlers)
         self._links.append(callee)
         return callee
 
@@ -373,7 +168,7 @@ class Peers:
         for peer in self._links:
             peer.link.close(reason)
 
-    def _add_handler(self, method: Method[Any, Any], handler: _Handler) -> None:
+    def _add_handler(self, method: Method[Any, Any], handler: CallHandler) -> None:
         self._handlers[method.name] = handler
         if method.is_fleet_wide:
             self._fleet_wide_handlers[method.name] = handler
@@ -390,14 +185,14 @@ class Peers:
         if not (caller := self._get_open_caller(address)):
             raise PeerUnavailableError
         caller.awaited_since = caller.awaited_since or self._runtime.get_time()
-        reply = await caller.call(method, _encode_payload(request), handle_item)
+        reply = await caller.call(method, encode_payload(request), handle_item)
         if reply.failure:
             raise RequestError(reply.failure)
         if reply.payload is None:
             raise PeerReplyLostError
         return _decode_payload(method.response_decoder, reply.payload)
 
-    def _get_open_caller(self, address: str) -> _CallerLink | None:
+    def _get_open_caller(self, address: str) -> CallerLink | None:
         caller = self._callers.get(address)
         return caller if caller and caller.is_open else None
 
@@ -410,10 +205,10 @@ class Peers:
         def record_failure() -> None:
             self._failed_at[address] = self._runtime.get_time()
 
-        def create_caller(link: Link) -> _CallerLink:
+        def create_caller(link: Link) -> CallerLink:
             self._failed_at.pop(address, None)
             self._timed_out_at.pop(address, None)
-            caller = self._callers[address] = _CallerLink(link, record_failure)
+            caller = self._callers[address] = CallerLink(link, record_failure)
             caller.unsent_counters = self._waiting_counters.pop(address, None)
             self._links.append(caller)
             return caller
@@ -447,3 +242,24 @@ def _merge_counters(earlier: Counters | None, later: Counters) -> Counters:
         return later
     models = later.absent_models or earlier.absent_models
     return msgspec.structs.replace(later, absent_models=models)
+
+
+def send_counters_to_successors(
+    metro_counters: MetroCounters, membership: Membership, peers: Peers, now: float
+) -> None:
+    """Send to this router's successors in the ring of sessions.
+
+    Crashes go to all, since no sample can stand for them.
+    """
+    members, own_id = membership.members, membership.session_id or ""
+    if not (counters := metro_counters.take_local_counters(len(members), now)):
+        return
+    other_ids = [session_id for session_id in members if session_id != own_id]
+    index = bisect.bisect(other_ids, own_id)
+    successor_ids = other_ids[index:] + other_ids[:index]
+    own_member = members.get(own_id)
+    is_broadcast = counters.crash_counts
+    for session_id in successor_ids[: None if is_broadcast else MAX_RECIPIENT_COUNT]:
+        # An earlier session of this router may still be listed.
+        if own_member and (address := members[session_id].link_address) != own_member.link_address:
+            peers.send_counters(address, counters)

@@ -2,9 +2,10 @@
 
 import asyncio
 import functools
+import logging
 import math
 import ssl
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import NamedTuple
 
 from hearthline.runtime import Runtime
@@ -12,7 +13,6 @@ from hearthline.store.checksums import verify_result
 from hearthline.store.commit_queue import TRANSACTION_TIMEOUT_S, BatchResult
 from hearthline.store.commit_scheduler import CommitScheduler, create_failed_future
 from hearthline.store.etcd import maintenance
-from hearthline.store.etcd.background_loops import restart_on_error
 from hearthline.store.etcd.codec import (
     TRANSACT_PATH,
     decode_batch,
@@ -54,6 +54,9 @@ _Tries = dict[asyncio.Future[bytes], tuple[Endpoint, float]]
 """The endpoint and start time of each unanswered try."""
 _PendingResults = dict[int, asyncio.Future[Result | Exception]]
 """By the transaction's index in its batch."""
+RESTART_DELAY_S = 1.0
+
+_logger = logging.getLogger(__name__)
 
 
 class _Rank(NamedTuple):
@@ -357,3 +360,15 @@ class EtcdStore:
             return None
         self._used_bytes = status.db_size_in_use
         return status
+
+
+async def restart_on_error(run_loop: Callable[[], Awaitable[None]]) -> None:
+    """Await `run_loop`, and call it again after each exception, which is logged."""
+    while True:
+        try:
+            return await run_loop()
+        except Exception:
+            _logger.exception("restarting a background loop of the journal client")
+            if (task := asyncio.current_task()) and task.cancelling():
+                raise asyncio.CancelledError from None  # `gather` reports only the child's error.
+            await asyncio.sleep(RESTART_DELAY_S)

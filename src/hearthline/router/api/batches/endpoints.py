@@ -14,6 +14,7 @@ from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.protocol.validation import create_invalid_request_error, validate_fields
 from hearthline.registry.key_proofs import create_proof, derive_public_key
 from hearthline.router.api import inputs
+from hearthline.router.api.batches.codec import ApiLineCodec
 from hearthline.router.api.batches.multipart import UploadForm
 from hearthline.router.api.batches.rendering import render_batch, render_file
 from hearthline.router.api.connection import Request
@@ -21,6 +22,7 @@ from hearthline.router.api.endpoints import Routes, authenticate, prove_key
 from hearthline.router.api.errors import BODY_TIMED_OUT, is_transient
 from hearthline.router.api.parsing import Metadata
 from hearthline.router.api.response import Response
+from hearthline.router.api.server import ApiServer
 from hearthline.router.api.upload import MAX_READ_BYTES
 from hearthline.router.batches.ids import BATCH_IDS, FILE_IDS, IdFormat, Location
 from hearthline.router.batches.operations import (
@@ -42,7 +44,9 @@ from hearthline.router.batches.records import (
 from hearthline.router.batches.service import BatchService, Caller, RoutedCall
 from hearthline.router.batches.store import read_ahead
 from hearthline.router.batches.uploads import FILE_TOO_LARGE, UPLOAD_TIMEOUT_S, FileWriter
+from hearthline.router.core import Router
 from hearthline.router.requests.interfaces import RequestService
+from hearthline.router.subsystems import Loop
 
 _SLICE_BYTES = 64 << 10
 """Of one step of the form's parser, and of one write of a download."""
@@ -293,3 +297,11 @@ def _parse_cursor(id_format: IdFormat, after: str | None) -> str | None:
 
 def _encode_response(value: object, headers: dict[str, str] | None = None) -> Response:
     return Response(msgspec.json.encode(value), headers=headers or {})
+
+
+def serve_batches(server: ApiServer, router: Router) -> list[Loop]:
+    """Add Files and Batches to the public port. Return the loops that the caller must start."""
+    codec = ApiLineCodec(server.application.endpoints, server.gate, server.create_connection())
+    service = BatchService(router, codec)
+    server.application.add_routes(BatchEndpoints(service, router.service).get_routes())
+    return service.list_loops()

@@ -2,6 +2,8 @@
 
 import asyncio
 import hashlib
+import multiprocessing
+import signal
 import traceback
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
@@ -190,3 +192,11 @@ class _Trial:
         if failure and failure.code in ("request_cancelled", "request_not_acknowledged"):
             finding = f"was acknowledged, and ended with: {failure.message}"
             yield create_violation("P1", "unrequested_cancel", record, record.calls[0], finding)
+
+
+def run_trials(seeds: range, job_count: int) -> Iterator[TrialResult]:
+    """Yield the result of each seed, in order of completion."""
+    context = multiprocessing.get_context("spawn")
+    worker_count = min(job_count, len(seeds))
+    with context.Pool(worker_count, signal.signal, (signal.SIGINT, signal.SIG_IGN)) as pool:
+        yield from pool.imap_unordered(run_trial, seeds)
