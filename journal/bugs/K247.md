@@ -6,7 +6,7 @@
 
 **Symptom:** A request of 20,000 prompt tokens that was cancelled 4 s into its prefill had a usage record with no tokens.
 
-**Cause:** `settle_request` billed a cancel only if the attempt had a token.
+**Cause:** `build_final_result` billed a cancel only if the attempt had a token.
 
 **Fix:** It bills the prompt of any attempt that had been granted.
 

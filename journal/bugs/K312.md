@@ -6,7 +6,7 @@
 
 **Symptom:** If the cancel reached the adopter before the stream did, the stream's tokens were free.
 
-**Cause:** `settle_request` limited the bill to the tokens that the adopter itself had relayed.
+**Cause:** `build_final_result` limited the bill to the tokens that the adopter itself had relayed.
 
 **Fix:** After an adoption, only the request's `max_tokens` limits the `OpenBill`. The receipts decide, and their counts are a router's own.
 

@@ -10,8 +10,8 @@ from hearthline.journal.state import JournalState
 from hearthline.protocol.errors import RequestError
 from hearthline.registry.key_proofs import KeyProof
 from hearthline.router.batches import ids
+from hearthline.router.batches.cleaner import BatchCleaner
 from hearthline.router.batches.ids import FileKind
-from hearthline.router.batches.janitor import Janitor
 from hearthline.router.batches.operations import BatchRequest, Operations, PartQuery
 from hearthline.router.batches.pacing import CpuPacer, TenantSlots
 from hearthline.router.batches.records import COMPLETION_WINDOW_S, MAX_RETENTION_S, Status
@@ -108,9 +108,9 @@ class World:
         assert len(content) == parts.size_bytes == ids.parse_size_bytes(file_key)
         return list(map(json.loads, content.splitlines()))
 
-    async def run_janitor(self):
+    async def run_cleaner(self):
         for _ in range(2):
-            await Janitor(self.store, None).run_checks()
+            await BatchCleaner(self.store, None).run_checks()
 
     def list_paths(self, directory=""):
         return [
@@ -132,7 +132,7 @@ async def run_faults(world, batch, ending):
             with contextlib.suppress(RequestError):
                 await world.operations.cancel_batch(TENANT, batch.key)
         await asyncio.sleep(rng.uniform(0, 4))
-        await world.run_janitor()
+        await world.run_cleaner()
 
 
 @pytest.mark.parametrize("ending", [Status.COMPLETED, Status.CANCELLED, Status.EXPIRED])
@@ -158,7 +158,7 @@ def test_each_line_has_one_result_and_one_bill_and_nothing_remains(seed, ending)
         assert all(row["response"]["body"] == bodies[row["custom_id"]] for row in outputs)
         for key in batch.result_file_keys.values():
             await operations.delete_file(TENANT, key)
-        await world.run_janitor()
+        await world.run_cleaner()
         for feeder in world.feeders:
             feeder.resume()
         await asyncio.sleep(100)
@@ -166,10 +166,10 @@ def test_each_line_has_one_result_and_one_bill_and_nothing_remains(seed, ending)
         assert await operations.read_batch(TENANT, batch.key) == batch
         for key in batch.result_file_keys.values():
             assert not await world.store.read_file(TENANT, key)
-        await world.run_janitor()
+        await world.run_cleaner()
         assert not world.list_paths("data")
         world.skipped_s += MAX_RETENTION_S + COMPLETION_WINDOW_S
-        await world.run_janitor()
+        await world.run_cleaner()
         assert not world.list_paths()
 
     world.scheduler.run(run_test())
@@ -185,7 +185,7 @@ def test_file_lasts_until_its_expiry_and_an_abandoned_upload_is_erased():
         file = await world.upload_file(b"{}")
         assert len(world.list_paths("data")) == 2
         await asyncio.sleep(3590)
-        await world.run_janitor()
+        await world.run_cleaner()
         assert len(world.list_paths("data")) == 1
         assert await world.read_rows(file.key) == [{}]
         with pytest.raises(RequestError, match="took over"):
@@ -193,7 +193,7 @@ def test_file_lasts_until_its_expiry_and_an_abandoned_upload_is_erased():
         await asyncio.sleep(20)
         assert not await world.store.read_file(TENANT, file.key)
         world.skipped_s = 3600
-        await world.run_janitor()
+        await world.run_cleaner()
         assert not world.list_paths()
 
     world.scheduler.run(run_test())

@@ -11,7 +11,7 @@ from hearthline.ledger.records import format_month
 from hearthline.ledger.store import LedgerStore
 from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.protocol.events import TokenCounts
-from hearthline.router.admin.lost_streams import LostStreams
+from hearthline.router.admin.summaries import LostStreams
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.ledger import service
 from hearthline.router.metrics import Metrics

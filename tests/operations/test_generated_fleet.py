@@ -27,7 +27,7 @@ from cryptography import x509
 from hearthline.cli import main
 from hearthline.cli._admin import AdminError, load_deployment
 from hearthline.config import load_config
-from hearthline.deployment.published_lists import record_custody
+from hearthline.deployment.published_lists import record_copy_location
 from hearthline.node.config import NodeConfig
 from hearthline.node.enrolment import EnrolmentError, Renewal
 from hearthline.protocol.link import Identity, Role
@@ -352,7 +352,7 @@ def test_backup_of_the_authority_on_another_machine_gets_the_revocations(
     fleet, tmp_path, monkeypatch
 ):
     backup = shutil.copytree(fleet.directory / "authority", tmp_path / "backup")
-    record_custody(backup, tmp_path / "first-machine")
+    record_copy_location(backup, tmp_path / "first-machine")
     directories = backup, backup / "journal-denver"
     for directory in directories:
         (directory / "trust.json").unlink()

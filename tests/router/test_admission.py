@@ -240,7 +240,7 @@ def test_flood_of_keyed_requests_leaves_lookups_for_retries_and_other_tenants():
 async def test_change_without_an_effect_is_charged_for_its_call_to_each_metro():
     """What a call with an admin key costs its tenant."""
     router, request = Mock(), Mock()
-    router.config.metros, router.intake.account_writer = [Mock()] * 59, AsyncMock()
+    router.config.metros, router.ingress.account_writer = [Mock()] * 59, AsyncMock()
     request.call.head.headers = {b"authorization": b"Bearer key"}
     await AccountCall(router, request).apply_changes()
     charges = request.call.account.queries.charge_time.call_args_list

@@ -9,10 +9,10 @@ from hearthline.journal.records import Mode, Record, RequestInfo, Work
 from hearthline.protocol.messages import Events
 from hearthline.router import failures
 from hearthline.router.placement.prompts import build_prompt
-from hearthline.router.requests import prompt_tokens
+from hearthline.router.requests import token_estimates
 from hearthline.router.requests.attempt import Attempt
-from hearthline.router.requests.outcomes import Progress, settle_request
-from hearthline.router.requests.prompt_tokens import estimate_billed_tokens
+from hearthline.router.requests.outcomes import Progress, build_final_result
+from hearthline.router.requests.token_estimates import estimate_billed_tokens
 from tests.support.expected_failures import expect_failure
 from tests.support.router_parts import connect_node, estimate_request, fleet  # noqa: F401
 
@@ -39,7 +39,7 @@ def test_cancelled_prompt_costs_no_more_than_a_completed_one(text, true_count):
     request = {"model": "model", "messages": [{"role": "user", "content": text}]}
     prompt = build_prompt("tenant", request, msgspec.json.encode(request))
     work = Work(RequestInfo("id", "tenant", "model", 0.0, 800, Mode.STREAMING), prompt)
-    settlement = settle_request(
+    result = build_final_result(
         work,
         Record("session", 1, "home"),
         failures.CANCELLED,
@@ -47,7 +47,7 @@ def test_cancelled_prompt_costs_no_more_than_a_completed_one(text, true_count):
         1.0,
         has_reader=False,
     )
-    assert true_count / 4 <= settlement.summary.total.prompt_tokens <= true_count
+    assert true_count / 4 <= result.summary.total.prompt_tokens <= true_count
 
 
 async def test_long_tokens_of_a_node_without_counts_are_not_overcounted(fleet):
@@ -92,8 +92,8 @@ def test_system_message_counts_only_where_templates_render_it(roles, expected_co
 
 
 def test_pattern_reads_a_bounded_part_of_a_large_prompt(monkeypatch):
-    pattern = Mock(wraps=prompt_tokens._PIECE_PATTERN)
-    monkeypatch.setattr(prompt_tokens, "_PIECE_PATTERN", pattern)
+    pattern = Mock(wraps=token_estimates._PIECE_PATTERN)
+    monkeypatch.setattr(token_estimates, "_PIECE_PATTERN", pattern)
     messages = [{"role": "assistant", "content": "word \u00a0 слово\n\n" * 500}] * 100
     assert estimate_request(messages=messages) == 100_000
     assert sum(len(call.args[0]) for call in pattern.findall.call_args_list) < 50_000

@@ -10,7 +10,7 @@ from hearthline.journal.space import JournalSpace
 from hearthline.journal.state import JournalState
 from hearthline.router.admission.counters import MAX_RECIPIENT_COUNT, MetroCounters
 from hearthline.router.placement.shares import SlotShares
-from hearthline.router.rpc.peers import send_counters
+from hearthline.router.rpc.peers import send_counters_to_successors
 
 POOL = SimpleNamespace(local=SimpleNamespace(slot_count=1000))
 
@@ -38,7 +38,9 @@ class Metro:
                     self.routers[address].record_remote_counters(sender, counters, now)
 
             membership = SimpleNamespace(members=members, session_id=name)
-            send_counters(router, membership, SimpleNamespace(send_counters=deliver_counters), now)
+            send_counters_to_successors(
+                router, membership, SimpleNamespace(send_counters=deliver_counters), now
+            )
 
     def list_slot_counts(self):
         return [each.shares_by_model["model"].get_count("tenant") for each in self.routers.values()]

@@ -119,14 +119,14 @@ def test_rebuild_reads_the_manifests_and_only_the_end_of_the_log(monkeypatch, is
     async def repeat_requests():
         backup = {} if is_empty else fleet.take_backup("east")
         router = fleet.cluster.routers["east-router-0"].router
-        router.intake._claim_maintenance._sweeper._min_age_s = 5
+        router.ingress._claim_maintenance._sweeper._min_age_s = 5
         old_ids = await fleet.submit_new()
         for index in range(60):
             unkeyed_request = replace(REQUESTS[0], label=f"unkeyed-{index}")
             await submit_once(fleet.cluster, unkeyed_request, "east-router-0")
             await asyncio.sleep(2)
         recent_ids = await fleet.submit_new(NEW_REQUESTS)
-        router.intake._claim_maintenance._sweeper.sweep_slice = AsyncMock()
+        router.ingress._claim_maintenance._sweeper.sweep_slice = AsyncMock()
         await asyncio.sleep(4)
         rebuild_claims = maintenance.ClaimRebuild.run
 

@@ -39,7 +39,7 @@ def test_routers_of_a_metro_of_weight_0_are_learned():
         await set_weights(cluster, east=0.0, west=1.0)
         await asyncio.sleep(30)
         router = cluster.routers[ENTRY_ROUTER].router
-        metros = router.intake.metros
+        metros = router.ingress.metros
         addresses = metros.list_addresses("east")
         metros._reported_addresses["east"] = []
         metros.set_addresses({"east": addresses[:1], "west": metros.list_addresses("west")})

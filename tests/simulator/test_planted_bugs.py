@@ -62,14 +62,14 @@ def ignore_session_end(monkeypatch):
 
 
 def bill_without_a_client(monkeypatch):
-    settle_request = journal_effects.settle_request
+    build_final_result = journal_effects.build_final_result
 
     def settle_with_reader(*arguments, **fields):
-        settlement = settle_request(*arguments, **fields)
+        settlement = build_final_result(*arguments, **fields)
         summary = replace(settlement.summary, condition=BillingCondition.NONE)
         return replace(settlement, summary=replace(summary, ordered_tokens=summary.max_tokens))
 
-    monkeypatch.setattr(journal_effects, "settle_request", settle_with_reader)
+    monkeypatch.setattr(journal_effects, "build_final_result", settle_with_reader)
 
 
 def skip_deferred_billing(monkeypatch):

@@ -29,7 +29,7 @@ def test_callers_load_the_routers_evenly_with_any_one_failed(router_count):
 def count_polling_routers(cluster):
     """Return, by each ready router's address, how many of the entry's routers poll it."""
     entries = (each.router for name, each in cluster.routers.items() if name.startswith("entry"))
-    remotes = (r for each in entries for r in each.intake.metros._routers["east"].values())
+    remotes = (r for each in entries for r in each.ingress.metros._routers["east"].values())
     return Counter(each.address for each in remotes if each.is_polled and each.status)
 
 

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from hearthline.journal.records import Prompt, Receipt
 from hearthline.protocol.events import TokenCounts
 from hearthline.router.requests.events import Completed
-from hearthline.router.requests.outcomes import Progress, settle_request
+from hearthline.router.requests.outcomes import Progress, build_final_result
 from tests.support.records import (
     RECORD,
     build_id,
@@ -26,7 +26,7 @@ _batch_counter = itertools.count()
 async def finish_request(journal, index, result, receipt=None, *, is_adopted=False, **fields):
     work = replace(build_work(build_id(index), **fields), prompt=PROMPT)
     progress = Progress(TOKEN_COUNT, TOKEN_COUNT, 1300, 1000)
-    settlement = settle_request(
+    settlement = build_final_result(
         work,
         RECORD,
         result,

@@ -12,7 +12,7 @@ from hearthline.router.admission.control import check_context
 from hearthline.router.audit.evidence import Answer
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.placement.prompts import build_prompt
-from hearthline.router.requests.prompt_tokens import estimate_billed_tokens
+from hearthline.router.requests.token_estimates import estimate_billed_tokens
 from hearthline.runtime import Runtime
 from tests.support.mock_node import IDLE_STATES
 

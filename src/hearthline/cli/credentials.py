@@ -16,7 +16,7 @@ from hearthline.config import Config, ConfigError, Name, load_config
 from hearthline.deployment.published_lists import (
     has_moved,
     merge_fetched_lists,
-    record_custody,
+    record_copy_location,
     track_published_lists,
 )
 from hearthline.deployment.revocation import revoke_holder
@@ -60,7 +60,7 @@ def create_authority(directory: Path) -> None:
     """Create the authority that signs the routers and homes of all metros."""
     with _create_new_file(directory / AUTHORITY_KEY_FILE):
         Authority.create(directory)
-        record_custody(directory, _get_copy_directory())
+        record_copy_location(directory, _get_copy_directory())
     click.echo(f"Wrote {directory / AUTHORITY_KEY_FILE}. Keep it secret, and keep a backup.")
 
 
@@ -215,7 +215,7 @@ def _track_lists(
             merge_fetched_lists(directory, lists)
     with track_published_lists(directories, copy_directory):
         yield
-    record_custody(directories[0], copy_directory)
+    record_copy_location(directories[0], copy_directory)
 
 
 def _fetch_trust_lists(metros: list[_admin.MetroClient]) -> list[bytes]:

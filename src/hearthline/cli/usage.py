@@ -88,8 +88,8 @@ def _fetch_page(metro: MetroClient, usage_file: UsageFile) -> UsagePage:
 
 
 def _parse_time(text: str) -> float:
-    moment = datetime.datetime.fromisoformat(text)
-    return moment.replace(tzinfo=moment.tzinfo or datetime.UTC).timestamp()
+    timestamp = datetime.datetime.fromisoformat(text)
+    return timestamp.replace(tzinfo=timestamp.tzinfo or datetime.UTC).timestamp()
 
 
 def _report_options(function: Callable[..., None]) -> Callable[..., None]:
@@ -141,11 +141,11 @@ def report_totals(
 ) -> None:
     """Total a period of whole hours from the object store, without any exported file."""
     query = {}
-    for name, option, moment in (("start_hour", "--from", start), ("end_hour", "--to", end)):
-        if moment is not None:
-            if moment % HOUR_S:
+    for name, option, timestamp in (("start_hour", "--from", start), ("end_hour", "--to", end)):
+        if timestamp is not None:
+            if timestamp % HOUR_S:
                 raise click.UsageError(f"{option} must be a whole hour in UTC; use `usage report`.")
-            query[name] = int(moment // HOUR_S)
+            query[name] = int(timestamp // HOUR_S)
     totals, causes = {}, []
     for metro, result in _admin.call_concurrently(lambda m: _fetch_totals(m, query), metros):
         if isinstance(result, AdminError):

@@ -19,8 +19,8 @@ from hearthline.protocol.pki.authority import Authority
 from hearthline.protocol.pki.certificates import encode_certificates, verify_signatures
 from hearthline.protocol.pki.trust import TRUST_FILE, TrustList
 
-_CUSTODY_FILE = "has-published-copies"
-_CUSTODY_SUFFIX = ".custody"
+_AUTHORITY_MARKER_FILE = "has-published-copies"
+_COPY_MARKER_SUFFIX = ".custody"
 
 _logger = logging.getLogger(__name__)
 
@@ -41,19 +41,19 @@ def track_published_lists(directories: Sequence[Path], copy_directory: Path) -> 
                     update_private_file(path, list_path.read_bytes())
 
 
-def record_custody(directory: Path, copy_directory: Path) -> None:
+def record_copy_location(directory: Path, copy_directory: Path) -> None:
     """Note that the copies in `copy_directory` are now those of the authority in `directory`."""
     with _log_file_error(copy_directory):
         for path in _list_copy_paths(Authority.load(directory), copy_directory):
-            update_private_file(path.with_suffix(_CUSTODY_SUFFIX), b"")
-        update_private_file(directory / _CUSTODY_FILE, b"")
+            update_private_file(path.with_suffix(_COPY_MARKER_SUFFIX), b"")
+        update_private_file(directory / _AUTHORITY_MARKER_FILE, b"")
 
 
 def has_moved(directory: Path, copy_directory: Path) -> bool:
     """Return whether the authority's copies are elsewhere, so that it may be an old backup."""
     paths = _list_copy_paths(Authority.load(directory), copy_directory)
-    has_custody = any(path.with_suffix(_CUSTODY_SUFFIX).exists() for path in paths)
-    return (directory / _CUSTODY_FILE).exists() and not has_custody
+    has_local_copies = any(path.with_suffix(_COPY_MARKER_SUFFIX).exists() for path in paths)
+    return (directory / _AUTHORITY_MARKER_FILE).exists() and not has_local_copies
 
 
 def merge_fetched_lists(directory: Path, lists: Sequence[bytes]) -> None:

@@ -195,7 +195,7 @@ class Receipt(Stored, frozen=True):
         return Delivery(token_counts, self.is_complete, wall_time)
 
 
-def extend_history(
+def append_abandoned_attempt(
     record: Record, cause: str, now: float, token_count: int | None = None
 ) -> tuple[AbandonedAttempt, ...]:
     """Return `record.abandoned_attempts` with the record's own attempt added."""

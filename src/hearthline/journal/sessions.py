@@ -138,10 +138,10 @@ class Membership:
             interval_s = _HEARTBEAT_INTERVAL_S if is_watcher else _NON_WATCHER_HEARTBEAT_INTERVAL_S
             await asyncio.sleep(interval_s if is_healthy else retry_delay_s)
 
-    async def resign(self) -> None:
+    async def end_session(self) -> None:
         """End the session now, so that other routers need not wait for its timeout."""
         if session_id := self.session_id:
-            self._end_session()
+            self._drop_session()
             with contextlib.suppress(StoreUnavailableError):
                 await self._store.transact(Transaction(deletes=[_get_key(session_id)]))
 
@@ -175,11 +175,11 @@ class Membership:
             return
         if known_id and result.cluster_id != state.cluster_id:
             _logger.warning("journal was restored or replaced", extra={"session": session_id})
-            self._end_session()
+            self._drop_session()
             return
         if not result.is_applied:
             _logger.warning("session was ended by another router", extra={"session": session_id})
-            self._end_session()
+            self._drop_session()
             return
         if not is_registered(result):
             await register_generation(self._store, _SESSIONS, state.cluster_id, self._metro)
@@ -230,7 +230,7 @@ class Membership:
     def _create_session_id(self) -> str:
         return f"{self._member.router_id}.{self._runtime.generate_secret(8).hex()}"
 
-    def _end_session(self) -> None:
+    def _drop_session(self) -> None:
         self.session_id, self.renewed_at = None, -math.inf
         self._handle_session_end()
 

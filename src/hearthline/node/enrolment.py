@@ -175,9 +175,11 @@ class Renewal:
         issued_at = (certificate.not_valid_before_utc + CLOCK_SKEW).timestamp()
         lifetime_s = self.expires_at.timestamp() - issued_at
         self.check_interval_s = min(lifetime_s / 20, _MAX_CHECK_INTERVAL_S)
-        is_young = runtime.get_wall_time() < issued_at + _RENEWAL_LIFETIME_SHARE * lifetime_s
+        is_before_renewal = (
+            runtime.get_wall_time() < issued_at + _RENEWAL_LIFETIME_SHARE * lifetime_s
+        )
         signing_root = x509.load_pem_x509_certificate(trust.authority_pem.encode())
-        if is_young and is_signed_by(chain[-1], [signing_root]):
+        if is_before_renewal and is_signed_by(chain[-1], [signing_root]):
             return False
         credential, self._postponed = self._postponed, None
         if not credential:

@@ -143,8 +143,8 @@ def allocate_serial_number(
 def is_recordable_use(registry: Registry, peer: Identity, metro: str) -> bool:
     """Return whether a router of `metro` would change the registry by recording `peer`."""
     if peer.name not in registry.homes:  # A root can also sign a home's certificate offline.
-        has_room = registry.home_counts.get(metro, 0) < MAX_HOMES_PER_METRO
-        return peer.metro == metro and has_room and peer.name not in registry.revoked_homes
+        has_capacity = registry.home_counts.get(metro, 0) < MAX_HOMES_PER_METRO
+        return peer.metro == metro and has_capacity and peer.name not in registry.revoked_homes
     if not (home := registry.find_home(peer)):
         return False
     serial_number = get_ordered_serial_number(peer)

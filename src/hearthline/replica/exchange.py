@@ -73,7 +73,7 @@ class StateExchange:
     def get_router_machines(self) -> set[str]:
         return self._routers_seen_at.keys() & self._remembering_machines
 
-    def get_forgetful_machines(self) -> set[str]:
+    def get_machines_with_lost_writes(self) -> set[str]:
         return self._routers_seen_at.keys() - self._remembering_machines
 
     def get_crashed_machines(self) -> set[str]:

@@ -29,7 +29,7 @@ REQUEST_TIMEOUT_S = 2.0
 SNAPSHOT_CONTENT_TYPE = "application/octet-stream"
 
 _JSON_HEADERS = {"Content-Type": "application/json"}
-_STRAGGLER_TIMEOUT_S = 0.1
+_SLOW_REPLY_TIMEOUT_S = 0.1
 _COMMAND_TIMEOUT = aiohttp.ClientTimeout(total=3600.0, connect=10.0)
 """A restore copies the whole database twice."""
 _REQUEST_ERRORS = (aiohttp.ClientError, TimeoutError, msgspec.DecodeError)
@@ -133,7 +133,7 @@ class Group:
         try:
             for next_result in asyncio.as_completed(tasks):
                 if await next_result:
-                    await asyncio.wait(tasks, timeout=_STRAGGLER_TIMEOUT_S)
+                    await asyncio.wait(tasks, timeout=_SLOW_REPLY_TIMEOUT_S)
                     break
             return {
                 name: status

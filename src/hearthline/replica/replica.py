@@ -151,7 +151,7 @@ class Replica:
             serving_names=statuses.keys(),
             revoked_serial_numbers=trust.revoked_serial_numbers if trust else frozenset(),
             authority_fingerprints=self.group.authority_fingerprints,
-            forgetful_machines=self.exchange.get_forgetful_machines(),
+            machines_with_lost_writes=self.exchange.get_machines_with_lost_writes(),
             crashed_machines=set() if is_trusting else self.exchange.get_crashed_machines(),
             regression=self.exchange.get_regression(),
             peer_address=self.config.own_replica.peer_address,

@@ -22,7 +22,7 @@ from hearthline.replica.config import SupervisorConfig
 from hearthline.replica.group import Group, RevocationStatus
 
 _POLL_INTERVAL_S = 1.0
-_SETTLE_S = 2.0
+_STATUS_PROPAGATION_S = 2.0
 """How long a restarted member votes before the next may stop, so that routers have found it."""
 _ABSENT_REPLICA_TIMEOUT_S = 5.0
 """After this long without a spare voter, etcd restarts although that stops writes."""
@@ -75,7 +75,7 @@ class Revocations:
 
     async def wait_for_restart(self) -> None:
         """Called once etcd votes. Each replica sets its flag before it reads those of others."""
-        await asyncio.sleep(_SETTLE_S)
+        await asyncio.sleep(_STATUS_PROPAGATION_S)
         replica_count, loop = len(self._config.replicas), asyncio.get_running_loop()
         pending_since = loop.time()
         while True:

@@ -78,7 +78,7 @@ class View:
     revoked_serial_numbers: Set[int] = frozenset()
     authority_fingerprints: Set[str] = frozenset()
     """Of the journal authorities that this process trusts."""
-    forgetful_machines: Set[str] = frozenset()
+    machines_with_lost_writes: Set[str] = frozenset()
     """The machines from which a router has answered that it has lost its histories."""
     crashed_machines: Set[str] = frozenset()
     """Those of `router_machines` whose routers may have forgotten their last commits."""
@@ -151,8 +151,10 @@ def decide_action(state: ReplicaState, view: View) -> Decision:
     if needs_log_check(state, view):
         return CheckLog()
     if stale_reason:
-        remedy = "a leader" if state.histories else "a leader, a restore or the first bootstrap"
-        return Wait(f"this disk needs {remedy}, because {stale_reason}")
+        requirement = (
+            "a leader" if state.histories else "a leader, a restore or the first bootstrap"
+        )
+        return Wait(f"this disk needs {requirement}, because {stale_reason}")
     if view.regression and (state.regression or not view.is_etcd_running):
         # Raft would overwrite this log, which may be the only one with the missing commits.
         return Wait(f"this disk is kept for a forced recovery, because {view.regression}")
@@ -266,19 +268,19 @@ def _decide_announcement(state: ReplicaState, view: View, has_leader: bool) -> W
     answered = set(view.router_machines)
     if any(report.has_voted for report in view.reports.values()):
         # That supervisor still has in memory what it witnessed together with these routers.
-        answered |= view.forgetful_machines
+        answered |= view.machines_with_lost_writes
     elif sum(not r.is_stale for r in view.reports.values()) < count_majority(view.replica_count):
         answered -= view.crashed_machines
     silent = sorted(machines - answered)
     is_replica_silent = present_count < view.replica_count
     needs_gate = is_replica_silent and not has_leader
-    is_router_silent = not view.forgetful_machines >= set(silent)
+    is_router_silent = not view.machines_with_lost_writes >= set(silent)
     if (is_router_silent or is_replica_silent) and view.uptime_s < WITNESS_TIMEOUT_S:
         return Wait("comparing this disk with every replica and router")
     is_overdue = answered and view.uptime_s >= ROUTER_QUORUM_TIMEOUT_S
     if needs_gate and 2 * len(silent) > len(machines) and not is_overdue:
         reason = f"a start needs every replica, or the routers on {', '.join(silent)}"
-        if not view.forgetful_machines.isdisjoint(silent):
+        if not view.machines_with_lost_writes.isdisjoint(silent):
             reason += " with the histories that were in their witness_directory"
         if not view.crashed_machines.isdisjoint(silent):
             reason = (

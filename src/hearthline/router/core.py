@@ -21,7 +21,7 @@ from hearthline.router.rpc.peers import send_counters_to_successors
 from hearthline.router.subsystems import Loop
 from hearthline.router.subsystems.capacity import Capacity
 from hearthline.router.subsystems.execution import Execution
-from hearthline.router.subsystems.intake import Intake
+from hearthline.router.subsystems.ingress import Ingress
 from hearthline.router.subsystems.storage import Storage
 from hearthline.runtime import Runtime
 from hearthline.store.interface import Store
@@ -51,7 +51,7 @@ class Router:
         self.storage = storage = Storage(config, runtime, store, objects, network, credentials)
         self.capacity = capacity = Capacity(config, storage, create_placer)
         self.execution = execution = Execution(config, storage, capacity, self.metrics)
-        self.intake = intake = Intake(
+        self.ingress = ingress = Ingress(
             storage, capacity, execution, lambda: [each.name for each in self.config.metros]
         )
         storage.member_listeners.append(self._publish_directory)
@@ -63,8 +63,8 @@ class Router:
         self.fleet, self.homes, self.placer = capacity.fleet, capacity.homes, capacity.placer
         self.catalogue, self.auditor = capacity.catalogue, capacity.auditor
         self.readiness, self.requests = capacity.readiness, execution.requests
-        self.claims, self.local_submitter = intake.claims, intake.local_submitter
-        self.service = intake.service
+        self.claims, self.local_submitter = ingress.claims, ingress.local_submitter
+        self.service = ingress.service
         self._poll_links = network.poll_links
         self._loops: list[asyncio.Task[None]] = []
         self.apply_config(config)
@@ -78,12 +78,14 @@ class Router:
             admin_token_hashes=config.admin_token_hashes,
         )
         self.registry.files.seeds = build_seeds(config)
-        self.intake.metros.set_addresses({each.name: each.link_addresses for each in config.metros})
+        self.ingress.metros.set_addresses(
+            {each.name: each.link_addresses for each in config.metros}
+        )
         self._publish_directory()
 
     def start(self, *process_loops: Loop) -> None:
         """Start the background loops, among them `process_loops`, which a simulation lacks."""
-        subsystems = self.storage, self.execution, self.capacity, self.intake
+        subsystems = self.storage, self.execution, self.capacity, self.ingress
         loops = [loop for each in subsystems for loop in each.list_loops()]
         loops += self._run_ticks(), *process_loops
         self._loops = [self.runtime.spawn_task(loop) for loop in loops]
@@ -122,23 +124,23 @@ class Router:
         while (
             close_idle_connections()
             or self._has_clients()
-            or self.intake.resolver.receipts.has_pending_receipts
+            or self.ingress.resolver.receipts.has_pending_receipts
         ) and get_time() < timeout_at:
             await asyncio.sleep(TICK_INTERVAL_S / 4)
 
     def _has_clients(self) -> bool:
-        call_count = self.intake.resolver.active_count + self.intake.metros.submission_count
+        call_count = self.ingress.resolver.active_count + self.ingress.metros.submission_count
         return bool(call_count) or self.requests.has_clients()
 
     async def stop(self) -> None:
         """Hand the remaining requests to the other routers, and end their clients' calls."""
         self.readiness.enter_phase(RouterPhase.WITHDRAWN)
-        await self.intake.resolver.receipts.wait_for_receipts(_RECEIPT_WAIT_S)
+        await self.ingress.resolver.receipts.wait_for_receipts(_RECEIPT_WAIT_S)
         self.readiness.enter_phase(RouterPhase.STOPPING)
         for loop in self._loops:
             loop.cancel()
         self.peers.close_links("the router is stopping")
-        await self.membership.resign()
+        await self.membership.end_session()
         await self.runtime.cancel_tasks()
         self.fleet.close_links("the router is stopping")
 

@@ -25,7 +25,7 @@ _INTERVAL_S = 1.0
 _ARCHIVE_INTERVAL_S = 2.0
 _ARCHIVE_STALL_S = 20.0
 """A working archiver changes its position every few seconds, even without any request."""
-_JANITOR_INTERVAL_S = 15.0
+_ARCHIVE_CLEANUP_INTERVAL_S = 15.0
 _TOTALS_INTERVAL_S = 60.0
 _CLOCK_INTERVAL_S = MAX_STEP_S / 2
 _STANDBY_INTERVAL_S = MAX_STEP_S / 4
@@ -74,7 +74,9 @@ class JournalMaintenance:
             group.create_task(
                 self._repeat_step(self._archive_outcomes, self._get_archive_interval_s)
             )
-            group.create_task(self._repeat_step(self._clean_archive, lambda: _JANITOR_INTERVAL_S))
+            group.create_task(
+                self._repeat_step(self._clean_archive, lambda: _ARCHIVE_CLEANUP_INTERVAL_S)
+            )
             group.create_task(self._repeat_step(self._total_usage, lambda: _TOTALS_INTERVAL_S))
             for step in steps:
                 group.create_task(self._repeat_step(step, lambda: _INTERVAL_S))

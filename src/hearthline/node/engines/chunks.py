@@ -32,7 +32,7 @@ _MEMORY_EXHAUSTED = re.compile(
     re.I,
 )
 """The last is llama-server's message to every running call when a shared KV cache is full."""
-_WORKER_DIED = re.compile(
+_WORKER_EXIT_PATTERN = re.compile(
     r"model runner has unexpectedly stopped|llama runner process"
     r"|an error was encountered while running the model|error reading llm response|health resp:"
     r"|EngineCore encountered an issue|EngineDeadError"
@@ -102,7 +102,7 @@ def classify_error(status: int, body: bytes) -> EngineError:
     description = f"the engine answered with status {status}: {message}"
     if not is_client_error and _MEMORY_EXHAUSTED.match(message):
         return EngineError(description, suspect=Suspect.CRASH)
-    if not is_client_error and _WORKER_DIED.match(message):
+    if not is_client_error and _WORKER_EXIT_PATTERN.match(message):
         return EngineError(description, StopReason.ENGINE_CRASHED)
     has_overflow_code = any(code in _CONTEXT_OVERFLOW_CODES for code in codes)
     # Some versions of vLLM answer a context overflow with 500.

@@ -80,7 +80,7 @@ class _Call:
         self.has_tools = False
         """Whether the engine parses tool calls, which it may buffer."""
         self.has_output = False
-        self.is_settled = False
+        self.has_ended = False
         """Whether the engine itself has finished or failed the call."""
         self.is_cancelled = False
         self.silent_check_count = 0
@@ -114,21 +114,21 @@ class _Call:
 
         def handle_end(error: EngineError | None) -> None:
             if error:
-                self.is_settled = True
+                self.has_ended = True
                 connection.abort(error)
 
         self._start_task(send_request, handle_end)
 
     def has_ended_prefill(self) -> bool:
-        return self.has_output or self.is_settled or self.connection.has_hidden_output()
+        return self.has_output or self.has_ended or self.connection.has_hidden_output()
 
     def is_silent(self) -> bool:
         """Return whether the call has awaited output for a whole check interval."""
-        return self.silent_check_count > 1 and not (self.is_settled or self.is_cancelled)
+        return self.silent_check_count > 1 and not (self.has_ended or self.is_cancelled)
 
     def may_buffer_call(self) -> bool:
         silence_s = self.silent_check_count * _SILENCE_CHECK_INTERVAL_S
-        return self.has_tools and not self.is_settled and silence_s < MAX_TOOL_SILENCE_S
+        return self.has_tools and not self.has_ended and silence_s < MAX_TOOL_SILENCE_S
 
     def handle_hidden_step(self) -> None:
         """The engine has run a step during the silence, as it does for invalid UTF-8."""
@@ -165,7 +165,7 @@ class _Call:
         self._listener.handle_progress()
 
     def handle_finish(self, chunk: JsonObject, usage: JsonObject | None) -> None:
-        self.is_settled = True
+        self.has_ended = True
         if not self._record_output():
             return
         if not self.validate_answer or chunk["choices"][0]["finish_reason"] == "length":
@@ -187,7 +187,7 @@ class _Call:
             self._is_retrying = True
             self.connection.cancel()
             return
-        self.is_settled = True
+        self.has_ended = True
         suspect = self.connection.suspect
         # A request usually crashes an engine before its first token.
         has_other_cause = self.has_output and self._engine.has_prefill()

@@ -40,7 +40,7 @@ class EngineConnection(asyncio.Protocol):
         self._socket: socket.socket | None = None
         self._status = 0
         self._error_body = b""
-        self._is_settled = False
+        self._has_ended = False
         """Whether the call has finished, failed or been cancelled. Later output is discarded."""
         self._is_closed = False
 
@@ -58,7 +58,7 @@ class EngineConnection(asyncio.Protocol):
         self.connection_lost(None)
 
     def cancel(self) -> None:
-        self._is_settled = True
+        self._has_ended = True
         if self._transport is not None and not self._transport.is_closing():
             # An error means that the engine has reset the connection, which `connection_lost` sees.
             with contextlib.suppress(OSError):
@@ -88,7 +88,7 @@ class EngineConnection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        if self._is_settled:
+        if self._has_ended:
             transport.close()
         else:
             self._socket = transport.get_extra_info("socket").dup()
@@ -119,7 +119,7 @@ class EngineConnection(asyncio.Protocol):
         self._status = self._parser.get_status_code()
 
     def on_body(self, data: bytes) -> None:
-        if self._is_settled:
+        if self._has_ended:
             return
         if self._status != 200:
             self._error_body += data[: _MAX_ERROR_BODY_BYTES - len(self._error_body)]
@@ -128,7 +128,7 @@ class EngineConnection(asyncio.Protocol):
             for chunk in self.decoder.decode_chunks(data):
                 if chunk is None:
                     self._end_response()
-                elif not self._is_settled:
+                elif not self._has_ended:
                     self._translator.translate_chunk(chunk)
         except EngineError as error:
             self._report_failure(error)
@@ -136,7 +136,7 @@ class EngineConnection(asyncio.Protocol):
             self._report_failure(EngineError(str(error), StopReason.OUTPUT_TOO_LARGE))
 
     def on_message_complete(self) -> None:
-        if self._status == 200 and not self._is_settled:
+        if self._status == 200 and not self._has_ended:
             try:
                 self.decoder.check_end()
             except EngineError as error:
@@ -146,12 +146,12 @@ class EngineConnection(asyncio.Protocol):
             self._transport.abort()
 
     def _report_failure(self, error: EngineError) -> None:
-        if not self._is_settled:
-            self._is_settled, self.suspect = True, error.suspect
+        if not self._has_ended:
+            self._has_ended, self.suspect = True, error.suspect
             self._listener.handle_failure(error.reason, str(error))
 
     def _end_response(self) -> None:
-        if self._is_settled:
+        if self._has_ended:
             return
         if self._status not in (0, 200):
             self._report_failure(classify_error(self._status, self._error_body))

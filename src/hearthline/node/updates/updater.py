@@ -116,11 +116,11 @@ class Updater:
 
     async def run(self, is_config_current: Callable[[], bool]) -> None:
         get_time, own_code = self._runtime.get_time, self._state.proven.profile.agent
-        if (trial := self._state.trial) and not self._find_obstacle():
+        if (trial := self._state.trial) and not self._find_blocking_reason():
             trial = replace(trial, resume_count=trial.resume_count + 1)
             with contextlib.suppress(OSError):
                 await self._save_state(replace(self._state, trial=trial))
-        self._publish_report(self._find_obstacle(), None)
+        self._publish_report(self._find_blocking_reason(), None)
         addresses = self._config.enrolment_addresses
         polls = [self._runtime.spawn_task(self._poll_router(each)) for each in addresses]
         started_at = config_read_at = get_time()
@@ -147,21 +147,21 @@ class Updater:
             monitor.observe_file(now)
         target = self._select_target(directive)
         is_final = self._new.id in (self._old.id, self._state.final_id)
-        is_settled = is_final and self._state.running.id == self._new.id and not self._trial
-        self._watch_panel(is_needed=not is_settled)
-        obstacle = "" if is_settled else self._find_obstacle()
+        is_up_to_date = is_final and self._state.running.id == self._new.id and not self._trial
+        self._watch_panel(is_needed=not is_up_to_date)
+        blocking_reason = "" if is_up_to_date else self._find_blocking_reason()
         is_staged = target is not None and not self._downloader.list_missing(target)
-        self._publish_report(obstacle, target.id if target and is_staged else None)
-        if self._trial and obstacle:
+        self._publish_report(blocking_reason, target.id if target and is_staged else None)
+        if self._trial and blocking_reason:
             self._trial.reset_timeouts()  # The model's load may have to start again.
-        if self._trial and await self._judge_trial(self._trial, directive):
+        if self._trial and await self._evaluate_trial(self._trial, directive):
             return
         is_paused = bool(read_pause_reason(self._config, self._runtime.get_wall_time()))
         await self._manage_download(None if is_staged or is_paused else target)
         if not directive or now < self._retry_at:
             return
         state = self._state
-        if target and is_staged and directive.may_switch and not obstacle:
+        if target and is_staged and directive.may_switch and not blocking_reason:
             await self._start_trial(target)
         elif directive.is_final and state.final_id != state.proven.id == self._new.id:
             await self._save_state(replace(state, final_id=self._new.id))
@@ -184,7 +184,7 @@ class Updater:
                 return installation
         return None
 
-    def _find_obstacle(self) -> str:
+    def _find_blocking_reason(self) -> str:
         now, wall_time = self._runtime.get_time(), self._runtime.get_wall_time()
         if reason := read_pause_reason(self._config, wall_time):
             return reason
@@ -199,7 +199,7 @@ class Updater:
             return "the plan has expired by this home's clock; run `hearthline release renew`"
         return self._disk_error if now < self._retry_at else ""
 
-    def _publish_report(self, obstacle: str, staged_id: str | None) -> None:
+    def _publish_report(self, blocking_reason: str, staged_id: str | None) -> None:
         now, state = self._runtime.get_time(), self._state
         report = HomeReport(
             self._plan.version,
@@ -208,7 +208,7 @@ class Updater:
             state.trial is not None,
             staged_id,
             self._downloader.downloaded_percent // _PERCENT_STEP * _PERCENT_STEP,
-            obstacle[:MAX_REASON_LENGTH],
+            blocking_reason[:MAX_REASON_LENGTH],
             state.failure,
             max(monitor.count_restarts(now) for monitor in self._launches.values()),
         )
@@ -249,7 +249,7 @@ class Updater:
         trial = TrialRecord(self._plan.rollouts[-1].trial_s, failed_indexes)
         await self._switch(UpdateState(target, state.proven, trial, state.failure))
 
-    async def _judge_trial(self, trial: Trial, directive: Directive | None) -> bool:
+    async def _evaluate_trial(self, trial: Trial, directive: Directive | None) -> bool:
         """Return whether the trial has ended. Without `directive`, its timeouts do not advance."""
         state, status, now = self._state, try_read_status(self._config), self._runtime.get_time()
         if directive:

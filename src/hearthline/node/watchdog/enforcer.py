@@ -332,10 +332,10 @@ class Enforcer:
         def get_priority(state: _EngineState) -> tuple[bool, bool, float]:
             is_awaited = state.record.uncancelled_count or state.requested_count
             is_load = state.record.is_loading or state.record.is_load_requested
-            is_expendable = state.has_ignored_cancel or not is_awaited
+            may_terminate = state.has_ignored_cancel or not is_awaited
             return (
-                is_expendable,
-                not (is_load and is_expendable),
+                may_terminate,
+                not (is_load and may_terminate),
                 compute_work_watts(state.config, state.count_slots()),
             )
 

@@ -168,12 +168,12 @@ class Monitor(Collector):
             for node_id, metro in router.homes.metros.items()
             if includes_neighbours or metro == router.config.metro
         }.union(router.homes.enrolled_ids)
-        invited_ids = {token.node_id for token in tokens if token.expires_at > now}
+        token_node_ids = {token.node_id for token in tokens if token.expires_at > now}
         return [
             self._describe_home(node_id)
             if node_id in known_ids
             else Home(node_id, router.config.metro, HomeState.PENDING.value)
-            for node_id in sorted(known_ids | invited_ids)
+            for node_id in sorted(known_ids | token_node_ids)
             if node_id not in registry.revoked_homes
         ]
 

@@ -22,7 +22,6 @@ from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.router.admin import summaries
 from hearthline.router.admin.clean_share import (
     HISTORY_HOURS,
-    LostStreams,
     StreamsByHour,
     summarize_history,
 )
@@ -38,7 +37,7 @@ from hearthline.router.admin.schema import (
     RequestHistory,
     RouterView,
 )
-from hearthline.router.admin.summaries import RouterReport
+from hearthline.router.admin.summaries import LostStreams, RouterReport
 from hearthline.router.admin.traffic import INTERVAL_S, TrafficHistory
 from hearthline.router.core import Router
 from hearthline.router.ledger.service import LedgerService

@@ -40,8 +40,8 @@ from hearthline.router.requests.interfaces import (
     Submission,
     get_info,
 )
-from hearthline.router.requests.output_tokens import estimate_output_tokens
 from hearthline.router.requests.readers import write_new_events
+from hearthline.router.requests.token_estimates import estimate_output_tokens
 from hearthline.runtime import Runtime
 from hearthline.standby.table import ResumeCall
 

@@ -14,7 +14,7 @@ from hearthline.protocol.events import Event
 from hearthline.router.api.completions import BATCH_EVENT_COUNT
 from hearthline.router.api.response import ResponseWriter
 from hearthline.router.requests.interfaces import Cursor
-from hearthline.router.requests.output_tokens import estimate_output_tokens
+from hearthline.router.requests.token_estimates import estimate_output_tokens
 from hearthline.runtime import Runtime
 from hearthline.standby.table import SlotWriter
 

@@ -105,7 +105,7 @@ class LineRunner:
             receipt=Receipt(is_complete=True),
         )
         try:
-            await self._router.intake.resolver.resolve_query(query, is_new_call=False)
+            await self._router.ingress.resolver.resolve_query(query, is_new_call=False)
         except RequestError as error:
             return error.failure.status != HTTPStatus.SERVICE_UNAVAILABLE
         return True
@@ -192,7 +192,7 @@ class LineRunner:
         return {
             metro: router.fleet.count_slots(model)
             if metro == own_metro
-            else router.intake.metros.count_slots(metro, model)
+            else router.ingress.metros.count_slots(metro, model)
             for metro in metros
         }
 

@@ -14,9 +14,9 @@ from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.registry.key_proofs import KeyProof
 from hearthline.router import failures
+from hearthline.router.batches.cleaner import BatchCleaner
 from hearthline.router.batches.feeder import Feeder
 from hearthline.router.batches.ids import BatchKey, FileKey, Location
-from hearthline.router.batches.janitor import Janitor
 from hearthline.router.batches.operations import (
     BATCH_NOT_FOUND,
     CREATION_UNCONFIRMED,
@@ -102,7 +102,7 @@ class BatchService:
         )
 
     def list_loops(self) -> list[Loop]:
-        return [self._feeder.run(), Janitor(self.store, self._router.membership).run()]
+        return [self._feeder.run(), BatchCleaner(self.store, self._router.membership).run()]
 
     async def list_locations(
         self, list_keys: RoutedCall[KeyQuery, list[str]], caller: Caller, query: KeyQuery
@@ -165,7 +165,7 @@ class BatchService:
             if metro == self.metro:
                 with self.guard_local_call():
                     return await operation(caller.tenant, argument)
-            if not (addresses := router.intake.metros.list_addresses(metro)):
+            if not (addresses := router.ingress.metros.list_addresses(metro)):
                 raise RequestError(not_found)
             self.runtime.rng.shuffle(addresses)
             failure = failures.describe_unavailable_metro(metro)

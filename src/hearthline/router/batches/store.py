@@ -8,7 +8,7 @@
 | `states/TENANT/KEY`               | A `BatchState`                                         |
 | `queue/TENANT/KEY-INPUT_FILE_KEY` | A `QueueEntry`                                         |
 | `claims/TENANT/HASH`              | The `Batch` that an idempotency key has created        |
-| `checks/TIME-KEY-TENANT`          | Nothing. At that archive time, `Janitor` checks `KEY`  |
+| `checks/TIME-KEY-TENANT`          | Nothing. At that archive time, `BatchCleaner` checks `KEY`  |
 
 A check is created before what it refers to, so no crash leaves an object that is never deleted.
 """

@@ -12,7 +12,7 @@ from hearthline.router.batches.store import OUTAGE_ERRORS, BatchStore
 from hearthline.runtime import Runtime
 
 UPLOAD_TIMEOUT_S = 3600.0
-"""`Janitor` erases the parts of an upload that has no record by then."""
+"""`BatchCleaner` erases the parts of an upload that has no record by then."""
 _LATE_WRITE_S = 30.0
 """A write that has failed, even that of the record, may still be applied for a while."""
 _MAX_WRITING_PART_COUNT = 4

@@ -210,7 +210,7 @@ class Transfers:
         is_unanswered = answers and answers.count(None) == len(answers)
         if (any(answers) or is_unanswered) and not self._fleet.nodes:
             _logger.warning("no home is linked, so other routers take over the requests")
-            await self._membership.resign()
+            await self._membership.end_session()
 
     def _get_request(self, request_id: str, revision: int, phase: Phase) -> OwnedRequest | None:
         request = self._requests.by_id.get(request_id)

@@ -12,7 +12,7 @@ _TURN_SLACK_S = 0.6
 """A turn that arrives with more than this much of another prefill left is always late."""
 
 _KILOJOULE_WEIGHT = 1.5
-_CROWDING_KILOJOULES = 0.15
+_OCCUPANCY_PENALTY_KILOJOULES = 0.15
 """The price of a GPU's last slot, which a long prompt may need."""
 _MAX_PACKED_PROMPT_TOKENS = 3000
 """A longer prompt needs a fast GPU, or may begin a conversation that needs a GPU's cache."""
@@ -55,4 +55,4 @@ def estimate_kilojoules(
     busy_s = output_tokens * step_fraction / state.decode_tokens_per_s
     busy_s += new_tokens / state.prefill_tokens_per_s
     watts = max(_MIN_WATTS, info.active_watts or _ASSUMED_WATTS_PER_SLOT * info.slots)
-    return watts / 1000 * busy_s + _CROWDING_KILOJOULES * occupancy**6
+    return watts / 1000 * busy_s + _OCCUPANCY_PENALTY_KILOJOULES * occupancy**6

@@ -74,8 +74,8 @@ class SlotShares:
         """
         max_fraction = parameters.MAX_RESERVE_FRACTION
         if self.get_total() > (1 - max_fraction) * slot_limit:
-            room = max_fraction - self._withheld_fraction.get_value(now)
-            self._withheld_fraction.add_amount(parameters.FAILED_SEARCH_GAIN * room, now)
+            free_fraction = max_fraction - self._withheld_fraction.get_value(now)
+            self._withheld_fraction.add_amount(parameters.FAILED_SEARCH_GAIN * free_fraction, now)
 
     def record_refusal(self, tenant: str, now: float) -> None:
         """Note that `is_above_share` has denied a request."""

@@ -28,9 +28,9 @@ from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.node_link import NodeLink, NodeReply
 from hearthline.router.requests.events import AttemptLost, AttemptStopped, Completed, LossCause
 from hearthline.router.requests.outcomes import Progress
-from hearthline.router.requests.output_tokens import estimate_output_tokens
 from hearthline.router.requests.readers import Stream, write_new_events
 from hearthline.router.requests.stalls import StallDetector
+from hearthline.router.requests.token_estimates import estimate_output_tokens
 
 _CANCEL_TIMEOUT_S = 3.4
 """An honest node reports a stop within 3 s. Time in which its link does not answer is extra."""

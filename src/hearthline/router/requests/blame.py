@@ -128,14 +128,16 @@ class Blame:
         use up the attempts or to report every crash. With `has_waited`, the other nodes may stay
         busy, so a single loss no longer counts. `wall_offset_s` is wall time minus monotonic time.
         """
-        history = record.abandoned_attempts
-        crashed_ids = [lost.node_id or "" for lost in history if lost.cause in CRASH_CAUSES]
+        attempts = record.abandoned_attempts
+        crashed_ids = [lost.node_id or "" for lost in attempts if lost.cause in CRASH_CAUSES]
         groups = [_list_repeatedly_crashed_nodes(record)]
         if len(crashed_ids) > 1 and demand.priority is not Priority.FLEX:
             restarting_id = None if has_waited else crashed_ids[-1]
             groups.append(self._list_reserved_nodes(demand.model, restarting_id))
         if not has_waited:
-            groups.append([lost.node_id or "" for lost in history if lost.cause in _AVOIDED_CAUSES])
+            groups.append(
+                [lost.node_id or "" for lost in attempts if lost.cause in _AVOIDED_CAUSES]
+            )
         node_ids = self._list_sole_faulty_node(demand, record)
         for group in filter(None, groups):
             # A third crash would be final.
@@ -188,8 +190,8 @@ class Blame:
 
         A wait for an unusable node would then let a tenant crash that engine without limit.
         """
-        history, node = record.abandoned_attempts, self._fleet.nodes.get(node_id)
-        crashes = [c for c in history if c.cause in CRASH_CAUSES and (c.node_id or "") == node_id]
+        attempts, node = record.abandoned_attempts, self._fleet.nodes.get(node_id)
+        crashes = [c for c in attempts if c.cause in CRASH_CAUSES and (c.node_id or "") == node_id]
         gpus = [gpu for gpu in node.gpus if gpu.info.model == model] if node else []
         if gpus and min(map(_get_completion_time, gpus)) + wall_offset_s > crashes[0].abandoned_at:
             return True
@@ -197,8 +199,8 @@ class Blame:
 
     def _list_sole_faulty_node(self, demand: Demand, record: Record) -> tuple[str, ...]:
         """Keep the last attempt for another node, also for one that lacks power at present."""
-        history = record.abandoned_attempts
-        node_ids = [lost.node_id or "" for lost in history if lost.cause in _NODE_FAULTS]
+        attempts = record.abandoned_attempts
+        node_ids = [lost.node_id or "" for lost in attempts if lost.cause in _NODE_FAULTS]
         is_sole = len(node_ids) > 1 and len(set(node_ids)) == 1
         if is_sole and record.started_count >= MAX_STARTED_ATTEMPTS - 1:
             return (node_ids[0],) * self.has_other_node(demand, node_ids, must_be_usable=False)
@@ -242,8 +244,8 @@ class Blame:
 
 
 def _list_repeatedly_crashed_nodes(record: Record) -> list[str]:
-    history = record.abandoned_attempts
-    node_ids = [lost.node_id or "" for lost in history if lost.cause in CRASH_CAUSES]
+    attempts = record.abandoned_attempts
+    node_ids = [lost.node_id or "" for lost in attempts if lost.cause in CRASH_CAUSES]
     return [node_id for node_id in node_ids if node_ids.count(node_id) > 1]
 
 

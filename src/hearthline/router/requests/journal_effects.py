@@ -18,8 +18,8 @@ from hearthline.router.requests.attempt_effects import AttemptEffects
 from hearthline.router.requests.context import RequestContext, contain_errors
 from hearthline.router.requests.outcomes import (
     Progress,
+    build_final_result,
     measure_first_token,
-    settle_request,
     was_refused,
 )
 from hearthline.router.requests.readers import Readers
@@ -159,7 +159,7 @@ class JournalEffects:
         attempts.release_capacity()
         if attempts.current:
             self.progress = attempts.current.measure_progress()
-        settlement = settle_request(
+        result = build_final_result(
             context.work,
             state.record,
             effect.result,
@@ -169,7 +169,7 @@ class JournalEffects:
             is_adopted=state.is_adopted,
             timing=measure_first_token(demand, attempts.first_event, self.acknowledged_at),
         )
-        outcome = settlement.outcome
+        outcome = result.outcome
         if attempts.abandoned_outputs:
             outputs = select_abandoned_outputs(attempts.abandoned_outputs, outcome.events)
             outcome = replace(outcome, abandoned_outputs=outputs)
@@ -177,7 +177,7 @@ class JournalEffects:
             outcome = replace(outcome, key_status=KeyStatus.REFUSED)
         elif state.policy.is_keyed and state.needs_confirmation:
             outcome = replace(outcome, key_status=KeyStatus.UNKNOWN)
-        summary, attempt, prompt = settlement.summary, attempts.current, context.work.prompt
+        summary, attempt, prompt = result.summary, attempts.current, context.work.prompt
         if not (attempt and summary.total.has_counts) or (
             attempt.may_have_been_streamed and outcome.failure
         ):

@@ -19,7 +19,7 @@ from hearthline.protocol.events import MAX_OUTPUT_BYTES, Chunk, Event, TokenCoun
 from hearthline.router import failures
 from hearthline.router.placement.demand import Demand
 from hearthline.router.requests.events import Completed
-from hearthline.router.requests.prompt_tokens import estimate_billed_tokens
+from hearthline.router.requests.token_estimates import estimate_billed_tokens
 
 _TEMPLATE_TOKENS = 1024
 """Allowance for what a chat template adds to a prompt."""
@@ -53,7 +53,7 @@ class Progress(msgspec.Struct, frozen=True, gc=False):
         return math.ceil(self.gpu_ms * self.gpu_share)
 
 
-class Settlement(msgspec.Struct, frozen=True, gc=False):
+class FinalResult(msgspec.Struct, frozen=True, gc=False):
     outcome: Outcome
     summary: OutcomeSummary
 
@@ -80,7 +80,7 @@ def measure_first_token(
     )
 
 
-def settle_request(
+def build_final_result(
     work: Work,
     record: Record,
     result: Completed | Failure,
@@ -90,7 +90,7 @@ def settle_request(
     has_reader: bool,
     is_adopted: bool = False,
     timing: FirstTokenTiming | None = None,
-) -> Settlement:
+) -> FinalResult:
     info, abandoned = work.info, record.abandoned_attempts
     common = (info, record.attempt, record.node_id, finished_at, record.was_restarted)
     if work.prompt.features.is_prewarm:
@@ -123,7 +123,7 @@ def settle_request(
             result, info.mode, progress, has_reader=has_reader, is_adopted=is_adopted
         )
         if condition is None or info.batch_id:
-            return Settlement(outcome, OutcomeSummary(usage, record.attempt))
+            return FinalResult(outcome, OutcomeSummary(usage, record.attempt))
         total = msgspec.structs.replace(
             usage,
             prompt_tokens=estimate_billed_tokens(work.prompt),
@@ -138,7 +138,7 @@ def settle_request(
         summary = OutcomeSummary(
             total, record.attempt, condition, ordered_tokens, max_tokens, info.rates
         )
-        return Settlement(outcome, summary)
+        return FinalResult(outcome, summary)
     counts = _correct_counts(result.counts, work.prompt, progress)
     is_estimated = counts is not result.counts
     usage = UsageRecord(
@@ -168,7 +168,7 @@ def settle_request(
     summary = OutcomeSummary(
         usage, record.attempt, condition, ordered_tokens, token_count, info.rates
     )
-    return Settlement(outcome, summary)
+    return FinalResult(outcome, summary)
 
 
 def _discard_output(result: Completed | Failure) -> Completed | Failure:

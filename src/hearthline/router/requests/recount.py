@@ -14,9 +14,11 @@ from hearthline.journal.records import Prompt
 from hearthline.protocol.events import Event, TokenCounts, get_message_text
 from hearthline.router.catalogue import Catalogue
 from hearthline.router.placement.prompts import MEDIA_TOKENS, estimate_text_tokens
-from hearthline.router.requests.output_tokens import estimate_output_tokens
-from hearthline.router.requests.prompt_tokens import estimate_billed_tokens
 from hearthline.router.requests.token_counter import TokenCounter
+from hearthline.router.requests.token_estimates import (
+    estimate_billed_tokens,
+    estimate_output_tokens,
+)
 
 RECOUNT_TIMEOUT_S = 0.25
 """The longest that an outcome waits for the tokenizer, before the estimate applies."""

@@ -8,7 +8,7 @@ request has tools: its token count is constant while an engine buffers a call.
 
 from msgspec.structs import replace
 
-from hearthline.journal.records import AbandonedAttempt, Record, extend_history
+from hearthline.journal.records import AbandonedAttempt, Record, append_abandoned_attempt
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.messages import (
     CRASH_START_TOKENS,
@@ -60,12 +60,12 @@ def has_run(record: Record) -> bool:
 
 def _drop_refusals(record: Record) -> Record:
     """Drop the current node's refusals, whose repeats would displace the rest of the history."""
-    history = tuple(
+    attempts = tuple(
         lost
         for lost in record.abandoned_attempts
         if lost.node_id != record.node_id or lost.cause not in _REFUSAL_CAUSES
     )
-    return replace(record, abandoned_attempts=history)
+    return replace(record, abandoned_attempts=attempts)
 
 
 class RetryHistory:
@@ -139,7 +139,9 @@ class RetryHistory:
             started_count=started_count,
             was_restarted=record.was_restarted or may_have_been_seen,
             previous_node_id=record.node_id,
-            abandoned_attempts=extend_history(record, loss.cause, loss.wall_time, loss.token_count),
+            abandoned_attempts=append_abandoned_attempt(
+                record, loss.cause, loss.wall_time, loss.token_count
+            ),
         )
 
     def _is_exempt(self, record: Record, loss: AttemptLost) -> bool:

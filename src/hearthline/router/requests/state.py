@@ -259,7 +259,7 @@ def _check_grant(state: RequestState, event: events.GrantSent, now: float) -> Ef
     return ()
 
 
-def _settle_grant(state: RequestState, event: RequestEvent, now: float) -> Effects:
+def _resolve_pending_grant(state: RequestState, event: RequestEvent, now: float) -> Effects:
     if isinstance(event, events.AttemptLost):
         if event.cause is not LossCause.REJECTED:
             return _withdraw_request(state, failures.NOT_READY)
@@ -474,8 +474,8 @@ def _stop_previous_attempt(state: RequestState, now: float) -> Effects:
 
 
 def _finish_stop(state: RequestState, stop: events.AttemptStopped, now: float) -> Effects:
-    history = state.record.abandoned_attempts
-    was_transfer_declined = history and history[-1].cause == LossCause.LINK_CLOSED
+    attempts = state.record.abandoned_attempts
+    was_transfer_declined = attempts and attempts[-1].cause == LossCause.LINK_CLOSED
     if not stop.is_link_lost or was_transfer_declined:
         return _wait_for_node(state, now)
     state.phase = Phase.TRANSFERRING
@@ -606,7 +606,7 @@ def _handle_failed_effect(state: RequestState, event: events.EffectFailed, now: 
     if state.phase < Phase.CONFIRMING:
         return _withdraw_request(state, failure)
     if state.phase is Phase.FINALIZING and state.failure is failure:
-        return _disown_request(state, events.OwnershipLost(), now)  # A sweep adopts it again.
+        return _release_ownership(state, events.OwnershipLost(), now)  # A sweep adopts it again.
     return _finalize_request(state, failure)
 
 
@@ -618,7 +618,7 @@ def _finish_request(state: RequestState, commit: events.Committed, now: float) -
     return [events.PublishOutcome(), events.Close()]
 
 
-def _disown_request(state: RequestState, event: events.OwnershipLost, now: float) -> Effects:
+def _release_ownership(state: RequestState, event: events.OwnershipLost, now: float) -> Effects:
     state.phase = Phase.DONE
     return [*_refuse_request(state, failures.CREATION_UNCONFIRMED), events.Close()]
 
@@ -630,7 +630,7 @@ _ANY_PHASE: _Row = {
     events.ClientLeft: _handle_departure,
     events.KeyDecided: _apply_key_decision,
     events.FirstTokenOverdue: _decide_hedge,
-    events.OwnershipLost: _disown_request,
+    events.OwnershipLost: _release_ownership,
     events.EffectFailed: _handle_failed_effect,
 }
 _BETWEEN_WRITES: _Row = {**_ANY_PHASE, events.Failed: _fail_request, events.Tick: _check_timeouts}
@@ -653,9 +653,9 @@ TRANSITIONS: dict[Phase, _Row] = {
     Phase.GRANTING: {
         **_ANY_PHASE,
         events.GrantSent: _check_grant,
-        events.Completed: _settle_grant,
-        events.AttemptLost: _settle_grant,
-        events.Tick: _settle_grant,
+        events.Completed: _resolve_pending_grant,
+        events.AttemptLost: _resolve_pending_grant,
+        events.Tick: _resolve_pending_grant,
         events.Failed: _keep_failure,
     },
     Phase.CREATING: {
@@ -697,7 +697,7 @@ TRANSITIONS: dict[Phase, _Row] = {
     Phase.FINALIZING: {
         events.Committed: _finish_request,
         events.WriteStalled: _limit_reader_wait,
-        events.OwnershipLost: _disown_request,
+        events.OwnershipLost: _release_ownership,
         events.EffectFailed: _handle_failed_effect,
     },
     Phase.DONE: {},

@@ -158,7 +158,7 @@ class RequestTable:
         state = RequestState(current.record, current.revision, expires_at_journal_s, policy)
         OwnedRequest(dependencies, self.by_id, work, state, permit).resume(current)
 
-    def disown_requests(self) -> None:
+    def release_all_requests(self) -> None:
         """Call this when the session has ended."""
         for request in list(self.by_id.values()):
             request.handle_event(events.OwnershipLost())

@@ -116,7 +116,7 @@ class RolloutDriver:
                 await self._run_tick()
                 self._error = ""
             except ObjectStoreUnavailableError as error:
-                self._resign()
+                self._release_leadership()
                 if not self._error:
                     _logger.warning("rollouts are suspended", extra={"error": str(error)})
                 self._error = str(error)
@@ -137,7 +137,7 @@ class RolloutDriver:
         self._homes = {key: home for key, home in self._homes.items() if now < home.seen_until}
         session_id = self._router.membership.session_id
         if self._coordinator and self._coordinator.progress.driver_session != session_id:
-            self._resign()
+            self._release_leadership()
         if not (self._plan.rollouts and session_id):
             return
         if not (coordinator := self._coordinator or await self._try_take_over(session_id)):
@@ -148,7 +148,7 @@ class RolloutDriver:
             views = {key: self._describe_home(key, home) for key, home in self._homes.items()}
             coordinator.update(self._plan, self._state, views, self._get_time())
         if not await self._store_progress(coordinator.progress):
-            self._resign()
+            self._release_leadership()
             return
         if coordinator.stop_reason:
             await self._stop_rollout(coordinator.progress.number, coordinator.stop_reason)
@@ -191,7 +191,7 @@ class RolloutDriver:
     def _path(self) -> str:
         return records.get_progress_path(self._router.config.metro)
 
-    def _resign(self) -> None:
+    def _release_leadership(self) -> None:
         self._coordinator = None
         self._set_directives({})
 

@@ -82,10 +82,10 @@ class Coordinator:
         progress.selected_count = max(progress.selected_count, len(selected))
         self._quota = self._compute_quota()
         cohort: list[str] = []
-        self.stop_reason, self._vacancy_count = None, 0
+        self.stop_reason, self._missing_member_count = None, 0
         if not progress.is_reverting:
             for node_id, home in selected.items():
-                self._judge_home(node_id, home)
+                self._evaluate_home(node_id, home)
             self.stop_reason = None if progress.is_complete else self._find_stop_reason()
             if state.paused_number != progress.number and not self.stop_reason:
                 cohort = self._select_cohort(selected)
@@ -124,7 +124,7 @@ class Coordinator:
         home_count = self.progress.selected_count or len(self._homes)
         return max(1, int(round(self._rollout.max_unavailable * home_count, 6)))
 
-    def _judge_home(self, node_id: str, home: HomeView) -> None:
+    def _evaluate_home(self, node_id: str, home: HomeView) -> None:
         report, results = home.report, self.progress.results
         is_new = report.installation_id == home.choice.new.id
         result = results.get(node_id)
@@ -142,9 +142,9 @@ class Coordinator:
         elif not report.is_on_trial:
             result = results.setdefault(node_id, HomeResult())
             if result.state == "pending" or not self.progress.is_complete:
-                self._judge_updated_home(node_id, home, result)
+                self._evaluate_updated_home(node_id, home, result)
 
-    def _judge_updated_home(self, node_id: str, home: HomeView, result: HomeResult) -> None:
+    def _evaluate_updated_home(self, node_id: str, home: HomeView, result: HomeResult) -> None:
         measurement, rollout = self.measurements.get(node_id), self._rollout
         if home.report.restart_count > MAX_RESTART_COUNT:
             result.reason = f"its agent or watchdog exited {home.report.restart_count} times"
@@ -180,7 +180,7 @@ class Coordinator:
         return int(TOLERATED_FAILURE_SHARE * self._quota)
 
     def _select_cohort(self, selected: Mapping[str, HomeView]) -> list[str]:
-        """Return the homes that should download. The first `_vacancy_count` to finish switch."""
+        """Return the homes to download to. The first `_missing_member_count` to finish switch."""
         results = self.progress.results
 
         def rank_home(node_id: str) -> tuple[bool, bool, int]:
@@ -196,9 +196,11 @@ class Coordinator:
         busy_ids = {*results, *self.progress.permits}
         candidates = [i for i in selected if i not in busy_ids and not self._is_deferred(i)]
         is_last = self._quota == self.progress.selected_count
-        self._vacancy_count = len(candidates) if is_last else max(0, self._quota - member_count)
+        self._missing_member_count = (
+            len(candidates) if is_last else max(0, self._quota - member_count)
+        )
         # Homes that all download together share the routers' bandwidth, and all finish last.
-        download_count = min(self._vacancy_count, self._compute_permit_limit())
+        download_count = min(self._missing_member_count, self._compute_permit_limit())
         spare_count = max(_MIN_SPARE_COUNT, int(_SPARE_SHARE * self._quota))
         return sorted(candidates, key=rank_home)[: download_count + spare_count]
 
@@ -215,7 +217,7 @@ class Coordinator:
             results[i].state == "pending" and not self._is_deferred(i)
             for i in results.keys() & self._homes.keys()
         )
-        is_filled = not self._vacancy_count or (
+        is_filled = not self._missing_member_count or (
             len(cohort) <= _SPARE_SHARE * self._quota
             and all(self._homes[node_id].report.staged_id is None for node_id in cohort)
         )
@@ -250,7 +252,7 @@ class Coordinator:
         limit = self._compute_permit_limit()
         # The next homes are probed while the present ones switch.
         new_ids.sort(key=lambda i: (i not in self.measurements, not homes[i].is_serving))
-        for node_id in [*ready_ids, *new_ids[: self._vacancy_count]][:limit]:
+        for node_id in [*ready_ids, *new_ids[: self._missing_member_count]][:limit]:
             home, result = homes[node_id], None
             if home.is_selected and targets[node_id] == home.choice.new.id:
                 measurement = self._get_measurement(node_id, home)

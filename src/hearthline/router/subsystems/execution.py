@@ -46,7 +46,7 @@ class Execution:
             storage.runtime, storage.membership, storage.journal, storage.store, storage.objects
         )
         capacity.fleet.unclaimed_listeners.append(self.recovery.handle_unclaimed)
-        storage.session_end_listeners.append(self.requests.disown_requests)
+        storage.session_end_listeners.append(self.requests.release_all_requests)
         storage.member_listeners.append(self.recovery.request_sweep)
 
     def list_loops(self) -> list[Loop]:

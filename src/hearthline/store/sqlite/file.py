@@ -11,7 +11,6 @@ from pathlib import Path
 from hearthline.protocol.files import sync_directory
 from hearthline.store.commit_queue import TRANSACTION_TIMEOUT_S
 from hearthline.store.interface import StoreUnavailableError
-from hearthline.store.sqlite.disk_reserve import DiskReserve
 
 ENTRY_COLUMNS = "(key BLOB PRIMARY KEY, revision INTEGER NOT NULL, value BLOB NOT NULL)"
 CREATE_REVISION_INDEX = "CREATE INDEX IF NOT EXISTS revisions ON entries (key, revision)"
@@ -34,6 +33,41 @@ CREATE TABLE IF NOT EXISTS counter AS SELECT 1 AS revision;
 CREATE TABLE IF NOT EXISTS identity AS SELECT random() & {(1 << 63) - 1} AS cluster_id;
 PRAGMA busy_timeout = {TRANSACTION_TIMEOUT_S * 1000:.0f};
 """
+_MIN_FREE_MULTIPLE = 3
+"""The file is allocated only with this multiple of its size free, so it stays deleted meanwhile."""
+
+
+class DiskReserve:
+    """A file that holds disk space for the journal's deletes, against other programs.
+
+    The processes of one journal share the file. Any of them allocates or deletes it.
+    """
+
+    def __init__(self, path: Path, size_bytes: int) -> None:
+        self._path = path
+        self._size_bytes = size_bytes
+
+    def allocate_file(self) -> int:
+        """Return the bytes that the file holds. It is optional, so no error fails a write."""
+        with contextlib.suppress(FileNotFoundError):
+            if self._path.stat().st_size >= self._size_bytes:
+                return self._size_bytes
+        if self._read_free_bytes() >= _MIN_FREE_MULTIPLE * self._size_bytes:
+            with contextlib.suppress(OSError), self._path.open("ab") as file:
+                os.posix_fallocate(file.fileno(), 0, self._size_bytes)
+                return self._size_bytes
+        return 0
+
+    def release_if_disk_full(self) -> None:
+        if self._read_free_bytes() < self._size_bytes:
+            self.delete_file()
+
+    def delete_file(self) -> None:
+        with contextlib.suppress(OSError):
+            self._path.unlink()
+
+    def _read_free_bytes(self) -> int:
+        return shutil.disk_usage(self._path.parent).free
 
 
 class SqliteFile:

@@ -236,7 +236,7 @@ class BatchEndpoints:
         """`query.limit` includes the object that shows `has_more`."""
         caller = self._identify_caller(request)
 
-        async def describe_unless_gone(location: Location) -> dict[str, Any] | None:
+        async def describe_if_present(location: Location) -> dict[str, Any] | None:
             try:
                 return await describe(caller, location)
             except RequestError as error:
@@ -247,7 +247,7 @@ class BatchEndpoints:
         while True:
             locations = await self._batches.list_locations(list_keys, caller, query)
             has_more, locations = len(locations) == query.limit, locations[: query.limit - 1]
-            data = list(filter(None, await map_concurrently(describe_unless_gone, locations)))
+            data = list(filter(None, await map_concurrently(describe_if_present, locations)))
             if data or not has_more:  # The SDKs stop at an empty page.
                 break
             query = msgspec.structs.replace(query, after=locations[-1].key)

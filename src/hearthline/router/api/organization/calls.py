@@ -99,7 +99,7 @@ class AccountCall:
     async def apply_changes(self, *changes: AccountChange) -> None:
         self.charge_metro_calls()  # A change without an effect uses none of the change budget.
         self.request.call.release_query_slot()
-        await self.router.intake.account_writer.apply_changes(self.tenant, self.admin_key, changes)
+        await self.router.ingress.account_writer.apply_changes(self.tenant, self.admin_key, changes)
 
 
 def create_handler(

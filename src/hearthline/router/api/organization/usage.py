@@ -157,7 +157,7 @@ async def _read_usage(
     router, sums = call.router, dict[Group, Counts]()
     call.charge_metro_calls()
     key = router.tenants.prove_key(call.admin_key)
-    rows = await router.intake.metering.read_usage(call.tenant, key, usage_query)
+    rows = await router.ingress.metering.read_usage(call.tenant, key, usage_query)
     for group, counts in sorted(rows.items(), key=lambda row: repr(row[0])):
         is_merged = group.tier is Tier.FLEX and "service_tier" not in query.group_by
         merged = msgspec.structs.replace(group, tier=Tier.DEFAULT) if is_merged else group

@@ -17,7 +17,7 @@ from hearthline.router.api.responses.items import OutputBuilder, StreamEvent
 from hearthline.router.api.responses.translation import SAMPLING_SETTINGS, Context, Settings
 from hearthline.router.api.timing import add_timing
 from hearthline.router.requests.interfaces import PartialOutput
-from hearthline.router.requests.output_tokens import estimate_output_tokens
+from hearthline.router.requests.token_estimates import estimate_output_tokens
 
 _INCOMPLETE_REASONS = {"length": "max_output_tokens", "content_filter": "content_filter"}
 _END_COMMENT = b": end\n\n"

@@ -15,7 +15,7 @@ _STANDBY_INTERVAL_S = 60.0
 _MAX_GROUPED_CHECK_COUNT = 1000
 
 
-class Janitor:
+class BatchCleaner:
     def __init__(self, store: BatchStore, membership: Membership) -> None:
         self._store = store
         self._membership = membership

@@ -1,4 +1,4 @@
-"""A prompt's token count for a bill, where the engine has reported none. It errs low.
+"""Lower bounds on the token counts of a prompt and an output, if no engine has counted them.
 
 Tokenizers split text at white space and after at most three digits, and never merge across those
 points. The template and media are not counted, nor what a template may drop: tools, messages with
@@ -6,22 +6,23 @@ tool calls, tools' results, replayed reasoning, and some system messages.
 """
 
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import msgspec
 
 from hearthline.journal.records import Prompt
+from hearthline.protocol.events import Event
 
 _THAI_AND_LAO = r"\u0e00-\u0eff"
 _CHINESE_AND_JAPANESE = r"\u3040-\u9fff"
-UNSPACED_CHARACTERS = _THAI_AND_LAO + _CHINESE_AND_JAPANESE
+_UNSPACED_CHARACTERS = _THAI_AND_LAO + _CHINESE_AND_JAPANESE
 # These scripts have no spaces. The lengths exceed their mean token lengths in large vocabularies.
-UNSPACED_PIECE_PATTERN = rf"[{_THAI_AND_LAO}]{{1,8}}|[{_CHINESE_AND_JAPANESE}]{{1,4}}"
+_UNSPACED_PIECE_PATTERN = rf"[{_THAI_AND_LAO}]{{1,8}}|[{_CHINESE_AND_JAPANESE}]{{1,4}}"
 # Only a token that repeats one symbol, as in a horizontal rule, commonly exceeds 24 characters.
 _PIECE_PATTERN = re.compile(
-    rf"[0-9]{{1,3}}|{UNSPACED_PIECE_PATTERN}|([-=*#/_.~+%])\1{{23,127}}"
-    rf"|[^\s0-9{UNSPACED_CHARACTERS}]{{1,24}}"
+    rf"[0-9]{{1,3}}|{_UNSPACED_PIECE_PATTERN}|([-=*#/_.~+%])\1{{23,127}}"
+    rf"|[^\s0-9{_UNSPACED_CHARACTERS}]{{1,24}}"
 )
 _MAX_MATCHED_CHARACTERS = 32 << 10
 """The pattern takes up to 2 ms of the event loop for these. Beyond them, only words are counted."""
@@ -31,6 +32,8 @@ _BYTE_CLASSES = b"".join(
     b" " if byte <= ord(" ") else b"-" if byte in _SYMBOL_LEAD_BYTES else b"x"
     for byte in range(256)
 )
+_WORD_PATTERN = re.compile(rf"{_UNSPACED_PIECE_PATTERN}|[^\s{_UNSPACED_CHARACTERS}]+")
+_ASCII_CLASSES = b"".join(b" " if chr(byte).isspace() else b"x" for byte in range(256))
 
 
 class _Message(msgspec.Struct, gc=False):
@@ -67,3 +70,15 @@ def _list_rendered_texts(request: _Request) -> Iterator[str]:
         if message.role == "assistant":  # A template may drop the reasoning at its start.
             content = content.rpartition("</think>")[2]
         yield content
+
+
+def estimate_output_tokens(events: Iterable[Event]) -> int:
+    """Return a lower bound: every event holds at least one token, and so does every word."""
+    return sum(max(1, _count_words(event)) if isinstance(event, str) else 1 for event in events)
+
+
+def _count_words(text: str) -> int:
+    if not text.isascii():
+        return len(_WORD_PATTERN.findall(text))
+    # It equals `len(text.split())`, and creates no string for each word.
+    return (b" " + text.encode()).translate(_ASCII_CLASSES).count(b" x")

@@ -29,7 +29,7 @@ from hearthline.router.subsystems.execution import Execution
 from hearthline.router.subsystems.storage import Storage
 
 
-class Intake:
+class Ingress:
     def __init__(
         self,
         storage: Storage,
