@@ -10,6 +10,7 @@ import msgspec
 from hearthline.config import PositiveInt
 from hearthline.testbed.fake_engine.gpu import Run
 from hearthline.testbed.fake_engine.prefix_cache import Prompt, build_prompt
+from hearthline.testbed.fake_engine.structured_answers import build_example
 from hearthline.testbed.http_server import Connection
 
 FinishReason = Literal["stop", "length"]
@@ -39,6 +40,23 @@ class _Metadata(msgspec.Struct):
     user: str | None = None
 
 
+class _Function(msgspec.Struct):
+    name: str
+    parameters: object = None
+
+
+class _Tool(msgspec.Struct):
+    function: _Function
+
+
+class _JsonSchema(msgspec.Struct):
+    schema: object = None
+
+
+class _ResponseFormat(msgspec.Struct):
+    json_schema: _JsonSchema | None = None
+
+
 class ChatRequest(msgspec.Struct):
     """The fields that the engine reads. It ignores all others."""
 
@@ -54,6 +72,9 @@ class ChatRequest(msgspec.Struct):
     cache_salt: str | None = None
     """As in vLLM: requests with different salts share no cached prefix."""
     metadata: _Metadata | None = None
+    tools: list[_Tool] | None = None
+    tool_choice: str | _Tool | None = None
+    response_format: _ResponseFormat | None = None
 
     def __post_init__(self) -> None:
         if metadata := self.metadata:
@@ -65,11 +86,33 @@ class ChatRequest(msgspec.Struct):
         content = "".join(message.get_text() for message in self.messages)
         return build_prompt(content.encode(), (self.cache_salt or "").encode())
 
+    def build_structured_message(self) -> dict[str, object] | None:
+        """Return the whole answer if the request forces a tool call or has a `json_schema`."""
+        if function := self._find_forced_function():
+            call = {"name": function.name, "arguments": _encode_example(function.parameters)}
+            fields = {"index": 0, "id": f"call_{secrets.token_hex(6)}", "type": "function"}
+            return {"role": "assistant", "tool_calls": [fields | {"function": call}]}
+        if self.response_format and (json_schema := self.response_format.json_schema):
+            return {"role": "assistant", "content": _encode_example(json_schema.schema)}
+        return None
+
+    def _find_forced_function(self) -> _Function | None:
+        choice = self.tool_choice
+        name = choice.function.name if isinstance(choice, _Tool) else None
+        functions = (tool.function for tool in self.tools or ())
+        return next((f for f in functions if choice == "required" or f.name == name), None)
+
     def plan_output(self, free_context_tokens: int) -> tuple[int, FinishReason]:
         """Return the number of tokens to generate and the finish reason."""
+        if self.build_structured_message():
+            return 1, "stop"
         max_tokens = self.max_completion_tokens or self.max_tokens or free_context_tokens
         token_count = min(self.fake_output_tokens, max_tokens, free_context_tokens)
         return token_count, "length" if token_count < self.fake_output_tokens else "stop"
+
+
+def _encode_example(schema: object) -> str:
+    return msgspec.json.encode(build_example(schema)).decode()
 
 
 def format_tokens(tag: str, start: int, end: int) -> str:
@@ -93,6 +136,7 @@ class Response:
         self.tag = secrets.token_hex(6)
         self.connection = connection
         self._is_stream = bool(request.stream)
+        self._structured_message = request.build_structured_message()
         self._include_usage = bool(request.stream_options and request.stream_options.include_usage)
         self._envelope = {
             "id": f"chatcmpl-{self.tag}",
@@ -116,7 +160,8 @@ class Response:
             events += self._token_template % index if index else self._encode_first_token()
         self.connection.send_chunk(events)
 
-    def send_finish(self, run: Run, finish_reason: FinishReason) -> None:
+    def send_finish(self, run: Run, reason: FinishReason) -> None:
+        finish_reason = "tool_calls" if "tool_calls" in (self._structured_message or ()) else reason
         usage = build_usage(run)
         if self._is_stream:
             events = self._encode_delta({}, finish_reason)
@@ -124,15 +169,19 @@ class Response:
                 events += self._encode_event(choices=[], usage=usage)
             self.connection.end_stream(events + b"data: [DONE]\n\n")
         else:
-            message = {"role": "assistant", "content": format_tokens(self.tag, 0, run.token_count)}
+            message = self._build_message(run.token_count)
             choice = {"index": 0, "message": message, "finish_reason": finish_reason}
             completion = self._envelope | {"choices": [choice], "usage": usage}
             self.connection.send_json(HTTPStatus.OK, completion)
 
     def _encode_first_token(self) -> bytes:
-        return self._encode_delta({"role": "assistant", "content": format_tokens(self.tag, 0, 1)})
+        return self._encode_delta(self._build_message(1))
 
-    def _encode_delta(self, delta: dict[str, str], finish_reason: str | None = None) -> bytes:
+    def _build_message(self, token_count: int) -> dict[str, object]:
+        text = format_tokens(self.tag, 0, token_count)
+        return self._structured_message or {"role": "assistant", "content": text}
+
+    def _encode_delta(self, delta: dict[str, object], finish_reason: str | None = None) -> bytes:
         choice = {"index": 0, "delta": delta, "finish_reason": finish_reason}
         return self._encode_event(choices=[choice])
 
