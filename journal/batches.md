@@ -65,3 +65,23 @@ the batch also stalled for about 5 s. That run kept no logs, so a stall of the s
 - Validation first decoded whole lines. Lines of 2 MB of empty arrays then stalled the loop for 60 ms each. It now skips the body, which only the API's parser decodes, within the tenant's CPU budget.
 - Pausing an upload's socket while the store stalls makes HAProxy's `tcp-ut 2s` close the connection. A temporary file would put customers' text on routers' disks. So the router takes one read every 0.5 s, from a receive buffer that is small enough for that to reopen the window.
 - The hooks in the path of a plain stream cost 0.6%, 1.2% and 0.0% of its CPU time (`scripts/core-benchmark`, side by side at 150 requests/s, where equal code agrees within 2%).
+
+## The feeder's parameters and the final measurements
+
+A file stays in the metro that received it, and one of that metro's routers, the **feeder**, runs its batch. It keeps 1.5 lines for each slot in every metro of the forwarding table, and at most 4,096 for a tenant.
+It writes results to the object store about once a second, and bills them afterwards. If it fails or drains, another router continues from the last write, and repeats the unwritten lines at no charge.
+Tenants share GPUs by weight, and a tenant's batches take turns.
+
+`hearthline_batches` and `hearthline_batch_lines` count a router's batches and their unanswered lines.
+
+A byte order mark, CRLF and empty lines in an input file have no effect. Concurrent calls can exceed a tenant's limits slightly.
+
+`scripts/batch-benchmark` uses 100 emulated homes, three routers and a fake S3 server, on eight EPYC cores. Documents have 400 tokens. Each run with kills answered and billed every line once. Chat counts streams whose deadline is 800 ms.
+
+| Run | Idle GPU time used | Clean chat |
+|---|---|---|
+| 100,000 documents in 237 to 246 s, through kills of the feeder, a router and a replica (three runs) | 94.7 to 95.3% | 99.81 to 99.87% |
+| Chat at its peak: `--load 3.75 --no-faults`, 63 s | 94.5% | 99.98% |
+| Three metros with those kills: `scenarios/batches-metros.toml`, 90 s | 86% | 99.59% |
+
+A router peaks at about 180 MiB with 100,000 or a million queued lines. Each unfinished batch adds about 0.7 MiB.

@@ -1,6 +1,6 @@
 # Limits for the whole fleet
 
-**Problem.** The only limit was requests per second, and each metro applied it alone, so 13 metros admitted 13 times as much. [docs/limits.md](../docs/limits.md) has the result.
+**Problem.** The only limit was requests per second, and each metro applied it alone, so 13 metros admitted 13 times as much. [docs/accounts.md](../docs/accounts.md#rate-and-spend-limits) has the result.
 
 ## Design
 
@@ -39,3 +39,36 @@ One router in each metro, the holder, decides from a lease. It reports what was 
 | A coordinator's CPU, with 2,000 tenants above their limit in all 60 metros | 25% of a core | Each renewal summed all holders. The sum is reused for 1 ms per holder | 5% |
 
 The last row is from `scripts/accounts-benchmark coordinator`, and leaves out the links. No run had more than 13 metros, or many limited tenants on real routers.
+
+## The mechanism and its accuracy
+
+A request reserves its prompt's estimate, and the mean output of recent requests (256 tokens until most have finished) or a lower `max_tokens`. Its outcome corrects that. A running request is never stopped.
+
+A limit of requests per second allows a burst of one second's requests plus one. A model without a price counts only against rates.
+
+In each metro, one router decides for the tenant, from a **lease**: its share of what remains. So a request waits for one call within its metro, and never for another metro or the object store.
+That router renews the lease every 0.5 to 2 s with the tenant's **coordinator**, the first router of a metro that the tenant's name selects. If that metro does not answer, the next one takes over.
+
+The coordinator reads the month's costs from each metro's usage log. It records a reached spend limit in the registry, so a metro without a lease refuses at once.
+
+After two idle minutes, a metro starts without a lease. For about half a second it then has the limit divided by the number of metros, a tenth of that for spending, and at least one request.
+A larger first burst gets `rate_limit_exceeded`, which the SDKs retry.
+
+One tenant sent through 13 metros for a minute. Each range is the billed share of the limit, over the four kinds of limit and three runs.
+
+| Command | Case | Share |
+|---|---|---|
+| `scripts/accounts-benchmark fleet`: real routers on one machine, fake engines | Five times the limit | 99 to 101% |
+| `scripts/limits-benchmark`: simulated, 60 ms apart | 0.7 times the limit | No refusal |
+| | 1.2 to 10 times the limit | 100 to 104% |
+| | Five times, and the coordinator restarts | 100 to 110% |
+| | Five times, and a partition into two sides | 156 to 195% |
+
+| Situation | Most that is used |
+|---|---|
+| Normal | The limit, one request for each metro, and what running requests produce beyond their reservations. A rate per second allows one burst in each metro, and the tenant repays it |
+| A partition | The limit on each side. For spending, each side has what remained at the cut |
+| A metro or the object store is down, and the tenant was idle for two minutes | Spending: after 30 s, the limit without the month's costs that cannot be read. A limit that was reached stays so |
+| Flex requests and batches | Those that are queued when a spend limit is reached still run |
+
+If the deciding router does not answer within 0.1 s, a standby decides, and after another 0.04 s the entering router. Each can then admit a burst.

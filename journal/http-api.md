@@ -88,3 +88,7 @@ run at commit f33b9cd on an idle 32-core AMD EPYC VM.
 
 Router CPU is that of both routers, background work included. The SDK's parsing of each chunk
 dominates a long replay, so fetch a finished answer instead of replaying it.
+
+## The Python client's retries
+
+A call that does not stream has no keep-alives, so it is repeated under its key every 15 s, for as long as a router answers `GET /v1/models` in between. The client changes routers if that fails or takes over 2 s, and the call alone does so every 60 s.

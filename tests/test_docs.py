@@ -45,6 +45,12 @@ def test_configuration_page_is_current_and_describes_every_setting():
     assert result.returncode == 0, result.stderr
 
 
+def test_admin_schemas_are_current():
+    command = [sys.executable, REPOSITORY / "scripts/generate-admin-schemas", "--check"]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 0, result.stderr
+
+
 def test_known_issues_page_lists_every_bug_that_has_an_expected_failure():
     source = "".join(path.read_text() for path in REPOSITORY.glob("tests/*/**/test_*.py"))
     reasons = re.findall(r'expect_failure(?:_if)?\(\s*(?:"\w+",\s*)?"([^:"]*)', source)

@@ -2,8 +2,6 @@
 
 import collections.abc
 import json
-import re
-from pathlib import Path
 from typing import Literal, Required, get_args, get_origin
 
 import pytest
@@ -17,6 +15,7 @@ from hearthline.router.api.chat import parse_chat_request
 from hearthline.router.api.parsing import build_engine_request
 from hearthline.router.api.responses.translation import parse_options, translate_request
 from tests.support.api import MESSAGES, MODEL
+from tests.support.openapi import load_description
 
 REFUSED = "refused"
 LIST_TYPES = (list, collections.abc.Iterable)
@@ -123,9 +122,8 @@ def find_ignored_fields(object_type, value, path, compute):
 
 
 def read_documented_hints():
-    section = (Path(__file__).parents[2] / "docs/api.md").read_text().split("### Hints")[1]
-    cells = re.findall(r"^\| (.*?) \|", section.partition("\n## ")[0], re.MULTILINE)
-    return set(re.findall(r"`([\w.]+)`", " ".join(cells))) - {"priority", "fast", "scale"}
+    groups = load_description("public")["components"]["schemas"]["Hints"]["oneOf"]
+    return {name for group in groups for name in group["enum"]}
 
 
 def test_the_ignored_fields_are_exactly_the_documented_hints():
