@@ -53,3 +53,17 @@ All violations are of P4. "Stolen" is the mean number of cores, of 32, that the 
 | `reference`, 2x | before 46df66d | Yes | 97.02% | 0 | Placement changed afterwards |
 | `reference`, 2x | 1a9051e, 9b5c3c5 | No | 85.55%, 86.20% | 2, 0 | 9.5 and 12 stolen |
 | `heavy-tenants` | b8eac97 | No | 98.52% (light) | 16 | Its 20 cores saturated for 5 s. Two late starts were outside those stalls, and are unexplained |
+
+## The load client and the harness
+
+After a 503 or no response, the client tries another router, three times at most. It resumes a stream that is cut or silent for 3 s,
+follows a moved request to its next attempt, and gives up after 90 s without a token. Finally it fetches every outcome again through another router.
+
+With `stock_sdk`, it waits through up to 90 s of silence instead, and repeats a submission only after the SDKs' backoff, twice by default.
+
+`peak/` measures what each ordinary fault costs stock SDKs at the peak load. `--scale X` multiplies a scenario's homes and load, and keeps its servers:
+with `--homes-per-process 20`, 0.125 fits 7 cores and 0.25 fits 14. [journal/peak-faults.md](peak-faults.md) has the results.
+Whatever the host prefers, the clients' TLS handshakes use P-256. Homes that share a process keep their files in `/dev/shm`, off the journal's disk.
+
+`--load-factor X` multiplies the arrival rate and keeps the duration. In a trace it drops or copies whole conversations, so
+bursts stay where they are and turns keep their spacing.

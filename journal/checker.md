@@ -87,3 +87,8 @@ Measured on a shared 32-core AMD EPYC VM with other work running.
 |---|---|
 | One worker, 23,000 chunks/s of one token from fake engines on loopback, three runs | 21, 23 and 26 µs of CPU a chunk; p99 lag 2.6 to 5.3 ms |
 | Checker and report, one million synthetic requests, one run | 30 s; the process peaked at 2.3 GB, the history included |
+
+## Tolerances
+
+A simulation adds 5 ms to a refusal's limit. On real processes, a refusal gets 0.25 s more, and another second after its router's pause; an overlap gets 0.25 s, and a slot 0.25 s and 4 round trips.
+So a real run without violations shows refusals within 1.05 s, not 0.8 s. A refusal is not timed during another fault of its router.

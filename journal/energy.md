@@ -53,3 +53,11 @@ It would be the default if no scenario lost over 0.2 points. Seed 4, one run eac
 
 Two lose a point or more, so it stays off. Packed streams last longer (38 against 31 ms a token at p99), and a router's failure cut 9.5% of them against 8.6%.
 It also more than doubles the reservations of the default search, which asks 1.9 GPUs. The journal's faults, flex work and conversations were not run with it.
+
+## The default
+
+A GPU with one stream draws nearly its full power. With `save_energy = true` in each router's file, prompts of up to 3,000 tokens prefer GPUs that already work and are
+efficient by their `active_watts`. The preference fades as the metro fills, so capacity stays the same, and while power budgets flap.
+
+It is off by default, because about one more stream in a hundred misses its target while links are gray or routers fail. Searches also take more router CPU, streams are a little slower, and the fastest GPUs get
+more of the work. In simulations of the peak load, it lowers the energy above idle from about 365 J a request to between 200 and 220 J.

@@ -69,3 +69,17 @@ They change answers slightly, so the model's catalogue entry does. But the watch
 | **Keep the setting in the engine's record, and restart after a random delay** | Chosen |
 
 Without a setting, llama-server and Ollama keep the 8 bits of release 0.8.0. With 16, four contexts no longer fit a GPU of 12 GB.
+
+## The resulting rules
+
+| Setting | Value | Override |
+|---|---|---|
+| Slots | One for each 6,144 tokens of its KV cache, or 12,288 with 8 bits, and at most 24. For an 8B model, that is about 8 on a GPU of 12 GB and 22 on one of 24 GB | `slots` |
+| RAM cache | Half of the RAM, at most 90% of `/dev/shm`, divided among the GPUs, and at most 48 GiB each. None below 8 GiB, or without an NVIDIA GPU | `ram_cache_gib` |
+
+vLLM's slots share its KV cache. So the agent admits a request only if the cache holds every prompt, and for each answer 2,048 tokens or twice its length so far. Flex work gives way.
+If the answers still outgrow the cache, vLLM suspends the newest one, which moves after `stall_timeout_s`.
+
+The model's catalogue entry sets the bits of a managed engine's KV cache. With 16, llama-server gets half of its slots.
+After a change, each engine restarts once it is idle, after a random 1 to 30 minutes. One that stays busy restarts 30 minutes later, and its requests move.
+After a failed start, the next one omits vLLM's 8-bit cache and its RAM cache, which some GPUs and models lack. Your `arguments` and `environment` override all of this.

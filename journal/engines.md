@@ -51,3 +51,17 @@ on some port that is not another engine's.
 
 All 1,029 tests of `scripts/test-engines` ran in pieces, on idle cores except for the 19 of `test_validation.py`: 1,016 passed, and 13 do not apply to their engine. [K920](bugs/K920.md) explains the five failures of the run before.
 A separate script with 27 directed cases, not streamed, got 26 correct answers and one explicit failure from both vLLM and llama-server. Ollama refused all 27. No answer was silently wrong.
+
+## Rare cases of each engine
+
+Ollama (0.13 or later) imports the file at each start, and gets no work until then. If an earlier Ollama has the same `model` from another file, or your own has that `model`, it uses the subdirectory `engine-INDEX` of the store. It recognizes only some files' chat templates, and a GPU whose model has none takes no work.
+
+On Ollama, the agent refuses engine-specific fields except `num_predict`. If a model's template has no switch for reasoning, the first output decides whether the model has ignored the setting. Earlier calls become `<tool_call>` text if the template would drop them. The agent polls `health_path` once a second, and once that has answered within 10 ms, each admission waits for it too.
+
+Ollama aborts an answer that repeats one token more than 30 times, and llama-server one with invalid UTF-8. The output until then, if any, is a completion with the finish reason `length`.
+
+| Silence | Counts as a stall after |
+|---|---|
+| In general | `stall_timeout_s` |
+| While llama-server's counter of steps rises, as for invalid UTF-8 | Never. After 100 s, the answer ends with `length` |
+| With `tools`, on a server other than vLLM and llama-server, which may buffer a call | 300 s |

@@ -25,3 +25,24 @@ A pool counts its few distinct kinds of GPU, and caches the capable kinds for ea
 
 While agents of 0.8.0 are the majority, their tool calls and structured answers can be wrong as they were in that release.
 A restarted router does not know the capabilities of a home that stays away, and answers 400 after 30 s. A forwarded request is tried in two metros, not in all.
+
+## The resulting rules
+
+| Capability | Needed for |
+|---|---|
+| `tools` | `tools`, unless `tool_choice` is `none` |
+| `tool_history` | Earlier tool calls or results among the messages |
+| `structured_output` | A `response_format` other than `text` |
+| `tools_with_format` | Both of those in one request |
+| `image`, `audio`, `video` | Such a part in a message |
+| `reasoning` | A `reasoning_effort`, or thinking switched on |
+| `assistant_prefill` | `continue_final_message` |
+| `penalties` | A frequency, presence or repetition penalty |
+| `logprobs`, `stop`, `logit_bias`, `min_tokens`, `ignore_eos`, `typical_p` | That field, with a value that has an effect |
+
+If no home of the model is capable, the reply is 400 `unsupported_parameter`, and names the field and the capability. With forwarding, a second metro is tried first.
+The reply is 429 instead while a capable home is busy, drained or without power, for an hour after its link has closed, and while a home has not identified its engine.
+A restarted router knows only the homes that link to it, and waits 30 s for the enrolled ones.
+
+An agent of release 0.8.0 reports nothing. It counts as having every capability but `tools_with_format`.
+It can change a tool call or a structured answer without an error, so it loses `tools` and `structured_output` once as many of the metro's GPUs report them as run 0.8.0.

@@ -420,3 +420,8 @@ At f27177b, with seed 8 and a machine for each scenario, 25 of the 27 scenarios 
 A second reading of the checker's own fixes found a loss of data in one of them. A router whose etcd endpoints had all been renamed discarded its histories, but still
 counted as a witness. With a rolled-back disk, real replicas then lost 144 acknowledged writes. The journal's authority now identifies it too.
 A router still starts afresh if its endpoints and that authority change together, or if it has no TLS.
+
+## The scenarios on S3
+
+The `s3-*` scenarios take 6 to 8 minutes. They use SeaweedFS behind proxies that add 20 to 150 ms, 503s and lost replies. They kill or pause a router before and after each write of the
+archive, delete requests during those writes, and lose every disk. Then they fetch every outcome from the archive, and search the bucket for erased text.

@@ -114,3 +114,12 @@ up to 10 minutes on a busy machine.
 ## Across machines
 
 [fleet.md](fleet.md#home-links) has the design.
+
+## Parameters and limits
+
+Loss is independent in each direction and not seeded, so 3% loses 5.9% of round trips. There is no jitter. The downlink has at least 200 Mbit/s,
+a queue holds 100 ms, and TCP uses `cubic`. Paths inside a home, and between one site's servers, are not shaped.
+The limits are 255 metros, each with 1,000 servers and 32,768 homes.
+
+A run is invalid if the emulator overflows on 0.01% of the packets, or is over 20 ms late at p99.
+`scripts/links-benchmark` measures it, and `scripts/netem-check` compares both backends.

@@ -54,3 +54,22 @@ another tenant's new connections while they arrive, by up to 1 s.
 
 Short keyed requests through an entry took up to 7 s, with no core saturated. They finish before the entry's read arrives, so each delivery rewrites its
 outcome, and all rewrites of one pack's interval shared a lock. Taking it only for packed outcomes raised the share in time at 4 times from 77% to 93%.
+
+## A flood of one router
+
+A router has at most 450 requests between admission and commit, counting one more for each 32 KiB of a body. Above 60 requests a second,
+it lowers that limit, down to 32, to keep its event loop's lag near 15 ms and that of commits near 400 ms. The largest tenants are refused first, from their headers.
+
+Prompts, each counted as at least 50 KiB, may take 1,000 MiB, and flex prompts as much again. One tenant gets at most half of each maximum.
+Adopted prompts are extra, and count only against their own tenant. A router that holds 1,000 MiB of flex prompts leaves queued ones for others to adopt.
+
+`scripts/overload-benchmark` floods one router. Each cell gives the range at 4 times its peak, then at 10 times; bold figures miss a goal. Each row has three runs (two with `--role`) on one AMD EPYC core of a busy VM.
+Streams use `--tokens 30 --keyed-share 0.5 --duration-s 10`. With `--role`, the other processes' five cores also limited the peak. Recovery took at most 0.3 s.
+
+| Load and peak | Goodput, % of the peak | Accepted and within 800 ms, lowest % | Light tenant, lowest % | Busy p99, ms |
+|---|---|---|---|---|
+| One token, 770-880/s | 79-97; 40-51 | 99.1; 94.7 | 100; **85** | 34-84; **225-265** |
+| Streams, 470-550/s | 86-102; 63-102 | 99.7; 98.4 | 100; 100 | 112-125; 90-**216** |
+| Streams, `--role entry`, 410-440/s | 99-100; 111-118 | 99.8; 100 | 100; 99.5 | **175-180; 249-279** |
+| Streams, `--role owner`, 410-540/s | 92-99; 90-98 | 99.6; 100 | 100; 100 | 140-148; 147-**152** |
+| The journal, `--body-bytes 100000`, 170-190/s | 91-107; 90-103 | 97.7; 99.1 | 100; 100 | 10-13; 15-55 |

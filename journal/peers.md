@@ -97,3 +97,15 @@ the peer. The price at 1x is 0.11% cut streams instead of 0.052%, and 34 ms a to
 
 sglang-router had 88.0% with all engines, 88.2% with its own, and 88.6% as one instance. Its instances share no prefix
 tree, so the load generator sends each conversation to one instance. Its thresholds were not tuned on conversations.
+
+## How the testbed runs the proxies
+
+| Policy | Routing | Install |
+|---|---|---|
+| `sparrow` | Hearthline with two blind probes; the first pull wins | Built in |
+| `haproxy` | Least connections among the slowest GPUs that are fast enough for the body's size, with `maxconn` at each GPU's slots. Health checks exclude gray links | `apt-get install haproxy` |
+| `sglang-router` | `cache_aware`: the engine with the prompt's prefix, or else the least loaded | `pip install '.[peers]'` |
+
+Each proxy instance has one thread, and a conversation stays with one instance. At a reclaim, an engine fails its health check at once, and its streams
+are cut after 2.5 to 2.75 s. The proxies have no journal, TLS or authentication, and need homes that accept connections.
+They may queue past a deadline, so their runs may exit with 1.

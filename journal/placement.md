@@ -247,3 +247,59 @@ stretches to 1.25 round trips. [faults.md](faults.md) has the later changes to t
 When all 20 Zipf tenants triple together, those close to the fair level were sometimes taken to be above it,
 because each router sees only a fifth of their traffic. [faults.md](faults.md#overload) has the two
 later changes that fixed this.
+
+## The exact rules
+
+1. **Sample** 8 to 32 GPUs (more for long prompts or high load) in proportion to their prefill rates, and add up to 16 that hold the prompt's longest prefix, and 16 that hold a shorter one.
+2. **Rank** them by estimated cost, with noise so that routers do not agree. A report fades into its GPU's mean load within a second.
+3. **Reserve** on the best 1 to 8, until a good offer is likely.
+4. A node **pulls** if it has a slot and power, and its scheduler can meet the deadline. If only other holds prevent 800 ms, it waits for them.
+5. **Grant** the cheapest pull, once no pending reply or further round is worth its delay.
+
+Later rounds include the neighbouring metros. After three rounds without a pull, or one for a tenant that is already being refused, the reply is 429.
+Unanswered reservations, and declines of GPUs with room, extend a search up to 750 ms.
+
+The last rule makes the first answer to a long document slower. In return, slower GPUs' caches hold conversations too, so
+more follow-ups are quick and fewer are refused. If the median link is slower than 60 ms, three times the excess is added.
+The same applies if the first reply of a search takes over 150 ms, although it has asked a link that was fast.
+
+Tokens are estimated from the bytes: four to a token for prose, and fewer for digits, punctuation and other scripts. An image counts as 600.
+
+### Prefixes
+
+A request prefers the GPUs that have its prefix cached, unless they are full or backlogged. So a follow-up returns to its conversation's GPU, and a shared
+system prompt spreads to as many GPUs as its load needs. Routers recognize earlier turns, a system message, or a document before a changing question
+by fingerprints, which are scoped to the tenant. Nodes report them, and a router keeps the last 1,024 to 1,088 of each linked GPU.
+
+A slow GPU cannot compute a long system prompt within a deadline. So while the holders of a popular one are three quarters full, a router **copies** it to idle GPUs of its own metro, as unbilled flex work.
+A copy has the leading system messages and the tools, and ends within 15 s of the completion that caused it. A router runs at most 8, and 2 of one tenant.
+Nothing is copied from a `store: false` request, from a system message whose end varies, or for a tenant with a recent crash.
+
+Quick turns on a long context, as in an agent's loop, depend on one GPU:
+
+- A turn whose cache saves over 800 ms of a mean GPU's time first asks only that GPU.
+- Other requests avoid a GPU in proportion to its rate of follow-ups, above all with a long prefill or for its last slots.
+- A turn may use that GPU's reserves, while the metro is under 60% full and its tenant uses under a quarter of it.
+- A request whose prefix a long prefill is still computing waits for it and reuses it, except on llama-server and Ollama.
+
+### Gray links
+
+A router times its reservations and pings quiet links. The round trip is part of the cost, so a slow link gets streams only when nothing better is free.
+A home is shown as gray after two round trips above 150 ms, and gets no new work while a probe is 500 ms overdue.
+After 5 s of silence, or 9 s on an idle link, the link is closed. Its attempts move unless the home dials again within 4 s.
+
+### Fairness
+
+A tenant's share counts the slots and prefill time that it uses, not its requests. A request that waits to move counts as a slot, unless the only slots left have too small a context for it. A request on a silent home does not count. A metro's routers exchange these counts five times a second.
+
+- 88% of the slots (94% on 400 homes) are divided by weighted max-min fairness, or up to 15% fewer while searches fail. A tenant at its share is refused at once, unless a neighbour has room.
+- A tenant that is seldom refused may exceed its share by up to 3.5 times the square root of its slots, so random variation costs it nothing.
+- The fuller the remaining slots are, the smaller a tenant must be to get one. While a large metro's load rises quickly, that begins earlier.
+- A running stream cannot give its slot back, so large tenants leave **reserves** for the others: up to 11% of every GPU's slots (5% on 400 homes), and a short prefill queue on up to 15% of the GPUs.
+  Work from another metro leaves twice as much.
+- While over a fifth of a tenant's searches for one prompt size fail, the excess is refused at once.
+- Moved work skips the share, but not the reserves, and goes ahead of all new work. Many moves at once leave the reserves of one large tenant. After four failed searches it may use the reserved prefill time, and at least one slot, of an idle GPU or of one that is half free in a half-free metro.
+
+Refusing early has a price. At three times the peak load, goodput is 5 to 9% lower than without it (simulated, 100 homes, six seeds).
+In an overload's first seconds, busy replies can miss their goal of 150 ms at p99: one simulation of 60 homes gave 265 ms.
+One tenant alone also cannot use an idle fleet's last slots: it gets 7 of one GPU's 8.

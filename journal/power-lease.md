@@ -94,3 +94,36 @@ suspension in a home whose agent was paused, killed or partitioned.
   mapped. It now reopens them, and treats a stopped engine without a record as one that it suspended.
 - **The first stall rule restarted its timeout with each prefill**, so a busy GPU could hide a hung
   stream for good. Silence is now measured on a clock that leaves out prefills.
+
+## The watchdog's exact rules
+
+If an engine's work exceeds the lease, the watchdog suspends it with SIGSTOP. If the watchdog itself hangs or dies, a kernel timer does so within 2.9 s.
+The watchdog also suspends an engine that has calls while the agent has hung for 10 s, because those requests move.
+When power returns, an engine that had ignored a cancel is killed, so that its old work never resumes. So is a managed engine that was suspended with calls, because their requests have moved.
+Any other is continued, and killed if it still has that work 2.5 s later.
+That waits for a lease that covers its old work. A managed engine is restarted after 60 s if the lease covers only a part.
+
+A model load counts as one slot. So does your own engine's, if the agent requested it or the watchdog killed the engine. **Abandoned work** is a cancelled call whose end no gauge has shown. It frees its slot, but the engine is suspended
+if a cut leaves no power for that work, or another GPU needs the power for a call or a restart and the engine has no live call.
+Each such call adds to the live ones, up to `slots`, so with `watts_per_slot` it lowers what a partial budget admits.
+With `kind = "ollama"`, which ends a stream when its connection closes, abandoned streams count as one slot, and only while no call runs.
+The calls of an agent that has exited or died end when the gauge reads 0. Without a gauge, they become abandoned work after 2 s.
+
+A spawned watchdog whose unmanaged engine still has a call at the agent's clean exit exits by itself once the gauge reads 0, or after 120 s if no gauge can show that work.
+
+Your own engine is under the lease until the agent and the watchdog have both exited cleanly, in either order:
+
+| Agent | Watchdog | Managed engine | Your own engine |
+|---|---|---|---|
+| Any | Runs | Under the lease | Under the lease |
+| Exited cleanly | Exited cleanly | Killed | Runs |
+| Runs, or was killed | Exited cleanly | Killed | Suspended if it may have work, until a watchdog runs |
+| Any | Was killed | Killed | The same |
+
+- While calls run, or your own engine may have work, a first SIGTERM makes the watchdog wait up to 70 s for the agent's exit. An external one waits only 1 s unless the agent is stopping too.
+- If your own engine still computes a cancelled call, the watchdog's exit waits up to 30 s for its gauge. It then kills the engine, for its service manager to restart. During a cut, the engine stays suspended instead.
+- An agent that exits last can continue another user's engine only if it was running at an external watchdog's exit.
+
+The watchdog starts the engine once the lease covers it and the home is not paused, and logs its output until it is ready; later output could quote requests. It restarts the engine at once
+after a crash, after 1 to 60 s if the start failed, and when it hangs or fails every request for 60 s, or loads for 15 minutes. The
+engine's process group dies with the watchdog.

@@ -63,3 +63,19 @@ computed 910, 910 and 654 tokens, and reported `cached_tokens` of 0. Of 14 conve
 `test_real_homes.py` repeats this with production settings. After an overtaking, llama-server computed only 1,137 of 2,033 tokens again. The usage
 equalled that of an undisturbed request, and the learned rate stayed within 10%. A follow-up computed 20 tokens after a first turn of 1,035. Ollama reuses its cache too, but cannot cancel a prefill.
 A scripted engine showed one error: after an expected hit had missed, the resubmission reported its own 2,048 tokens as cached. The count is now limited to the estimate at the first cancel.
+
+## The resulting rules and bounds
+
+Engines do not keep the order of prefills, so the agent submits one at a time, the earliest due first. A request is due 800 ms after its arrival if that is feasible, and otherwise at its deadline.
+A GPU offers a slot only if the request, and each one that it overtakes, will be on time. To let a short prompt overtake, the agent may cancel a long prefill and
+resubmit it later, except on Ollama. Where due times allow, it also spaces prefills so that running streams keep a mean of 55 ms a token.
+
+The agent learns each GPU's rates and cache size from finished requests, and starts afresh after a restart.
+A slowdown of 1.5 times or more is forgotten 20 s after the last request that showed it, not counting time in prefills. The stall timeout still allows for it.
+A slowdown of prefills applies only to the tenants whose requests have shown it in the last 25 s, unless they are more than three. All flex work counts as one tenant.
+
+In one run each of `hearthline simulate scenarios/conversations.toml --seed 11`, caches of 65,536, 250,000 and 1,000,000 tokens started 23%, 65% and 85% of the long
+follow-ups within 800 ms. llama-server caches only one conversation for each slot, so prefer vLLM for conversations.
+
+A node holds a slot for 2 s while it waits for a grant. It queues up to 64 reservations and remembers 4,096 prefixes for each GPU.
+It stops an attempt that no router has held for 10 s. A router without its journal counts as a holder only while the agent hears from every router of that metro.

@@ -69,3 +69,15 @@ or more.
   increase is the code and how much the machine's load is not known.
 - Not tried: a process for each metro. Homes dial neighbouring metros, so the shards would have to
   synchronize every 15 ms of virtual time.
+
+## What a seed of simulate-faults covers
+
+A seed draws one or two small metros and 30 to 120 requests. For 15 s it injects a scenario's kinds of faults, and also link resets, faulty journals and object stores, and
+crashing engines, while clients retry, disconnect, resume, cancel and delete. Then new requests must complete, and the cluster must end up holding nothing.
+Archivers are killed or paused at their writes. Every third seed then loses every journal's disks, and the archive must give the same answers.
+
+The checker judges each seed. An audit adds what only a simulation can see, such as a client that was told something
+before the journal held it, an attempt that was granted twice, or a wrong bill.
+The test suite runs seeds 0 to 29 and a few that once failed. It also runs three until their outcomes expire.
+
+`simulate` takes 3 to 4 ms of one core for each request.

@@ -136,3 +136,33 @@ For a model with `<think>` on vLLM, with 100 tokens of reasoning and 100 of text
 | **A plain token is a pair of strings, and the prompt's ending is decoded only if it has a tag** | 2.45, 2.38, 2.40 | 2.45, 2.30, 2.41 |
 
 A template that opens the reasoning itself still needs that further call, and `stop` or `logprobs` the chunks.
+
+## The syntaxes and the parser's rules
+
+| Syntax | Models |
+|---|---|
+| `<tool_call>{"name": …, "arguments": …}</tool_call>` | Qwen2.5, Qwen3, Hermes |
+| `<tool_call><function=NAME><parameter=KEY>…` | Qwen3-Coder, Qwen3.5 |
+| `<tool_call>NAME<arg_key>KEY</arg_key><arg_value>…` | GLM-4.5 to GLM-5.3 |
+| `{"name": …, "parameters": …}` | Llama 3.1 to 3.3 |
+| `[TOOL_CALLS][{"name": …, "arguments": …}]`, `[TOOL_CALLS]NAME[ARGS]{…}` | Mistral. Your own vLLM needs `--tokenizer-mode hf` for models before NeMo |
+| `<\|tool_call>call:NAME{KEY:<\|"\|>…<\|"\|>}<tool_call\|>` | Gemma 4, and FunctionGemma with its own tags |
+| `<\|channel\|>commentary to=functions.NAME<\|message\|>{…}` | gpt-oss. It always reasons, and makes one call at a time |
+| `<think>…</think>`, `[THINK]…[/THINK]`, and the tags of Gemma 4, Seed, Command and Apertus | Reasoning, at the start of an answer |
+
+The agent derives any other syntax from the rendered call, if its arguments are JSON, Python literals or tagged values. It also derives the tags of reasoning and the header of a text.
+It accepts JSON or tagged values only if it reads a test call back unchanged. If it finds no syntax, a forced call is served, and `tool_choice: auto` gets 400.
+
+- A call has a tool's name, and its arguments are a JSON object. They follow the tool's schema if it has `strict: true`, or if `tool_choice` forces the call.
+- No text precedes a forced call. A named function is called once, unless `parallel_tool_calls` is true.
+- Any other text is content, even if it has a marker. Only whitespace beside a call or a reasoning tag is dropped.
+- In GLM's syntax, and in one without a tag such as Llama's, only the name of one of the request's tools starts a call. A call of another function is content.
+- `stop` matches only in the content. On vLLM, a match beside tools, a schema, reasoning or `logprobs` leaves `cached_tokens` at 0.
+- An answer that ends within its reasoning or a call has the finish reason `length`. A prefill cannot have a call.
+- A tagged value, as in the XML of Qwen and GLM, is a null, boolean, array or object if its schema allows that type. It is a number unless the schema also has the type `string` without constraints.
+
+vLLM takes media only as a chat, so the agent reads that answer from its tokens. If the template has opened the reasoning, a forced call or a `response_format` then skips the reasoning, unless vLLM has `--reasoning-parser`.
+
+A schema applies to a prefill and its continuation together. vLLM has no grammar then, so only the validator applies. With `--reasoning-parser`, it has none until the model has reasoned.
+
+Schemas are compiled and answers validated in up to four child processes of the agent. Each job may take 2 s of CPU time and 256 MiB of memory, and a grammar 4 MiB. A schema that needs more gets 400.

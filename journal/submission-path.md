@@ -24,3 +24,7 @@ The driver had 638 lines, decided four timeouts itself, and searched the JSON bo
 | 3 | 3.24 | 3.21 |
 
 That is equal within the benchmark's 2%.
+
+## When a keyed request is granted
+
+With an `Idempotency-Key` the grant waits for the commit, so that a repeat starts no work. If one replica's data and the routers' memory show the key as new, a call that no SDK has marked as a retry waits only for a third of its first token's slack, at most 150 ms, unless the journal has stalled.

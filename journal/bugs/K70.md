@@ -12,7 +12,7 @@
 
 **Symptom:** Their passing runs say nothing about what they omit.
 
-**Cause:** The Raft model and `scripts/journal-faults` have [known gaps](../replica-supervisor.md#known-gaps), and the simulator [leaves out](../../docs/simulator.md#what-is-modelled) etcd, TLS, HTTP and CPU time.
+**Cause:** The Raft model and `scripts/journal-faults` have [known gaps](../replica-supervisor.md#known-gaps), and the simulator [leaves out](../../docs/testbed.md#what-is-modelled) etcd, TLS, HTTP and CPU time.
 
 **Fix:** None.
 

@@ -1,4 +1,7 @@
-"""The scenario file: a fleet, its links, its load and its scripted faults."""
+"""The scenario file: a fleet, its links, its load and its scripted faults.
+
+The file is TOML, and its paths are relative to it. docs/testbed.md has an example.
+"""
 
 import math
 from collections.abc import Iterable, Sequence
@@ -53,6 +56,8 @@ _ACTION_OF_OPTION = {
 
 
 class GpuClass(Config, frozen=True):
+    """A kind of GPU. The shares sum to 1, and each metro matches them to within one GPU."""
+
     name: str
     share: Share
     slots: Annotated[int, msgspec.Meta(ge=1, le=256)]
@@ -74,6 +79,8 @@ class GpuClass(Config, frozen=True):
 
 
 class Metro(Config, frozen=True):
+    """One metro. Those with homes are neighbours on a ring, in the order of the file."""
+
     name: ShortName
     nodes: Count
     """0 is an entry, which forwards every request."""
@@ -125,6 +132,13 @@ class Journal(Config, frozen=True):
 
 
 class Event(Config, frozen=True):
+    """A fault. The role `node` is a home without its panel, and `site` is all of a site's servers.
+
+    Where events overlap on a target, the lowest budget and the worst link apply, a kill outranks a
+    drain and a drain a pause, and the target recovers when its last event is undone. With an event
+    for the object store, `bench` runs that as a fake S3 server that answers in 20 to 150 ms.
+    """
+
     at_s: NonNegative
     action: EventAction
     metro: str | None = None
@@ -136,12 +150,15 @@ class Event(Config, frozen=True):
     same_targets: bool = False
     """Choose among the targets of the previous event, and by default all of them."""
     over_s: NonNegative = 0.0
+    """The time over which the targets are spread."""
     for_s: NonNegative | None = None
     """None is never undone."""
     budget_fraction: Share | None = None
+    """Of the home's draw with every slot active, which is its first budget. None is 0."""
     rtt_ms: NonNegative | None = None
     loss: Share | None = None
     restart_disk: RestartDisk | None = None
+    """None is `intact`, and `old` is a copy from halfway to the kill."""
     every_s: Annotated[float, msgspec.Meta(ge=1, le=1e9)] | None = None
     """Repeats the event with this period until `duration_s`."""
     redraw_targets: bool = False
@@ -201,13 +218,14 @@ class Workload(Config, frozen=True):
     """Multiplies the rate of the named metros."""
     tenants: Annotated[int, msgspec.Meta(ge=1, le=10_000)] = 20
     zipf_exponent: Annotated[float, msgspec.Meta(ge=0, le=20)] = 1.0
+    """`tenant-N` sends in proportion to `N ** -zipf_exponent`."""
     stream_share: Share = 1.0
     follow_up_share: Annotated[float, msgspec.Meta(ge=0, le=0.95)] = 0.0
     """Share of requests that are a later turn of a conversation."""
     think_time_s: Positive = 10.0
-    """Mean time between the turns of a conversation."""
+    """Mean time between the turns of a conversation, which ends at 16,384 tokens."""
     lengths: Path | None = None
-    """An Azure-format CSV to sample lengths from, instead of the built-in distribution."""
+    """A CSV with `ContextTokens` and `GeneratedTokens`, which replaces the built-in lengths."""
     bursts: tuple[Burst, ...] = ()
     profile: Literal["azure", "mooncake", "assistants"] = "azure"
     """The quantiles that apply. "mooncake" also sets turns, and "assistants" system prompts."""
@@ -229,7 +247,7 @@ class Tenant(Config, frozen=True):
     background: bool = False
     """Submits background responses and fetches their outcomes. They never stream."""
     requests_per_s: NonNegative = 0.0
-    """Between `start_s` and `end_s`. The first turns are Poisson arrivals."""
+    """Between `start_s` and `end_s`, with every turn counted. First turns are Poisson arrivals."""
     start_s: NonNegative = 0.0
     end_s: NonNegative = 1e9
     prompt_tokens: PromptTokens | Annotated[tuple[PromptTokens, ...], _PAIR] | None = None
@@ -243,7 +261,7 @@ class Tenant(Config, frozen=True):
     added_tokens: PromptTokens | Annotated[tuple[PromptTokens, ...], _PAIR] = 80
     """What a later turn adds to the previous prompt and its answer."""
     think_time_s: Positive = 10.0
-    """Mean time from an answer's expected end to the next turn."""
+    """Mean time from an answer's expected end, at 20 ms a token, to the next turn."""
 
     def __post_init__(self) -> None:
         _check_ranges(prompt_tokens=self.prompt_tokens, output_tokens=self.output_tokens)

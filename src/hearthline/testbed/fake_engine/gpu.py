@@ -4,6 +4,13 @@
 - Prefills run one at a time, in chunks that pause decoding. The last chunk yields the first token.
 - A decode step yields one token for every decoding run. One step runs between two chunks.
 
+With k as `prefill_slowdown_per_1k_tokens`, a prompt of p tokens, c of them cached, takes
+(p - c) / rate * (1 + k * ((p + c) / 1000 - 1)). With s as `decode_slowdown_per_stream` and d as
+`decode_slowdown_per_1k_context_tokens`, a step of n streams that hold C tokens takes
+(1 + s * (n - 1) + d * (C - 1300 * n) / 1000) / rate. A run first waits
+`cache_restore_s_per_1k_tokens` for its cached tokens. With `keeps_slot_prompts`, a slot's last
+prompt serves a request that shares half of it.
+
 `advance_to` costs the same for any number of decode steps, and its result does not depend on how
 often it is called. Every other method acts at the time of the last `advance_to`.
 """

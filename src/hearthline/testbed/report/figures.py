@@ -1,4 +1,4 @@
-"""The JSON report of a run. docs/testbed.md defines its keys."""
+"""The JSON report of a run. The package's docstring defines its keys."""
 
 import bisect
 import itertools

@@ -1,4 +1,18 @@
-"""The trace file: one CSV row for each request."""
+"""The trace file: one CSV row for each request.
+
+The columns are `arrival_ms`, `metro`, `tenant`, `conversation`, `prompt_tokens`, `output_tokens`
+and `stream`, and optionally `prefix` and `prefix_tokens`.
+
+- The file is UTF-8, plain or gzip, with commas, semicolons or tabs. Rows and columns may be in any
+  order. Other columns, empty rows and lines above the header are ignored.
+- Rows with the same non-empty `conversation` are turns of one chat, and each prompt extends the
+  one before.
+- A tenant's rows with the same non-empty `prefix` share their first `prefix_tokens` tokens, as a
+  system message. No other prompts share a prefix.
+- A prompt has exactly 4 bytes for each token. `output_tokens` is at most 16,384, the constant
+  `max_tokens` of every request. A count of 0 is read as 1.
+- Rows at or after the scenario's `duration_s` are not sent. A run has at most 20 million requests.
+"""
 
 import csv
 import gzip

@@ -1,7 +1,7 @@
 """The grammar of a JSON Schema's values.
 
-It ignores each keyword that it cannot express, and so blocks no valid value. docs/engines.md lists
-the exceptions, such as properties that a schema does not declare.
+It ignores each keyword that it cannot express, and so blocks no valid value. `JsonSchema` in
+docs/openapi/public.yaml lists the exceptions, such as properties that a schema does not declare.
 """
 
 import itertools
