@@ -1,5 +1,5 @@
 # Prometheus rules. Scrape every router's admin port as the job "hearthline", with a label `metro`.
-# The runbook in docs/deployment.md has a row for each alert.
+# The runbook in docs/operations.md has a row for each alert.
 groups:
   - name: hearthline
     rules:

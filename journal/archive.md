@@ -106,3 +106,60 @@ A third of the simulator's seeds end with the loss of every disk. The first run 
 The random histories with two archivers found [K820](bugs/K820.md) only when another change shifted their order of calls. After its fix, 1,200 of them passed.
 
 Only the first router archived, so a fault of its own route to the store stopped a metro's archive. Any router now runs a pass when the position has not changed for 20 s.
+
+## Objects
+
+Every 2 s, the metro's first router creates the next entry of a log, uploads the outcomes that the entry names, and updates the journal from the stored entry.
+It adds them to an index within 30 s. They stay in the journal for two minutes, so a resume or a quick follow-up needs no object store. While the journal has over 250 MB, they stay for 30 s.
+
+| Object | Content |
+|---|---|
+| `log/METRO/NUMBER` | Usage records, the layout of segments, changes of open bills, and hashes of idempotency keys. No text |
+| `outcomes/METRO/EXPIRY-NUMBER-INDEX` | A segment: up to 4 MiB of outcomes that expire together, each with a checksum |
+| `index/METRO/MINUTE/` | By creation minute: a manifest, and up to 8 current runs of sorted request IDs |
+| `erased/METRO/ID`, `erasing/METRO/ID` | A delete's marker, and a note that its bytes are not yet erased |
+| `totals/`, `daily-totals/`, `ranges/`, `parquet/` | Usage totals and Parquet |
+| `releases/` | The signed plan of rollouts, each metro's progress, and the profiles' files |
+| `claims/homes`, `claims/archive/METRO/` | The voters of idempotency keys, and the claims that have left the journal |
+| `conversations/METRO/TENANT/` | One object for each conversation, until its tenant deletes it |
+| `ledger/METRO/` | Each GPU's hours, the clean share's history, and the pay rates |
+| `usage/METRO` | How far the export has acknowledged the log |
+| `batches/METRO/` | Files and batches |
+
+A fetch of an archived outcome takes three round trips, or one if its block of the index is among the 8 MiB that the router has cached. A delete hides it at once, and its bytes become zeros within about a minute.
+Another router completes an interrupted delete within seconds, so one that got 503 can still take effect.
+A renamed metro keeps the archive of its first name.
+
+While the object store is down, streams and recent outcomes work as usual, and outcomes accumulate in the journal, up to its quota.
+Deletes, exports and fetches of archived outcomes get 503. The alert `ArchiveBehind` fires. Outcomes that are not archived are lost if the journal is.
+If only the first router cannot reach the store, the others archive every 20 s.
+
+A new or recovered journal first writes a **fence** into the log, after which no earlier journal of the metro can archive anything. Until then, older requests get 503.
+It catches up with up to 150 entries. If it lacks more, it closes its open bills without a record, so later fetches of those requests are free.
+An archived outcome always wins over what a backup holds.
+
+A request's bill stays in the journal until everything is billed, and at most for `retention_s`, or an hour for a failure or with `store: false`. It takes about 0.5 KB.
+
+No wall clock decides an expiry or a timeout. Both use journal time, a counter that a router advances by its monotonic clock, by at most 1 s a step.
+It never runs fast, and it stops while the journal or every router is down. While a full disk refuses the counter's writes, data still expires.
+After a recovery the archive continues its own count, by the time on which the router's and the object store's clocks agree.
+
+## The archive benchmark
+
+`scripts/archive-benchmark` runs three routers and three etcd 3.4 replicas with TLS, 100 emulated homes, and a fake S3 server whose calls take 20 to 150 ms. It sends 300 streams/s with 1,240 tokens of input and 220 of output.
+Each run checks that every completion is billed once, and that a sample of fetches equals the streams. The processes had seven cores of a busy EPYC machine, except in the rows marked *, whose cores other work also used.
+
+| Figure | Arguments | Result |
+|---|---|---|
+| The journal's size under stored responses * | `responses:3600` | About 200 MB, level from the third minute. 345 MB while starved cores kept the archiver 40 s behind |
+| The same with keys, and a full filter of claims * | `--full-filter keyed-responses:570` | 253 to 279 MB |
+| The same with conversations * | `--full-filter stored:570` | 645 MB and rising, because each conversation's copy stays for ten minutes. 97.9% were clean, beside a benchmark that saturated the machine |
+| The first token after a kill of all replicas | `responses:150 kill-replicas responses:40` | 4.8, 5.3 and 5.0 s. With the filter 6.9, 7.0 and 7.4 s. After an hour that included the outage below, 8.5 s * |
+| An outage of the store of 30 minutes, at 200 streams/s on four cores | `--requests-per-s 200 chat+keyed:30 stop-store chat+keyed:1800 start-store chat+keyed:150` | 99.1% of 359,632 streams were clean, and 99.98% outside two minutes in which other work had those cores. The journal reaches 1.3 GB of its 12 GiB |
+| Clean streams at that outage's end, half of them keyed | At 300 streams/s, with the backlog written beforehand | 100% of 35,204, and 99.99% of 44,826 while the archiver gained 8 s each second |
+| Clean turns, 3 s apart | `--full-filter stored:70`, and three times `resent:35 stored:30` | Stored: 100, 99.93, 99.98 and 99.94%. Resent: 100% each |
+| Turns whose parent has left the journal | `--think-time-s 130 stored:140 stored:65` | 99.97% of 19,368 clean |
+| An archived fetch, with calls of 100 ms * | `--old-archive-days 30 --store-delay-ms 100 100 --routers 1 --requests-per-s 30 fetch:120` | 331 ms at the median, and a router of 120 MB. With 1 day, 344 ms and 122 MB |
+
+That index has all 43,200 minutes, of which 300 have their full 18,000 rows. One router fetches about 45 archived outcomes a second for one tenant, if none is in its cache.
+Archiving a request takes 0.12 ms of CPU time in its router and 0.33 ms in the replicas.

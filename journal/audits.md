@@ -39,3 +39,20 @@ trust in what the agent says about its age.
 | Whole answers, -1 for every failure, every 30 s; engines with one thread | 120 s | 120 s | None within 120 s |
 | Wrong answers cancelled at once, -4 for counts; two threads | 60 s | 69 s | 136 s (360M) |
 | The same every 20 s | 50 s | 51 s | 75 s (Q4_0) |
+
+## The rules as built
+
+A canary reaches a home as an ordinary stream, and is not billed. An **examination** sends canaries until the evidence is clear: an answer that begins like a recorded one
+counts for the home, and other text, an impossible rate, or a count over 15% + 8 tokens too high counts against it.
+A GPU gets work from a router only after it passes that router's examination, and is examined again every 10 to 30 s. Routers also recount the tokens of a sample of completions.
+
+An examination that has found no free slot for 20 s waits for one, ahead of new work. A routine examination waits while the GPU runs only flex work and has completed nothing since the last one.
+Samples count as a failure only if they are from two tenants whose samples on other homes pass.
+
+After a failure the router examines other homes. If one passes, the home is
+**quarantined**: every router stops using it, its running requests move, and the alert
+`HomeQuarantined` fires. If none passes, the entry is probably wrong: every home keeps serving, and
+`AuditsImpaired` fires. With fewer than two other homes, one home is quarantined if some GPU has passed this entry before.
+Otherwise the router withholds the failed GPU until other homes can be examined, and that alert fires. Canaries then wait for busy homes' slots, ahead of new work.
+
+A version's canaries apply to GPUs with that `model_version`, which a profile sets, and only homes of one version are compared. Without `--canaries`, that command removes a version; a model has at most 8. A template that inserts today's date changes the answers daily; fix its date in the engine.

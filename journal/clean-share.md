@@ -33,3 +33,14 @@ A home's journald was rejected as the source: the agent's unit cannot read it, a
 Calls on a home's link reuse `Call` and `Reply` of the routers' links, behind a flag in `Hello` and `Welcome`, so release 0.8.0 gets no unknown message. The first version declined an unknown method, and a fault test rightly demanded that it close the link.
 
 [ledger.md](ledger.md) has the CPU cost and the commands' times.
+
+## What the figure omits
+
+- A refusal from the headers has no parsed body, so it counts as the tenant's recent share of streams.
+- `router_lost` is the dead router's count of up to 5 s earlier, and needs a survivor in its metro. The history also lacks that router's last 30 s.
+- The time between client and router, and calls that reach no router, are not seen.
+- The last 15 minutes are in the memory of the home's own metro. They lack a neighbour's attempts and a dead router's.
+
+Each process of a home keeps 1,000 records of 500 characters, also across restarts. They hold no tenant's text: they omit exceptions' messages, engines' error replies, and an engine's output after its start. Control characters are escaped.
+
+The alerts on the error budget omit `tenant_limit` and `long_deadline`.

@@ -27,3 +27,27 @@ which would have outlived its revocation. Those routes now need a replica's cred
 | `generate` for 159 machines and 252 routers | 13 s; 2.7 s when nothing changes |
 
 Under real systemd, in a virtual machine, `home install` first removed the units of a server on the same machine. Each kind now has its own record.
+
+## The trust list, and a stolen router
+
+The **trust list**, `trust.json`, names the trusted roots and the revoked certificates. A root signs it, so it may come from anywhere.
+Routers and replicas read it from `credentials_directory` within a second. Routers pass it to each other and to homes, which store it.
+Replicas pass theirs to each other and to routers. So it also reaches a machine that a push missed. Routers also add it to the registry, which keeps every revocation. A router keeps both lists in its `witness_directory`.
+
+To close its journal connections, each replica restarts etcd while the others are a majority. With one of three replicas down, it restarts after 5 s, which stops writes meanwhile.
+If the revoked machine was a replica, all restart at once to replace the secret of etcd's peer port, which stops writes for 2 to 4 s.
+
+| Until its revocation, a stolen router can | It cannot |
+|---|---|
+| Read, change and answer its own metro's requests, including forwarded ones, and its archive | Read or change another metro's journal or archive |
+| Act for the tenants of the keys in step 3 | Submit, read, cancel or delete another tenant's requests in another metro |
+| Disturb idempotency keys in every metro, so that a keyed request is refused or runs twice. Misreport use, so that a limit refuses too early or too late | Change tenants, keys, models or forwarding |
+| See what a `read` token shows, and the names of all objects | |
+
+A router that forwards a call proves that a client has sent it the API key. `key create` and `key rotate` register a public key for that, which is derived from the API key.
+The proof names the forwarding metro, so the metro that checks it cannot use it.
+
+A key from `--key-hash`, from a router's file or from an earlier release has no public key. Its proof is the key itself, which the other metro's router then sees. Rotate such keys when you can.
+An unfinished batch keeps its proof in the object store, and such a key encrypted with a secret in the journal.
+
+`[enrolment] authority_directory` also accepts the root's directory, which needs no `sign-tokens`, but a thief of that router then controls the fleet. A certificate is valid from 5 minutes before its issue.

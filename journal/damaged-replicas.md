@@ -77,3 +77,31 @@ The comparison of hashes finds those, and a copy still counts as no independent 
 
 A defragmentation ends with a rename, so the gate kills etcd for it unless the supervisor has already seen the space alarm. A client that retried at once reached each new etcd before its first status, and the replica restarted without end:
 4 of 24 runs of `test_replicas_restart_during_a_space_alarm`. After such a kill, the gate now only suspends etcd for 30 s, as it does during an alarm.
+
+## The rules as built
+
+One damaged replica gives no wrong answer and overwrites no other, by two rules:
+
+- **A router accepts a result only when a second replica has the same data,** and otherwise repeats the call on the next replica. So it must reach two replicas, unless etcd has one voter.
+  Only the success of a plain stream's two commits is not confirmed. With SQLite, a second index confirms each key and revision, and a difference rebuilds the file.
+- **etcd loads only a database that the supervisor has scanned.** The scan checks the file's structure, each revision and each checksum.
+  A leader sends its whole database to a replica that is over 5,000 entries behind. The receiver's etcd is halted until that copy has passed the scan and, if other replicas serve, the leader's hash equals a majority's.
+
+| A replica finds that | Result |
+|---|---|
+| Its own database fails the scan | It stops voting, archives its data and rejoins. If every serving voter has the same damage, the value is marked as corrupt instead; at a start, that needs an operator |
+| The leader's copy fails a check | It refuses the copy, and every other replica scans its own database |
+| Its hash differs from a majority's | It stops voting, archives its data and rejoins, if two databases of that majority are independent. A copy is not, until it has equalled every other replica's |
+| Its hash differs, and there is no such majority | It keeps its data, and `status` exits 1. If it is starting, it does not serve |
+
+Each value ends with a CRC-32 of its key and itself. With etcd, a damaged entry is read from another replica, or gives 503. If two replicas have the same damage, the value counts as undecodable.
+A value that cannot be decoded is logged, and raises the alert `JournalValueCorrupt`.
+
+Only the requests in that value are affected. They fail with `internal_error`, and their usage is kept under the prefix `3:corrupt/` instead of being exported.
+A key whose claim is corrupt gets no vote from this metro for 26 hours. A corrupt filter only makes more keys read the object store. A corrupt list of expiries leaves its outcomes in the journal.
+Running routers write the registry's cache, counters and sessions again.
+
+A damaged object gives 503 for the requests in it, and is logged with its path. The export reports and skips a damaged log entry.
+
+A router that finds a damaged page in an SQLite journal rebuilds the file, in which that page's values are then corrupt. The journal takes no writes meanwhile,
+and needs free disk for two more copies. If the rebuild fails, the router logs an error: restore a backup.

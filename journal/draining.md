@@ -14,3 +14,10 @@ at once, so closing it only turns a 503 into a reset. The price of serving that 
 
 The first load found no error at all: its Python clients only streamed, and that SDK reuses no stream's connection. The short test
 also passed on the second design, until the Node SDK had long streams on the router that it restarts.
+
+## The rules as built
+
+SIGTERM drains a router. It reports unready, and refuses new requests 7 s later, by when the load balancer must have noticed, or at once if it was idle.
+Connected streams finish, and each open keep-alive connection may make one more call. So a drain can last as long as two streams, up to
+`drain_timeout_s`. While a journal is down, it also waits up to 5 minutes to bill delivered answers.
+Other routers adopt the remaining requests. SIGINT or a second signal hands them over at once.

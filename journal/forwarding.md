@@ -187,3 +187,35 @@ Simulated with 12 entry routers and five metros of four, of which the slowest wa
 
 The noise is about 0.3 points, as the unkeyed figures of the last two rows show. Only the second change was kept, without a run of its own.
 The first feeds load back into the weights just when all routers are late, and the simulator has no CPU time with which to show an oscillation.
+
+## The rules as built
+
+A router hashes the tenant, the model, `prompt_cache_key` and the messages through the first user message, and ranks the metros by
+weighted rendezvous hashing. The first metro gets the request, so every turn of a conversation finds its cache
+through any router. A request that refers to an earlier response goes to that response's metro, unless that has no weight or lacks the model.
+
+The entering router applies the limits, and the owner checks its proof of the API key, also for a call by ID. If it has not received a new key yet,
+it answers 503 `registry_stale`, and the request goes to the next metro. The deadline includes the hop. A forwarded request
+is never forwarded again. A router forwards even while its own journal is down. It prefers the owner's routers that answer quickly and are near it and their homes, and avoids one that has been quiet for 0.1 s after a call.
+An entry with eight times as many routers as a metro gives each of them two of that metro's, and substitutes others for those that fail.
+If the owning router dies, another adopts the stream at once, or after 1.4 s of silence. From 2 s after a metro lost its journal or
+routers, at least 99.4% of unkeyed requests were on time (`hearthline bench scenarios/owner-faults.toml`, 32 cores, with the testbed's load generator instead of an SDK).
+
+| Case | Result |
+|---|---|
+| The first metro is known to be down, or lacks the model | The next metro takes the request |
+| It replies busy or 503 | The next metro is tried, unless that is busy too, or too far away to reply in time, or the first one's commit may still succeed |
+| Only some of its routers are busy | Another is tried |
+| The router that got the request dies | 503 `metro_unavailable`, because it may be running. With an `Idempotency-Key`, another router of that metro is tried |
+| No answer has come 0.8 s after the arrival | 503 `metro_unavailable`. The repeat of a key may take 5 s longer |
+
+A silent router may have accepted the request. So the entering router confirms exactly one ID before it sends the 200, and an owner cancels, unbilled, a
+request that stays unconfirmed for 30 s. After such a silence a refusal is 503, never 429.
+
+A call by ID goes to a ready router of the ID's metro. While none of them can be dialled, it gets 503 `metro_unavailable` at once.
+
+Conversations that open with the same messages, such as a few-shot example or a fixed greeting, are ranked by their first message after those.
+A router treats an opening so once it has seen 8 continuations in about a minute, and they are 0.25% of its requests. The opening can have 256 messages after its first user message.
+
+A table holds at most 1,000 metros and 1,000 fixed tenants. `forwarding show` calls a metro of weight 0 `settled` once it has no fixed tenant, stores
+no request, file, batch or conversation, and no idempotency key depends on it.

@@ -163,3 +163,30 @@ The restore's time lacks the object store's delay for 2,048 calls, 16 at a time.
 An old repeat needs up to five reads of the object store, which exceeded the 0.8 s that an entry waits. The owner now reports a repeat at once, and the entry then waits longer.
 
 A filter in the object store alone would make a restarted router depend on it. One filter for each period would need a read of each.
+
+## The rules as built
+
+The hash of the tenant and the key selects three of the table's metros as its **voters**, whatever their weights. The metro that runs a request commits the key's
+**claim** with the record, and proposes it to two other voters during the prefill. A third is asked if they disagree or take 0.2 s. Each voter keeps the first claim that it gets. The request is acknowledged once two of them have its claim.
+Otherwise it is cancelled, unseen and unbilled. Its client attaches to the request that has won, or gets 503 if none has.
+
+| Case | Result |
+|---|---|
+| One voter is down | No effect on new keys. A repeat of a request that ran there gets 503 `metro_unavailable` |
+| Two of a key's voters are down | 503 `metro_unavailable` |
+| The table has fewer than three metros | One metro with a weight or a fixed tenant decides each key, and its keys get 503 while it is down. An entry as the third metro avoids that |
+| Concurrent calls in several metros split the votes | Each is cancelled and tried again, or gets 503. If a router dies meanwhile, a repeat repairs the votes once the requests have ended |
+| A metro's journal was restored or replaced | It accepts no key until it has read its claims from the object store. For 26 hours its vote counts only if every metro agrees, so a key then needs its other two voters, or all metros |
+| A metro enters or leaves the table | A key needs both its old and its new voters, until the earlier claims have expired: at most 26 hours. So let the old voters' journals bear the load of that day, and give a new fleet a minute before its first key |
+| The fleet gets its first table | Every key also needs each metro that still holds a claim from before. `forwarding show` lists those as `has earlier keys` |
+| A metro in the table has never been bootstrapped | It is no voter until then |
+
+The metros maintain the list of voters themselves, in the object `claims/homes`. Requests read only its copy in the journal.
+
+A claim is kept for its request's retention, at most 24 hours, and two more hours. After 2 to 10 minutes it moves from the journal to the object store.
+The journal keeps two bytes of it, as a filter. So only a repeat of such a key needs the object store, and about one new key in 1,000 at the peak.
+Three metros store each claim. With 150 keyed requests/s in every metro all day, claims take about 140 MB of each journal (`scripts/claims-benchmark`).
+
+A key can run again only if its request was lost from the journal before it was archived, and no other metro has its claim.
+
+`hearthline_key_elections_total` counts the elections by `result`, and `hearthline_missing_votes_total` the unanswered proposals by `voter`. The alert `KeysUndecided` fires when over 1% get 503.

@@ -123,3 +123,19 @@ With two threads and the timer slack, three intervals of 20 s gave 0.059, 0.054 
 | Clean, % | 99.86, 99.87, 99.89 | 99.87, 99.89, 99.88 |
 
 The hypervisor withheld cores during the first run of 0.8.0.
+
+## The load benchmark
+
+`scripts/journal-benchmark load` runs the routers' journal code, with its archiving, against three replicas. Its requests have no key.
+
+| Load | etcd | Supervisors | Raft entries |
+|---|---|---|---|
+| No router | 0.027 cores each | 0.027 cores each | 3 a second |
+| 3,000 requests/s from ten routers | 0.8 to 1.0 ms a request, for all three | 0.05 ms | 0.07 a request |
+
+The second row had three replicas on six cores, lasted 140 s and had an object store without delay. The archive stayed 14 s behind, and a commit's p99 was 0.1 to 1.3 s.
+**That rate has not been sustained for ten minutes.** With a store of 20 to 150 ms, and beside other benchmarks on the same disk, it fell to 2,700 a second and the archive 190 s behind.
+
+In `scenarios/realistic.toml`, with keys on half of 300 requests/s, etcd takes 3.7 to 3.9 ms a request and the supervisors 0.5 ms, on an idle machine of 32 cores.
+etcd runs with `GOMAXPROCS=4` and `GOGC=200`, unless its supervisor's environment sets them. `GOMEMLIMIT` is passed on too.
+**These figures are for `GOMAXPROCS=2`.** Those of the default were not measured.

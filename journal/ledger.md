@@ -73,3 +73,23 @@ One real GPU can answer probes for 16 claimed ones, so the operator sets the num
 
 The guess that cold caches in the recorder were the cost was wrong: batches gained nothing measurable. Timers then showed 65 µs in the split of the answer, which is now 14 µs. The attempts take 20 µs, the samples 9 µs and the stream's result 5 µs.
 The runs are shorter than the interval of merges, and had no probes. By their counts, those add about 0.2% and 0.4% of a loaded metro's CPU time.
+
+## Faults and probes
+
+No claim of slots, watts, GPUs or token counts raises the pay. Busy time and energy are not paid, because a slower engine would raise them, so let the token rates cover electricity.
+
+While availability has a rate, routers **probe** each offering GPU with a real stream of up to 400 words, at random times, on average every 5 minutes. The result holds until the next probe.
+So a GPU that serves a quarter of its offered time is paid for about a quarter. Idle time before the rate was set is not paid, nor is that of a drained or quarantined home, or of a GPU too slow for a stream's deadline.
+
+A home can still pad its answers, up to `max_tokens` and the catalogue's context, or recognise probes and answer only those. Audits limit the first. Keep token rates below your lowest prices, for cached input and batches too, or a homeowner can profit as a customer.
+
+Every 30 s, each router writes its observations to `ledger/METRO/` in the object store, through a router of the home's metro. The report merges them first, so only a neighbour's last 30 s can be missing. Nothing expires, and a GPU adds about 1 MB a month.
+
+| Fault | Doubled | Lost |
+|---|---|---|
+| A router is killed | Nothing | Its last 30 s of tokens. For the homes that it sampled, about 45 s of availability, and up to 90 s while 1,200 homes are probed again |
+| The object store is down | Nothing | Nothing, until a router has queued 64 MiB, about 18 hours for 1,200 homes. `LedgerNotWritten` fires |
+| A router is killed or stopped while the store is down | Nothing | Also what it has queued |
+| Several routers merge at once | Nothing | Nothing |
+
+Routers' clocks must agree, as the alert `ClockSkew` checks. One router samples each home's availability, so the home earns none while that link is down. A stolen router can falsify its own and its neighbours' ledgers.

@@ -73,3 +73,26 @@ a bill marks an outcome as converted, the old usage batches precede the log's fe
 Claims cannot be converted on demand, because a new claim's key is a salted hash of the old one's. They are the next thing to shorten.
 
 The large run also showed that all converted outcomes had one second in the archiver's queue. etcd would have visited a million keys for each page, and timed out. They are now spread over an hour of past journal time.
+
+## What a migration does to each kind of data
+
+| Data | Afterwards |
+|---|---|
+| Outcomes and conversations | Kept for an hour from the migration, or for `retention_s` if you have set it |
+| Unfinished requests | Adopted. Those of a restored backup give 410 |
+| Idempotency keys | A repeat still attaches to its request |
+| Usage | Each record that was not acknowledged is exported once. A later delivery still raises an open bill |
+| The registry | Imported into the fleet's log. A revocation always wins |
+| Deletes and revocations in a router's `witness_directory` | Each router uploads them at its next start, and removes the files |
+| A corrupt value | Its request gives `internal_error`. Corrupt usage is kept under the prefix `3:corrupt/` |
+
+A migration starts only once every replica is upgraded and running, and the object store answers. It never starts on another metro's backup.
+Until then it changes nothing, old routers keep serving, and the upgraded router logs `journal is refused` with the cause.
+
+Routers of earlier releases exit on a migrated journal, whether they were running or start later. Those of 0.7.0 and 0.8.0 print a `ZeroDivisionError`.
+A router also exits on a journal of a later release, and names that format.
+
+The restore of an earlier release's backup is migrated too, but the metro serves only after its last outcome.
+
+With an hour of outcomes at 300 requests/s, half of them keyed, the routers were ready after 41 s, and the last outcome was converted 10 minutes later. Of 50 calls/s meanwhile, 99.9% of the streams were clean, and a fetch of an old outcome took 124 ms at the median.
+That is one run of `scripts/archive-benchmark --old-journal-s 3600 --requests-per-s 50 chat+keyed+chat+keyed+fetch:300` on eight shared cores.

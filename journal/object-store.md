@@ -49,3 +49,25 @@ the archive and billing. With all rules none has a violation, and omitting any o
 | etcd and supervisors, CPU seconds | 707, 668; 589 | 653, 639, 660 |
 
 Each valid run completed all 48,026 requests, and no run had a violation.
+
+## Policy, identity and bounds
+
+| Objects | The policy permits |
+|---|---|
+| The metro's own directories, and `checks/` | Get, put and delete |
+| `claims/homes`, `releases/` | Get and put |
+| `identity`, `registry/` | Get, and put only with `If-None-Match` |
+| The bucket | List |
+
+The default file is `object-store.db`. It lies beside an SQLite journal, in the state directory of `hearthline up`, or in the `state_directory` of a fleet
+
+An empty or foreign store would answer that every object is absent. So a store has a random ID in the object `identity`, and each journal records that ID at its first use.
+While the two differ, a router treats the store as down and logs both. It compares them at most every 10 s.
+
+Without the permission to list, S3 answers 403 for an absent object, which counts as an outage.
+
+| Limit | Value |
+|---|---|
+| A call, with its retries | 5 s, and 1 s more for each 2 MiB |
+| Calls of one router | 128 running, 4,096 in all. Further ones fail at once |
+| An object | 64 MiB |

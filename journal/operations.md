@@ -70,3 +70,16 @@ deleted would skip them silently, so the endpoint checks the start of the backlo
 The guide was followed from a clean directory and a fresh installation, with all machines on loopback and
 the units' commands run by hand. The units passed `systemd-analyze verify` apart from the missing
 installation path, and the alert rules `promtool check rules`. Neither has run under systemd or Prometheus.
+
+## Homes' certificates
+
+The token contains the authority's certificate, so the home sends the token to no other server. The
+private key never leaves the home. Enrolments, renewals, drains and revocations need the object store.
+
+The agent replaces its key and certificate after a third of their 90 days, at one of its
+`enrolment_addresses`, without closing a link. It installs only a certificate that is valid by its own clock. `node status` names
+the cause of a failed renewal, and `HomeCertificatesExpiring` fires 14 days ahead. After a repair, restart the agent to clear it. A certificate can still be renewed for 30 days
+after it expires. After that the home needs a new token.
+
+One ID is one machine. Enrolment is refused while a machine is linked under that ID, and a certificate stops working once a later one
+for its ID has been used, in neighbouring metros too. A refused home dials less and less often, down to once in 5 minutes.

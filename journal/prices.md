@@ -54,3 +54,12 @@ The tokenizer's process, which a price makes mandatory, took another 0.27 to 0.3
 
 No simple saving was found there. In one run on shared cores, counting 1,100 tokens took 56 µs in a loop, and 163 µs after a sleep of 16 ms. Two words took 7 and 48 µs. So most of the cost is the wake-up with cold caches.
 Batching would share that, but delays each stream's last event by the batch's interval. Skipping the count for a low claim would leave the home's pay without one. Neither was built.
+
+## The router's token counts
+
+A bill is the lower of the home's counts and the router's own. The router counts the texts with the model's tokenizer, which runs in a child process.
+For the chat template it adds 48 tokens to a prompt, 5 for each message, 128 for tools, 600 for each image or clip, and 16 for each tool call of an answer. Reasoning that a home does not send is free.
+
+Without a tokenizer the router's count is an estimate, between 0.7 and 1.2 times the true count for most text. So set `--tokenizer`: otherwise a home can inflate some bills, and some honest work is not billed.
+If the tokenizer fails or takes over 3 s, a request with a price is billed by a count of words, which errs low. A failed tokenizer is tried again every 5 s. `cached_tokens` is the home's own figure, and can only lower a cost.
+A reply's `usage` has the engine's counts, so it can exceed the bill.

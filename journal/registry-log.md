@@ -31,7 +31,22 @@ One log of create-only objects, a cache of it in each journal, and a copy in eac
 
 ## Measurements
 
-[The manual](../docs/registry.md#limits) has the figures. Release 0.8.0 took 10.1 s and 245 MB to start with 100,000 tenants of one key each, and 40 s to copy them to another metro.
+Measured with `scripts/operations-benchmark registry` and `new-metro`, in one run each. The whole cluster shared three cores of a busy VM, with the embedded store and 30 streams/s.
+
+| Tenants and keys, one to four | 100,000 | 1,000,000 |
+|---|---|---|
+| A restarted router is ready | 2.2 s | 8.2 s |
+| Its memory | 110 MB | 471 MB |
+| The journal's size | 7 MB | 59 MB |
+| A new key works on the metro's other router, median | 27 ms | 29 ms |
+| It works in a metro that no command has called, median | 0.23 s | 0.34 s |
+| A page of 1,000 keys, median | 14 ms | 17 ms |
+| A metro without a cache has read the log, from entries of 1,000 changes | 1.8 s | 16 s |
+| First token's p99 while the keys are added | 80 ms | 106 ms |
+
+A metro without a cache verifies every entry, so 100,000 entries of one change each take it 33 s.
+
+Release 0.8.0 took 10.1 s and 245 MB to start with 100,000 tenants of one key each, and 40 s to copy them to another metro.
 
 - The first version encoded a snapshot's last pages, the rows that had changed meanwhile, in one step. While a million rows were being added that blocked the router for 0.3 to 1.0 s, and 18 to 21 of about 4,500 streams were refused.
   We first suspected the garbage collector and the resize of a dictionary, which take only 80 and 110 ms. With one page for each step, no stream failed, and the slowest first token took 149 ms.
@@ -45,3 +60,39 @@ One log of create-only objects, a cache of it in each journal, and a copy in eac
 - A stolen router can write its own metro's cache until its revocation, which makes routers rebuild that from the log. It can overwrite the log unless the bucket's policy forbids it.
 - An overwritten entry and a false position together end a dispute for a reader without a cache, which then lacks that entry. The command fails, because the other routers see a dispute. The store's policy forbids the overwrite.
 - A router keeps each revoked key's hash, so that no import or `--key-hash` revives it.
+
+## Signers and outages
+
+| Signer | May sign |
+|---|---|
+| An admin token in the signer list | The changes of its scope |
+| A router | Enrolments, certificates and quarantines of its own metro's homes. Its quarantine of a neighbour's home applies only in its own metro. Also the hint that a spend limit is reached |
+| A tenant's admin key | That tenant's projects, keys and own limits. The router to which the key was sent signs with it |
+| The root | Everything else. Any router may append the trust lists and the signer list that it has signed |
+
+Every router verifies every entry, and skips one whose signer lacks the right. The **signer list**, `signers.json`, names the admin tokens that may sign.
+`deploy generate` writes it for routers and operators. Without a fleet file, `credentials sign-tokens` does.
+Until the log has a signer list, only a router that holds the root's key in `[enrolment]` accepts an operator's change, and signs it with that key. That is how `hearthline up` works.
+
+A command that finds its token in the `signers.json` of its `trust_directory` signs on the operator's machine, and sends routers only a stand-in that signs nothing.
+Other callers, such as the dashboard and `curl`, send the token itself, so give them a `read` token where that is enough.
+
+The store's policy lets routers only create objects under `registry/`.
+A stolen router can still forge its own metro's cache, so after each new trust list, routers that started from a snapshot read the whole log again while they serve.
+
+| Situation | Known key | Revoked key | Unknown key or model | Changes, enrolments and renewals |
+|---|---|---|---|---|
+| Normal | Served | 401 | 401, 404 | Applied |
+| The object store is down, also if routers restart | Served | 401 | 503 `registry_stale` | 503 |
+| A router is still loading, or its journal is down | 503, or forwarded | 401 or 503 | 503 | Through another router |
+| A router starts on a new or restored journal while the object store is down | 503 | 401 or 503 | 503 | 503 |
+
+- A metro that cannot reach the object store keeps accepting a key that was revoked meanwhile. `key revoke` names that metro and exits 1.
+- A restore of a journal undoes no change: its routers read the log before they trust the cache.
+- A quarantine applies on the router that decides it at once, and on the others once the object store has it.
+
+`[[tenants]]`, `[models]` and `forwarding_weights` are imported, and are never read from the file again. An import adds only what the registry has never had.
+Editing or deleting an entry in a file changes nothing, and a key is imported as revoked if its tenant's keys have been rotated.
+
+Each metro imports once, at its first start. `--allow-import`, of `deploy generate` or `credentials sign-tokens`, permits one more import.
+A router that holds the root's key imports at each start and reload. The registry of an earlier release is imported in the same way.

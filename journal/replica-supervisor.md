@@ -91,3 +91,76 @@ One tick a second would save 0.017, but widens the time that no witness knows of
 Restarts 6 s apart lost the majority, because a restarted replica can take longer to vote. SIGTERM now waits until a majority of the others votes (`rules.may_stop`).
 A wait without a limit would hang the shutdown of a metro, where the first replica never returns. So the wait ends if every replica that answers is stopping too,
 after 10 s if too few answer, and after 60 s otherwise.
+
+## The rules of a restart
+
+While etcd runs, its supervisor extends a **history** on the same disk five times a second, and the witnesses store it.
+A starting replica compares its history with theirs, and waits up to 5 s for those that are silent.
+
+etcd then starts three times:
+
+1. In isolation, it replays its log, and must reach the index that it had synced. The supervisor then scans its database.
+2. With its peers but out of the routers' reach, it compares its revision with the routers' latest, and the hash of its data with other replicas'. If two differ, it waits for a majority to decide.
+3. It serves. It repeats the scan, in place, and the comparison about every 30 s, or every 300 times their duration.
+
+etcd restarts if it has neither passed a check nor become a voter after 60 s with a leader. That timeout doubles each time, and interrupts no scan or comparison.
+Each write of a supervisor may take ten times the slowest replica's fsync, from 2 to 30 s.
+
+Without a leader, only a majority starts step 2: the replicas that already run, and then those whose logs end last. The others wait up to 15 s for its election. An etcd that has stopped responding for 5 s does not count.
+A replica that was running also compares its revision first, if the start shuts out an absent one. If that majority is behind the routers' revision, every replica that hears of it stops and keeps its data, and `JournalRegressed` fires.
+
+If etcd fails, the supervisor tries it on an empty directory. If that fails too, as with a full disk or a broken program, the data is kept and the start retried.
+
+A replica with a stale disk waits for a leader and **rejoins**: it copies the data as a new member, and votes once it has caught up.
+No rejoin lowers the quorum below a majority of `replicas`.
+
+If only a majority is present and none leads, it also needs answers from half of the routers' machines, or from one after 60 s.
+A router that has lost its histories or its power counts only beside a supervisor that has stayed up since it voted.
+The replica then shuts out each absent replica with a new TLS authority, because that one may be the only witness of a rollback. A returning replica is admitted if all histories agree.
+Otherwise it rejoins, and so does the rolled-back one. Both keep their old data in `archived/`.
+
+Allow twice `backend_quota_bytes` plus 2 GB of disk: a replica keeps its old data until the new copy is complete. etcd dies with
+its supervisor, and is suspended while that hangs. The supervisor exits if etcd is killed.
+
+After ten failed elections while a replica's fsyncs take longer than `election_timeout_ms`, each supervisor restarts etcd with a longer timeout.
+Once the disks are fast again, they restart it in turn with the configured one. Unless a majority serves, a start on such a disk uses the longer timeout at once, and one that needs another's slow disk after 10 s.
+
+SIGTERM stops a replica only once a majority of the others votes, so restarts that overlap keep the journal serving. It waits up to 60 s for replicas that are starting,
+10 s for those that do not answer, and not at all if every other is stopping too. SIGINT stops it at once.
+
+## Versions of etcd
+
+The supervisor reads etcd's database and log files, and needs inotify. With TLS, 3.5.0 to 3.5.7 are refused, because they lack TLS 1.3. Avoid 3.4.16 and 3.5.1 in any case: they refuse deletes once their file is full.
+
+## A forced recovery, and backups
+
+The recovered replica becomes the only voter of a new etcd cluster, and the others rejoin, also those that return later. Until then, new writes are on fewer
+disks than usual. Only writes that its disk lacks are lost. An index can be 0.4 s old, so these can include the last writes before the outage, even at the highest index.
+
+To commit the end of its log, the command runs temporary members on the same machine, which needs disk for two more copies of the database.
+It prints a warning if the log is damaged, or if those members cannot join, for example because a name in `replicas` does not resolve. It then keeps only what etcd can apply alone.
+
+`backup FILE` writes a consistent snapshot of the running journal, from a replica whose hash equals a majority's. It holds prompts and outcomes, so only its owner can read it. Take one regularly,
+
+An etcd backup with the store is an SQLite file, and needs twice the snapshot's size on disk while it is written. One without is a plain etcd snapshot.
+
+Run `restore FILE --accept-data-loss`, even if the journal is intact. It creates an absent store from the backup, and never replaces an existing one.
+It refuses a store that lacks the backup's history, such as the empty file of a restarted router, or one from an older backup. Move that away to use the backup's.
+
+## Failover times and fault runs
+
+These ran on real processes with etcd 3.4.23 and TLS on loopback. Three replicas and their client shared three cores of a 32-core VM, at a load average of 20 to 75.
+
+| `scripts/journal-benchmark failover --trials 1`, under load | Empty | 300 MB (`--size-mb 220`) |
+|---|---|---|
+| Confirmed writes stall when the leader is killed; paused | 223 ms; 420 ms | 284 ms; 421 ms |
+| An intact replica votes again | 0.6-0.8 s | 7.3-7.9 s |
+| An empty one votes | 0.5 s | 5.3 s |
+| Writes resume after all replicas were killed | 1.1 s | 8.8 s |
+| Writes resume with a bare majority | 6.5 s | 13.3 s |
+
+With five replicas, a paused one can delay another's rejoin by 25 s.
+
+`scripts/journal-faults` kills and pauses replicas under load, and returns a minority with stale disks. `--disk-faults` adds damaged blocks, full disks and failed starts.
+With `--disk-faults`, 44 rounds on 3.4.23 and 24 on 3.5.16 lost none of 95,455 acknowledged writes. An outage lasted 3 to 4 s at the median, and 10 s at worst.
+With `--model --groups 600` it runs the recovery rules in a simulation of Raft, where all runs passed, with and without `--disk-faults`. That model has no snapshots and no loss of power.

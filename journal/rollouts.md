@@ -61,3 +61,18 @@ Single runs on shared cores:
 - Publishing 2 GB took 19 s and 13 s of a router's CPU time, so uploads are now paced to 50 MB/s. Relaying took 3.4 s for each GB, from SQLite. At that pace, two routers need 5.6 hours for 5 GB to 400 homes.
 - A decision of the driver takes 3 ms for 400 homes and 30 ms for 4,000, up to four times a second.
 - One home rolled a wheel, llama-server (4,107 files) and SmolLM2, 1.2 GB in all. It then reverted from a junk model, and was rolled back. `unshare` and `setpriv` gave each process its unit's user, capabilities, mounts and umask. Neither systemd itself nor the system call filter was run.
+
+## The rules as built
+
+A home downloads while it serves, drains for up to 60 s, and restarts. It **reverts by itself** unless it links within 60 s and completes a request, or if a process exits three times.
+Those timeouts stand still during a pause, quiet hours, a power cut or an outage of the network. A router sends probes before and after, so an idle fleet works too.
+
+A home also fails for a corrupt download, a slowdown or a failed audit. The rollout **stops and reverts** in every metro that has not completed it if:
+
+- over 5% of a phase's homes fail, rounded down; or
+- the updated homes are late with or lose significantly more requests than they did before, and than the others do.
+
+Homes that are offline, paused, short of disk space or slow to download hold no phase, and switch later. Those that fall silent in their switch do hold it.
+
+- Routers with `enrols_homes` drive it, one taking over from another, and each relays up to 50 MB/s of downloads. It waits while the object store is down.
+- A stolen router, or write access to the store, can delay or stop the newest rollout, or skip its phases. It cannot run unsigned code, undo a home's completed rollout, or restore a withdrawn one that the home has heard of. A router that holds the root's key can.

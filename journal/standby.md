@@ -44,3 +44,10 @@ It also recorded each checkpoint after its write, in the belief that uvloop defe
 A test that kills the router as soon as its client has read a chunk failed in about one run of ten. The checkpoint now comes first.
 
 And it registered a socket only when its stream began, so a restart of the standby left every open stream unprotected. The router now keeps its table, and sends a new standby all of its sockets.
+
+## Limits
+
+The standby holds a duplicate of each streaming socket, and relays nothing until a router dies. Killing or restarting it cuts only streams that it has taken over, and SIGTERM finishes those first.
+
+A stream is still cut if its home fails too, if its client had stopped reading, if the standby is down, or if no router of the machine answers within 30 s.
+A call that has no reply yet fails at once, and the SDKs repeat it. The standby needs a proxy that terminates TLS, as the generated HAProxy does.

@@ -142,3 +142,35 @@ polled once a second, so a burst of prompts could fill the rest. The store then 
 and outcomes too, and since only an outcome deletes a prompt, it stayed full: in the overload test,
 56 accepted requests never ended. A larger margin would only make that rarer. Now the writes that
 accepted requests depend on are exempt from the quota, which they exceed by at most their outcomes.
+
+## Timeouts, and a full journal
+
+A router sends its transactions to the leader over gRPC, in batches, of which up to four overlap. Large reads run on one replica, outside Raft, as of a commit that follows the call.
+A call that has no answer after 1 s fails, and its write may still commit. While heartbeats are slow, a call gets three times their latency, up to 16 s.
+Accepted requests then still end, but from about 1 s a commit, new calls get 503. With SQLite, a router that is paused in the middle of a commit blocks the others' writes.
+
+Routers refuse new work before the quota is reached, and expiry and compaction free space without an operator. If etcd's file reaches
+`backend_quota_bytes`, a router defragments the replicas one at a time and clears the alarm. If a disk fills, etcd stops, and the supervisor
+retries until there is room. SQLite leaves 64 MiB of its disk for expiry, and holds 8 MiB of that in a `-reserve` file, which it deletes if another program fills the disk. The embedded object store leaves 16 MiB for its deletes. If this recurs, raise the quotas.
+
+The space in use includes history that awaits a compaction, and does not depend on the retention. Between 250 and 375 MB, compactions come more often. Above 250 MB, archived outcomes leave sooner. While the object store is down, each outcome stays, with about 1 KB beside its text,
+
+A tenant gets 503 once it holds about four times the space that is left for new requests, so it cannot fill the journal for the others.
+That space ends at 80% of the quota. Beyond that, a tenant may still hold half of the space up to 90%.
+Each router applies this to its own requests and an equal part of the space. An adopted request counts as its size divided by the number of routers.
+Its queued flex work waits while its outcomes exceed that share, together with 16 bytes for each token that its running flex requests may generate, or at least 470 with `logprobs`, up to 4 MiB for each request.
+Beyond the share, each router still runs one of its flex requests at a time while their outcomes are about as small as the prompts that they replace.
+
+## Erased text on disk
+
+No call returns a text after its delete or expiry, but its bytes stay in files for a time. Encrypt the disks if that matters.
+
+| File | The text stays |
+|---|---|
+| SQLite's database | Not at all, except that a full disk leaves it in a free page until that is reused |
+| SQLite's log | Up to 30 s, while the disk has over 64 MiB free |
+| etcd's database | As history until the next compaction, at most about two minutes later. Then in a free page until a write reuses it, or a defragmentation |
+| etcd's log | Until its file has 64 MB, and up to 2,000 more entries are written. That is a minute under load, and days in an idle metro |
+| `archived/` | Until the replica has voted for 24 hours since it made the copy |
+| A backup | As long as you keep it |
+| The object store | About a minute, while a router of the metro runs. If another program has filled the embedded store's disk, an expired text stays until its page is reused |

@@ -31,3 +31,11 @@ The defaults cost 0.2 to 1.4%, which is within that noise. A trace costs about 0
 All three rows include the parsing of the headers and the breakdown, which were not measured by themselves.
 
 With a collector that accepts connections and never answers, a router took 30 s to exit, because the SDK flushes its whole queue. It now waits 2 s.
+
+## Which requests are traced
+
+The router that holds the client's connection decides when the call has ended. It traces a request that was late, moved or failed, one whose client asks for it, and `sample_ratio` of the others.
+All of those count towards `max_traces_per_s`, over 10 s, and one tenant gets at most half.
+
+A trace has one span with `gen_ai.*` attributes, the tenant, the home and `hearthline.client_request_id`. Its children are the parts of the first token's time, and the generation. No span has a prompt or an answer.
+A background call's span ends with its acknowledgement. A call that is refused from its headers, a fetch and a batch's line have none. While the collector is down, spans are dropped.

@@ -26,3 +26,20 @@ seconds every hour, so it pauses for ten times as long. In a real run, that hour
 ## Left open
 
 A removed metro's totals stay in the store, but only its own routers serve them. Total its last period before you remove it.
+
+## Objects and timing
+
+After each hour, the metro's first router turns the new entries of its log into one range. No entry is deleted before that.
+
+| Object | Content |
+|---|---|
+| `parquet/METRO/DATE/NUMBER.parquet` | Up to about 250,000 records, with the export's columns. `finished_at` is a timestamp. `DATE` is that of the latest record, so a day's records can be in later directories |
+| `totals/METRO/START-END-HOUR-HOUR` | A range's sums for each hour: by tenant, key, model and service tier, and by home and model |
+| `daily-totals/METRO/START-END-HOUR-HOUR` | The same for each UTC day, of 24 ranges. If one is damaged, delete it: the hourly totals then apply |
+| `tenant-rows/METRO/NAME` | Each tenant's sums by minute, or by hour for 24 ranges, for its usage queries |
+| `ranges/METRO/START` | Where that range ends |
+
+You may delete old Parquet files. Nothing reads them.
+
+`scripts/invoice-benchmark` uses synthetic totals of 30 days, with 2,000 tenants, two models and 400 homes in each metro and hour.
+For 10 billion requests in 30 metros, whose routers share seven EPYC cores and the embedded store, the command took 3.7 to 4.1 s in three runs. With S3, add about ten round trips.

@@ -21,7 +21,7 @@ from hearthline.testbed.simulator.objects import MemoryObjectStore
 from tests.support.router_parts import connect_node
 
 LOSS_BOUND_S = 30
-"""docs/payouts.md states it."""
+"""docs/billing.md states it."""
 
 
 class VirtualLoop(asyncio.SelectorEventLoop):

@@ -59,7 +59,7 @@ def test_router_refuses_a_mistaken_copy_of_the_example(tmp_path, line, replaceme
 
 def test_runbook_covers_every_alert():
     alerts = re.findall(r"- alert: (\w+)", (DEPLOY_DIRECTORY / "alerts.yml").read_text())
-    guide = (DEPLOY_DIRECTORY.parent / "docs" / "deployment.md").read_text()
+    guide = (DEPLOY_DIRECTORY.parent / "docs" / "operations.md").read_text()
     assert alerts
     assert [name for name in alerts if f"`{name}`" not in guide.partition("## Runbook")[2]] == []
 

@@ -77,7 +77,10 @@ def generate_files(
 @click.argument("names", metavar="[METRO[/MACHINE]]...", nargs=-1)
 @click.option("--restart", is_flag=True, help="Restart each metro's routers and replicas in turn.")
 def push_files(fleet_path: Path, names: Sequence[str], restart: bool) -> None:
-    """Run `deploy install` over SSH on every machine, or on those named."""
+    """Run `deploy install` over SSH on every machine, or on those named.
+
+    With --restart, a replica has 300 s to vote again, plus 300 s for each GB of its database.
+    """
     fleet = load_config(fleet_path, FleetFile)
     machines, bundles = fleet.machines, {}
     if unknown := set(names) - machines.keys() - {metro.name for metro in fleet.all_metros}:

@@ -61,7 +61,11 @@ def rotate_key(
     issued_at: float | None,
     is_admin: bool,
 ) -> None:
-    """Print a new key for TENANT, and revoke all its other keys of that kind in the same step."""
+    """Print a new key for TENANT, and revoke all its other keys of that kind in the same step.
+
+    Of two concurrent rotations, only the later one's key is valid. After a failure, repeat the
+    command with the --key-hash, --public-key and --issued-at that it prints.
+    """
     if issued_at and key_hash is None:
         raise click.UsageError("--issued-at needs --key-hash")
     _add_key(

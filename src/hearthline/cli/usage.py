@@ -39,7 +39,9 @@ def command() -> None:
 def export_usage(metros: list[MetroClient], output_path: Path, keep: bool) -> None:
     """Append each new usage record to FILE exactly once, then acknowledge it.
 
-    After an interruption or a failure, run it again with the same FILE.
+    After an interruption or a failure, run it again with the same FILE. FILE.checkpoint records
+    the progress, and a FILE that was edited is refused. A new FILE starts after the acknowledged
+    records.
     """
     with open_usage_file(output_path) as usage_file:
         results = _admin.call_concurrently(
@@ -139,7 +141,11 @@ def report_totals(
     end: float | None,
     as_csv: bool,
 ) -> None:
-    """Total a period of whole hours from the object store, without any exported file."""
+    """Total a period of whole hours from the object store, without any exported file.
+
+    It needs a router in each metro. If a metro does not answer, it prints nothing and exits 1. If
+    a log entry is damaged, it prints the totals without that entry and exits 1.
+    """
     query = {}
     for name, option, timestamp in (("start_hour", "--from", start), ("end_hour", "--to", end)):
         if timestamp is not None:

@@ -215,7 +215,7 @@ class FleetFile(Config, frozen=True):
         if credentials_path and len(self.all_metros) > 1 and "{metro}" not in str(credentials_path):
             raise ValueError(
                 "`credentials_path` in `[object_store]` must contain {metro}, so that a stolen "
-                "router cannot read other metros' archives; see docs/object-store.md"
+                "router cannot read other metros' archives; see docs/storage.md"
             )
 
     @property

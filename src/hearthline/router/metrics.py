@@ -18,7 +18,7 @@ FIRST_TOKEN_BUCKETS_S = (0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 1.0, 1.5,
 
 
 class StreamResult(enum.StrEnum):
-    """How an offered stream ended. docs/clean-share.md describes each value."""
+    """How an offered stream ended. docs/operations.md describes each value."""
 
     CLEAN = enum.auto()
     CANCELLED = enum.auto()
