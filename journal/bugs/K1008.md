@@ -2,9 +2,11 @@
 
 **Severity:** minor
 
-**Issue:** The operator can read a managed engine's `arguments` in `home logs`, including any secret that a homeowner has put there
+**Issue:** The operator can read a managed engine's `arguments` in `home logs`
 
-**Workaround:** Put secrets in the engine's `environment`
+**Workaround:** Put secrets in `environment`
+
+**Details:** The operator can read a managed engine's `arguments` in `home logs`, including any secret that a homeowner has put there.
 
 **Status:** open
 

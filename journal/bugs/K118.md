@@ -2,9 +2,9 @@
 
 **Severity:** availability
 
-**Issue:** A dead router's generations restart if their adoption takes over 10 s: with journal calls of over 2 s, or with too many large prompts to read
+**Issue:** A dead router's generations restart if a slow journal or large prompts delay their adoption by 10 s
 
-**Workaround:** Resume or fetch after `attempt_abandoned`
+**Workaround:** Resume after `attempt_abandoned`
 
 **Status:** partly fixed. A request restarts if journal calls take over about 2 s. That is an expected failure in `tests/simulator/test_adoption.py::test_attempt_is_adopted_while_commits_take_5_s`.
 

@@ -2,9 +2,9 @@
 
 **Severity:** availability
 
-**Issue:** A dead router's generations restart if their adoption takes over 10 s: with journal calls of over 2 s, or with too many large prompts to read
+**Issue:** A dead router's generations restart if a slow journal or large prompts delay their adoption by 10 s
 
-**Workaround:** Resume or fetch after `attempt_abandoned`
+**Workaround:** Resume after `attempt_abandoned`
 
 **Status:** partly fixed. Requests restart if their prompts cannot be read within 10 s.
 

@@ -2,9 +2,11 @@
 
 **Severity:** limit
 
-**Issue:** For a model without a tokenizer, which has no price, a home can raise the recorded tokens to the router's estimate, which is 16% too high for English prose and up to 2.6 times for Russian
+**Issue:** Without a tokenizer, a home can raise its token counts to the router's estimate. Such a model has no price
 
 **Workaround:** Give each model a tokenizer
+
+**Details:** For a model without a tokenizer, which has no price, a home can raise the recorded tokens to the router's estimate, which is 16% too high for English prose and up to 2.6 times for Russian.
 
 **Status:** partly fixed. With a tokenizer it is fixed, and a price requires one.
 

@@ -2,9 +2,11 @@
 
 **Severity:** availability
 
-**Issue:** A flood of connections or requests can delay or refuse other tenants. So can long prompts on about a dozen homes. An ambiguous recursive schema can slow an engine's sampling to seconds for each token
+**Issue:** A flood of connections, requests or long prompts can delay other tenants. So can an ambiguous recursive schema
 
-**Workaround:** Set rate limits, and limit connections at the load balancer
+**Workaround:** Set rate limits, and limit connections
+
+**Details:** A flood of connections or requests can delay or refuse other tenants. So can long prompts on about a dozen homes. An ambiguous recursive schema can slow an engine's sampling to seconds for each token.
 
 **Status:** partly fixed. An ambiguous recursive schema can slow the sampling.
 

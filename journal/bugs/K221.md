@@ -2,9 +2,9 @@
 
 **Severity:** availability
 
-**Issue:** Two tenants whose requests rarely fail an audit's recount can, by chance, get an honest home quarantined
+**Issue:** Chance failures of an audit's recount can quarantine an honest home
 
-**Workaround:** Check the reason for each quarantine
+**Workaround:** Check each quarantine's reason
 
 **Status:** partly fixed. Rare anomalies of two tenants can still quarantine a home.
 

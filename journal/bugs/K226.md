@@ -2,9 +2,9 @@
 
 **Severity:** limit
 
-**Issue:** Two calls of one function merge if the engine sends neither `index` nor `id`, and the first has empty arguments
+**Issue:** Two calls of one function can merge if the engine sends neither `index` nor `id`
 
-**Workaround:** Use an engine that sends either
+**Workaround:** Use another engine
 
 **Status:** partly fixed. Two such calls of one function still merge. That is an expected failure in `tests/node/test_sse.py::test_calls_of_one_function_without_index_and_id_stay_separate`.
 

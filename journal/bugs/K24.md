@@ -2,9 +2,9 @@
 
 **Severity:** availability
 
-**Issue:** Waiting flex and background prompts can add 2.8 GiB to a router's 1 GiB, and running requests 4 MiB each
+**Issue:** Waiting flex and background prompts can add 2.8 GiB to a router's 1 GiB, and each running request 4 MiB
 
-**Workaround:** Size its memory for them
+**Workaround:** Size the router's memory for them
 
 **Status:** open
 

@@ -2,9 +2,9 @@
 
 **Severity:** minor
 
-**Issue:** A tenant can get two bursts of its rate limit while the granting router is slow, and one for each router if the standby is slow too
+**Issue:** While a metro's deciding router is slow, a tenant can get several bursts of its rate limit
 
-**Workaround:** Leave a margin in the limit
+**Workaround:** Leave a margin
 
 **Status:** partly fixed. While neither the granting router nor its standby answers, each router still has the whole burst.
 That is an expected failure in `tests/simulator/test_rate_limits.py::test_burst_of_a_rate_limit_holds_just_after_any_two_routers_are_paused`.

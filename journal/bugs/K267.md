@@ -2,9 +2,11 @@
 
 **Severity:** minor
 
-**Issue:** A streamed answer that fails its validation is not billed. That needs an engine that ignores the grammar, or a vLLM with `--reasoning-parser` whose model skips its reasoning
+**Issue:** A streamed answer that fails its validation is not billed
 
-**Workaround:** Watch for `invalid_output` in the usage. Run vLLM without `--reasoning-parser`
+**Workaround:** Run vLLM without `--reasoning-parser`
+
+**Details:** A streamed answer that fails its validation is not billed. That needs an engine that ignores the grammar, or a vLLM with `--reasoning-parser` whose model skips its reasoning.
 
 **Status:** partly fixed. An answer that is streamed has an exact grammar, which a property test compares with the validator.
 

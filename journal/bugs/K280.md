@@ -2,9 +2,11 @@
 
 **Severity:** minor
 
-**Issue:** A cancelled request pays a low estimate of its prompt, which omits text that a template may drop: reasoning, tools, their calls and results, and some system messages. Beyond 32,768 characters, it counts only words
+**Issue:** A cancelled request pays only a low estimate of its prompt
 
 **Workaround:** Watch for `is_estimated` in the usage
+
+**Details:** A cancelled request pays a low estimate of its prompt, which omits text that a template may drop: reasoning, tools, their calls and results, and some system messages. Beyond 32,768 characters, it counts only words.
 
 **Status:** partly fixed
 

@@ -2,9 +2,11 @@
 
 **Severity:** availability
 
-**Issue:** Requests that two engine crashes have hit run one at a time on each of half of the homes, so they can wait for each other beside idle slots. With one usable home, other requests get 429 meanwhile
+**Issue:** Requests that two engine crashes have hit can wait beside idle slots. With one usable home, other requests get 429
 
-**Workaround:** Cancel them and submit them again
+**Workaround:** Cancel and resubmit them
+
+**Details:** Requests that two engine crashes have hit run one at a time on each of half of the homes, so they can wait for each other beside idle slots. With one usable home, other requests get 429 meanwhile.
 
 **Status:** partly fixed
 

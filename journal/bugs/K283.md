@@ -2,9 +2,11 @@
 
 **Severity:** availability
 
-**Issue:** With `watts_per_slot`, a partial cut can restart all streams of a server without a gauge, other than Ollama, and suspend it for the whole cut
+**Issue:** With `watts_per_slot`, a partial power cut can suspend a whole engine that has no gauge
 
-**Workaround:** Restart the engine, or use one with a gauge
+**Workaround:** Configure a gauge
+
+**Details:** With `watts_per_slot`, a partial cut can restart all streams of a server without a gauge, other than Ollama, and suspend it for the whole cut.
 
 **Status:** partly fixed: fixed for Ollama, and open for other servers without a gauge.
 

@@ -2,9 +2,11 @@
 
 **Severity:** availability
 
-**Issue:** A flex request that two engine crashes have hit restarts up to three times for other work beside free slots, and three more after each adoption
+**Issue:** A flex request that two engine crashes have hit can restart three times beside free slots
 
 **Workaround:** Allow for that in its deadline
+
+**Details:** A flex request that two engine crashes have hit restarts up to three times for other work beside free slots, and three more after each adoption.
 
 **Status:** partly fixed. The request completes, but its first three preemptions remain, and release 0.7.0 had none.
 That is an expected failure in `tests/node/test_suspects.py::test_flex_request_that_two_crashes_hit_is_not_preempted_beside_free_slots`.

@@ -4,7 +4,7 @@
 
 **Issue:** A rare garbage collection pauses a router for about 0.2 s for each 1,000 streams
 
-**Workaround:** Watch `pause_ms` in its log, and add routers
+**Workaround:** Add routers
 
 **Status:** open
 

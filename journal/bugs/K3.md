@@ -2,9 +2,11 @@
 
 **Severity:** limit
 
-**Issue:** A disk that has lost synced writes can vote without them, if no router that saw those writes answers and no history shows the loss. If a router does answer, the journal stops, but a running replica with the only copy can have been overwritten
+**Issue:** A disk that has lost synced writes can vote without them, if no witness of those writes answers
 
-**Workaround:** Use disks that honour fsync. If `JournalRegressed` fires, run `force-recovery` on the replica that was absent
+**Workaround:** Use disks that honour fsync. If `JournalRegressed` fires, run `force-recovery` on the absent replica
+
+**Details:** A disk that has lost synced writes can vote without them, if no router that saw those writes answers and no history shows the loss. If a router does answer, the journal stops, but a running replica with the only copy can have been overwritten.
 
 **Status:** open, as a [limit](../../README.md#limits) of the design. A killed router and a power cut of the whole metro are no longer such cases.
 

@@ -2,9 +2,9 @@
 
 **Severity:** availability
 
-**Issue:** A request with tools on a hung engine other than llama-server or vLLM is silent for 300 s before it moves, and a non-streaming call that waits for power for up to an hour
+**Issue:** A request with tools waits 300 s on a hung engine other than llama-server or vLLM. A call without a stream can wait silently for an hour
 
-**Workaround:** Set a client timeout, or use background mode
+**Workaround:** Set a client timeout
 
 **Status:** partly fixed
 

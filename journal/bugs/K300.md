@@ -2,9 +2,9 @@
 
 **Severity:** availability
 
-**Issue:** Your own engine stays suspended if it ignores a cancel after the agent's exit, and the watchdog exits during a cut
+**Issue:** Your own engine can stay suspended if the agent and the watchdog exit during a power cut
 
-**Workaround:** Send it SIGCONT, or restart it
+**Workaround:** Send it SIGCONT
 
 **Status:** partly fixed
 

@@ -2,7 +2,7 @@
 
 **Severity:** availability
 
-**Issue:** Your own engine, if suspended in a partial cut, waits for a budget that covers its old work
+**Issue:** After a partial power cut, your own engine stays suspended until the budget covers its old work
 
 **Workaround:** Restart it, and configure a gauge
 

@@ -2,9 +2,11 @@
 
 **Severity:** limit
 
-**Issue:** Deleted or expired text stays in backups, and in etcd's log and free pages until later writes replace them
+**Issue:** Erased text stays in backups, and for a time in etcd's files
 
-**Workaround:** Encrypt the replicas' disks, and expire backups
+**Workaround:** Encrypt the disks, and expire backups
+
+**Details:** Deleted or expired text stays in backups, and in etcd's log and free pages until later writes replace them.
 
 **Status:** open, as a [limit](../../README.md#limits) of the design. SQLite's files and `archived/` now have [bounds](../../docs/journal.md#erased-text-on-disk).
 

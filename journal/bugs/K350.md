@@ -2,9 +2,11 @@
 
 **Severity:** availability
 
-**Issue:** In an overload, a GPU whose slots stay taken gets no canaries, so its wrong answers are found late. After one router has found them, the others use it until a second home has slots for canaries
+**Issue:** In an overload, a full GPU gets no canaries, so its wrong answers are found late
 
 **Workaround:** Keep spare capacity
+
+**Details:** In an overload, a GPU whose slots stay taken gets no canaries, so its wrong answers are found late. After one router has found them, the others use it until a second home has slots for canaries.
 
 **Status:** partly fixed
 

@@ -2,9 +2,11 @@
 
 **Severity:** availability
 
-**Issue:** A throttled GPU that at most three tenants have shown to be slow accepts another tenant's request at its former speed, about once in 25 s, and starts it late
+**Issue:** A throttled GPU starts a new tenant's request late, about once in 25 s
 
-**Workaround:** Keep a first-token timeout in the client
+**Workaround:** Keep a first-token timeout
+
+**Details:** A throttled GPU that at most three tenants have shown to be slow accepts another tenant's request at its former speed, about once in 25 s, and starts it late.
 
 **Status:** partly fixed. Each further tenant's first request, and one after each 25 s without a sample, is still accepted and late.
 That is an expected failure in `tests/node/test_learning.py::test_throttled_gpu_refuses_the_first_request_of_another_tenant`.

@@ -2,7 +2,7 @@
 
 **Severity:** limit
 
-**Issue:** Two attempts compute at once if a home and all running routers are cut off from the journal, and a router then starts on the other side. One is billed
+**Issue:** Two attempts compute at once if a home and all running routers lose the journal, and another router starts
 
 **Workaround:** Stop the isolated routers first
 

@@ -2,9 +2,11 @@
 
 **Severity:** availability
 
-**Issue:** On a small journal, flex requests with high or no token limits run a few at a time. A burst's last few can be accepted and fail with `no_capacity`, and more if the router has completed no similar prompt
+**Issue:** On a small journal, flex requests without token limits run a few at a time, and some fail with `no_capacity`
 
-**Workaround:** Set `max_tokens`, or raise `quota_bytes`
+**Workaround:** Set `max_tokens`
+
+**Details:** On a small journal, flex requests with high or no token limits run a few at a time. A burst's last few can be accepted and fail with `no_capacity`, and more if the router has completed no similar prompt.
 
 **Status:** partly fixed
 

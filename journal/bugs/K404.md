@@ -2,9 +2,9 @@
 
 **Severity:** availability
 
-**Issue:** Your own engine, if suspended with calls, computes them beside their next attempts from when it is continued until it reads the cancels
+**Issue:** Your own engine, once continued, briefly computes requests that have already moved
 
-**Workaround:** Let the node manage the engine
+**Workaround:** Use a managed engine
 
 **Status:** partly fixed
 

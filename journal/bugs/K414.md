@@ -2,7 +2,7 @@
 
 **Severity:** checks
 
-**Issue:** On busy cores, two rounds of `scripts/journal-faults` exceeded their 40 s for a recovery. No lost write was seen, and no test shows it
+**Issue:** On busy cores, two rounds of `scripts/journal-faults` took over 40 s to recover, without a lost write
 
 **Workaround:** Give replicas their own cores
 

@@ -2,9 +2,9 @@
 
 **Severity:** availability
 
-**Issue:** If the fsyncs of a replica that the majority needs take over 0.3 s, the journal can stop for 20 s or more. If the replicas run 0.7.0, or an fsync takes seconds, it can stop until the disks recover
+**Issue:** If a needed replica's fsyncs take over 0.3 s, the journal can stop for 20 s, or until the disks recover
 
-**Workaround:** Raise `election_timeout_ms` above the time of an fsync
+**Workaround:** Raise `election_timeout_ms`
 
 **Status:** partly fixed
 

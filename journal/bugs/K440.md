@@ -2,7 +2,7 @@
 
 **Severity:** limit
 
-**Issue:** If a router dies just after a reply, its `store: false` text stays until the next fetch or the end of the retention
+**Issue:** If a router dies just after a reply, its `store: false` text stays until it is fetched or expires
 
 **Workaround:** Delete the response
 

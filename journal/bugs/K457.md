@@ -2,7 +2,7 @@
 
 **Severity:** availability
 
-**Issue:** While homes cannot reach one router and the journal's commits take over 4.8 s, long generations restart until one of those faults ends
+**Issue:** Long generations keep restarting while homes cannot reach one router and commits take over 4.8 s
 
 **Workaround:** Repair either fault
 

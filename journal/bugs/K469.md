@@ -2,7 +2,7 @@
 
 **Severity:** availability
 
-**Issue:** A tenant that continues more than about 30 stored conversations at once through one router can get 429 from an idle fleet
+**Issue:** A tenant that continues over 30 stored conversations at once through one router can get 429
 
 **Workaround:** Retry, or use flex
 

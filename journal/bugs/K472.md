@@ -2,7 +2,7 @@
 
 **Severity:** availability
 
-**Issue:** A queued flex request is cancelled while its client polls it, if that router cannot reach the owner and has no memory left for flex work
+**Issue:** A polled flex request is cancelled if the polled router cannot reach its owner and has no memory left
 
 **Workaround:** Send an `Idempotency-Key`
 

@@ -2,7 +2,7 @@
 
 **Severity:** availability
 
-**Issue:** Two late replies and two late starts were each seen once. They were never reproduced, so no test shows them
+**Issue:** Two late replies and two late starts were each seen once, and never reproduced
 
 **Status:** open, and not reproduced
 

@@ -2,9 +2,11 @@
 
 **Severity:** availability
 
-**Issue:** If the only usable home's engine works between crashes, three crashes during a valid request fail it with `engine_crashed`, which counts against its tenant
+**Issue:** Three crashes of the only usable engine fail a valid request with `engine_crashed`
 
-**Workaround:** Drain that home, and submit the request again
+**Workaround:** Drain that home, and resubmit
+
+**Details:** If the only usable home's engine works between crashes, three crashes during a valid request fail it with `engine_crashed`, which counts against its tenant.
 
 **Status:** partly fixed
 

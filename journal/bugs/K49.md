@@ -2,9 +2,11 @@
 
 **Severity:** availability
 
-**Issue:** With a slow journal, a refusal takes up to 1.8 s. During faults, a turn's or a repeat's 503 has taken 11 s. A turn's 429 for its tenant's limits waits for the read of its history, and a fetch from another metro, or one of many polls in a failover, can exceed its `wait` by 5 s
+**Issue:** A refusal or a fetch can be late, by up to 11 s while the journal or a metro fails
 
 **Workaround:** Allow for that in client timeouts
+
+**Details:** With a slow journal, a refusal takes up to 1.8 s. During faults, a turn's or a repeat's 503 has taken 11 s. A turn's 429 for its tenant's limits waits for the read of its history, and a fetch from another metro, or one of many polls in a failover, can exceed its `wait` by 5 s.
 
 **Status:** open
 

@@ -2,9 +2,9 @@
 
 **Severity:** availability
 
-**Issue:** An answer is generated again if its router loses the home and all peers in its last second
+**Issue:** An answer is generated again if its router is cut off in its last second
 
-**Workaround:** Resume or retry after `attempt_abandoned`
+**Workaround:** Resume after `attempt_abandoned`
 
 **Status:** partly fixed. Open if the attempt ends within 1.25 s of the owner's last message.
 

@@ -2,9 +2,9 @@
 
 **Severity:** availability
 
-**Issue:** Concurrent calls with one `Idempotency-Key` wait for each other, so on slow links their 429 can take over 800 ms
+**Issue:** Concurrent calls with one `Idempotency-Key` can wait over 800 ms for their 429
 
-**Workaround:** Send one call at a time for each key
+**Workaround:** Send one at a time
 
 **Status:** open
 

@@ -2,9 +2,11 @@
 
 **Severity:** availability
 
-**Issue:** While the only usable engine completes nothing and another home lacks power, each request that crashes it does so twice and then waits, and its tenant is not refused
+**Issue:** While a home has a GPU that completes nothing and no other home is usable, requests that crash its engine wait, and their tenant is not refused
 
-**Workaround:** Cancel those requests, or restore a second home
+**Workaround:** Restore a second home
+
+**Details:** While the only usable engine completes nothing and another home lacks power, each request that crashes it does so twice and then waits, and its tenant is not refused.
 
 **Status:** partly fixed
 

@@ -2,9 +2,9 @@
 
 **Severity:** availability
 
-**Issue:** A stream by ID can get `attempt_abandoned` before any token if its request has changed routers, and its home is then lost, runs 0.6.0, or stops within a second
+**Issue:** A stream by ID can get `attempt_abandoned` before any token, if its router and its home both fail
 
-**Workaround:** Resume with `attempt` set to `next_attempt`
+**Workaround:** Resume with `next_attempt`
 
 **Status:** partly fixed
 

@@ -2,9 +2,9 @@
 
 **Severity:** limit
 
-**Issue:** A home can exceed its budget with `watchdog = "off"`, for 0.5 s after a freeze, or if its watts are configured too low
+**Issue:** A home can exceed its budget without a watchdog, for 0.5 s after a freeze, or if its configured watts are too low
 
-**Workaround:** Run the watchdog, and configure the GPU's power limit
+**Workaround:** Run the watchdog, and limit the GPU's power
 
 **Status:** open
 

@@ -2,7 +2,7 @@
 
 **Severity:** availability
 
-**Issue:** If the majority needs a disk whose fsyncs take 0.5 to 0.8 s, a start of all replicas takes 60 to 100 s, where 0.7.0 took about 30 s. `journal status` can then show that replica as waiting
+**Issue:** With fsyncs of 0.5 to 0.8 s, a start of all replicas takes 60 to 100 s
 
 **Workaround:** Use faster disks
 

@@ -2,9 +2,9 @@
 
 **Severity:** availability
 
-**Issue:** A long prompt can fail with `attempts_exhausted` on engines over four times slower than their `prefill_tokens_per_s`, such as on CPUs, because its prefill counts as a stall
+**Issue:** A long prompt fails with `attempts_exhausted` on an engine that is four times slower than configured
 
-**Workaround:** Set `prefill_tokens_per_s` to the engine's rate
+**Workaround:** Set `prefill_tokens_per_s`
 
 **Status:** open
 

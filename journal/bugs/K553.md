@@ -2,9 +2,11 @@
 
 **Severity:** availability
 
-**Issue:** K519 also applies while that engine works, if its home's other GPU of the model completes nothing. A valid request that two early crashes hit there waits too
+**Issue:** While a home has a GPU that completes nothing and no other home is usable, requests that crash its engine wait, and their tenant is not refused
 
-**Workaround:** Restore that GPU or a second home
+**Workaround:** Restore a second home
+
+**Details:** K519 also applies while that engine works, if its home's other GPU of the model completes nothing. A valid request that two early crashes hit there waits too.
 
 **Status:** open
 

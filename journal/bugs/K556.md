@@ -2,9 +2,11 @@
 
 **Severity:** availability
 
-**Issue:** A tool call that a server other than vLLM and llama-server buffers after at most 32 tokens of text fails with `engine_crashed` at two unrelated crashes, not three. After one crash, its GPU takes no new work until the call ends
+**Issue:** On an engine that buffers tool calls, two unrelated crashes fail a valid call, and one crash reserves its GPU for it
 
-**Workaround:** Submit it again, and keep a second home
+**Workaround:** Resubmit the request
+
+**Details:** A tool call that a server other than vLLM and llama-server buffers after at most 32 tokens of text fails with `engine_crashed` at two unrelated crashes, not three. After one crash, its GPU takes no new work until the call ends.
 
 **Status:** open
 

@@ -2,9 +2,9 @@
 
 **Severity:** availability
 
-**Issue:** An accepted request can start after its deadline: behind an engine or agent that stalls after its health check, on a lossy link, after a wrong prediction, and sometimes in an overload
+**Issue:** An accepted request can start late: behind a stalled home, on a lossy link, or in an overload
 
-**Workaround:** Keep a first-token timeout in the client
+**Workaround:** Keep a first-token timeout
 
 **Status:** open
 

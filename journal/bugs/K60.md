@@ -2,9 +2,9 @@
 
 **Severity:** limit
 
-**Issue:** A repeat of an accepted key can get 429 in an overload, or 503 while its metro is down, although the request runs. The 429's message says so
+**Issue:** A repeat of an accepted `Idempotency-Key` can get 429 or 503 although its request runs
 
-**Workaround:** Keep retrying with the same key
+**Workaround:** Keep retrying with that key
 
 **Status:** open
 

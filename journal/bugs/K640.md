@@ -2,9 +2,9 @@
 
 **Severity:** limit
 
-**Issue:** A repeat of an `Idempotency-Key` runs again if its request was lost with its journal before it was archived, and no other metro has its claim
+**Issue:** An `Idempotency-Key` runs again if its request and every copy of its claim are lost
 
-**Workaround:** Run three or more metros, which may include entries
+**Workaround:** Run three or more metros
 
 **Status:** open
 

@@ -2,9 +2,9 @@
 
 **Severity:** checks
 
-**Issue:** Nothing has run on a GPU or etcd 3.6, or through real SSH, systemd and `install-server`. This release has [not run on a current etcd 3.5](../../journal/bugs/K66.md), and the simulator and the Raft model [omit some faults](../../journal/bugs/K70.md). No test shows these gaps
+**Issue:** Nothing has run on a GPU or etcd 3.6, or through real SSH, systemd and `install-server`
 
-**Workaround:** Try your setup on spare machines first
+**Workaround:** Try your setup on spare machines
 
 **Status:** partly fixed. The claim is qualified, but the run is still missing.
 

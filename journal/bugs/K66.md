@@ -2,9 +2,11 @@
 
 **Severity:** checks
 
-**Issue:** Nothing has run on vLLM, a GPU or etcd 3.6, or through real SSH, systemd and `install-server`. This release has [not run on a current etcd 3.5](../../journal/bugs/K66.md), and the simulator and the Raft model [omit some faults](../../journal/bugs/K70.md). No test shows these gaps
+**Issue:** Nothing has run on a GPU or etcd 3.6, or through real SSH, systemd and `install-server`
 
-**Workaround:** Try your setup on spare machines first
+**Workaround:** Try your setup on spare machines
+
+**Details:** Of etcd 3.5, only Debian's 3.5.16 has run.
 
 **Status:** open
 

@@ -2,7 +2,7 @@
 
 **Severity:** availability
 
-**Issue:** On a small fleet, just after engine crashes, a request can get 429 while the only free slots are reserved, or on GPUs that isolate a suspect
+**Issue:** Just after engine crashes, a small fleet can answer 429 beside free slots
 
 **Workaround:** Retry
 

@@ -2,9 +2,11 @@
 
 **Severity:** limit
 
-**Issue:** A client that reads the end of a reply and resets the connection before its TCP has acknowledged it, which takes up to 40 ms, does not pay for that part. For a short call without a stream that is the whole answer. Its `store: false` text is then kept until it expires
+**Issue:** A client that resets its connection just after a reply does not pay for the unacknowledged part, whose `store: false` text stays
 
-**Workaround:** Put the generated load balancer in front of the routers, whose TCP acknowledges in the client's place
+**Workaround:** Use the generated load balancer
+
+**Details:** A client that reads the end of a reply and resets the connection before its TCP has acknowledged it, which takes up to 40 ms, does not pay for that part. For a short call without a stream that is the whole answer. Its `store: false` text is then kept until it expires.
 
 **Status:** open
 

@@ -2,9 +2,7 @@
 
 **Severity:** checks
 
-**Issue:** Some claims are unchecked: an hour of retention at full load, [what the black-box check omits](../../docs/promises.md#the-black-box-check), and real engines, except through recordings, unless `scripts/test-engines` runs. In that check's latest run, 2 of 27 scenarios failed, on K404 and K440, and one was inconclusive. Others have failed in earlier runs. No test shows these gaps
-
-**Workaround:** Run `scripts/soak` and your engines on your own hardware
+**Issue:** The black-box check [has gaps](../../docs/promises.md#the-black-box-check), and its latest full run failed on K404 and K440
 
 **Status:** partly fixed
 

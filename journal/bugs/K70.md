@@ -2,9 +2,7 @@
 
 **Severity:** checks
 
-**Issue:** Nothing has run on vLLM, a GPU or etcd 3.6, or through real SSH, systemd and `install-server`. This release has [not run on a current etcd 3.5](../../journal/bugs/K66.md), and the simulator and the Raft model [omit some faults](../../journal/bugs/K70.md). No test shows these gaps
-
-**Workaround:** Try your setup on spare machines first
+**Issue:** The simulator and the Raft model omit some faults
 
 **Status:** open
 

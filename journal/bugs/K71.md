@@ -2,7 +2,7 @@
 
 **Severity:** checks
 
-**Issue:** The published runs precede these fixes, and used neither a stock SDK at full load nor netem. On real processes, the testbed's checker allows a refusal 0.25 s more than P4 does. No test shows these gaps
+**Issue:** The published runs precede this release, and used neither a stock SDK at full load nor netem
 
 **Status:** partly fixed. The claim is corrected, but no run was repeated.
 

@@ -2,9 +2,9 @@
 
 **Severity:** checks
 
-**Issue:** Some claims are unchecked: an hour of retention at full load, [what the black-box check omits](../../docs/promises.md#the-black-box-check), and real engines, except through recordings, unless `scripts/test-engines` runs. In that check's latest run, 2 of 27 scenarios failed, on K404 and K440, and one was inconclusive. Others have failed in earlier runs. No test shows these gaps
+**Issue:** The test suite only replays recordings of real engines
 
-**Workaround:** Run `scripts/soak` and your engines on your own hardware
+**Workaround:** Run `scripts/test-engines`
 
 **Status:** partly fixed
 

@@ -2,7 +2,7 @@
 
 **Severity:** availability
 
-**Issue:** First tokens miss 800 ms at p99 in [conversations](../../docs/results.md) and during some faults, and busy replies miss 150 ms as an overload begins. Only the last has a test, in `tests/simulator/test_overload.py`
+**Issue:** Busy replies miss their goal of 150 ms as an overload begins
 
 **Status:** open. The speed goal is still missed.
 

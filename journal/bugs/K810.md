@@ -2,9 +2,11 @@
 
 **Severity:** limit
 
-**Issue:** Until it is revoked, a stolen router learns the API keys without a public key whose requests its metro runs, and can make a keyed request of any metro fail or run twice. It can also make a limit of any tenant refuse too early or too late
+**Issue:** A stolen router can learn API keys that have no public key, and disturb any metro's idempotency keys and limits
 
-**Workaround:** Rotate the keys that were registered by their hash alone. After a theft, follow [the steps](../../docs/credentials.md#revoke-a-machine)
+**Workaround:** Rotate such keys, and [revoke the router](../../docs/credentials.md#revoke-a-machine)
+
+**Details:** Until it is revoked, a stolen router learns the API keys without a public key whose requests its metro runs, and can make a keyed request of any metro fail or run twice. It can also make a limit of any tenant refuse too early or too late.
 
 **Status:** open, as a [limit](../../README.md#limits) of the design
 

@@ -2,7 +2,9 @@
 
 **Severity:** availability
 
-**Issue:** Speed goals are missed: a gray home pulls for up to 7 s, and load passes beyond neighbours only with forwarding. Their tests are in `tests/simulator` and `tests/metros`
+**Issue:** Load does not pass beyond neighbouring metros without forwarding
+
+**Workaround:** Turn forwarding on
 
 **Status:** open. The strict test is back as an expected failure, but the speed goal is still missed.
 

@@ -2,9 +2,11 @@
 
 **Severity:** limit
 
-**Issue:** An `Idempotency-Key` gets 503 until it expires if two of its requests in different metros both lost their routers, no client followed either, and a voter's journal was recovered or the voters changed
+**Issue:** After router failures in two metros and a journal's recovery or a change of voters, an `Idempotency-Key` can get 503 until it expires
 
-**Workaround:** Send the request with a new key
+**Workaround:** Use a new key
+
+**Details:** An `Idempotency-Key` gets 503 until it expires if two of its requests in different metros both lost their routers, no client followed either, and a voter's journal was recovered or the voters changed.
 
 **Status:** open
 

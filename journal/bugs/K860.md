@@ -2,7 +2,7 @@
 
 **Severity:** availability
 
-**Issue:** After many turns of long conversations, a home can offer a long prompt in half of its true time, so that its first token is late
+**Issue:** After many long conversations, a home can underestimate a long prefill, and start it late
 
 **Status:** open
 

@@ -2,9 +2,9 @@
 
 **Severity:** availability
 
-**Issue:** A journal whose disk or cores other work saturates can still stall for seconds. The supervisor's own copies of the database, which did that every few minutes, are gone
+**Issue:** A journal can stall for seconds while other work saturates its disks or cores
 
-**Workaround:** Give replicas their own cores and disks
+**Workaround:** Give replicas their own
 
 **Status:** partly fixed
 

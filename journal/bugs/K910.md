@@ -2,9 +2,11 @@
 
 **Severity:** limit
 
-**Issue:** While a metro or the object store is down, a tenant that was idle for two minutes can exceed a spend limit by the month's costs that cannot be read. In a partition, each side can use a whole limit
+**Issue:** In an outage or a partition, a tenant can exceed a spend limit by the costs that cannot be read
 
-**Workaround:** Set a spend limit below the amount that must never be exceeded
+**Workaround:** Leave a margin
+
+**Details:** While a metro or the object store is down, a tenant that was idle for two minutes can exceed a spend limit by the month's costs that cannot be read. In a partition, each side can use a whole limit.
 
 **Status:** open, as a [limit](../../README.md#limits) of the design
 

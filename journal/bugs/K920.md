@@ -2,7 +2,9 @@
 
 **Severity:** availability
 
-**Issue:** If an engine takes much longer than usual to drop a stream during a power cut, the watchdog suspends it, and it loads its model again when the power returns
+**Issue:** An engine that is unusually slow to cancel in a power cut is suspended, and must load its model again
+
+**Details:** If an engine takes much longer than usual to drop a stream during a power cut, the watchdog suspends it, and it loads its model again when the power returns.
 
 **Status:** partly fixed
 

@@ -2,9 +2,11 @@
 
 **Severity:** limit
 
-**Issue:** A modified agent can answer only the availability probes, or pad its answers, and is paid for that
+**Issue:** A modified agent is paid if it answers only availability probes, or pads its answers
 
-**Workaround:** Turn audits on, and review homes with many available hours and few tokens in `payout report`
+**Workaround:** Turn audits on, and review `payout report`
+
+**Details:** A modified agent can answer only the availability probes, or pad its answers, and is paid for that.
 
 **Status:** open
 
