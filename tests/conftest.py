@@ -5,49 +5,42 @@
 
 import collections
 import contextlib
-import fcntl
 import gc
 import uuid
-from pathlib import Path
 
 import pytest
 
 from hearthline.protocol.pki.authority import Authority
 
-CLUSTER_DIRECTORIES = ("replicas", "faults", "e2e", "cluster", "operations", "metros", "node")
+CLUSTER_DIRECTORIES = (
+    *("replicas", "faults", "migrations", "rollouts", "cluster"),
+    *("e2e", "operations", "metros", "node", "batches", "objects", "journal"),
+)
+
+
+def pytest_itemcollected(item):
+    """A file's tests that use module fixtures run in order on one worker, and others on any."""
+    definitions = item._fixtureinfo.name2fixturedefs.values()
+    if any(overrides[-1].scope == "module" for overrides in definitions):
+        item.add_marker(pytest.mark.xdist_group(f"{item.path.parent.name}.{item.path.stem}"))
 
 
 def pytest_collection_modifyitems(items):
-    """Alternate between `CLUSTER_DIRECTORIES` file by file, and run the quick tests last.
+    """Spread the tests of each of `CLUSTER_DIRECTORIES` evenly, and run the quick tests last.
 
-    Several tests of etcd replicas at once would starve each other on 2 cores.
+    Many tests of etcd replicas at once would starve each other.
     """
-    paths_by_directory = collections.defaultdict(list)
-    for path in dict.fromkeys(item.path for item in items):
-        paths_by_directory[path.parent.name].append(path)
+    units_by_directory = collections.defaultdict(lambda: collections.defaultdict(list))
+    for item in items:
+        unit_key = item.path if item.get_closest_marker("xdist_group") else item
+        units_by_directory[item.path.parent.name][unit_key].append(item)
     positions = {
-        path: index / len(paths_by_directory[name])
-        for name in CLUSTER_DIRECTORIES
-        for index, path in enumerate(paths_by_directory[name])
+        item: index / len(units_by_directory[directory])
+        for directory in CLUSTER_DIRECTORIES
+        for index, unit in enumerate(units_by_directory[directory].values())
+        for item in unit
     }
-    items.sort(key=lambda item: positions.get(item.path, 1))
-
-
-@pytest.hookimpl(wrapper=True, tryfirst=True)
-def pytest_runtest_protocol(item):
-    """Run a test that is marked `exclusive` while the other xdist workers wait."""
-    if not hasattr(item.config, "workerinput"):
-        return (yield)
-    directory = Path(item.config.option.basetemp).parent
-    mode = fcntl.LOCK_EX if item.get_closest_marker("exclusive") else fcntl.LOCK_SH
-    with (directory / "queue.lock").open("w") as queue, (directory / "run.lock").open("w") as lock:
-        fcntl.flock(queue, fcntl.LOCK_EX)  # New shared locks cannot starve an exclusive one.
-        fcntl.flock(lock, mode)
-        fcntl.flock(queue, fcntl.LOCK_UN)
-        try:
-            return (yield)
-        finally:
-            fcntl.flock(lock, fcntl.LOCK_UN)  # A forked child may still have the descriptor.
+    items.sort(key=lambda item: positions.get(item, 1))
 
 
 def pytest_collection_finish():

@@ -65,6 +65,11 @@ def test_tests_import_shared_code_only_from_the_support_package():
     assert [p for p in REPOSITORY.glob("tests/**/*.py") if pattern.search(p.read_text())] == []
 
 
+def test_quick_tier_names_existing_paths():
+    lines = (REPOSITORY / "tests/quick_tier.txt").read_text().splitlines()
+    assert [x for x in lines if not (REPOSITORY / x.removeprefix("--ignore=")).exists()] == []
+
+
 @pytest.mark.parametrize("path", MANUAL_PATHS, ids=lambda path: path.name)
 def test_every_command_and_flag_exists(path):
     text = path.read_text().replace("\\\n", " ")

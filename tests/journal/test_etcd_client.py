@@ -187,6 +187,7 @@ async def test_outage_leaves_no_reference_cycle_with_a_prompt():
         unused.bind(("127.0.0.1", 0))
         store = EtcdStore(["http://{}:{}".format(*unused.getsockname())], None, 1 << 30, Witness())
         gc.collect()
+        gc.freeze()  # Hides the errors that earlier tests still refer to.
         gc.disable()
         with contextlib.suppress(StoreUnavailableError):
             await store.transact(Transaction(puts=[(b"key", b"prompt")]))

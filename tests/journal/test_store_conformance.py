@@ -28,6 +28,9 @@ from tests.support.journal import run_replica_group
 from tests.support.simulator import MemoryStore
 from tests.support.waiting import wait_for_result
 
+pytestmark = pytest.mark.xdist_group("store_conformance")
+"""`getfixturevalue` hides the module fixture from conftest.py."""
+
 
 @pytest.fixture(scope="module")
 def etcd_group(tmp_path_factory):

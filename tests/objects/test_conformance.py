@@ -28,6 +28,9 @@ from hearthline.testbed.links import Endpoint
 from hearthline.testbed.simulator.objects import MemoryObjectStore
 from tests.support.s3 import SECRET, run_s3_proxy, run_s3_server, write_credentials
 
+pytestmark = pytest.mark.xdist_group("object_conformance")
+"""`getfixturevalue` hides the module fixture from conftest.py."""
+
 
 @pytest.fixture(scope="module")
 def s3_server(tmp_path_factory):

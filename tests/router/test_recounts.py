@@ -4,7 +4,6 @@ import asyncio
 import json
 from unittest.mock import Mock
 
-import psutil
 import pytest
 from tokenizers import Tokenizer, models, pre_tokenizers
 
@@ -21,6 +20,7 @@ from hearthline.router.placement.prompts import build_prompt
 from hearthline.router.requests import token_counter
 from hearthline.router.requests.recount import Recounter, estimate_tokens, limit_bill
 from tests.support.api import build_chunk
+from tests.support.commands import find_children
 
 REQUEST = {"model": "m", "messages": [{"role": "user", "content": "internationalization " * 1000}]}
 PROMPT = build_prompt("tenant", REQUEST, json.dumps(REQUEST).encode())
@@ -95,7 +95,7 @@ def test_bill_is_the_lower_of_the_two_counts(delivery, claimed, expected):
 async def test_recounts_resume_after_the_worker_was_killed(count_tokens, monkeypatch):
     monkeypatch.setattr("hearthline.router.requests.recount.RECOUNT_TIMEOUT_S", 20)
     expected = await count_tokens(EVENTS)
-    (worker,) = (e for e in psutil.Process().children() if "tokenizer_worker" in e.cmdline()[-1])
+    (worker,) = find_children("tokenizer_worker")
     worker.kill()
     assert await count_tokens(EVENTS) == estimate_tokens(PROMPT, EVENTS) != expected
     monkeypatch.setattr(token_counter, "RETRY_INTERVAL_S", 0)

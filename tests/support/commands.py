@@ -24,6 +24,16 @@ def run_hearthline(*arguments: object) -> subprocess.CompletedProcess[str]:
     return subprocess.run(command, capture_output=True, text=True, timeout=150)
 
 
+def find_children(argument_part: str) -> list[psutil.Process]:
+    """Return the children with `argument_part` in their command line. A zombie has none."""
+    children = []
+    for child in psutil.Process().children():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            if argument_part in " ".join(child.cmdline()):
+                children.append(child)
+    return children
+
+
 @dataclass
 class UpProcess:
     process: subprocess.Popen[bytes]
