@@ -59,7 +59,7 @@ async def test_follow_up_reads_only_the_latest_outcome(uses_references):
 
 async def test_each_outcome_stores_only_its_own_input():
     await add_turns(responses := Responses(), 30)
-    assert {each.history.count(b"<") for each in responses.outcomes.values()} == {1}
+    assert {each.conversation_state.count(b"<") for each in responses.outcomes.values()} == {1}
 
 
 async def test_snapshot_of_release_0_8_0_is_continued():
@@ -69,7 +69,7 @@ async def test_snapshot_of_release_0_8_0_is_continued():
         b'{"type":"message","role":"assistant","id":"msg_req_gone_1_0","content":"b"},'
         b'{"role":"user","content":"c"}]}'
     )
-    responses.outcomes[first_id] = replace(responses.outcomes[first_id], history=history)
+    responses.outcomes[first_id] = replace(responses.outcomes[first_id], conversation_state=history)
     assert (await responses.add_turn(first_id, []))[1] == ["a", "b", "c", first_id]
 
 
@@ -101,7 +101,7 @@ async def test_histories_that_are_read_take_no_more_memory_than_their_size():
     padded = build_question("a") | {"annotations": [[[0]]] * 10_000}
     for _ in range(10):
         await responses.add_turn(None, [padded])
-    size_bytes = sum(len(outcome.history) for outcome in responses.outcomes.values())
+    size_bytes = sum(len(outcome.conversation_state) for outcome in responses.outcomes.values())
     tracemalloc.start()
     try:
         await responses.add_turn(None, list(map(build_reference, responses.outcomes)))
@@ -133,7 +133,7 @@ async def test_cancelled_turn_can_be_referred_to_but_not_continued():
         await responses.add_turn(cancelled_id, [])
 
 
-@pytest.mark.parametrize("fields", [{}, {"history": b"", "failure": failures.EXPIRED}])
+@pytest.mark.parametrize("fields", [{}, {"conversation_state": b"", "failure": failures.EXPIRED}])
 async def test_reference_to_an_item_whose_text_was_lost_is_refused(fields):
     responses = Responses()
     response_id, _ = await responses.add_turn(None, [build_question("a")])

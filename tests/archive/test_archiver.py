@@ -124,8 +124,10 @@ class Metro:
         await self.journal.finalize_request(current, replace(outcome, **fields), summary)
         return work.info.request_id
 
-    async def add_outcome(self, history=b"", **fields):
-        return await self.finish_request(*await self.start_request(**fields), history=history)
+    async def add_outcome(self, conversation_state=b"", **fields):
+        return await self.finish_request(
+            *await self.start_request(**fields), conversation_state=conversation_state
+        )
 
     async def deliver_tokens(self, request_id, token_count):
         deliveries = {request_id: Delivery({1: token_count})}
@@ -296,7 +298,7 @@ async def test_each_kind_of_outcome_lasts_its_retention():
         await metro.add_outcome(is_stored=False),
         await metro.add_outcome(),
         await metro.add_outcome(mode=Mode.BACKGROUND),
-        await metro.add_outcome(history=b"[]"),
+        await metro.add_outcome(conversation_state=b"[]"),
     ]
 
     async def read_results_at(time_s):
@@ -317,9 +319,9 @@ async def test_each_kind_of_outcome_lasts_its_retention():
 async def test_raising_a_tenants_retention_prolongs_no_earlier_outcome():
     metro = Metro()
     metro.journal.get_tenant_retention_s = {"acme": 300.0}.get
-    request_ids = [await metro.add_outcome(history=b"[]")]
+    request_ids = [await metro.add_outcome(conversation_state=b"[]")]
     metro.journal.get_tenant_retention_s = {}.get
-    request_ids.append(await metro.add_outcome(history=b"[]"))
+    request_ids.append(await metro.add_outcome(conversation_state=b"[]"))
     await metro.run_maintenance(0, 300)
     assert await metro.read_result(request_ids[0]) == "completed"
     await metro.run_maintenance(2)

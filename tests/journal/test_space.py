@@ -86,7 +86,7 @@ async def test_stored_flex_responses_with_short_outputs_run_on_a_full_journal(
     space, rng, requests = journal.space, random.Random(0), []
     for index in range(40):
         work = replace(
-            build_work(build_id(index), is_flex=True), history=rng.randbytes(input_bytes)
+            build_work(build_id(index), is_flex=True), conversation_state=rng.randbytes(input_bytes)
         )
         current = await journal.create_request(work, RECORD)
         space.add_prompt_bytes("acme", current.work_bytes)
@@ -95,7 +95,9 @@ async def test_stored_flex_responses_with_short_outputs_run_on_a_full_journal(
     for work, current in requests:
         assert space.has_outcome_space("acme", 0)
         outcome, usage = build_ending(work)
-        outcome = replace(outcome, history=work.history + rng.randbytes(output_bytes))
+        outcome = replace(
+            outcome, conversation_state=work.conversation_state + rng.randbytes(output_bytes)
+        )
         await journal.finalize_request(current, outcome, usage)
         space.add_prompt_bytes("acme", -current.work_bytes)
 
@@ -106,7 +108,7 @@ async def test_flex_queue_resumes_on_a_full_journal_after_its_outcomes_expire(jo
     space.add_prompt_bytes("acme", 100_000)
     space.update_limit(status, router_count=1)
     outcome, usage = build_ending(work)
-    outcome = replace(outcome, history=random.Random(0).randbytes(10_000))
+    outcome = replace(outcome, conversation_state=random.Random(0).randbytes(10_000))
     await journal.finalize_request(current, outcome, usage)
     assert not space.has_outcome_space("acme", 0)
     journal.state.time_s += 150

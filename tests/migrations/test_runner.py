@@ -365,5 +365,5 @@ def test_snapshot_of_a_conversation_lists_only_its_own_input(release):
     values, (*_, request_ids) = migrate_without_faults(release), read_journal(release)
     names = [request_ids[f"turn {index}"].encode() for index in range(11)]
     outcomes = [decode_value(values[keys.OUTCOME + each], Outcome) for each in names]
-    assert any(b"inherited_count" in each.history for each in outcomes)
+    assert any(b"inherited_count" in each.conversation_state for each in outcomes)
     assert [len(render_input_page(each, ListQuery())["data"]) for each in outcomes] == [1] * 11

@@ -9,8 +9,11 @@ import pytest
 from hearthline.config import ConfigError
 from hearthline.node.calls import CallTable
 from hearthline.node.engine_record import EngineRecord
+from hearthline.node.engines.chunks import EngineError
 from hearthline.node.engines.client import HttpEngine
+from hearthline.node.engines.connection import EngineConnection
 from hearthline.node.engines.gauge import ActivityGauge
+from hearthline.node.engines.generic import OpenAiStreamDecoder
 from hearthline.node.http import HttpPoller
 from hearthline.node.panels.config import HttpPanelConfig
 from hearthline.node.panels.http import HttpPanel
@@ -184,6 +187,17 @@ async def test_crash_is_charged_to_the_call_that_has_no_token():
         await asyncio.gather(running_call.closed.wait(), crashing_call.closed.wait())
     assert running_call.failure[0] is StopReason.SHARED_CRASH
     assert crashing_call.failure[0] is StopReason.ENGINE_CRASHED
+
+
+async def test_connect_timeout_just_after_the_connection_closes_its_call():
+    listener, transport = Mock(), Mock(is_closing=lambda: False)
+    transport.write_eof.side_effect = RuntimeError("the handler is closed")
+    connection = EngineConnection(b"", OpenAiStreamDecoder(), listener)
+    listener.handle_failure.side_effect = lambda *_: connection.cancel()
+    connection.connection_made(transport)
+    connection.abort(EngineError("cannot connect to the engine"))
+    listener.handle_close.assert_called_once()
+    transport.get_extra_info("socket").dup().close.assert_called_once()
 
 
 async def test_every_reset_or_refused_connection_closes_its_call():

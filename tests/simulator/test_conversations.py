@@ -45,7 +45,9 @@ class Chat:
         return await resolve_conversation(self.cluster, self.router_id, parent_id, items)
 
     async def submit_turn(self, conversation):
-        create_submission = functools.partial(Submission, history=conversation.encode_turn())
+        create_submission = functools.partial(
+            Submission, conversation_state=conversation.encode_turn()
+        )
         self.monkeypatch.setattr(api, "Submission", create_submission)
 
         async def write_copies(router):
@@ -238,7 +240,9 @@ def test_history_is_stored_until_a_delete(monkeypatch, held_ratio, metro):
     """Which histories the journal stores, and that a delete erases them."""
 
     def create_submission(*arguments, **fields):
-        return Submission(*arguments, **fields | {"route": Route(metro=metro)}, history=HISTORY)
+        return Submission(
+            *arguments, **fields | {"route": Route(metro=metro)}, conversation_state=HISTORY
+        )
 
     monkeypatch.setattr(api, "Submission", create_submission)
     monkeypatch.setattr("hearthline.store.values._MIN_COMPRESSED_BYTES", 1 << 30)

@@ -218,7 +218,7 @@ def create_backlog_cluster(monkeypatch):
 
     def submit_with_history(service, submission):
         history = rng.randbytes(20_000 * submission.is_flex)
-        return submit(service, replace(submission, history=history))
+        return submit(service, replace(submission, conversation_state=history))
 
     monkeypatch.setattr(Submitter, "submit", submit_with_history)
     return create_cluster(

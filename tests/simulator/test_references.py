@@ -19,11 +19,11 @@ WAITS_S = {"running": 3, "completed": 120}
 
 
 def store_responses(monkeypatch):
-    """Give each request a `history`, as the Responses API does."""
+    """Give each request a `conversation_state`, as the Responses API does."""
     submit = Submitter.submit
 
     def submit_with_history(service, submission):
-        return submit(service, replace(submission, history=b'{"input":[]}'))
+        return submit(service, replace(submission, conversation_state=b'{"input":[]}'))
 
     monkeypatch.setattr(Submitter, "submit", submit_with_history)
 

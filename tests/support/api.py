@@ -194,7 +194,7 @@ class ScriptedService:
             *common,
             events=self.events,
             usage=json.dumps(USAGE).encode(),
-            history=self.submissions[-1].history,
+            conversation_state=self.submissions[-1].conversation_state,
         )
 
 

@@ -46,7 +46,7 @@ class Responses:
             finished_at=0.0,
             events=build_text_events(response_id),
             usage=json.dumps(USAGE).encode(),
-            history=conversation.encode_turn(),
+            conversation_state=conversation.encode_turn(),
             retention_s=10**10,
         )
         return response_id, texts

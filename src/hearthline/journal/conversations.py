@@ -36,7 +36,7 @@ _ENTRY_BYTES = 256
 
 
 class StoredTurn(msgspec.Struct, omit_defaults=True):
-    """The format of `Outcome.history`, as JSON."""
+    """The format of `Outcome.conversation_state`, as JSON."""
 
     input: list[msgspec.Raw]
     """The request's own items. References to other responses are not resolved."""
@@ -94,9 +94,9 @@ class ConversationCopies:
 
     async def erase_copy(self, outcome: Outcome) -> None:
         """Remove the copy that may hold `outcome`, and keep turns in flight from rewriting it."""
-        if not outcome.history:
+        if not outcome.conversation_state:
             return
-        turn = msgspec.json.decode(outcome.history, type=StoredTurn)
+        turn = msgspec.json.decode(outcome.conversation_state, type=StoredTurn)
         name = (turn.root_id or outcome.info.request_id).encode()
         write = Transaction(
             puts=self._encode_puts(keys.CONVERSATION_BLOCK + name, encode_value(None)),

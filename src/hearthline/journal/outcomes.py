@@ -230,7 +230,7 @@ class OutcomeStore:
 
     def _encode_outcome(self, outcome: Outcome, summary: OutcomeSummary) -> list[Put]:
         info, time_s = outcome.info, self.state.time_s
-        is_kept = info.is_stored and (outcome.history or info.mode is Mode.BACKGROUND)
+        is_kept = info.is_stored and (outcome.conversation_state or info.mode is Mode.BACKGROUND)
         retention_s = self.retention.stored_s if is_kept else self.retention.outcome_s
         retention_s = min(retention_s, self.get_tenant_retention_s(info.tenant) or math.inf)
         # A later fetch raises the bill only of a completion whose text is still there.
@@ -240,7 +240,7 @@ class OutcomeStore:
         if info.batch_id and not outcome.failure:
             open_s = MAX_OPEN_BILL_S  # Its receipt waits for the object store.
         bill = Bill(summary, time_s + _MAX_TIME_LAG_S + open_s)
-        if outcome.history:
+        if outcome.conversation_state:
             outcome = replace(outcome, retention_s=int(retention_s))
         return encode_outcome(outcome, bill, retention_s + MAX_STEP_S, time_s)
 

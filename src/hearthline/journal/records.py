@@ -75,8 +75,8 @@ class Work(Stored, frozen=True):
 
     info: RequestInfo
     prompt: Prompt
-    history: bytes = b""
-    """It becomes `Outcome.history` of a completion."""
+    conversation_state: bytes = msgspec.field(default=b"", name="history")
+    """It becomes `Outcome.conversation_state` of a completion."""
     context_tokens: int = 0
     """The model's largest context at admission. A smaller one's overflow does not fail it."""
 
@@ -160,16 +160,16 @@ class Outcome(Stored, frozen=True):
     is_deleted: bool = False
     """A tombstone: the text was erased."""
     abandoned_attempts: tuple[AbandonedAttempt, ...] = ()
-    history: bytes = b""
+    conversation_state: bytes = msgspec.field(default=b"", name="history")
     """Opaque to the lifecycle: what the API needs to continue the conversation, up to 1 MiB."""
     prompt_tokens: int = 0
     """Only for a failure, which has no `usage`: the estimated size of the prompt."""
     timing: FirstTokenTiming | None = None
     """None if there was no token, or if another router had accepted the request."""
     abandoned_outputs: tuple[AttemptOutput, ...] = ()
-    """Only with `history`: what was streamed before a move, for references to its items."""
+    """Output streamed before a move. With `conversation_state`, a later turn may refer to it."""
     retention_s: int = 0
-    """Only with `history`: how long it is kept at least. Its commit sets this."""
+    """Only with `conversation_state`: how long it is kept at least. Its commit sets this."""
     key_status: KeyStatus = KeyStatus.WON
 
 

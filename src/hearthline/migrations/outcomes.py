@@ -103,12 +103,12 @@ def _mark_snapshot(outcome: Outcome) -> bytes:
         parent_id = msgspec.json.decode(
             outcome.info.api_context, type=_Context
         ).previous_response_id
-        turn = msgspec.json.decode(outcome.history, type=StoredTurn)
+        turn = msgspec.json.decode(outcome.conversation_state, type=StoredTurn)
         if parent_id and not turn.parent_id:
             item_ids = (msgspec.json.decode(each, type=_Item).id or "" for each in turn.input)
             counts = (count for count, each in enumerate(item_ids, start=1) if parent_id in each)
             return msgspec.json.encode(replace(turn, inherited_count=max(counts, default=0)))
-    return outcome.history
+    return outcome.conversation_state
 
 
 def _get_name(key: bytes) -> bytes:
@@ -213,9 +213,9 @@ class OutcomeConverter:
         )
         if is_restored_text or request_id in self.erased_ids:
             outcome = build_tombstone(outcome)
-        if outcome.history:
+        if outcome.conversation_state:
             outcome = replace(
-                outcome, history=_mark_snapshot(outcome), retention_s=int(retention_s)
+                outcome, conversation_state=_mark_snapshot(outcome), retention_s=int(retention_s)
             )
         age_s = -int(outcome.info.created_at) % min(origin.QUEUE_SPAN_S, int(time_s) + 1)
         puts = encode_outcome(outcome, bill, retention_s, time_s - age_s)

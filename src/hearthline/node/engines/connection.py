@@ -53,7 +53,9 @@ class EngineConnection(asyncio.Protocol):
             )
 
     def abort(self, error: EngineError) -> None:
-        """End a call whose request was not sent."""
+        """End a call whose connection has failed or timed out."""
+        # After a timeout, uvloop has closed the transport, but `is_closing` is still false.
+        self._transport = None
         self._report_failure(error)
         self.connection_lost(None)
 

@@ -336,7 +336,7 @@ class Endpoints(abc.ABC):
             canonical_hash=hashes.canonical,
             key=prove_key(self._service, request),
             route=_compute_route(tenant, parsed) if needs_digest else Route(metro=parsed.metro),
-            history=parsed.history,
+            conversation_state=parsed.conversation_state,
             is_drain_exempt=request.connection.is_reused,
             is_retry=request.call.head.is_retry,
             is_flex=parsed.options.service_tier == "flex",
@@ -355,7 +355,7 @@ class Endpoints(abc.ABC):
         prompt = build_prompt(tenant, engine_request, msgspec.json.encode(engine_request))
         if is_prewarm:
             prompt = replace(prompt, features=replace(prompt.features, is_prewarm=True))
-        stored_bytes = len(parsed.history) + len(parsed.api_context)
+        stored_bytes = len(parsed.conversation_state) + len(parsed.api_context)
         if len(prompt.body) > _MAX_PROMPT_BYTES or stored_bytes > _MAX_STORED_INPUT_BYTES:
             raise RequestError(_ENCODING_TOO_LARGE)
         if model.context_tokens and (failure := check_context(prompt, model.context_tokens)):
@@ -524,8 +524,8 @@ def hold_state(request: Request, state: RequestInfo | PartialOutput | Outcome) -
         byte_count = 0
         for events in (state.events, *(each.events for each in state.abandoned_outputs)):
             byte_count += sum(map(get_event_size, events)) + _EVENT_BYTES * len(events)
-        history_bytes = len(state.history) if isinstance(state, Outcome) else 0
-        request.call.hold_outcome(byte_count + history_bytes)
+        conversation_bytes = len(state.conversation_state) if isinstance(state, Outcome) else 0
+        request.call.hold_outcome(byte_count + conversation_bytes)
     request.call.release_query_slot()
 
 

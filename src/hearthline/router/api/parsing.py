@@ -60,7 +60,7 @@ class ParsedRequest(msgspec.Struct, gc=False):
     is_background: bool = False
     include_usage: bool = False
     api_context: bytes = b""
-    history: bytes = b""
+    conversation_state: bytes = b""
     sent_messages: list[dict[str, Any]] | None = None
     """If `chat_fields` has merged them."""
     metro: str | None = None

@@ -114,7 +114,7 @@ class AttemptEffects:
     def drop_attempt(self, effect: events.DropAttempt, now: float) -> None:
         if attempt := self.current:
             attempt.end(None)
-            if self.context.work.history:
+            if self.context.work.conversation_state:
                 output = AttemptOutput(attempt.number, attempt.list_relayed_events())
                 self.abandoned_outputs = select_abandoned_outputs((*self.abandoned_outputs, output))
         self.dropped, self.current = attempt, None

@@ -95,7 +95,7 @@ class OwnedRequest:
         attempts, get_time = self._attempts, self._dependencies.runtime.get_time
         while (
             self.state.may_get_replay
-            and self.context.work.history
+            and self.context.work.conversation_state
             and (not attempts.current or attempts.current.may_have_been_streamed)
             and get_time() < attempts.replay_timeout_at
         ):

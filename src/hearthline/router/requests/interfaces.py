@@ -46,8 +46,8 @@ class Submission(msgspec.Struct, frozen=True):
     needs_confirmation: bool = False
     """Nothing is relayed until its handle is confirmed or read. Its submitter may reject it."""
     route: Route = msgspec.field(default_factory=Route)
-    history: bytes = b""
-    """For `Outcome.history`."""
+    conversation_state: bytes = b""
+    """For `Outcome.conversation_state`."""
     is_drain_exempt: bool = False
     """It came on a connection that this router had offered to keep alive before its drain."""
     is_retry: bool = False
@@ -69,7 +69,7 @@ class Submission(msgspec.Struct, frozen=True):
     @property
     def byte_count(self) -> int:
         """The size of what a router holds, and the journal stores, until the outcome."""
-        return len(self.prompt.body) + len(self.api_context) + len(self.history)
+        return len(self.prompt.body) + len(self.api_context) + len(self.conversation_state)
 
 
 class Cursor(msgspec.Struct):

@@ -104,10 +104,12 @@ def build_final_result(
         outcome = Outcome(
             *common,
             # A later turn may refer to the part of a stopped answer that its user saw.
-            events=list(progress.relayed_events) if work.history else [],
+            events=list(progress.relayed_events) if work.conversation_state else [],
             failure=failure,
             abandoned_attempts=abandoned,
-            history=b"" if failure.code == failures.NEVER_ACKNOWLEDGED.code else work.history,
+            conversation_state=b""
+            if failure.code == failures.NEVER_ACKNOWLEDGED.code
+            else work.conversation_state,
             prompt_tokens=work.prompt.token_count,
             timing=timing,
         )
@@ -159,7 +161,7 @@ def build_final_result(
         result.events,
         encode_usage(counts),
         abandoned_attempts=abandoned,
-        history=work.history,
+        conversation_state=work.conversation_state,
         timing=timing,
     )
     condition = BillingCondition.TOKENS if info.mode is Mode.BLOCKING else BillingCondition.CALL

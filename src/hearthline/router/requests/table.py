@@ -123,7 +123,7 @@ class RequestTable:
             permit.demand.deadline_rtt_s = get_deadline_rtt_s(pool)
         required, may_spill = submission.prompt.features.capabilities, permit.demand.may_spill
         context_tokens = pool.get_max_context_tokens(required, may_spill) if pool else 0
-        work = Work(info, submission.prompt, submission.history, context_tokens)
+        work = Work(info, submission.prompt, submission.conversation_state, context_tokens)
         request = OwnedRequest(dependencies, self.by_id, work, state, permit, creation)
         if policy.commit_order is CommitOrder.BEFORE_SEARCH:
             permit.wait_for_commit_turn(lambda: self._start_queued_request(request))
@@ -152,7 +152,7 @@ class RequestTable:
             policy,
             started_at,
             deadline_at=deadline_at,
-            byte_count=len(work.prompt.body) + len(info.api_context) + len(work.history),
+            byte_count=len(work.prompt.body) + len(info.api_context) + len(work.conversation_state),
         )
         expires_at_journal_s = self._compute_expiry(info, policy)
         state = RequestState(current.record, current.revision, expires_at_journal_s, policy)

@@ -341,7 +341,7 @@ def is_absence(error: BaseException) -> bool:
 
 async def _list_turn_items(outcome: Outcome) -> list[Item]:
     response_id = outcome.info.request_id
-    own_input = msgspec.json.decode(outcome.history, type=StoredTurn).input
+    own_input = msgspec.json.decode(outcome.conversation_state, type=StoredTurn).input
     items = [
         Item(item_id, item, response_id)
         for item_id, item in assign_input_ids(response_id, own_input, keeps_ids=False).items()

@@ -266,12 +266,12 @@ async def _build_turn(state: PartialOutput | Outcome) -> _Turn:
         items, turn.cause = await render_partial_items(state), f"ended with `{state.failure.code}`"
     else:
         items = (await render_outcome(state))["output"]
-        turn.cause = "" if state.history else "was stored without its input"
+        turn.cause = "" if state.conversation_state else "was stored without its input"
     if conversation_id := decode_context(info).conversation_id:
         turn.cause = f"is a turn of {conversation_id!r}, which only `conversation` continues"
     turn.output = list(map(_encode_item, items))
-    if isinstance(state, Outcome) and state.history:
-        turn.stored = msgspec.json.decode(state.history, type=StoredTurn)
+    if isinstance(state, Outcome) and state.conversation_state:
+        turn.stored = msgspec.json.decode(state.conversation_state, type=StoredTurn)
         turn.root_id = turn.stored.root_id or info.request_id
         turn.expires_at = state.finished_at + state.retention_s
     return turn

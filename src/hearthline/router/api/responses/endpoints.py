@@ -161,7 +161,7 @@ class ResponsesEndpoints(Endpoints):
             tenant, request.path_parameter, 0, prove_key(self._service, request)
         )
         hold_state(request, outcome)
-        if not outcome.history:
+        if not outcome.conversation_state:
             raise RequestError(_INPUT_NOT_STORED)
         return Response(msgspec.json.encode(render_input_page(outcome, query)))
 
@@ -204,13 +204,15 @@ class ResponsesEndpoints(Endpoints):
             ):
                 parsed.metro = conversation.metro
             if parsed.options.store is not False:
-                parsed.history = conversation.encode_turn()
+                parsed.conversation_state = conversation.encode_turn()
             return build(fields, parsed)
 
         result = call.run_parser(build_submission)
         if own_input.has_reads and not isinstance(result, Refusal):
             submission, _ = result
-            copies = conversation.encode_copies() if submission.history and not access else {}
+            copies = (
+                conversation.encode_copies() if submission.conversation_state and not access else {}
+            )
             call.replace_held_bytes(len(submission.prompt.body) + sum(map(len, copies.values())))
 
             async def write_copies(_: RequestHandle) -> None:

@@ -23,7 +23,7 @@ class _ItemId(msgspec.Struct):
 
 def render_input_page(outcome: Outcome, query: ListQuery) -> JsonObject:
     """List the request's own items. Earlier answers are omitted, since only a fetch bills them."""
-    turn = msgspec.json.decode(outcome.history, type=StoredTurn)
+    turn = msgspec.json.decode(outcome.conversation_state, type=StoredTurn)
     response_id = outcome.info.request_id
     items_by_id = assign_input_ids(response_id, turn.input[turn.inherited_count :], keeps_ids=True)
     return render_page(items_by_id, query, response_id)
