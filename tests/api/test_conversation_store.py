@@ -22,7 +22,6 @@ from hearthline.router.api.conversations.resent_items import count_resent_items
 from hearthline.runtime import Runtime
 from tests.support.api import MODEL
 from tests.support.sdk import expect_error
-from tests.support.waiting import wait_for_result
 
 QUOTA_BYTES = 10 << 20
 
@@ -219,30 +218,17 @@ def test_only_a_clients_resent_items_are_dropped(stored, sent, expected_count):
 async def test_turn_that_ends_in_an_outage_is_appended_by_the_next_read(
     sdk, service, objects, conversation_id, monkeypatch
 ):
-    async def is_confirmed():
-        reply = await objects.run_call("tenant", conversation_id, ObjectCall(Action.READ))
-        return decode_object(conversation_id, reply.data, Document).confirmed_ids
-
     monkeypatch.setattr(access, "APPEND_TIMEOUT_S", 1)
     service.is_finished.clear()
     turn = sdk.responses.create(model=MODEL, input="a", conversation=conversation_id)
     turn = asyncio.create_task(turn)
-    await wait_for_result(is_confirmed)
+    await service.is_waiting.wait()
     inject_write_faults(service, objects, lambda: False)
     service.is_finished.set()
     with expect_error(503, "archive_unavailable"):
         await turn
     inject_write_faults(service, objects, lambda: None)
     assert await list_texts(sdk, conversation_id) == ["Hello", "a"]
-
-
-def test_confirmation_restores_a_turn_that_a_reader_has_skipped():
-    begun = Document(0).begin_turn("a")
-    confirmed = begun.confirm_turn("a")
-    assert confirmed.pending_ids == confirmed.confirmed_ids == ("a",)
-    assert begun.skip_turn("a", has_failed=False).confirm_turn("a") == confirmed
-    assert confirmed.skip_turn("a", has_failed=False) is confirmed
-    assert confirmed.skip_turn("a", has_failed=True) == Document(0, unused_ids=("a",))
 
 
 @pytest.mark.usefixtures("finished_service")
@@ -253,7 +239,7 @@ async def test_fetch_of_a_turn_does_not_need_its_conversation(
     async def refuse_call(*arguments):
         raise RequestError(failure)
 
-    monkeypatch.setattr(access, "_OPTIONAL_APPEND_TIMEOUT_S", 0.1)
+    monkeypatch.setattr(access, "_FETCH_TIMEOUT_S", 0.1)
     response = await sdk.responses.create(model=MODEL, input="a", conversation=conversation_id)
     service.call_conversation = refuse_call
     assert (await sdk.responses.retrieve(response.id)).output_text == response.output_text

@@ -25,10 +25,14 @@ COMPLETED = events.Completed([], TokenCounts())
 
 
 def create_state(
-    expires_at_journal_s=REQUEST_TIMEOUT_S, is_background=False, needs_confirmation=False, **flags
+    expires_at_journal_s=REQUEST_TIMEOUT_S,
+    is_background=False,
+    needs_confirmation=False,
+    is_held=False,
+    **flags,
 ):
     policy = build_policy(Mode.BACKGROUND if is_background else Mode.STREAMING, **flags)
-    record = Record("session", 1, None, 0)
+    record = Record("session", 1, None, 0, is_held=is_held)
     return RequestState(
         record, 0, expires_at_journal_s, policy, needs_confirmation=needs_confirmation
     )
@@ -271,10 +275,11 @@ def test_output_limit_needs_a_second_node_unless_the_router_has_seen_the_output(
 class RandomDriver:
     """Answers effects in random order and with random faults, and checks the invariants."""
 
-    def __init__(self, seed):
+    def __init__(self, seed, is_held):
         self.rng = rng = random.Random(seed)
         names = ("is_keyed", "is_background", "is_flex", "needs_confirmation")
-        self.state = create_state(**{name: rng.random() < 0.3 for name in names})
+        flags = {name: rng.random() < 0.3 for name in names}
+        self.state = create_state(is_held=is_held and not flags["is_keyed"], **flags)
         self.possible_events = {"start": [events.Submitted()]}
         self.now = 0.0
         self.committed = self.written = self.outcome = None
@@ -324,6 +329,8 @@ class RandomDriver:
                     possible["overdue"] = [events.CommitOverdue(False), events.CommitOverdue(True)]
                 possible["write"] = [events.Committed(7)]
                 if isinstance(effect, events.CommitOutcome):
+                    is_held = self.committed.is_held
+                    assert not is_held or effect.result is failures.NEVER_ACKNOWLEDGED
                     self.outcome = self.written = effect
             case events.SendGrant():
                 assert record.attempt not in self.granted_attempts
@@ -341,6 +348,7 @@ class RandomDriver:
                     possible["grant"] = [events.GrantSent()]
             case events.StartRelay():
                 assert self.committed == record and record.node_id and self.state.policy.is_relayed
+                assert not record.is_held
             case events.StopAttempt():
                 is_replaced = self.committed is not None and (
                     self.committed is self.outcome or self.committed.attempt > effect.attempt
@@ -352,6 +360,8 @@ class RandomDriver:
             case events.AnswerSubmitter():
                 assert effect.refusal or self.committed
                 self.answers.append(effect.refusal)
+                if record.is_held:
+                    possible["release"] = [events.Released(), events.Tick(self.now, True)]
             case events.PublishOutcome():
                 assert self.committed is self.outcome
             case events.Close():
@@ -362,8 +372,8 @@ class RandomDriver:
 
 def test_random_event_orders_keep_the_invariants_and_end():
     seen_phases = set()
-    for seed in range(3000):
-        driver = RandomDriver(seed)
+    for seed in range(4000):
+        driver = RandomDriver(seed, is_held=seed >= 3000)
         for _ in range(1000):
             driver.run_step()
             seen_phases.add(driver.state.phase)

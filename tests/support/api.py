@@ -92,6 +92,7 @@ class ScriptedService:
     is_ready: bool = True
     is_draining: bool = False
     is_forwarding: bool = True
+    is_released: bool = False
     copies: dict[str, bytes] = field(default_factory=dict)
     is_finished: asyncio.Event = field(default_factory=asyncio.Event)
     is_waiting: asyncio.Event = field(default_factory=asyncio.Event)
@@ -145,6 +146,12 @@ class ScriptedService:
             return None
         return ScriptedHandle(self, await self.describe(submission.tenant, REQUEST_ID))
 
+    async def release_request(self, info: RequestInfo, key: KeyProof) -> None:
+        self.is_released = True
+
+    def is_in_lost_metro(self, request_id: str) -> bool:
+        return False
+
     def report_delivery(self, info: RequestInfo, receipt: Receipt, key: KeyProof) -> None:
         self.receipts.append(receipt)
 
@@ -187,6 +194,8 @@ class ScriptedService:
         if self.interruption:
             raise self.interruption
         common = (await self.describe(tenant, request_id), self.attempt, "node", 1_700_000_001.5)
+        if self.submissions[-1].is_held and not self.is_released:
+            return Outcome(*common, failure=failures.NEVER_ACKNOWLEDGED)
         if self.failure:
             failure = replace(self.failure, request_id=request_id, attempt=self.attempt)
             return Outcome(*common, failure=failure)

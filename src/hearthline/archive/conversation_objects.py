@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 import msgspec
 
+from hearthline.archive.concurrency import map_concurrently
 from hearthline.objects.interface import MAX_LIST_COUNT, ObjectStore, ObjectStoreUnavailableError
 from hearthline.runtime import Runtime
 
@@ -73,6 +74,10 @@ class ConversationObjects:
             return ObjectReply(is_written=is_written, is_over_quota=is_over_quota)
         stored = await objects.get_object(path)
         return ObjectReply(*stored, is_over_quota=is_over_quota) if stored else ObjectReply()
+
+    async def erase_tenant(self, tenant: str) -> None:
+        while page := await self._objects.list_objects(f"{self._directory}/{tenant}"):
+            await map_concurrently(self._objects.delete_object, (each.path for each in page))
 
     async def has_objects(self) -> bool:
         """True also if the store is down."""

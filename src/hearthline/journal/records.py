@@ -111,6 +111,8 @@ class Record(Stored, frozen=True):
     """When `node_id` was chosen, unless that was at the request's creation."""
     large_work_bytes: int = 0
     """The size of a `Work` above `LARGE_WORK_BYTES`, which bounds an adopter's reads."""
+    is_held: bool = False
+    """Its submitter has yet to release it. Until then its only possible outcome is a refusal."""
 
 
 class FirstTokenTiming(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -58,8 +58,6 @@ class Request(msgspec.Struct):
     query: bytes = b""
     handle_acceptance: Callable[[RequestHandle], Awaitable[None]] | None = None
     """What the parser of a creation leaves to do before the acknowledgement, also of a repeat."""
-    side_task: asyncio.Task[object] | None = None
-    """Runs beside a creation's response, and is cancelled at its end."""
     handle: RequestHandle | None = None
     """Of a creation that has been accepted."""
     ending: Outcome | Failure | None = None

@@ -27,7 +27,9 @@ _CONTINUATIONS = (
     Operation.FETCH,
     Operation.RECORD_RECEIPT,
     Operation.ABANDON,
+    Operation.RELEASE,
 )
+_RELEASE_TIMEOUT_S = 15.0
 
 
 class RequestReader:
@@ -37,6 +39,7 @@ class RequestReader:
         self, metro: str, dependencies: Dependencies, tenants: Tenants, resolver: Resolver
     ) -> None:
         self.query_accepting_router = resolver.query_accepting_router
+        self.is_in_lost_metro = resolver.is_in_lost_metro
         self.answer_submitter = resolver.answer_peer
         """As `answer_peer`, within a `SUBMIT` call whose key has been checked."""
         self._metro = metro
@@ -97,6 +100,14 @@ class RequestReader:
         query = build_continuation(Operation.DESCRIBE, info, key)
         answer = await self._resolver.resolve_query(query)
         return answer.outcome or answer.info
+
+    async def release_request(self, info: RequestInfo, key: KeyProof) -> None:
+        query, outcome = build_continuation(Operation.RELEASE, info, key), None
+        with contextlib.suppress(RequestError, TimeoutError):
+            async with asyncio.timeout(_RELEASE_TIMEOUT_S):
+                outcome = (await self._resolver.resolve_query(query, is_new_call=False)).outcome
+        if outcome and was_refused(outcome):
+            raise failures.create_client_error(failures.OWNER_UNREACHABLE, self._runtime.add_jitter)
 
     async def check_claim(self, tenant: str, request_id: str) -> RequestInfo | Outcome:
         """As `describe`, for a router that only got a proof. See `Operation.CHECK_CLAIM`."""

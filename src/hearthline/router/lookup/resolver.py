@@ -21,7 +21,7 @@ from hearthline.journal.requests import OwnershipLostError, VersionedRecord
 from hearthline.journal.sessions import SESSION_TIMEOUT_S
 from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.protocol.errors import RequestError
-from hearthline.protocol.request_ids import parse_request_id
+from hearthline.protocol.request_ids import parse_metro, parse_request_id
 from hearthline.registry.key_proofs import NO_KEY
 from hearthline.router import failures
 from hearthline.router.billing.receipts import ReceiptSender
@@ -48,6 +48,8 @@ _ESTABLISHED_CALL_S = 5.0
 _UNREADY_CODES = (failures.JOURNAL_UNAVAILABLE.code, failures.REGISTRY_STALE.code)
 """After these, another router of the same metro may have the answer."""
 _READ_OPERATIONS = (Operation.FOLLOW, Operation.FETCH)
+_PERSISTENT_OPERATIONS = (*_READ_OPERATIONS, Operation.RELEASE)
+"""Without `wait_s`, these outlast a short outage of the journal."""
 _CANCEL_OPERATIONS = (Operation.CANCEL, Operation.DELETE)
 _TAKEOVER_DELAY_S = SESSION_TIMEOUT_S + 1.0
 """An owner that stays unreachable for this long is alive, or its adopter is slow."""
@@ -126,6 +128,9 @@ class Resolver:
         finally:
             self.active_count -= 1
 
+    def is_in_lost_metro(self, request_id: str) -> bool:
+        return self._metros.is_lost(parse_metro(request_id))
+
     async def query_accepting_router(
         self, address: str, query: Query, sink: Sink | None
     ) -> Answer | None:
@@ -196,7 +201,7 @@ class Resolver:
 
     async def _query_own_metro(self, query: Query, sink: Sink | None) -> Answer:
         get_time, timeout_at = self._runtime.get_time, self._get_timeout_at(query)
-        is_open_ended = query.operation in _READ_OPERATIONS and query.wait_s is None
+        is_open_ended = query.operation in _PERSISTENT_OPERATIONS and query.wait_s is None
         stalled_at = get_time()
         while not self._readiness.is_stopping:
             tried_at, failure = get_time(), failures.OWNER_UNREACHABLE
@@ -380,6 +385,9 @@ class Resolver:
             raise RequestError(failures.NOT_FOUND)
         if query.operation is Operation.ABANDON:
             request.abandon()
+            return Answer(request.info, None)
+        if query.operation is Operation.RELEASE:
+            await request.release()
             return Answer(request.info, None)
         request.register_client()
         if query.operation is Operation.READ_OUTPUT:

@@ -124,6 +124,10 @@ class RemoteMetros:
         routers = (router for each in metros for router in self._routers.get(each, {}).values())
         return any(router.is_ready and router.status for router in routers)
 
+    def is_lost(self, metro: str | None) -> bool:
+        routing = self._get_routing()
+        return bool(routing and metro in routing.lost_metros)
+
     def set_addresses(self, addresses_by_metro: Mapping[str, Sequence[str]]) -> None:
         self._configured_addresses = addresses_by_metro
         self._routers = {metro: self._routers.get(metro, {}) for metro in addresses_by_metro}

@@ -65,6 +65,8 @@ class OwnedRequest:
         self.handle_event = context.handle_event
         self._dependencies = dependencies
         self._table = table
+        self._hold_end = asyncio.Event() if state.record.is_held else None
+        """Set once the release is committed, or the request is closed."""
         self._searches = SearchEffects(context)
         self._attempts = AttemptEffects(context, self._searches, readers)
         self._journal = JournalEffects(context, self._attempts, readers, creation)
@@ -112,6 +114,14 @@ class OwnedRequest:
         return PartialOutput(
             self.info, attempt.number if attempt else 1, relayed, abandoned_outputs
         )
+
+    async def release(self) -> None:
+        """End the hold. Raises `OwnershipLostError` if only the journal has the result."""
+        self.handle_event(events.Released())
+        if self._hold_end:
+            await self._hold_end.wait()
+        if self.state.is_done:
+            raise OwnershipLostError
 
     def abandon(self) -> None:
         """Note that the submitter left without learning the ID."""
@@ -184,6 +194,10 @@ class OwnedRequest:
             self._dependencies.metrics.accepted.counts[""] += 1
             self._dependencies.hedge_budget.record_acceptance()
 
+    def _end_hold(self, effect: events.AnnounceRelease | events.Close, now: float) -> None:
+        if self._hold_end:
+            self._hold_end.set()
+
     def _announce_move(self, effect: events.AnnounceMove, now: float) -> None:
         self._attempts.dropped = None
         self.readers.fail_streams(self._find_conflict)
@@ -232,6 +246,7 @@ class OwnedRequest:
     def _close_request(self, effect: events.Close, now: float) -> None:
         attempts = self._attempts
         del self._table[self.info.request_id], self.context.apply_effect
+        self._end_hold(effect, now)
         if self.readers.waiters:
             self.readers.fail_readers(OwnershipLostError)
         self._journal.close()
@@ -269,6 +284,7 @@ _EFFECT_HANDLERS: dict[
     events.CommitOutcome: (_JOURNAL, JournalEffects.commit_outcome),
     events.Transfer: (None, OwnedRequest._start_transfer),
     events.AnswerSubmitter: (None, OwnedRequest._answer_submitter),
+    events.AnnounceRelease: (None, OwnedRequest._end_hold),
     events.AnnounceMove: (None, OwnedRequest._announce_move),
     events.FailReaders: (None, OwnedRequest._fail_readers),
     events.BlameTenant: (None, OwnedRequest._blame_tenant),

@@ -192,6 +192,10 @@ class ClientSeen(_Value, frozen=True):
     """A confirmation, or a query by ID or key, shows that a client knows the request."""
 
 
+class Released(_Value, frozen=True):
+    """The submitter ends the hold of `Record.is_held`."""
+
+
 class KeyDecided(_Value, frozen=True):
     """The election of the request's idempotency key has ended, with or without a winner."""
 
@@ -232,6 +236,7 @@ RequestEvent: TypeAlias = (
     | Failed
     | ClientSeen
     | ClientLeft
+    | Released
     | KeyDecided
     | Tick
 )
@@ -306,6 +311,10 @@ class AnswerSubmitter(_Value, frozen=True):
     """None is the acknowledgement."""
 
 
+class AnnounceRelease(_Value, frozen=True):
+    """The record without its hold is committed."""
+
+
 class AnnounceMove(_Value, frozen=True):
     """End the streams that are bound to the abandoned attempt."""
 
@@ -346,6 +355,7 @@ Effect: TypeAlias = (
     | UpdateRecord
     | CommitOutcome
     | AnswerSubmitter
+    | AnnounceRelease
     | AnnounceMove
     | FailReaders
     | BlameTenant

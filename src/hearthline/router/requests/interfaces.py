@@ -61,6 +61,8 @@ class Submission(msgspec.Struct, frozen=True):
     """Of the batch whose line it is. Its usage record has it."""
     reserved_tokens: int = 0
     """For `RequestInfo`."""
+    is_held: bool = False
+    """It cannot complete before `RequestService.release_request`. Not for a keyed request."""
 
     @property
     def policy(self) -> RequestPolicy:
@@ -176,6 +178,12 @@ class RequestService(Protocol):
         It creates nothing, and reads neither `model`, `prompt` nor `mode`.
         """
 
+    async def release_request(self, info: RequestInfo, key: KeyProof) -> None:
+        """Commit the end of the hold of `Submission.is_held`, or raise the request's refusal.
+
+        It also returns if the journal does not answer. The outcome then shows which has happened.
+        """
+
     def report_delivery(self, info: RequestInfo, receipt: Receipt, key: KeyProof) -> None:
         """Bill what has been written to a client. No other method counts as a delivery."""
 
@@ -209,6 +217,9 @@ class RequestService(Protocol):
         self, tenant: str, response_id: str, copy: ConversationCopy, key: KeyProof
     ) -> None:
         """Start to replace that copy. A failure only makes the next turn read more outcomes."""
+
+    def is_in_lost_metro(self, request_id: str) -> bool:
+        """Return whether the operator has declared the request's metro lost."""
 
     def create_conversation_id(self, tenant: str) -> str:
         """Return an ID for `/v1/conversations`, which names this metro."""

@@ -16,6 +16,7 @@ Invariants:
 - An acknowledged attempt is stopped at its node only after a commit that replaces it.
 - The next attempt is placed only once the node has stopped the last, or its timeout has passed.
 - A request is acknowledged only if neither the router nor the journal made its first grant late.
+- A request relays nothing, and can only be refused, while its committed record `is_held`.
 - An unexpected exception ends the request with an explicit failure.
 - A router that loses a write tells the node nothing about an acknowledged attempt.
 """
@@ -64,6 +65,8 @@ class Phase(enum.IntEnum):
     CREATING = enum.auto()
     CONFIRMING = enum.auto()
     """Acknowledged to a submitter that may yet reject it, such as a forwarder that gave up."""
+    RELEASING = enum.auto()
+    """Committing the end of `Record.is_held`."""
     RUNNING = enum.auto()
     TRANSFERRING = enum.auto()
     """The link to the node is lost, and another router may still have one."""
@@ -202,6 +205,8 @@ def _check_commit_turn(state: RequestState, tick: events.Tick, now: float) -> Ef
 
 
 def _resume_request(state: RequestState, event: events.Adopted, now: float) -> Effects:
+    if state.record.is_held:
+        return _finalize_request(state, failures.NEVER_ACKNOWLEDGED)
     state.reader_seen_at, state.retries = now, RetryHistory(state.record)
     state.needs_confirmation = state.policy.is_keyed  # A client that has its ID shows that it won.
     if state.record.node_id is None:
@@ -351,8 +356,9 @@ def _acknowledge_request(state: RequestState, now: float) -> Effects:
         return _withdraw_request(state, state.failure)
     answer = [] if state.is_answered else [events.AnswerSubmitter(None)]
     state.is_answered, state.reader_seen_at = True, now
-    if state.needs_confirmation:
-        state.phase, state.reader_seen_at, state.timeout_at = Phase.CONFIRMING, now, math.inf
+    if state.needs_confirmation or state.record.is_held:
+        state.phase = Phase.CONFIRMING
+        state.timeout_at = now + READER_TIMEOUT_S if state.record.is_held else math.inf
         return answer
     return [*answer, *_run_attempt(state, now)]
 
@@ -384,7 +390,21 @@ def _drop_request(
 
 def _confirm_request(state: RequestState, event: RequestEvent, now: float) -> Effects:
     state.needs_confirmation = False
-    return _run_attempt(state, now)
+    return () if state.record.is_held else _run_attempt(state, now)
+
+
+def _release_request(state: RequestState, event: events.Released, now: float) -> Effects:
+    if not state.record.is_held:
+        return ()
+    state.phase, state.record = Phase.RELEASING, replace(state.record, is_held=False)
+    return [events.UpdateRecord()]
+
+
+def _finish_release(state: RequestState, commit: events.Committed, now: float) -> Effects:
+    state.revision, state.reader_seen_at, state.timeout_at = commit.revision, now, math.inf
+    if state.failure:
+        return [events.AnnounceRelease(), *_finalize_request(state, state.failure)]
+    return [events.AnnounceRelease(), *_confirm_request(state, commit, now)]
 
 
 def _apply_key_decision(state: RequestState, decision: events.KeyDecided, now: float) -> Effects:
@@ -589,6 +609,8 @@ def _limit_reader_wait(state: RequestState, stall: events.WriteStalled, now: flo
 
 
 def _finalize_request(state: RequestState, failure: Failure) -> Effects:
+    if state.record.is_held:
+        failure = failures.NEVER_ACKNOWLEDGED
     state.phase, state.failure = Phase.FINALIZING, failure
     is_proven = failure.code == failures.ENGINE_CRASHED.code
     is_suspect = state.retries and state.retries.crash_count
@@ -605,7 +627,7 @@ def _handle_failed_effect(state: RequestState, event: events.EffectFailed, now: 
         return ()
     if state.phase < Phase.CONFIRMING:
         return _withdraw_request(state, failure)
-    if state.phase is Phase.FINALIZING and state.failure is failure:
+    if state.phase is Phase.FINALIZING and (state.failure is failure or state.record.is_held):
         return _release_ownership(state, events.OwnershipLost(), now)  # A sweep adopts it again.
     return _finalize_request(state, failure)
 
@@ -673,6 +695,13 @@ TRANSITIONS: dict[Phase, _Row] = {
     Phase.CONFIRMING: {
         **_BETWEEN_WRITES,
         events.ClientSeen: _confirm_request,
+        events.Released: _release_request,
+        events.Completed: _keep_result,
+        events.AttemptLost: _keep_result,
+    },
+    Phase.RELEASING: {
+        **_DURING_WRITE,
+        events.Committed: _finish_release,
         events.Completed: _keep_result,
         events.AttemptLost: _keep_result,
     },

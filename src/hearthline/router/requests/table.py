@@ -107,6 +107,7 @@ class RequestTable:
             None,
             started_count=0,
             large_work_bytes=byte_count if byte_count > LARGE_WORK_BYTES else 0,
+            is_held=submission.is_held,
         )
         state = RequestState(
             record,

@@ -39,6 +39,8 @@ class Operation(enum.IntEnum):
     """As `DESCRIBE` without a `key`. Another metro learns only whether the request has ended."""
     CALL_CONVERSATION = enum.auto()
     """On an object of `/v1/conversations`, whose ID is `request_id` with another prefix."""
+    RELEASE = enum.auto()
+    """Answered once the record's hold has ended, or with the outcome."""
 
 
 class Query(msgspec.Struct):

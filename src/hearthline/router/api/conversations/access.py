@@ -1,14 +1,20 @@
 """One call's reads and conditional writes of a conversation, whichever metro stores it.
 
-A turn is recorded as pending before its acknowledgement. Whichever call delivers its completion
-appends it first. Once its acknowledgement is certain, a second write lets any read append it
-too. No turn depends on the router that accepted it, and no refused one appears.
+A turn's outcome alone decides whether it belongs to its conversation, so any call can append it:
+
+1. The conversation lists a turn as pending before any client learns its ID.
+2. A turn without an idempotency key is held until then. So if that write fails, whether or not it
+   has taken effect, the outcome is a refusal without any text. A keyed turn runs for its repeat.
+3. A read returns only after it has appended every pending turn that has completed.
+
+So a turn that any call has reported as completed is in every later read, and a retry never
+doubles a turn. See journal/conversations-api.md.
 """
 
 import asyncio
 import contextlib
 import weakref
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from http import HTTPStatus
 
@@ -19,7 +25,7 @@ from hearthline.archive.concurrency import map_concurrently
 from hearthline.archive.conversation_objects import Action, ObjectCall, ObjectReply
 from hearthline.archive.encoding import DamagedObjectError, decode_object, encode_object
 from hearthline.journal.conversations import StoredTurn
-from hearthline.journal.records import Mode, Outcome, RequestInfo
+from hearthline.journal.records import Outcome, RequestInfo
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.router import failures
 from hearthline.router.api.connection import Request
@@ -29,6 +35,7 @@ from hearthline.router.api.responses.input_list import assign_input_ids
 from hearthline.router.api.responses.rendering import render_outcome
 from hearthline.router.requests.deliveries import build_receipt
 from hearthline.router.requests.interfaces import RequestHandle, RequestService
+from hearthline.router.requests.outcomes import was_refused
 from hearthline.runtime import Runtime
 
 WRITE_TIMEOUT_S = 20.0
@@ -36,7 +43,8 @@ WRITE_TIMEOUT_S = 20.0
 APPEND_TIMEOUT_S = 10.0
 """How long a completion waits for its items to be added to its conversation."""
 
-_OPTIONAL_APPEND_TIMEOUT_S = 2.0
+_FETCH_TIMEOUT_S = 2.0
+"""The same for a fetch, which answers either way."""
 _RETRY_DELAY_S = 0.5
 _MAX_FAILED_WRITES = 4
 """S3 can refuse a conditional write beside a concurrent one, which looks like an outage."""
@@ -113,23 +121,32 @@ class ConversationAccess:
             raise RequestError(_OVER_QUOTA)
 
     async def read_document(self) -> Document:
-        """Return the conversation with every confirmed turn that has finished."""
+        """Return the conversation with every turn that has completed."""
         document, _ = self._snapshot = await self._load_document()
         for response_id in document.pending_ids:
-            may_append = response_id in document.confirmed_ids
-            document = await self._end_turn(response_id, may_append=may_append) or document
+            document = await self._end_turn(response_id) or document
         return document
 
     async def append_turn(self, response_id: str, *, is_required: bool) -> None:
-        """Append a completed turn. Only with `is_required` does an outage raise."""
+        """Copy a completed turn's items before it expires. Only `is_required` raises in an outage.
 
-        async def try_append() -> bool:
-            document, _ = self._snapshot = await self._load_document()
-            is_missing = document.lacks_items(response_id)
-            return not is_missing or bool(await self._end_turn(response_id, may_append=True))
-
-        timeout_s = APPEND_TIMEOUT_S if is_required else _OPTIONAL_APPEND_TIMEOUT_S
-        if (failure := await self._retry_step(try_append, timeout_s)) and is_required:
+        After a revocation of this call's key, the next read does that.
+        """
+        failure = failures.ARCHIVE_UNAVAILABLE
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(APPEND_TIMEOUT_S if is_required else _FETCH_TIMEOUT_S):
+                while True:
+                    try:
+                        document, _ = self._snapshot = await self._load_document()
+                        is_pending = response_id in document.pending_ids
+                        if not is_pending or await self._end_turn(response_id):
+                            return
+                    except RequestError as error:
+                        if is_absence(error) or error.failure.status == HTTPStatus.UNAUTHORIZED:
+                            return
+                        failure = error.failure
+                    await asyncio.sleep(self._runtime.add_jitter(_RETRY_DELAY_S))
+        if is_required:
             raise RequestError(failure)
 
     async def read_for_addition(self) -> Document:
@@ -162,22 +179,18 @@ class ConversationAccess:
 
     async def begin_turn(self, handle: RequestHandle) -> None:
         """Record an accepted request as pending. If that fails, its client never gets the ID."""
-        response_id = handle.info.request_id
+        info = handle.info
         try:
-            await self.update_document(lambda each: each.begin_turn(response_id))
+            await self.update_document(lambda each: each.begin_turn(info.request_id))
+            if not info.idempotency_hash:
+                await self._service.release_request(info, self._key)
         except BaseException as error:
-            if not (handle.is_repeat and is_absence(error)):
-                handle.abandon()
-                raise
-        # If this fails, the call that receives the completion still appends the turn.
-        confirmation = self._retry_step(
-            lambda: self.update_document(lambda each: each.confirm_turn(response_id)),
-            APPEND_TIMEOUT_S,
-        )
-        if handle.info.mode is Mode.BACKGROUND or handle.info.idempotency_hash:
-            await confirmation  # Such a turn outlives its call.
-        else:
-            self._request.side_task = self._runtime.spawn_task(confirmation)
+            if handle.is_repeat and is_absence(error):
+                return
+            handle.abandon()
+            if info.idempotency_hash and is_absence(error):  # The conversation's delete missed it.
+                await self.delete_response(info.request_id)
+            raise
 
     async def remove_turn(self, response_id: str) -> None:
         try:
@@ -196,50 +209,26 @@ class ConversationAccess:
         try:
             await self._service.delete(self._tenant, response_id, self._key)
         except RequestError as error:
-            if not is_absence(error):
+            if not (is_absence(error) or self._service.is_in_lost_metro(response_id)):
                 raise
 
-    async def _retry_step(
-        self, try_step: Callable[[], Awaitable[object]], timeout_s: float
-    ) -> Failure | None:
-        """Repeat `try_step` until it returns a true value. Return the failure at `timeout_s`.
-
-        A deleted conversation, or a key that was revoked during its call, needs no further try.
-        """
-        failure = failures.ARCHIVE_UNAVAILABLE
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(timeout_s):
-                while True:
-                    try:
-                        if await try_step():
-                            return None
-                    except RequestError as error:
-                        if is_absence(error) or error.failure.status == HTTPStatus.UNAUTHORIZED:
-                            return None
-                        failure = error.failure
-                    await asyncio.sleep(self._runtime.add_jitter(_RETRY_DELAY_S))
-        return failure
-
-    async def _end_turn(self, response_id: str, *, may_append: bool) -> Document | None:
-        """Return None if the response is unfinished, or its metro does not answer."""
+    async def _end_turn(self, response_id: str) -> Document | None:
+        """Return None if the response is unfinished. If its state is unknown, this raises."""
         try:
             state = await self._read_response(response_id)
-        except RequestError as error:
-            if error.failure.code != failures.METRO_UNAVAILABLE.code:
+        except RequestError:
+            if not self._service.is_in_lost_metro(response_id):
                 raise
-            return None
+            return await self.update_document(lambda each: each.skip_turn(response_id))
         if isinstance(state, RequestInfo):
             return None
-        if not state:
+        if not state or was_refused(state):
             return await self.update_document(lambda each: each.append_turn(response_id, ()))
-        if state.failure or not may_append:
-            has_failed = state.failure is not None
-            return await self.update_document(
-                lambda each: each.skip_turn(response_id, has_failed=has_failed)
-            )
+        if state.failure:
+            return await self.update_document(lambda each: each.skip_turn(response_id))
         items = await _list_turn_items(state)
         document = await self.update_document(lambda each: each.append_turn(response_id, items))
-        if document.lacks_items(response_id):
+        if response_id in document.pending_ids:
             self._is_full = True
         elif receipt := build_receipt(state):
             self._service.report_delivery(state.info, receipt, self._key)

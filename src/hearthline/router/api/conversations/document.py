@@ -43,9 +43,7 @@ class Document(msgspec.Struct, frozen=True):
     revision: int = 0
     """Makes each write's content new, so that no version of the object returns."""
     unused_ids: tuple[str, ...] = ()
-    """Responses that have failed, or that no client has seen complete. A delete must erase them."""
-    confirmed_ids: tuple[str, ...] = ()
-    """Those of `pending_ids` that any reader may append, because their clients have their IDs."""
+    """Responses that have failed. A delete must erase their input."""
 
     @property
     def size_bytes(self) -> int:
@@ -84,30 +82,14 @@ class Document(msgspec.Struct, frozen=True):
         self.check_turn_limit()
         return replace(self, pending_ids=(*self.pending_ids, response_id))
 
-    def confirm_turn(self, response_id: str) -> "Document":
-        """A reader may have skipped the turn since `begin_turn`, so this makes it pending again."""
-        if not self.lacks_items(response_id) or response_id in self.confirmed_ids:
-            return self
-        return replace(
-            self,
-            pending_ids=tuple(dict.fromkeys((*self.pending_ids, response_id))),
-            unused_ids=_remove_id(self.unused_ids, response_id),
-            confirmed_ids=(*self.confirmed_ids, response_id),
-        )
-
-    def lacks_items(self, response_id: str) -> bool:
-        return response_id in self.pending_ids or response_id in self.unused_ids
-
     def append_turn(self, response_id: str, items: Sequence[Item]) -> "Document":
-        """A turn whose `items` do not fit stays as it is."""
-        if not (self.lacks_items(response_id) and self.has_room(items)):
+        """A turn whose `items` do not fit stays pending."""
+        if not (response_id in self.pending_ids and self.has_room(items)):
             return self
         return replace(self.remove_turn(response_id), items=(*self.items, *items))
 
-    def skip_turn(self, response_id: str, *, has_failed: bool) -> "Document":
-        """A completed turn stays pending if it was confirmed after the caller's read."""
-        is_appendable = response_id in self.confirmed_ids and not has_failed
-        if response_id not in self.pending_ids or is_appendable:
+    def skip_turn(self, response_id: str) -> "Document":
+        if response_id not in self.pending_ids:
             return self
         return replace(self.remove_turn(response_id), unused_ids=(*self.unused_ids, response_id))
 
@@ -119,7 +101,6 @@ class Document(msgspec.Struct, frozen=True):
             items=tuple(item for item in self.items if item.response_id != response_id),
             pending_ids=_remove_id(self.pending_ids, response_id),
             unused_ids=_remove_id(self.unused_ids, response_id),
-            confirmed_ids=_remove_id(self.confirmed_ids, response_id),
         )
 
     def mark_deleted(self) -> "Document":

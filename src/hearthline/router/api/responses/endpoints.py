@@ -6,6 +6,7 @@ import functools
 from collections.abc import AsyncIterator
 
 import msgspec
+from msgspec.structs import replace
 
 from hearthline.journal.conversations import MAX_COPY_AGE_S, ConversationCopy
 from hearthline.journal.records import Outcome, RequestInfo
@@ -209,7 +210,9 @@ class ResponsesEndpoints(Endpoints):
 
         result = call.run_parser(build_submission)
         if own_input.has_reads and not isinstance(result, Refusal):
-            submission, _ = result
+            submission, is_streaming = result
+            if access and own_input.adds_turn and submission.idempotency_key is None:
+                result = replace(submission, is_held=True), is_streaming
             copies = (
                 conversation.encode_copies() if submission.conversation_state and not access else {}
             )
@@ -223,12 +226,7 @@ class ResponsesEndpoints(Endpoints):
         return result
 
     async def _handle_create(self, request: Request) -> Response | None:
-        try:
-            response = await super()._handle_create(request)
-        finally:
-            if task := request.side_task:
-                request.side_task = None
-                task.cancel()
+        response = await super()._handle_create(request)
         return (
             await self._prepare_response(request, response, is_replay=False) if response else None
         )
