@@ -80,6 +80,16 @@ async def test_keyed_additions_apply_once_through_lost_writes_and_replies(
     assert sorted(map(int, await list_texts(sdk, conversation_id))) == list(range(25))
 
 
+async def test_key_of_an_addition_outlasts_its_items_and_refuses_another_body(sdk, conversation_id):
+    keyed = {"extra_headers": {"Idempotency-Key": "key"}}
+    page = await add_text(sdk, conversation_id, "a", **keyed)
+    with expect_error(422, failures.KEY_REUSED.code):
+        await add_text(sdk, conversation_id, "b", **keyed)
+    await sdk.conversations.items.delete(page.first_id, conversation_id=conversation_id)
+    assert await add_text(sdk, conversation_id, "a", **keyed) == page
+    assert await list_texts(sdk, conversation_id) == []
+
+
 async def test_addition_without_a_key_is_not_retried_once_it_may_have_applied(
     sdk, service, objects, conversation_id
 ):

@@ -11,12 +11,15 @@ from msgspec.structs import replace
 
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.validation import create_invalid_request_error
+from hearthline.router import failures
 
 MAX_ITEM_BYTES = 4 << 20
 """With the IDs. A document then fits a link's frame even if it is incompressible."""
 MAX_ITEM_COUNT = 8192
 
 MAX_RUNNING_TURNS = 16
+MAX_KEY_COUNT = 1024
+"""A repeat of an older idempotency key is recognized only by its items' IDs."""
 
 _TOO_MANY_TURNS = Failure(
     429,
@@ -44,12 +47,14 @@ class Document(msgspec.Struct, frozen=True):
     """Makes each write's content new, so that no version of the object returns."""
     unused_ids: tuple[str, ...] = ()
     """Responses that have failed. A delete must erase their input."""
+    addition_digests: dict[bytes, bytes] = {}
+    """By the hash of an addition's idempotency key, oldest first: the digest of its items."""
 
     @property
     def size_bytes(self) -> int:
         return _count_bytes(self.items)
 
-    def has_room(self, items: Sequence[Item]) -> bool:
+    def has_capacity(self, items: Sequence[Item]) -> bool:
         has_count = len(self.items) + len(items) <= MAX_ITEM_COUNT
         return has_count and self.size_bytes + _count_bytes(items) <= MAX_ITEM_BYTES
 
@@ -61,9 +66,20 @@ class Document(msgspec.Struct, frozen=True):
         new_ids = {item.item_id for item in items}
         if not items or any(item.item_id in new_ids for item in self.items):
             return self
-        if not self.has_room(items):
+        if not self.has_capacity(items):
             raise create_size_error()
         return replace(self, items=(*self.items, *items))
+
+    def append_keyed_items(
+        self, items: Sequence[Item], key_hash: bytes, digest: bytes
+    ) -> "Document":
+        """A repeat adds nothing, also after a delete of its items."""
+        if known_digest := self.addition_digests.get(key_hash):
+            if known_digest != digest:
+                raise RequestError(failures.KEY_REUSED)
+            return self
+        digests = [*self.addition_digests.items(), (key_hash, digest)][-MAX_KEY_COUNT:]
+        return replace(self.append_items(items), addition_digests=dict(digests))
 
     def remove_item(self, item_id: str) -> "Document":
         items = tuple(item for item in self.items if item.item_id != item_id)
@@ -84,7 +100,7 @@ class Document(msgspec.Struct, frozen=True):
 
     def append_turn(self, response_id: str, items: Sequence[Item]) -> "Document":
         """A turn whose `items` do not fit stays pending."""
-        if not (response_id in self.pending_ids and self.has_room(items)):
+        if not (response_id in self.pending_ids and self.has_capacity(items)):
             return self
         return replace(self.remove_turn(response_id), items=(*self.items, *items))
 

@@ -143,14 +143,21 @@ class ConversationEndpoints:
         return Response(msgspec.json.encode(render_page(items, query, access.conversation_id)))
 
     async def _add_items(self, request: Request) -> Response:
-        """With an `Idempotency-Key`, a repeat gives its items the same IDs, and so adds none."""
+        """With an `Idempotency-Key`, a repeat gives its items the same IDs, and adds none."""
         access = self._open_conversation(request)
         key = parse_create_headers(request.call.head.headers).idempotency_key
         seed = key.encode() if key else self._runtime.generate_secret(_ITEM_ID_BYTES)
         items = await self._build_items(request, _parse_body(request, _Addition).items, seed)
+        digest = _compute_digest(*(item.item_id.encode() for item in items))
+
+        def append_items(document: Document) -> Document:
+            if key:
+                return document.append_keyed_items(items, _compute_digest(seed), digest)
+            return document.append_items(items)
+
         await access.read_for_addition()
         try:
-            await access.update_document(lambda each: each.append_items(items))
+            await access.update_document(append_items)
         except RequestError as error:
             may_retry = bool(key) or not access.has_uncertain_write
             return create_error_response(error.failure, may_retry=may_retry)
@@ -184,9 +191,12 @@ class ConversationEndpoints:
         resolved = await conversation.resolve_items()
         call.run_parser(lambda: [translate_item(e, f"items[{i}]") for i, e in enumerate(resolved)])
         encoded = [bytes(item) for item in conversation.own_items]
-        digest = hashlib.blake2s(b"\n".join([seed, *encoded]), digest_size=_ITEM_ID_BYTES)
-        prefix = f"item_{digest.hexdigest()}"
+        prefix = f"item_{_compute_digest(seed, *encoded).hex()}"
         return [Item(f"{prefix}_{index}", item) for index, item in enumerate(encoded)]
+
+
+def _compute_digest(*parts: bytes) -> bytes:
+    return hashlib.blake2s(b"\n".join(parts), digest_size=_ITEM_ID_BYTES).digest()
 
 
 def _parse_body(request: Request, body_type: type[_T]) -> _T:
