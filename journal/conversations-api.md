@@ -23,12 +23,29 @@ The cost is that a conversation is unavailable while its metro is, and keeps tha
 | The accepting router appends after the outcome | Its death, or a background request, loses the turn |
 | The outcome's commit records a task in etcd | A second queue, and the owner's metro may not be the conversation's |
 | Record the turn before the submission | It has no ID yet, and each refusal would cost two writes |
-| **Record the ID as pending during the prefill. The call that delivers a completion appends it, and any read appends a finished turn that was acknowledged** | Chosen |
+| **Record the ID as pending during the prefill. The call that delivers a completion appends it, and any read appends a turn that has completed** | Chosen |
 
 The acknowledgement waits for that write, and the request is abandoned if it fails. The call that delivers a completion appends the turn first, and fails if it cannot. At first it gave up silently after 2 s, which lost turns ([K981](bugs/K981.md)).
 Each change is idempotent, because a lost reply makes the writer apply it to its own result. An append counts as a delivery. Otherwise a keyed call could disconnect and read its answer from the items for free.
 
 A background turn that nobody fetches or reads within its retention is lost. Closing that gap needs the queue above.
+
+## Which turns belong to it
+
+The invariant: a turn that any call has reported as completed is in every later read. A turn without an idempotency key whose creation was refused is in none, and leaves no text.
+The difficulty is a write of the pending ID that fails, but may have taken effect. Its client gets 503 and retries, so the first request must not appear.
+
+| Option | Why not |
+|---|---|
+| A second write confirms the turn to readers | Built first. An outage between the two writes hid a completed turn ([K984](bugs/K984.md)). Waiting for it only moves the uncertainty to that write |
+| Readers append a turn whose delivery the journal has | Receipts are asynchronous, can be lost ([K130](bugs/K130.md)), and leave the journal with their bill |
+| A fetch gets 503 unless it can append | Old responses would depend on their conversation's metro |
+| Cancel the request when the write fails | A short turn has completed by then, and a reader may have appended it |
+| **Hold the request until the write has succeeded** | Chosen |
+
+A held request generates, but relays nothing, and its only possible outcome is a refusal. The release is a commit of its record, so an adopter refuses a held one too. Every completion therefore has a pending ID, and readers need nothing but the outcome.
+That replaced a read and a write of the object store with a read and a commit of the journal. They precede the first token only if the store's write outlasts the prefill.
+A keyed request is not held, because its key may have only one request. Its retry cannot double it anyway ([K1010](bugs/K1010.md)).
 
 ## What real clients did
 

@@ -1,15 +1,15 @@
 # K983: A conversation cannot be deleted whole while the metro of one of its turns is down
 
-**Severity:** availability
+**Severity:** limit
 
-**Issue:** Deleting a conversation gives 503 while a metro that ran one of its turns is down, also once that metro is declared lost. Its items are erased by the first try
+**Issue:** Deleting a conversation gives 503 while a metro that ran one of its turns is down, and so does reading it while such a turn is not yet appended. The first delete erases its items
 
-**Workaround:** Repeat the delete when the metro is back. Erase a lost metro's directory of the object store
+**Workaround:** Repeat the call when the metro is back, or declare it lost with `forwarding set --lost`. Then erase its directories of the object store, because deletes skip it
 
-**Status:** open
+**Status:** partly fixed. The 503 used to continue after the metro was declared lost.
 
 **Found by:** an independent model-run test
 
-**Cause:** Only a response's own metro can erase it, and the delete does not report success before that.
+**Why it remains:** Only a response's own metro can read or erase it. Any other reply could omit a completed turn, or report an erasure that has not happened.
 
-**Failed attempts:** None.
+**Test:** `test_read_fails_instead_of_omitting_a_turn_until_its_metro_is_declared_lost`

@@ -1,0 +1,17 @@
+# K1010: Rare cases in which a conversation does not have a turn
+
+**Severity:** limit
+
+**Issue:** A keyed turn that got a 503 still runs. If it is never repeated, it may or may not be appended, and in the second case the conversation's delete misses its input. A turn that nobody receives or reads within its retention is dropped
+
+**Workaround:** Repeat a keyed turn until it has an answer. Fetch each background turn
+
+**Status:** open
+
+**Found by:** the design of [conversations](../conversations-api.md#which-turns-belong-to-it)
+
+**Why it remains:** An idempotency key has one request, so a failed write cannot refuse it. Its input expires with the response. Appending a turn without any call would need a queue in the journal.
+
+Two more cases follow from the bounds. If concurrent additions leave no capacity for a running turn, it completes but stays pending, and further turns get 400 until items are deleted. A page of items that follows a deleted item gets 400.
+
+**Failed attempts:** None was built.
