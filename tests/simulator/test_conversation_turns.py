@@ -199,7 +199,7 @@ def test_conversation_has_exactly_the_turns_that_were_reported_as_completed(seed
         assert await api.list_inputs(own_id, conversation_id) in expected
         await api.call_until_success(own_id, "DELETE", f"conversations/{conversation_id}")
         for outcome in list_stored_outcomes(cluster):
-            assert not (outcome.history or outcome.events or outcome.info.api_context)
+            assert not (outcome.conversation_state or outcome.events or outcome.info.api_context)
 
     async def run_steps():
         for index in range(TURN_COUNT):
