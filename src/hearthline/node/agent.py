@@ -61,7 +61,7 @@ DRAIN_TIMEOUT_S = 60.0
 STOPPING_REASON = "the agent is stopping"
 _PING_STATES_MAX_AGE_S = 0.1
 _MAX_PROBE_DELAY_S = 0.01
-"""A router times a reservation as a probe of the link, so a `Report` precedes a later pull."""
+"""The delay after which a `Report` precedes a pull, because a router times the first reply."""
 _SWEEP_INTERVAL_S = 1.0
 _MIN_TIMER_DELAY_S = 0.001
 _STOP_POLL_INTERVAL_S = 0.01
@@ -161,6 +161,7 @@ class Agent:
         return self.ledger.count_resources() | self._attempts.count_resources()
 
     def handle_link_open(self, link: Link) -> None:
+        """Send `Hello` on a new link."""
         gpus = []
         for engine in self.config.engines:
             watts = round(min(compute_work_watts(engine, engine.slots), MAX_COUNT))
@@ -245,7 +246,10 @@ class Agent:
             self._pull_queued(now)
 
     def _send_reply(self, link: Link, reply: Pull | Decline) -> None:
-        """A pull gets the request accepted, so it waits for proof that the engine responds."""
+        """Send the answer to a reservation.
+
+        A pull gets the request accepted, so it first waits for proof that the engine responds.
+        """
         route = link, reply.handle
         reservation = self.ledger.find_reservation(route)
         if reservation is None or isinstance(reply, Decline):
@@ -270,6 +274,7 @@ class Agent:
             link.send(reply)
 
     def _handle_grant(self, link: Link, grant: Grant, now: float) -> None:
+        """Start an attempt on the slot that `grant.handle` holds, or reject the grant."""
         grant = replace(grant, body=read_grant_body(grant), is_compressed=False)
         try:
             if self._attempts.is_known((grant.request_id, grant.attempt)):
@@ -377,6 +382,7 @@ class Agent:
             self._timer_at = due_at
 
     def _handle_timer(self) -> None:
+        """Enforce the power lease and, every `_SWEEP_INTERVAL_S`, the other timeouts."""
         now = self._runtime.get_time()
         self._timer, self._timer_at = None, math.inf
         is_sweep_due = now + _MIN_TIMER_DELAY_S >= self._sweep_at

@@ -25,12 +25,15 @@ from hearthline.runtime import Runtime
 _MAX_MESSAGE_LENGTH = 500
 _MAX_TOKENS_PER_EVENT = 4
 _REPLAY_MESSAGE_BYTES = 32 << 10
-"""A router counts its link as silent until a whole message has arrived."""
+"""The size of a replay's messages. A router counts a link as silent until a whole one arrives."""
 
 
 class State(enum.Enum):
     WAITING = enum.auto()
-    """For its turn to prefill. A call that was cancelled for another prefill may still be open."""
+    """Awaiting its turn to prefill.
+
+    A call that was cancelled for another prefill may still be open.
+    """
     RUNNING = enum.auto()
     FINISHED = enum.auto()
     STOPPING = enum.auto()
@@ -47,7 +50,9 @@ def send_stop(route: Route, reason: StopReason, message: str = "", token_count: 
 
 
 class Attempt:
-    """The `EngineListener` of one grant. `handle_change` follows each change of the GPU's load.
+    """Runs one grant on its engine, and sends the output to the router that holds the attempt.
+
+    `handle_change` is called after each change of the GPU's load.
 
     No method that the agent calls invokes `handle_change` before it returns.
     """
@@ -91,7 +96,7 @@ class Attempt:
         self._usage = b""
         self._start_share_s, self._gpu_share = self.gpu.advance_share_clock(now), 1.0
         self._first_call_cached_tokens = math.inf
-        """Estimated at its cancel. The count of a later call includes this attempt's own work."""
+        """The first call's tokens, estimated at its cancel. A later call counts them as cached."""
         self._last_output_decode_time = 0.0
         self._stop_timer: asyncio.TimerHandle | None = None
         self._call: EngineCall | None = None
@@ -217,6 +222,7 @@ class Attempt:
             self._handle_change(self)
 
     def handle_finish(self, chunk: JsonObject, usage: JsonObject | None) -> None:
+        """Send the last event with the usage, and update the GPU's learned rates."""
         if not self._try_add_chunk(chunk):
             return
         gpu, job, now = self.gpu, self.job, self._get_time()
@@ -272,6 +278,7 @@ class Attempt:
         return self.state is State.RUNNING
 
     def _record_output(self, token_count: int) -> None:
+        """Count new tokens. Send the first at once, and schedule a flush for later ones."""
         first_output, now = self.job.first_output, self._get_time()
         self.gpu.record_output(self.job, token_count, now)
         self._last_output_decode_time = self.gpu.get_decode_time(now)

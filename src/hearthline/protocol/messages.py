@@ -55,19 +55,20 @@ _RequestId = Annotated[str, msgspec.Meta(max_length=200)]
 
 
 class Fields(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    """Base class of the messages and their parts, which are encoded as arrays."""
     pass
 
 
 class GpuInfo(Fields, frozen=True):
-    """What does not change while the agent runs."""
+    """The properties of a GPU that do not change while the agent runs."""
 
     model: Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
     context_tokens: _Count
     slots: _SlotCount
     active_watts: _Count = 0
-    """What it draws above idle with every slot in use. 0 from release 0.8.0."""
+    """The power above idle with every slot in use. An agent of release 0.8.0 sends 0."""
     model_version: Annotated[str, msgspec.Meta(max_length=63)] = ""
-    """It selects the canaries of the GPU's audits."""
+    """The version of the model, which selects the canaries of the GPU's audits."""
 
 
 class SlotLimit(enum.IntEnum):
@@ -95,7 +96,7 @@ class GpuAnomalies(Fields, frozen=True):
     baseline: BaselineRate | None = None
     """Set while only a few tenants' requests have slowed the learned prefill rate."""
     is_isolating: bool = False
-    """It takes no work until a request that two crashes have hit has ended."""
+    """Whether the GPU takes no work until a request that two crashes have hit has ended."""
     recovery_age_ms: _Count | None = None
     """Time since the latest recovery: the engine's first completion after a crash."""
 
@@ -110,17 +111,17 @@ class GpuState(Fields, frozen=True):
     backlog_ms: _Count
     """Time until the engine has finished the interactive prefills already granted."""
     prefill_tokens_per_s: _Rate
-    """Learned, in the estimated tokens of `Reserve.prompt_tokens`."""
+    """The learned prefill rate, in the estimated tokens of `Reserve.prompt_tokens`."""
     decode_tokens_per_s: _Rate
-    """Learned, for a single stream."""
+    """The learned decode rate of a single stream."""
     mean_used_slots: _Ratio = 0.0
     """The moving average of `used_slots`."""
     inflow_tokens_per_s: _Count = 0
     """The moving average of the prompt and output tokens added to the engine's cache."""
     prefill_slowdown: _Ratio = 0.0
-    """n uncached tokens take n / `prefill_tokens_per_s` x (1 + this x n / 1000)."""
+    """n uncached tokens take n / `prefill_tokens_per_s` x (1 + `prefill_slowdown` x n / 1000)."""
     decode_slowdown: _Ratio = 0.0
-    """Beside m other streams, a token takes (1 + this x m) / `decode_tokens_per_s`."""
+    """With m other streams, a token takes (1 + `decode_slowdown` x m) / `decode_tokens_per_s`."""
     flex_slots: _SlotCount = 0
     cache_tokens: _Count = 0
     """The learned size of the engine's prefix cache, or 0 before the first eviction."""
@@ -135,7 +136,7 @@ _CapabilityNames = Annotated[
 GpuCapabilities: TypeAlias = Annotated[
     tuple[_CapabilityNames | None, ...], msgspec.Meta(max_length=MAX_GPU_COUNT)
 ]
-"""For each GPU: its `Capability` names, or None until the agent has identified its engine.
+"""Each GPU's `Capability` names, or None until the agent has identified its engine.
 
 A router ignores the names that it does not know.
 """
@@ -211,9 +212,12 @@ class Hello(Fields, frozen=True, tag=1):
     release: Annotated[str, msgspec.Meta(max_length=40)] = ""
     """The agent's version."""
     instance_id: Annotated[bytes, msgspec.Meta(max_length=16)] = b""
-    """Random for each start of the agent. It tells a redial from a second machine with this ID."""
+    """A random value for each start of the agent.
+
+    It tells a redial from a second machine with this node ID.
+    """
     capabilities: GpuCapabilities = ()
-    """Empty from release 0.8.0."""
+    """An agent of release 0.8.0 sends none."""
     profile: Annotated[str, msgspec.Meta(max_length=63)] | None = None
     """The newest profile that the home runs. Empty before its first, and None without updates."""
     accepts_calls: bool = False
@@ -225,7 +229,10 @@ class Welcome(Fields, frozen=True, tag=2):
 
     version: int
     kv_cache_bits: Annotated[tuple[int, ...], msgspec.Meta(max_length=MAX_GPU_COUNT)] = ()
-    """For each GPU, that of its model's catalogue entry, or 0. Empty without a catalogue."""
+    """The KV cache bits in the catalogue entry of each GPU's model, or 0.
+
+    Empty without a catalogue.
+    """
     accepts_calls: bool = False
     """Whether the router answers the calls of `home_calls`."""
 
@@ -241,7 +248,7 @@ class Directory(Fields, frozen=True, tag=4):
 
     groups: list[list[str]]
     neighbours: dict[str, list[str]] | None = None
-    """To a node of the sender's metro: addresses of each metro that it also serves."""
+    """The addresses of each other metro that the node also serves. Sent only to a local node."""
 
 
 class SlotCounts(Fields, frozen=True):
@@ -250,7 +257,7 @@ class SlotCounts(Fields, frozen=True):
     model: str
     total: _Count
     by_tenant: dict[str, _Count]
-    """Only the largest tenants."""
+    """The slots of the largest tenants only."""
     is_flex: bool = False
 
 
@@ -261,23 +268,23 @@ class Counters(Fields, frozen=True):
     crash_counts: dict[str, float]
     """Recent engine crashes that each tenant has caused."""
     absent_models: tuple[str, ...] = ()
-    """Without a catalogue: the models whose homes have left, which a new router cannot know."""
+    """The models whose homes have left, which a new router without a catalogue cannot know."""
     deleted_ids: list[str] = []
-    """Of other routers' outcomes that were deleted since the previous `Counters`."""
+    """The IDs of other routers' outcomes that were deleted since the previous `Counters`."""
 
 
 class Ping(Fields, frozen=True, tag=5):
-    """From a router, on any link that it has not measured for a second. Answered by `Report`."""
+    """Router to node, on a link that it has not measured for a second. Answered by `Report`."""
 
     ping_id: int
     unused_1: tuple[()] = ()
     unused_2: int = 1
     unused_3: None = None
-    """These three keep the positions of the later fields."""
+    """The three unused fields keep the positions of the later ones."""
     is_session_certain: bool | None = None
-    """To a node, when it changes. While it is False, the attempts may have another owner."""
+    """Sent when it changes. While it is False, the attempts may have another owner."""
     heartbeat_age_ms: int | None = None
-    """With an uncertain session, at each late heartbeat: the time since that was sent."""
+    """The time since the last committed heartbeat was sent. Set only for an uncertain session."""
 
 
 class Report(Fields, frozen=True, tag=6):
@@ -293,7 +300,7 @@ class Report(Fields, frozen=True, tag=6):
     ] = ()
     """The requests of running attempts whose router is gone or silent. The receiver adopts them."""
     capabilities: GpuCapabilities = ()
-    """Unless empty, it replaces `Hello.capabilities`."""
+    """Replaces `Hello.capabilities`, unless it is empty."""
 
 
 class Reserve(Fields, frozen=True, tag=7):
@@ -303,7 +310,7 @@ class Reserve(Fields, frozen=True, tag=7):
     gpu_index: int
     prompt_tokens: int
     prefixes: list[Prefix]
-    """Shortest first. The last is the whole prompt."""
+    """The prompt's prefixes, shortest first. The last is the whole prompt."""
     time_left_ms: int
     """Limit on `Pull.first_token_ms`. The router has already subtracted the link's delay."""
     hold_ms: int
@@ -312,7 +319,10 @@ class Reserve(Fields, frozen=True, tag=7):
     """How long the node may queue the reservation. One that only holds delay is always queued."""
     priority: Priority = Priority.NEW
     is_suspect: bool = False
-    """The request may have crashed an engine. Without `crashes`, a GPU runs one at a time."""
+    """Whether the request may have crashed an engine.
+
+    Without `crashes`, a GPU runs one at a time.
+    """
     target_ms: int | None = None
     """Like `time_left_ms`, for the earlier due time that the node tries first.
 
@@ -323,7 +333,7 @@ class Reserve(Fields, frozen=True, tag=7):
     max_backlog_ms: int | None = None
     """Limit on the GPU's prefill backlog, including this request."""
     crashes: CrashHistory | None = None
-    """With `is_suspect`. It decides which work the request may run beside."""
+    """The crashes of a suspect, which decide what work it may run beside."""
     tenant_key: int = 0
     """A hash that tells tenants apart, or 0 for `Priority.FLEX`."""
 
@@ -353,7 +363,7 @@ class Release(Fields, frozen=True, tag=10):
 
     handle: int
     is_attempt: bool = False
-    """The router has lost the request of this attempt, which is unclaimed from now on."""
+    """Whether `handle` names an attempt whose request the router has lost. It is then unclaimed."""
 
 
 class Grant(Fields, frozen=True, tag=11):
@@ -369,19 +379,22 @@ class Grant(Fields, frozen=True, tag=11):
     is_compressed: bool = False
     """Whether `body` is a zstd frame that states its content size."""
     max_overrun_ms: int | None = None
-    """The node rejects a grant that has no engine call this long after `time_left_ms`. Signed."""
+    """The limit on the engine call's start, relative to `time_left_ms`.
+
+    It may be negative. The node rejects a grant that misses it.
+    """
     prompt_tokens: int = 0
-    """Only for `Priority.FLEX`, whose reservation is made before the request is chosen."""
+    """Set only for `Priority.FLEX`, whose reservation is made before the request is chosen."""
     prefixes: tuple[Prefix, ...] = ()
-    """Only for `Priority.FLEX`."""
+    """Replaces `Reserve.prefixes`, only for `Priority.FLEX`."""
     is_suspect: bool = False
-    """Only for `Priority.FLEX`. It replaces `Reserve.is_suspect`."""
+    """Replaces `Reserve.is_suspect`, only for `Priority.FLEX`."""
     flush_interval_ms: Annotated[int, msgspec.Meta(ge=0, le=1000)] = 0
     """Unless 0, the period of the `Events` of a stream that is far enough ahead of its reader."""
     flush_offset_ms: _Count = 0
     """The start of one such period, from the grant's arrival."""
     crashes: CrashHistory | None = None
-    """Only for `Priority.FLEX`."""
+    """Replaces `Reserve.crashes`, only for `Priority.FLEX`."""
 
 
 class Events(Fields, frozen=True, tag=12):
@@ -393,7 +406,7 @@ class Events(Fields, frozen=True, tag=12):
     token_count: _Count = 0
     """The attempt's tokens so far, or 0 if more messages of a replay follow."""
     is_provisional: bool = False
-    """The attempt may end with `INVALID_OUTPUT`, so no client gets its events before `Finish`."""
+    """Whether the attempt may end with `INVALID_OUTPUT`, so that events must wait for `Finish`."""
 
 
 class Finish(Fields, frozen=True, tag=13):
@@ -417,9 +430,9 @@ class Stopped(Fields, frozen=True, tag=14):
     token_count: _Count = 0
     """How many tokens the engine had generated."""
     is_shared_crash: bool = False
-    """With `ENGINE_FAILED`: the true reason is `SHARED_CRASH`."""
+    """Whether `ENGINE_FAILED` stands for `SHARED_CRASH`."""
     is_invalid_output: bool = False
-    """With `INVALID_REQUEST`: the true reason is `INVALID_OUTPUT`."""
+    """Whether `INVALID_REQUEST` stands for `INVALID_OUTPUT`."""
 
 
 class Adopt(Fields, frozen=True, tag=15):

@@ -20,9 +20,9 @@ class CommitOrder(enum.Enum):
     WITH_GRANT = enum.auto()
     """The commit overlaps the prefill."""
     BEFORE_GRANT = enum.auto()
-    """A repeat of its idempotency key starts no work, unless waiting would make a request late."""
+    """A repeat of the idempotency key then starts no work. The grant waits only while it can."""
     BEFORE_SEARCH = enum.auto()
-    """It is acknowledged without a node, and then starts like moved work."""
+    """The request is acknowledged without a node, and then starts like moved work."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -32,7 +32,7 @@ class RequestPolicy:
     priority: Priority = Priority.NEW
     """The queue of its first search. Work in `Priority.FLEX` waits for idle GPUs, and yields."""
     deadline_s: float = TARGET_FIRST_TOKEN_S
-    """The default. For `Priority.NEW` it grows with the prompt."""
+    """The default first-token deadline. For `Priority.NEW` it grows with the prompt."""
     commit_order: CommitOrder = CommitOrder.WITH_GRANT
     has_first_token_target: bool = True
     """Whether a late first token counts as a miss."""
@@ -43,9 +43,9 @@ class RequestPolicy:
     is_id_disclosed: bool = True
     """Whether the client learns the ID before the outcome, and so can follow the request."""
     is_background: bool = False
-    """The submitter leaves after the acknowledgement."""
+    """Whether the client disconnects after the acknowledgement, and fetches the result later."""
     is_keyed: bool = False
-    """A repeat of its idempotency key can find it."""
+    """Whether the request has an idempotency key, by which a repeat can find it."""
 
     @property
     def is_flex(self) -> bool:
@@ -53,7 +53,7 @@ class RequestPolicy:
 
     @property
     def needs_reader(self) -> bool:
-        """Whether it is cancelled once no client has waited for it for `READER_TIMEOUT_S`."""
+        """Whether the request is cancelled after `READER_TIMEOUT_S` without a waiting client."""
         return not (self.is_keyed or self.is_background)
 
 

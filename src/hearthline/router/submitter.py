@@ -1,4 +1,4 @@
-"""The way of a client's new request through a router. Each step calls only later ones.
+"""The path of a client's new request through a router. Each step calls only later ones.
 
 | Step                                      | Class              |
 |-------------------------------------------|--------------------|
@@ -80,9 +80,10 @@ class Submitter:
         raise failures.create_client_error(failures.REPEAT_OVERDUE, self._add_jitter)
 
     def _is_late_key_refusal(self, submission: Submission, failure: Failure) -> bool:
-        """A repeat reads its key's earlier request before its own admission, with no time limit.
+        """Return whether a slow lookup of the idempotency key has made the refusal `failure` late.
 
-        If those reads have used up the time for a refusal, they are its cause.
+        A repeat reads its key's earlier request before its own admission, with no time limit. If
+        those reads have used up the time for a refusal, they are its cause.
         """
         now, received_at = self._get_time(), submission.received_at
         if submission.idempotency_key is None or now <= received_at + TARGET_FIRST_TOKEN_S:

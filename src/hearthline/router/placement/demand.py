@@ -16,7 +16,10 @@ from hearthline.router.fleet.pools import Pool, predict_prefill_s
 from hearthline.router.policy import RequestPolicy
 
 MAX_SEARCH_S = TARGET_FIRST_TOKEN_S - 0.05
-"""From a request's arrival. The remainder is for a late timer, and for writing the refusal."""
+"""The limit on a search, from the request's arrival.
+
+The rest of the target is for a late timer, and for writing the refusal.
+"""
 
 # The default deadlines are part of the API.
 _DEADLINE_OVERHEAD_S = 0.2
@@ -27,23 +30,27 @@ _DEADLINE_RTT_COUNT = 3
 
 @dataclass(slots=True)
 class Demand:
-    """A search changes it only with `extend_deadline`. Its times are from `Runtime.get_time`."""
+    """The input of a search for a GPU. A search changes it only with `extend_deadline`.
+
+    Its times are from `Runtime.get_time`.
+    """
 
     tenant: str
     model: str
     prompt: Prompt
     started_at: float
     deadline_at: float
-    """For the first token of new work, and the first start of flex work. Moved work has none."""
+    """When new work must have its first token, or flex work must start. Infinite for moved work."""
     priority: Priority
     is_interactive: bool
     """Whether a client waits for the first token, so that missing the target has a cost."""
     is_above_share: bool = False
-    """The tenant holds its fair share of this metro's slots, so only neighbours are asked."""
+    """Whether the tenant holds its fair share of this metro's slots, so only neighbours are asked.
+    """
     is_tenant_overloaded: bool = False
-    """This tenant is being refused, so a round without an offer ends the search."""
+    """Whether the tenant is being refused, so that a round without an offer ends the search."""
     is_starved: bool = False
-    """Several searches of this moved request have failed."""
+    """Whether several searches of this moved request have failed."""
     min_context_tokens: int = 0
     """The least context that is worth trying, if an engine has already found its own too small."""
     waited_s: float = 0.0
@@ -57,9 +64,12 @@ class Demand:
     excluded_node_ids: tuple[str, ...] = ()
     """Nodes that must not be offered, because they have refused the request."""
     may_spill: bool = True
-    """False if the tenant has a fixed metro: no neighbour's home may get its work."""
+    """Whether a neighbouring metro's homes may get the work.
+
+    False if the tenant's metro is fixed.
+    """
     is_suspect: bool = False
-    """It may have crashed an engine. See `Reserve.is_suspect`."""
+    """Whether the request may have crashed an engine. See `Reserve.is_suspect`."""
     crashes: CrashHistory | None = None
     required_gpu: Gpu | None = None
     """The only GPU to ask, even if its home is withheld."""
@@ -67,7 +77,7 @@ class Demand:
     """The round trip that a default deadline allows for. Infinite for any other deadline."""
 
     def extend_deadline(self, rtt_s: float) -> None:
-        """Follow links that have become slower since the request's arrival."""
+        """Extend a default deadline if links have become slower since the request's arrival."""
         if rtt_s > self.deadline_rtt_s:
             self.deadline_at += _DEADLINE_RTT_COUNT * (rtt_s - self.deadline_rtt_s)
             self.deadline_rtt_s = rtt_s

@@ -81,7 +81,10 @@ class Search:
         self._timeout_at = -math.inf
 
     def advance(self) -> None:
-        """Wait for replies, start a round, or deliver the result. The first call starts."""
+        """Wait for replies, start a round, or deliver the result.
+
+        The first call starts the search.
+        """
         if not (handle_result := self._handle_result):
             return
         self._is_advance_scheduled = False
@@ -129,7 +132,10 @@ class Search:
             self._contention += self._costs.rate_decline(reservation.gpu, now)
 
     def _compute_refusal_time(self) -> float:
-        """Slow links or GPUs stretch a deadline, but never delay a refusal."""
+        """Return when the search gives up.
+
+        Slow links or GPUs stretch a deadline, but not this time.
+        """
         demand, costs, round_s = self._demand, self._costs, self._round_s
         # The router's stall before the search and its lag after it count, but leave one round.
         limit_s = MAX_SEARCH_S - demand.reply_delay_s
@@ -141,7 +147,10 @@ class Search:
         return min(refuse_at, max(self._busy_at, self._started_at + response_s))
 
     def _record_answer(self, reservation: Reservation, *, is_pending: bool) -> bool:
-        """Return whether the search is still running."""
+        """Record a node's answer, and schedule `advance`.
+
+        Return whether the search is still running.
+        """
         reservation.is_answered = True
         if not self._has_reply and reservation.gpu.node.is_open:
             self._has_reply = True
@@ -155,7 +164,9 @@ class Search:
         return self._handle_result is not None
 
     def _follow_slow_links(self, first: Reservation) -> None:
-        """If even the first reply is slow, the links have turned gray before their median shows it.
+        """Lengthen the rounds if even the first reply is slow.
+
+        The links have then turned gray before their median shows it.
 
         A search of links that were all known to be gray shows only that the others are busy.
         """
@@ -196,6 +207,7 @@ class Search:
         return True
 
     def _wait_for_any_offer(self, now: float) -> bool:
+        """Start another round, or wait for pending replies. Return False to refuse the request."""
         has_time = max(now, self._timeout_at) < self._refuse_at
         unanswered_count = 0
         for reservation in self._pending.values():
@@ -265,6 +277,7 @@ class Search:
         return True
 
     def _reserve_gpu(self, gpu: Gpu, cost: float, now: float) -> None:
+        """Send `Reserve` to `gpu`, whose estimated cost is `cost`."""
         demand, costs = self._demand, self._costs
         reservation = self._pending[gpu] = Reservation(self, gpu, demand.deadline_at, now)
         reservation.cost, self._lowest_cost = cost, min(cost, self._lowest_cost)
@@ -298,7 +311,8 @@ class Search:
         )
 
     def _price_offer(self, offer: Reservation, granted_at: float) -> float:
-        """Return infinity for an offer that must not be granted."""
+        """Return the cost of a grant of `offer` at `granted_at`, or infinity if it would be late.
+        """
         gpu, pull, demand = offer.gpu, offer.pull, self._demand
         if not pull or offer.predict_first_token(granted_at) > demand.deadline_at:
             return math.inf

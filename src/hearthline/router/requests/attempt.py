@@ -33,10 +33,16 @@ from hearthline.router.requests.stalls import StallDetector
 from hearthline.router.requests.token_estimates import estimate_output_tokens
 
 _CANCEL_TIMEOUT_S = 3.4
-"""An honest node reports a stop within 3 s. Time in which its link does not answer is extra."""
+"""The wait for `Stopped`, which an honest node sends within 3 s.
+
+Time in which its link does not answer is not counted.
+"""
 _CANCEL_POLL_INTERVAL_S = 0.2
 _STOP_TIMEOUT_S = UNCLAIMED_TIMEOUT_S + 1.5
-"""The node checks its timeouts once a second, and its engine needs time to drop the call."""
+"""The time by which a node stops an unclaimed attempt.
+
+It checks its timeouts once a second, and its engine needs time to drop the call.
+"""
 _MAX_REPLAY_S = 1.0
 _TOO_LARGE_MESSAGE = f"the attempt's output exceeds {MAX_OUTPUT_BYTES} bytes"
 
@@ -48,7 +54,10 @@ class AttemptListener(Protocol):
 
 
 class Attempt:
-    """Receives on one handle until `end`. After that `events` never changes."""
+    """Receives one attempt's events from its node, validates them, and relays them to streams.
+
+    After `end`, `events` never changes.
+    """
 
     __slots__ = (
         "_get_time",
@@ -94,16 +103,19 @@ class Attempt:
         """`predicted_at` is the time of the first token, and infinite for an adopted attempt."""
         self.node = node
         self.gpu_index: int | None = None
-        """Unknown for an adopted attempt."""
+        """The GPU's index in its node, or None for an adopted attempt."""
         self.events: list[Event] = []
         """Everything but the event with the finish reason, which waits for the commit."""
         self.streams: Collection[Stream] = ()
-        """They get each event, as the attempt `number`. Empty until the relay may start."""
+        """The streams that get each event, as attempt `number`. Empty until the relay may start."""
         self.number = 0
         self.has_schema = False
-        """Otherwise `Events.is_provisional` is ignored, or a node could delay any stream."""
+        """Whether `Events.is_provisional` is obeyed.
+
+        If it always were, a node could delay any stream.
+        """
         self.is_canary = False
-        """The router's own request: a canary or a probe."""
+        """Whether the request is the router's own: a canary or a probe."""
         self.is_grant_late = False
         """Whether a slow commit has outlasted the hold, so that the node may reject the grant."""
         self.is_late = False
@@ -113,7 +125,7 @@ class Attempt:
         self._is_provisional = False
         self.age_at_adoption_s = 0.0
         self.may_have_been_streamed = False
-        """By an earlier owner, until the node's replay ends. A reference gives those events."""
+        """Whether an earlier owner may have streamed events whose replay has not ended yet."""
         self._inherited_event_count = 0
         self.started_at, self.predicted_at, self.ended_at = now, predicted_at, math.inf
         self.stall_detector = StallDetector(node, now, predicted_at)
@@ -123,10 +135,10 @@ class Attempt:
         self._gpu_share: float | None = None
         self._sanitizer = ChunkSanitizer()
         self.token_count = 0
-        """In `events`. It errs low during a replay."""
+        """The number of tokens in `events`. It errs low during a replay."""
         self._output_bytes = 0
         self._received_bytes = 0
-        """As the node counts the output. The re-encoding can lengthen a chunk."""
+        """The output's size as the node counts it. The re-encoding can lengthen a chunk."""
         self._relayed_event_count = self._relayed_token_count = 0
         node.add_receiver(handle, self)
 
@@ -167,7 +179,7 @@ class Attempt:
             write_new_events(stream.cursor, stream.sink, self.number, self.events)
 
     def measure_progress(self) -> Progress:
-        """Call this after `end`."""
+        """Return the attempt's token counts and GPU time. Call this after `end`."""
         gpu_s = max(0.0, self.ended_at - self.started_at - self.node.health.rtt_s)
         if gpu_s > _MAX_REPLAY_S:  # Otherwise it may have ended long before its adoption.
             gpu_s += self.age_at_adoption_s
@@ -178,7 +190,10 @@ class Attempt:
         return Progress(*counts, math.ceil(1000 * gpu_s), self.list_relayed_events(), share)
 
     def list_relayed_events(self) -> list[Event]:
-        """Return nothing during a replay, since a client may have seen more than it has so far."""
+        """Return the events that a client may have seen.
+
+        During a replay, return none, since a client may have seen more than has arrived so far.
+        """
         if self.may_have_been_streamed:
             return []
         return self.events[: max(self._relayed_event_count, self._inherited_event_count)]
@@ -211,6 +226,7 @@ class Attempt:
         return stop.reason is not StopReason.SUPERSEDED and not (stop.token_count or self.events)
 
     def _append_events(self, sequence: int, events: list[Event], token_count: int) -> None:
+        """Validate and relay `events`, of which the first has the number `sequence`."""
         if sequence != len(self.events):
             raise ProtocolError(f"got event {sequence}, expected {len(self.events)}")
         for event in events:
@@ -297,7 +313,7 @@ class Cancellation:
 async def wait_for_stop(
     fleet: Fleet, node_id: str, request_id: str, attempt: int, revision: int, unclaimed_s: float
 ) -> AttemptStopped:
-    """Repeat the `Cancel` on each new link, until the node answers or has stopped by itself.
+    """Repeat the `Cancel` on each new link, until the node answers or must have stopped anyway.
 
     `unclaimed_s` is for how long no router has held the attempt.
     """

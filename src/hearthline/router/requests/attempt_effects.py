@@ -18,7 +18,7 @@ from hearthline.router.requests.search_effects import SearchEffects
 from hearthline.router.requests.stalls import ProgressStatus
 
 _REPLAY_TIMEOUT_S = 5.0
-"""A node sends no replay of an attempt without output, so a call cannot wait for one for ever."""
+"""The limit on a call's wait for a replay. A node sends none for an attempt without output."""
 
 
 class AttemptEffects:
@@ -42,12 +42,13 @@ class AttemptEffects:
         """The previous attempt, until the commit that allows its `Cancel`."""
         self.abandoned_outputs: tuple[AttemptOutput, ...] = ()
         self.first_event: tuple[float, float, float] | None = None
-        """The times of its attempt's grant and of its arrival, and the link's round-trip time."""
+        """The first event's grant time, its arrival time, and the link's round-trip time."""
         self.replay_timeout_at = math.inf
         self._searches = searches
         self._readers = readers
 
     def send_grant(self, effect: events.SendGrant, now: float) -> None:
+        """Start an `Attempt` on the search's offer, and send the prompt to its node."""
         context, offer = self.context, self._searches.take_offer()
         dependencies, state, prompt = context.dependencies, context.state, context.work.prompt
         node, is_flex = offer.gpu.node, state.policy.is_flex
@@ -80,6 +81,7 @@ class AttemptEffects:
             attempt.handle_link_close("closed before the grant")
 
     def send_adopt(self, effect: events.SendAdopt, now: float) -> None:
+        """Ask the record's node to replay its running attempt to this router."""
         dependencies, state = self.context.dependencies, self.context.state
         info, record, policy = self.context.work.info, state.record, state.policy
         self.replay_timeout_at = now + _REPLAY_TIMEOUT_S
@@ -120,6 +122,8 @@ class AttemptEffects:
         self.dropped, self.current = attempt, None
 
     def stop_attempt(self, effect: events.StopAttempt, now: float) -> None:
+        """Send `Cancel` to the attempt's node, again on each new link, and report `AttemptStopped`.
+        """
         context, dropped, self.dropped = self.context, self.dropped, None
         losses = context.state.record.abandoned_attempts
         is_unclaimed = losses and losses[-1].cause == LossCause.LINK_CLOSED
@@ -176,6 +180,7 @@ class AttemptEffects:
     def handle_attempt_end(
         self, attempt: Attempt, result: events.Completed | events.AttemptLost
     ) -> None:
+        """Update the node's reputation with `result`, and pass `result` to the state machine."""
         context, blame = self.context, self.context.dependencies.blame
         if isinstance(result, events.AttemptLost):
             result = replace(

@@ -41,11 +41,11 @@ class RequestContext:
         self.state = state
         self.permit = permit
         self.apply_effect = apply_effect
-        """Deleted by the last effect, `Close`, so that no reference cycle outlives the request."""
+        """Runs one effect. `Close` deletes it, so that no reference cycle outlives the request."""
         self.has_write = False
         """Whether a journal write is in progress."""
         self.tick_at = 0.0
-        """Until then, a tick has nothing urgent to do."""
+        """The time before which the request needs no tick."""
         self._pending_events: list[events.RequestEvent] = []
 
     def handle_event(self, event: events.RequestEvent) -> None:

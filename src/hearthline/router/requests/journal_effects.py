@@ -30,9 +30,9 @@ from hearthline.store.interface import BATCH_DELAY_S, MAX_BATCH_DELAY_FACTOR
 _T = TypeVar("_T")
 _NO_PROGRESS = Progress()
 _PREFILL_SHARE = 1 / 4
-"""Of the predicted time to the first token, for which a creation may wait for its batch."""
+"""The share of the predicted first-token time for which a creation may wait for its batch."""
 _GRANT_WAIT_SHARE = 1 / 3
-"""Of the time for which a keyed request's grant can wait for the commit."""
+"""The share of a keyed grant's wait for the commit that the write may spend in its batch."""
 
 
 class KeyedCreation(Protocol):
@@ -86,10 +86,10 @@ class JournalEffects:
     ) -> None:
         self.context = context
         self.outcome: Outcome | None = None
-        """Set once it is committed."""
+        """The outcome, once it is committed."""
         self.usage: UsageRecord | None = None
         self.progress = _NO_PROGRESS
-        """Of the last attempt, once the outcome is decided."""
+        """The progress of the last attempt, set when the outcome is decided."""
         self.acknowledged_at: float | None = None
         self._attempts = attempts
         self._readers = readers
@@ -114,6 +114,7 @@ class JournalEffects:
             context.handle_event(events.Failed(failures.JOURNAL_FULL))
 
     def create_record(self, effect: events.CreateRecord, now: float) -> None:
+        """Start the write of the record and the prompt, with the key's claim if there is one."""
         context, creation, delay_s = self.context, self._creation, 0.0
         if attempt := self._attempts.current:
             delay_s = min(
@@ -154,6 +155,7 @@ class JournalEffects:
         self._start_write(send, self._handle_update)
 
     def commit_outcome(self, effect: events.CommitOutcome, now: float) -> None:
+        """Build the outcome and its bill, check the node's token counts, and start the write."""
         context, attempts = self.context, self._attempts
         dependencies, state, demand = context.dependencies, context.state, context.permit.demand
         attempts.release_capacity()
@@ -223,7 +225,7 @@ class JournalEffects:
         self._start_write(send, functools.partial(self._handle_outcome, outcome, recount))
 
     def close(self) -> None:
-        """Make no more tries, and give the prompt's share back."""
+        """Stop retrying the write, and remove the prompt from the tenant's journal share."""
         self.set_work_bytes(0)
         if self._write:
             self._write.stop()

@@ -31,7 +31,7 @@ class SearchEffects:
         self._search: Cancellable | None = None
         self._offer: Reservation | None = None
         self.max_overrun_ms: int | None = None
-        """For the first grant."""
+        """`Grant.max_overrun_ms` of the first grant."""
 
     def build_demand(self) -> Demand:
         """Return the request's demand, with what the refusals of nodes have shown."""
@@ -84,6 +84,7 @@ class SearchEffects:
         self._search = self._offer = None
 
     def _build_retry_demand(self, retries: RetryHistory, has_waited: bool, now: float) -> Demand:
+        """Return the demand of a moved request, which excludes the nodes that it should avoid."""
         dependencies, state = self.context.dependencies, self.context.state
         demand, is_flex = self.build_demand(), state.policy.is_flex
         if has_waited and not retries.refusal:  # No timeout would end a wait for another node.
@@ -105,7 +106,7 @@ class SearchEffects:
         )
 
     def _record_deadline(self, demand: Demand) -> None:
-        """The search may have extended it, and nothing has been stored or acknowledged yet."""
+        """Copy the deadline, which the search may have extended, into the uncommitted `Work`."""
         work, deadline_ms = (
             self.context.work,
             round(1000 * (demand.deadline_at - demand.started_at)),
@@ -115,6 +116,7 @@ class SearchEffects:
 
     @contain_errors
     def _handle_offer(self, offer: Reservation | None) -> None:
+        """Turn the search's result into an `Offered` or a `Failed` event."""
         context = self.context
         dependencies, state, demand = context.dependencies, context.state, context.permit.demand
         now, self._search = dependencies.runtime.get_time(), None
