@@ -43,7 +43,7 @@ class SharedBudget:
         return self.amounts.get(tenant, 0) + amount <= _THRESHOLD.compute_limit(free_amount)
 
     def compute_headroom(self, tenant: str) -> float:
-        """For large amounts, each of which lowers the limit."""
+        """Return how much more `tenant` may take, given that each amount also lowers the limit."""
         return _THRESHOLD.compute_headroom(self.amounts.get(tenant, 0), self.free_amount)
 
     def add_amount(self, tenant: str, change: int, *, is_adopted: bool = False) -> None:

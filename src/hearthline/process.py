@@ -34,7 +34,7 @@ def run_until_signal(
     stop_signals: Sequence[signal.Signals] = STOP_SIGNALS,
     max_cancel_count: int = 1,
 ) -> _T | None:
-    """Like `run_process`, but each of the first signals cancels `main`. The result is then None."""
+    """Act as `run_process`, but let each of the first signals cancel `main`, and return None."""
 
     async def cancel_on_signal() -> _T | None:
         received, task = watch_stop_signals(stop_signals), asyncio.create_task(main)

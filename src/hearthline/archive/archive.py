@@ -20,7 +20,7 @@ class Absence(enum.Enum):
     EXPIRED = enum.auto()
     ERASED = enum.auto()
     LOST = enum.auto()
-    """Its journal was lost between the log entry and the upload of its text."""
+    """The request's journal was lost between the log entry and the upload of its text."""
 
 
 class Archive:

@@ -13,7 +13,7 @@ from hearthline.runtime import Runtime
 
 DIRECTORY = "conversations"
 MIN_COUNTED_BYTES = 4096
-"""Towards the quota, for each object."""
+"""The minimum size that each object counts towards the quota."""
 ESTIMATE_INTERVAL_S = 60.0
 
 _NAME_BYTES = 16
@@ -36,11 +36,14 @@ class ObjectCall(msgspec.Struct, frozen=True):
 
 class ObjectReply(msgspec.Struct, frozen=True):
     data: bytes = b""
-    """Of a `READ`. Empty if the object is absent."""
+    """The content that a `READ` returns. Empty if the object is absent."""
     version: str = ""
     is_written: bool = False
     is_over_quota: bool = False
-    """Then a `CREATE` has no effect. The caller decides which replacements add text."""
+    """Whether the tenant is over its quota, so that a `CREATE` has no effect.
+
+    The caller decides which replacements add text.
+    """
 
 
 class _Estimate(NamedTuple):
@@ -57,7 +60,7 @@ class ConversationObjects:
         self._quota_bytes = quota_bytes
         self._runtime = runtime
         self._estimates: dict[str, _Estimate] = {}
-        """By tenant."""
+        """Each tenant's estimated size."""
 
     async def run_call(self, tenant: str, conversation_id: str, call: ObjectCall) -> ObjectReply:
         name = hashlib.blake2s(conversation_id.encode(), digest_size=_NAME_BYTES).hexdigest()
@@ -80,13 +83,16 @@ class ConversationObjects:
             await map_concurrently(self._objects.delete_object, (each.path for each in page))
 
     async def has_objects(self) -> bool:
-        """True also if the store is down."""
+        """Return whether the metro stores any conversation, and True if the store is down."""
         with contextlib.suppress(ObjectStoreUnavailableError):
             return bool(await self._objects.list_objects(self._directory, limit=1))
         return True
 
     async def estimate_bytes(self, tenant: str) -> float:
-        """Names are uniform, so one page from a random name on is a sample of a known share."""
+        """Estimate the size of the tenant's objects from one page, which starts at a random name.
+
+        Names are uniform, so that page is a sample of a known share.
+        """
         directory = f"{self._directory}/{tenant}"
         start = self._runtime.rng.randrange(int(_NAME_COUNT * (1 - _MIN_SAMPLED_SHARE)))
         page = await self._objects.list_objects(directory, f"{directory}/{start:032x}")

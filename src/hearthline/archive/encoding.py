@@ -25,7 +25,7 @@ def encode_object(value: object) -> bytes:
 
 
 def decode_object(path: str, data: bytes | None, value_type: type[_T]) -> _T:
-    """`data` is all or a part of the object `path`, or None if that is absent."""
+    """Decode `data`, which is all or a part of the object `path`, or None if that is absent."""
     try:
         if data is None:
             raise ValueError("it is absent")

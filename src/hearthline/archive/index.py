@@ -38,9 +38,9 @@ _Range: TypeAlias = tuple[str, int, int]
 class _Run(msgspec.Struct, frozen=True):
     name: str
     first_ids: list[str]
-    """Of each block."""
+    """The first request ID of each block."""
     offsets: list[int]
-    """Of each block, and of the run's end."""
+    """The offset of each block, and of the run's end."""
 
 
 class _Manifest(msgspec.Struct, frozen=True):
@@ -81,7 +81,10 @@ class IndexCache:
 
 
 class Index:
-    """One metro's index. Several writers may add the same rows at once."""
+    """Maps one metro's request IDs to their locations.
+
+    Several writers may add the same rows at once.
+    """
 
     def __init__(self, objects: ObjectStore, archive_name: str) -> None:
         self._objects = objects
@@ -99,7 +102,7 @@ class Index:
         return (await self._search_minute(minute, [request_id], cache)).get(request_id)
 
     async def find_locations(self, request_ids: Iterable[str]) -> _Rows:
-        """Return those of `request_ids` that the index has."""
+        """Return the locations of the requests in `request_ids` that the index has."""
         groups = self._group_by_minute(request_ids).items()
         found = await map_concurrently(lambda each: self._search_minute(*each), groups)
         return {key: location for rows in found for key, location in rows.items()}
@@ -155,7 +158,10 @@ class Index:
         return {key: location for rows in found for key, location in rows.items()}
 
     async def _add_run(self, minute: str, rows: _Rows, expires_s: float) -> None:
-        """A merged run stays until its minute expires, because a reader may have its manifest."""
+        """Add `rows` to the minute's manifest as a run, merging small runs if there are too many.
+
+        A merged run stays until its minute expires, because a reader may have its manifest.
+        """
         manifest, version = await self._read_manifest(minute)
         runs = sorted(manifest.runs, key=lambda run: run.offsets[-1])
         if len(runs) >= MAX_RUN_COUNT:
@@ -183,7 +189,10 @@ class Index:
 
 
 async def _encode_run(rows: _Rows) -> tuple[_Run, bytes]:
-    """The name is a hash of the content, so a repeated write creates no second object."""
+    """Encode `rows` as a run.
+
+    Its name is a hash of the content, so a repeated write creates no second object.
+    """
     request_ids, blocks = sorted(rows), []
     for index in range(0, len(request_ids), BLOCK_ROW_COUNT):
         block_ids = request_ids[index : index + BLOCK_ROW_COUNT]

@@ -24,23 +24,25 @@ class KeyEvidence(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 class LogEntry(msgspec.Struct, frozen=True, omit_defaults=True):
     cluster_id: int = 0
-    """Of the journal that it was made from. The first entry of each cluster is its fence.
+    """The cluster ID of the journal that the entry was made from.
+
+    The first entry of each cluster is its fence.
 
     It is 0 for migrated usage, which precedes every fence.
     """
     time_s: float = 0.0
     """Archive time: journal time, continued across recoveries."""
     written_at: float = 0.0
-    """By the writer's wall clock."""
+    """The time of the write, by the writer's wall clock."""
     indexed_number: int = 0
     """The outcomes of all entries below this number were in the index."""
     usage: list[UsageRecord] = []
     segments: list[Segment] = []
-    """They are uploaded after this entry is created, and before the next one is."""
+    """The segments that are uploaded after this entry is created, and before the next one is."""
     journal_update: bytes = b""
     """Opaque to the archive: what the entry changes in the journal."""
     keys: dict[str, KeyEvidence] = {}
-    """By request ID, of the new outcomes that have an idempotency key."""
+    """The evidence of each new outcome that has an idempotency key, by request ID."""
 
 
 class Log:

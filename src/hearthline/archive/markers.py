@@ -18,7 +18,10 @@ async def create_marker(objects: ObjectStore, request_id: str) -> None:
 
 
 async def request_erasure(objects: ObjectStore, request_id: str) -> None:
-    """The marker comes last, so that no request is reported as deleted while its bytes stay."""
+    """Record a pending erasure, and then the request's marker.
+
+    The marker comes last, so that no request is reported as deleted while its bytes stay.
+    """
     await objects.create_object(_get_path(_PENDING_ERASURES, request_id), _CONTENT)
     await create_marker(objects, request_id)
 

@@ -34,7 +34,10 @@ _ROWS_PER_STEP = 500
 
 
 class UsageMeter:
-    """Call `refresh` from one task, and the other methods only after it has returned once."""
+    """Keeps each tenant's monthly cost, and answers usage queries, from one metro's log.
+
+    Call `refresh` from one task, and the other methods only after it has returned once.
+    """
 
     def __init__(self, archive: Archive, get_wall_time: Callable[[], float]) -> None:
         self.archive = archive
@@ -47,18 +50,21 @@ class UsageMeter:
         """The entries from the end of `_ranges` up to `_next_number`."""
         self._next_number = 0
         self._costs = collections.defaultdict[tuple[int, str], dict[str, int]](dict)
-        """In nano-USD, by month and tenant, and then by scope."""
+        """Costs in nano-USD, by month and tenant, and then by scope."""
         self._owed_pause_s = 0.0
         self._chunk_lock = asyncio.Lock()
         """Queries sum one chunk at a time, because concurrent pauses would limit nothing."""
 
     def get_cost(self, month: int, name: str) -> int:
-        """`name` is TENANT/SCOPE."""
+        """Return the cost in `month` of `name`, which is TENANT/SCOPE, in nano-USD."""
         tenant, _, scope = name.partition("/")
         return self._costs.get((month, tenant), {}).get(scope, 0)
 
     async def refresh(self) -> None:
-        """After an error, the state is consistent, and the next call continues."""
+        """Read the log's new usage.
+
+        After an error, the state is consistent, and the next call continues.
+        """
         now, listed_at = self._get_wall_time(), self._ranges_listed_at
         if listed_at is None:
             await self._load_ranges(now)
@@ -71,7 +77,7 @@ class UsageMeter:
         await self._follow_log()
 
     async def read_usage(self, tenant: str, query: UsageQuery) -> list[Row]:
-        """Raises `TooManyResultsError`."""
+        """Return the tenant's usage as `query` groups it, or raise `TooManyResultsError`."""
         sums: dict[Group, Counts] = {}
         query_lock = asyncio.Lock()  # Only its holder waits for `_chunk_lock`: queries take turns.
 
@@ -166,7 +172,7 @@ def _select_ranges(
     hours: range,
     is_usable: Callable[[LogRange], bool],
 ) -> list[LogRange]:
-    """Return those that overlap `hours`. A usable merged range replaces the ones that it has."""
+    """Return the ranges that overlap `hours`. A usable merged range replaces its parts."""
     merged = {each.start_number: each for each in merged_ranges if is_usable(each)}
     selected, end_number = [], 0
     for each in ranges:

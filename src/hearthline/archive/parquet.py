@@ -29,7 +29,10 @@ _COLUMN_TYPES = {
 
 class _Buffer(io.BytesIO):
     def write(self, data: bytes, /) -> int:  # type: ignore[override]
-        """A method in Python lets the event loop's thread take the interpreter's lock."""
+        """Write `data`.
+
+        An override in Python lets the event loop's thread take the interpreter's lock.
+        """
         return super().write(data)
 
 

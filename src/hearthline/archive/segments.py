@@ -13,7 +13,7 @@ from hearthline.archive.encoding import report_damage
 from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableError
 
 MAX_SEGMENT_BYTES = 4 << 20
-"""Unless it has only one record. An erasure rewrites the whole segment."""
+"""The size limit of a segment with several records. An erasure rewrites the whole segment."""
 
 _CHECKSUM_BYTES = 4
 
@@ -28,7 +28,7 @@ class Location(msgspec.Struct, frozen=True, array_like=True, gc=False):
     segment_name: str
     offset: int
     size_bytes: int
-    """Without the checksum."""
+    """The record's size, without the checksum."""
 
     @property
     def expires_s(self) -> int:

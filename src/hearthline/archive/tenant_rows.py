@@ -61,7 +61,10 @@ class TenantRows:
     def _add_row(
         self, row: UsageRecord | TotalsRow, minute: int, is_batch: bool, request_count: int
     ) -> None:
-        """This runs for every record, so its group is a tuple, which encodes like a `Group`."""
+        """Add `row` to its group.
+
+        This runs for every record, so the group is a tuple, which encodes like a `Group`.
+        """
         tier = Tier.BATCH.value if is_batch else int(row.is_flex)
         rows, group = (
             self._open_rows[row.tenant],

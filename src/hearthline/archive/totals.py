@@ -39,7 +39,7 @@ _PAUSE_PER_RECORD_S = 1e-4
 
 class RangeTotals(msgspec.Struct, frozen=True):
     rows_by_hour: dict[int, list[TotalsRow]]
-    """By `finished_at`, in whole hours since the epoch.
+    """The rows by `finished_at`, in whole hours since the epoch.
 
     Daily totals have each day's rows under its first hour, but none before the range's first.
     """
@@ -62,6 +62,7 @@ class LogRange(NamedTuple):
 
 
 class Totals:
+    """Sums ranges of one metro's log into totals and Parquet files, and reads them back."""
     def __init__(self, archive: Archive) -> None:
         self._objects = archive.objects
         self._log = archive.log
@@ -135,7 +136,7 @@ class Totals:
         return ranges
 
     def get_tenant_rows_path(self, log_range: LogRange) -> str:
-        """They are by minute in an hourly range, and by hour in a merged one."""
+        """Return the path of a range's tenant rows: by minute, or by hour in a merged range."""
         name = f"{log_range.directory}-{log_range.start_number:016}"
         return f"tenant-rows/{self._name}/{name}"
 
@@ -168,7 +169,10 @@ class Totals:
         return next_number, (next_number or start_number) - start_number - len(entries)
 
     async def _choose_end_number(self, start_number: int) -> int:
-        """The first router's choice holds, so that no two ranges overlap."""
+        """Return the end of the range at `start_number`.
+
+        The first router's choice holds, so that no two ranges overlap.
+        """
         path = f"ranges/{self._name}/{start_number:016}"
         while not (stored := await self._objects.get_object(path)):
             end_number = min(await self._log.find_end_number(), start_number + MAX_RANGE_ENTRIES)
@@ -176,7 +180,10 @@ class Totals:
         return decode_object(path, stored.data, int)
 
     async def _total_range(self, start_number: int, end_number: int) -> None:
-        """The totals are created last, so they show that the range's files are complete."""
+        """Write one range's files and totals.
+
+        The totals are created last, so they show that the range's files are complete.
+        """
         totals_by_hour = collections.defaultdict[int, UsageTotals](UsageTotals)
         writer, entry_hours, damaged_count = ParquetWriter(self._name), set(), 0
         tenant_rows = TenantRows()
@@ -200,7 +207,10 @@ class Totals:
         await self.create_totals(log_range, RangeTotals(rows_by_hour, damaged_count))
 
     async def _merge_ranges(self) -> None:
-        """Each merged range starts at the end of the previous one, so every router agrees."""
+        """Merge each `MERGED_RANGE_COUNT` consecutive ranges into one.
+
+        Each merged range starts at the end of the previous one, so every router agrees.
+        """
         number = 0
         while daily_ranges := await self._list_ranges(number, DAILY):
             number = daily_ranges[-1].end_number

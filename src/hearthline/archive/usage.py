@@ -74,7 +74,8 @@ class UsageExport:
             raise ObjectStoreUnavailableError("another exporter has acknowledged at the same time")
 
     async def measure_backlog(self, end_number: int, time_s: float) -> UsageBacklog:
-        """`end_number` is that of the next entry, and `time_s` is the archive time."""
+        """Return the unacknowledged usage before entry `end_number`, at the archive time `time_s`.
+        """
         start_number = await read_acknowledged_number(self._archive)
         if not (numbers := await self._archive.log.list_numbers(start_number, limit=1)):
             return UsageBacklog(0, 0.0)
@@ -104,7 +105,7 @@ class UsageReader:
 
     def __init__(self, archive: Archive, number: int, journal_id: str) -> None:
         self.cursor = number
-        """It follows the records read so far."""
+        """The number of the entry that follows the records read so far."""
         self.journal_id = journal_id
         self.has_more = True
         self.damaged_entry_count = 0
@@ -131,7 +132,7 @@ async def create_export_state(archive: Archive, state: ExportState) -> None:
 
 
 async def invalidate_cursors(objects: ObjectStore, new_journal_id: str) -> None:
-    """For a store that is rolled back, whose logs will reuse the numbers that exporters hold."""
+    """Give each export a new journal ID, because a rolled-back store reuses its entry numbers."""
     for info in await objects.list_objects(_DIRECTORY):
         if stored := await objects.get_object(info.path):
             state = decode_object(info.path, stored.data, ExportState)
@@ -149,7 +150,10 @@ def _get_state_path(archive: Archive) -> str:
 
 
 def _parse_cursor(cursor: int, state: ExportState) -> int:
-    """A cursor of the migrated journal is beyond its batches if that journal was a backup."""
+    """Return the entry number of `cursor`.
+
+    A cursor of the migrated journal is beyond its batches if that journal was a backup.
+    """
     if cursor < _CHECKSUM_CURSOR_OFFSET:
         return cursor
     return min((cursor - _CHECKSUM_CURSOR_OFFSET) // _CHECKSUM_MODULUS, state.migrated_end_number)

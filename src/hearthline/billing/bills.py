@@ -62,7 +62,10 @@ def advance_bill(bill: Bill, delivery: Delivery, time_s: float) -> BillStep:
 
 
 def _build_first_record(bill: Bill, usage: UsageRecord | None) -> UsageRecord:
-    """A late record has its delivery's time, because the outcome's billing period may be closed."""
+    """Return the request's first usage record.
+
+    A late record has its delivery's time, because the outcome's billing period may be closed.
+    """
     total, delivered_at = bill.summary.total, bill.delivery.delivered_at
     if not usage:
         return total.clear_counts(

@@ -8,7 +8,7 @@ import msgspec
 
 MINUTE_S = 60
 MAX_RESULT_COUNT = 20_000
-"""Of one query, over all of its buckets."""
+"""The limit on one query's results, over all of its buckets."""
 
 
 class Tier(enum.IntEnum):
@@ -18,10 +18,13 @@ class Tier(enum.IntEnum):
 
 
 class Group(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """In a query's result, None is a field that the query does not group by."""
+    """The key by which usage is summed.
+
+    In a query's result, a field that is not grouped by is None.
+    """
 
     minute: int
-    """Since the epoch. In a result, the first minute of the bucket."""
+    """Minutes since the epoch. In a result, the first minute of the bucket."""
     key_id: str | None
     project_id: str | None
     model: str | None
@@ -45,7 +48,7 @@ class UsageQuery(msgspec.Struct, frozen=True):
     """Exclusive."""
     bucket_minutes: int
     group_fields: frozenset[str] = frozenset()
-    """Of `Group`."""
+    """The fields of `Group` to group by."""
     filters: dict[str, frozenset[str | int]] = {}
     """The permitted values, by the field of `Group`."""
 
@@ -81,5 +84,8 @@ def add_results(sums: dict[Group, Counts], rows: Iterable[Row]) -> None:
 
 
 def get_project_scope(project_id: str) -> str:
-    """A spend limit's scope is this, a key's ID, or empty for the whole tenant."""
+    """Return the scope of a project's spend limit.
+
+    Other scopes are a key's ID, and "" for the tenant.
+    """
     return project_id or "default"

@@ -34,7 +34,7 @@ class TotalsRow(msgspec.Struct, array_like=True, gc=False):
     project_id: str = ""
     is_batch: bool = False
     is_flex: bool = False
-    """These three are set only in a tenant's row."""
+    """Like the two fields above, set only in a tenant's row."""
 
 
 class TotalsPage(msgspec.Struct, frozen=True):
@@ -79,7 +79,7 @@ class UsageTotals:
         self.add_rows((tenant_row, TotalsRow("", "", record.node_id or "", record.model, *counts)))
 
     def add_rows(self, rows: Iterable[TotalsRow]) -> None:
-        """The caller must not use `rows` afterwards."""
+        """Add `rows` to the totals. The caller must not use them afterwards."""
         set_default = self._rows.setdefault
         for row in rows:
             total = set_default(

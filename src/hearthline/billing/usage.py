@@ -41,9 +41,9 @@ class UsageRecord(msgspec.Struct, frozen=True, omit_defaults=True):
     is_adjustment: bool = False
     """The counts add to those of the request's first record."""
     cost_nano_usd: int = 0
-    """At the model's price when the request was accepted. It is one of the counts."""
+    """The cost at the model's price when the request was accepted. It is summed like the counts."""
     project_id: str = ""
-    """That of the key. Empty for the tenant's default project."""
+    """The project of the API key. Empty for the tenant's default project."""
     batch_id: str = ""
     is_flex: bool = False
     """The price's `batch_multiplier` applies. Every line of a batch is flex."""
@@ -80,7 +80,10 @@ class OutcomeSummary(msgspec.Struct, frozen=True, omit_defaults=True):
     ordered_tokens: int = 0
     """Billed without being received, once `condition` holds."""
     max_tokens: int = 0
-    """Above `total` after an adoption, since an earlier owner may have relayed more."""
+    """The most tokens to bill.
+
+    It exceeds `total` after an adoption, since an earlier owner may have relayed more.
+    """
     rates: Rates | None = None
     """None for a model without a price. `total` has no cost: `compute_usage` adds it."""
 
@@ -93,7 +96,7 @@ class Delivery(msgspec.Struct, frozen=True, omit_defaults=True):
     """What has been written to a request's clients. It only grows, by `merge`."""
 
     token_counts: dict[int, int] = {}
-    """By attempt: the most tokens in one call. A call without any is listed with 0."""
+    """The most tokens in one call, by attempt. A call without any is listed with 0."""
     is_complete: bool = False
     """The whole outcome was written."""
     delivered_at: float = 0.0

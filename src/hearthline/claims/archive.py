@@ -34,13 +34,16 @@ _FINGERPRINT = slice(3, 3 + _FINGERPRINT_BYTES)
 
 _T = TypeVar("_T")
 ArchivedClaims: TypeAlias = dict[bytes, StoredClaim]
-"""By digest. In an object, the expiries are in archive time, which continues across recoveries."""
+"""Claims by digest.
+
+In an object, the expiries are in archive time, which continues across recoveries.
+"""
 
 
 class ArchivedObject(msgspec.Struct, frozen=True, array_like=True, gc=False):
     path: str
     expires_archive_s: float
-    """Of its last claim."""
+    """The expiry of the object's last claim."""
 
 
 class SliceSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -58,14 +61,14 @@ class Manifest(msgspec.Struct):
     """A slice's objects. It is replaced by compare-and-swap, and loses only expired objects."""
 
     objects: dict[int, ArchivedObject] = {}
-    """By a tag of one byte, oldest first."""
+    """The objects by a tag of one byte, oldest first."""
     fingerprints: list[bytes] = msgspec.field(default_factory=_create_cells)
-    """By cell. Those of one object are adjacent."""
+    """Each cell's fingerprints. Those of one object are adjacent."""
     tags: list[bytes] = msgspec.field(default_factory=_create_cells)
-    """By cell: one for each fingerprint."""
+    """Each cell's object tags, one for each fingerprint."""
 
     def find_objects(self, digest: bytes) -> list[ArchivedObject]:
-        """Return those that may have `digest`, oldest first."""
+        """Return the objects that may have `digest`, oldest first."""
         cell = _get_cell_index(digest)
         indexes = _find_fingerprint(self.fingerprints[cell], digest)
         return [self.objects[tag] for tag in dict.fromkeys(self.tags[cell][i] for i in indexes)]
@@ -123,7 +126,7 @@ def get_bucket_key(digest: bytes) -> bytes:
 
 
 def may_be_archived(bucket: Entry | None, digest: bytes) -> bool:
-    """A corrupt bucket leaves the answer to the manifest."""
+    """Return whether the filter matches `digest`. A corrupt bucket always does."""
     if not bucket:
         return False
     if not (cells := decode_entry(bucket, list[bytes])):
@@ -132,7 +135,7 @@ def may_be_archived(bucket: Entry | None, digest: bytes) -> bool:
 
 
 class ClaimArchive:
-    """One metro's objects. Each method may raise `ObjectStoreUnavailableError`."""
+    """Stores one metro's archived claims. Each method may raise `ObjectStoreUnavailableError`."""
 
     def __init__(self, objects: ObjectStore, position: ArchivePosition) -> None:
         self.time_offset_s = position.time_offset_s
@@ -142,7 +145,10 @@ class ClaimArchive:
 
     @classmethod
     def open(cls, objects: ObjectStore, result: Result) -> "ClaimArchive":
-        """`result` has read `keys.ARCHIVE_POSITION`."""
+        """Return the journal's archive of claims.
+
+        `result` must have read `keys.ARCHIVE_POSITION`.
+        """
         entry = result.find_entry(keys.ARCHIVE_POSITION)
         position = decode_entry(entry, ArchivePosition) if entry else None
         if not position or position.cluster_id != result.cluster_id:
@@ -191,7 +197,7 @@ class ClaimArchive:
         return manifest
 
     async def list_slice_numbers(self) -> list[int]:
-        """Return those that have a manifest."""
+        """Return the numbers of the slices that have a manifest."""
         numbers, after = [], ""
         while infos := await self._objects.list_objects(f"{self._directory}/manifests", after):
             numbers += [int(each.path.rpartition("/")[2]) for each in infos]

@@ -29,7 +29,10 @@ VOTER_COUNT = 3
 class HomeSet(Stored, frozen=True):
     metros: tuple[str, ...]
     routing: Routing | None = None
-    """Only from a migration: a key's one voter is the metro that this routing ranks first."""
+    """Set only by a migration.
+
+    A key's one voter is then the metro that this routing ranks first.
+    """
 
     def rank_metros(self, key_hash: bytes, tenant: str, route: Route) -> list[str]:
         """Return the metros that store a key's claim."""
@@ -45,17 +48,17 @@ class KeyHomes(Stored, frozen=True):
     salt: bytes
     """Keeps a tenant from choosing keys that share a bucket of the filter."""
     first_cluster_ids: dict[str, int] = {}
-    """Of each metro's first journal. Any other journal of that metro may have lost votes."""
+    """The cluster ID of each metro's first journal. Any other journal may have lost votes."""
     routing_version: int = 0
-    """Of the latest forwarding table that a metro has applied."""
+    """The version of the latest forwarding table that a metro has applied."""
     metros: tuple[str, ...] = ()
-    """Those that may run keyed requests or hold claims. Without sets, each decides alone."""
+    """The metros that may run keyed requests or hold claims. Without sets, each decides alone."""
     sets: dict[int, HomeSet] = {}
-    """By version."""
+    """The sets of voters, by version."""
     independent_metros: tuple[str, ...] = ()
-    """Those that may still hold a claim which they decided alone, before the first set."""
+    """The metros that may still hold a claim which they decided alone, before the first set."""
     settled_versions: dict[str, int] = {}
-    """By metro: each of its claims has been decided with the set of this version, or a later."""
+    """Each metro's settled version: all its claims were decided with that set, or a later one."""
 
     @property
     def version(self) -> int:

@@ -26,7 +26,10 @@ _GENERATIONS_PER_ENTRY = 1 << 10
 
 
 class ClaimRebuild:
-    """After an error, `run` continues where it was."""
+    """Restores the claims of one recovered journal.
+
+    After an error, `run` continues where it was.
+    """
 
     def __init__(
         self,
@@ -47,10 +50,13 @@ class ClaimRebuild:
         self._end_number = position.next_number
         self._next_number: int | None = None
         self._slice_numbers: list[int] = []
-        """Those whose filter has yet to be restored."""
+        """The slices whose filter has yet to be restored."""
 
     async def run(self, state_revision: int) -> None:
-        """`state_revision` is that of the table's state, whose next write ends every rebuild."""
+        """Restore the claims.
+
+        A write of the table's state after `state_revision` ends the rebuild.
+        """
         time_s = decode_journal_time(await self._table.read_state())
         now_s = time_s + self._archive.time_offset_s
         if self._next_number is None:
@@ -90,7 +96,7 @@ class ClaimRebuild:
         return low
 
     async def _restore_winners(self, claims: dict[bytes, StoredClaim], state_revision: int) -> None:
-        """`claims` is by the hash of the key."""
+        """Write `claims`, which are by the hash of their key, to the table."""
         if not (state := self._table.state):
             raise StoreUnavailableError("the journal's table of claims was replaced")
         items = list(claims.items())

@@ -18,7 +18,7 @@ class Claim(msgspec.Struct, frozen=True, array_like=True, gc=False):
     body_hash: bytes
     """The first `HASH_BYTES` of the hash of the client's body."""
     retention_s: float
-    """For this long from the request's creation, the key cannot run again."""
+    """The time from the request's creation for which the key cannot run again."""
 
     @property
     def lifetime_s(self) -> float:

@@ -22,11 +22,13 @@ SWEEP_DURATION_S = 420.0
 MIN_ARCHIVED_AGE_S = 120.0
 """Nearly every retry comes sooner, and so needs no object store."""
 _MAX_SWEPT_COUNT = 1900
-"""With the buckets, this fits one transaction."""
+"""The most claims in one sweep. With the buckets, they fit one transaction."""
 _SLICES_PER_CHECKPOINT = 256
 
 
 class ClaimSweeper:
+    """Expires and archives the claims of one slice at a time, and maintains the journal's filter.
+    """
     def __init__(
         self,
         store: Store,
@@ -40,10 +42,13 @@ class ClaimSweeper:
         self._runtime = runtime
         self._cluster_id = 0
         self._archived_times: dict[int, float] = {}
-        """By slice: its manifest has the claims of `_cluster_id` from before this journal time."""
+        """The journal time up to which each slice's manifest has the claims of `_cluster_id`."""
 
     async def sweep_slice(self, slice_number: int) -> None:
-        """If a claim or the filter changes meanwhile, the work is left for the next sweep."""
+        """Delete a slice's expired claims, and archive its older ones.
+
+        If a claim or the filter changes meanwhile, the work is left for the next sweep.
+        """
         result = await self._read_slice(slice_number, keys.CLAIM_FILTER, keys.CLAIM)
         time_s, entries = decode_journal_time(result), _select_entries(result, keys.CLAIM)
         claims = {each: decode_entry(each, StoredClaim) for each in entries}
@@ -155,7 +160,7 @@ def _select_entries(result: Result, prefix: bytes) -> list[Entry]:
 
 
 def _decode_summary(entry: Entry) -> SliceSummary:
-    """A corrupt one makes the next sweep rewrite it."""
+    """Decode a slice's summary. A corrupt one makes the next sweep rewrite it."""
     return decode_entry(entry, SliceSummary) or SliceSummary(-math.inf, math.inf)
 
 

@@ -34,7 +34,7 @@ class TableState(Stored, frozen=True):
 
     homes: KeyHomes
     cluster_id: int = 0
-    """Of the journal whose table has every claim that this metro's requests have made."""
+    """The cluster ID of the journal whose table has every claim of this metro's requests."""
     reliable_journal_s: float = 0.0
     """When each vote that an earlier journal may have lost has expired."""
     settled_journal_s: float | None = None
@@ -61,7 +61,7 @@ class ClaimSlot:
     """Journal time."""
     key: bytes
     conditions: list[tuple[bytes, int]]
-    """They hold while the entry and `state` are unchanged."""
+    """Conditions that hold while the entry and `state` are unchanged."""
     has_hidden_entry: bool = False
     """Whether the journal has a claim that was written without a read, and has never held."""
     unchecked_digest: bytes = b""
@@ -82,7 +82,7 @@ class ClaimSlot:
         return not self.claim or self.claim.request_id in replaced_ids
 
     def build_put(self, claim: Claim | None, age_s: float = 0.0) -> tuple[bytes, bytes]:
-        """Without `claim`, withdraw the slot's."""
+        """Return the put that stores `claim` or, if that is None, withdraws the slot's claim."""
         generation = self.stored.generation + 1 if self.stored else 0
         if claim:
             stored = StoredClaim(claim, self.time_s + claim.lifetime_s - age_s, generation)
@@ -118,14 +118,20 @@ def get_claim_key(digest: bytes) -> bytes:
 
 
 def decode_journal_time(result: Result) -> float:
-    """`result` has read `keys.CLOCK`. A router's own copy is stale after an outage."""
+    """Return journal time from `result`, which has read `keys.CLOCK`.
+
+    A router's own copy is stale after an outage.
+    """
     if not (reading := decode_reading(result.find_entry(keys.CLOCK))):
         raise CorruptValueError("the journal's clock is corrupt")
     return reading.time_s
 
 
 class ClaimTable:
-    """Each method may raise `StoreUnavailableError`, as it does while the table is incomplete."""
+    """Reads one metro's claims, and casts its votes.
+
+    Each method may raise `StoreUnavailableError`, as it does while the table is incomplete.
+    """
 
     def __init__(
         self,
@@ -175,7 +181,10 @@ class ClaimTable:
         is_rebuilding: bool = False,
         handle_filter_match: Callable[[], None] = lambda: None,
     ) -> ClaimSlot:
-        """`handle_filter_match` is called before a read of the object store."""
+        """Read the claim of `key_hash`.
+
+        `handle_filter_match` precedes a read of the object store.
+        """
         if not self.state:
             await self.read_state()
         if not (earlier_state := self.state):

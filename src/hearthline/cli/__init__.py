@@ -17,7 +17,10 @@ from hearthline.config import ConfigError
 
 
 def _import_without_collections(name: str) -> ModuleType:
-    """Imports leave almost no garbage, so collecting it only slows a command's start and exit."""
+    """Import `name` with the garbage collector off.
+
+    Imports leave almost no garbage, so collecting only slows a command's start and exit.
+    """
     if name in sys.modules:
         return sys.modules[name]
     gc.disable()

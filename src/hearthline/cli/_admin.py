@@ -77,7 +77,10 @@ class MetroClient:
     """None trusts the system's authorities."""
     config: AdminConfig | None = None
     signing_key: SigningKey | None = None
-    """With it, the command signs its changes, and `token` is a stand-in that cannot."""
+    """The key that signs the command's changes.
+
+    With it, `token` is a substitute that cannot sign.
+    """
     local_directory: Path | None = None
     """The state directory of a local cluster, which holds its root's key."""
 

@@ -19,7 +19,7 @@ from hearthline.release.signing import sign_plan, verify_plan
 from hearthline.router.rollouts.records import FleetState, PlanUpdate
 
 PLAN_LIFETIME_S = 90 * 86_400
-"""So long, a stolen router can offer an outdated plan to a home that reaches no other router."""
+"""The time for which a stolen router can offer an outdated plan to an otherwise isolated home."""
 
 authority_option = click.option(
     "--authority-directory",

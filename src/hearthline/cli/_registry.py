@@ -45,7 +45,7 @@ class FleetClient:
         raise error_type("\n".join(causes))
 
     def read_head(self) -> LogHead:
-        """The router that answers has then applied every earlier change."""
+        """Return the log's head. The router that answers has then applied every earlier change."""
         return self.call_any_metro("/registry/head", LogHead)
 
     def read_pages(self, path: str, page_type: type[_Page], after: str = "") -> Iterator[_Page]:

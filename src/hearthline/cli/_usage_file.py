@@ -29,13 +29,13 @@ class _Checkpoint(msgspec.Struct):
     size_bytes: int
     cursors: dict[str, int]
     warnings: list[str] = []
-    """Those that no run has reported yet."""
+    """The warnings that no run has reported yet."""
     journal_ids: dict[str, str] = {}
-    """By metro: that of its cursor."""
+    """The journal ID of each metro's cursor."""
     pending_bytes: int = 0
     """The length of the append that is in progress."""
     tail_checksum: int | None = None
-    """Of the last bytes before `size_bytes`, which any change of the file's layout moves."""
+    """The checksum of the last bytes before `size_bytes`. Any change of the layout moves them."""
 
 
 class UsageFile:
@@ -120,7 +120,7 @@ class UsageFile:
         return zlib.crc32(os.pread(self._file.fileno(), size_bytes, end_offset - size_bytes))
 
     def _save_checkpoint(self, checkpoint: _Checkpoint) -> None:
-        """A run as root leaves the checkpoint to the user who owns the file."""
+        """Write `checkpoint`. A run as root gives it to the user who owns the usage file."""
         status = os.fstat(self._file.fileno())
         owner = (status.st_uid, status.st_gid) if os.geteuid() == 0 else None
         write_private_file(self._checkpoint_path, msgspec.json.encode(checkpoint), owner)

@@ -202,7 +202,7 @@ def _get_copy_directory() -> Path:
 def _track_lists(
     directories: list[Path], config_path: Path | None, *, is_offline: bool
 ) -> Iterator[None]:
-    """First give each authority the revocations that it may lack, if it is from a backup."""
+    """Track the authorities' trust lists, after giving each the revocations that a backup lacks."""
     copy_directory = _get_copy_directory()
     if not is_offline and has_moved(directories[0], copy_directory):
         if not config_path:

@@ -94,7 +94,10 @@ def push_files(fleet_path: Path, names: Sequence[str], restart: bool) -> None:
                 bundles[machine_id] = msgspec.json.encode(read_bundle(directory))
 
     def push_group(machine_ids: Sequence[str]) -> None:
-        """A failure leaves the group's remaining machines as they are."""
+        """Install the machines' bundles in turn.
+
+        A failure leaves the remaining machines as they are.
+        """
         for machine_id in machine_ids:
             host = machines[machine_id][1].private_host
             arguments = [*fleet.ssh_command, host, *_INSTALL_COMMAND, *["--restart"] * restart]

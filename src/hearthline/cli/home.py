@@ -73,7 +73,10 @@ def create_token(
 
 
 def _read_roots(metro: MetroClient) -> str:
-    """A root signs the home's software, so a stolen router must not be able to add its own."""
+    """Return the roots, from the operator's own files if there are any.
+
+    A root signs the home's software, so a stolen router must not be able to add its own.
+    """
     if metro.config and metro.config.trust_directory:
         return TrustStore(metro.config.trust_directory).authority_pem
     return metro.call_any_router("/authority", str)
@@ -255,7 +258,7 @@ def release_home(metros: list[MetroClient], node_id: str) -> None:
 
 
 def _print_quarantines(quarantines_by_metro: dict[str, dict[str, Quarantine]]) -> None:
-    """Each home is listed once, although every metro has its entry."""
+    """Print each quarantined home once, although every metro has its entry."""
     by_home = {key: value for item in quarantines_by_metro.values() for key, value in item.items()}
     rows: list[tuple[object, ...]] = [("HOME", "SINCE", "REASON")]
     for node_id, quarantine in sorted(by_home.items()):

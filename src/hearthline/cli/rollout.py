@@ -40,7 +40,7 @@ class RolloutStatus(msgspec.Struct):
     plan_expires_at: int
     metros: dict[str, MetroSummary]
     errors: dict[str, str]
-    """By metro, of those that do not answer."""
+    """The error of each metro that does not answer."""
 
 
 @click.group()
@@ -165,7 +165,10 @@ def _parse_share(text: str, flag: str) -> float:
 
 
 def _parse_selector(text: str, metros: list[MetroClient]) -> dict[str, list[str]]:
-    """`--metro` selects too, since a user would not expect it to reach the other metros."""
+    """Parse `--select`.
+
+    `--metro` selects too, since a user would not expect it to reach other metros.
+    """
     selector: dict[str, list[str]] = {}
     for term in filter(None, map(str.strip, text.split(","))):
         key, _, pattern = map(str.strip, term.partition("="))

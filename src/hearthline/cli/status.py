@@ -31,7 +31,7 @@ _COLUMNS = (
 class _MetroStatus:
     view: MetroView
     overviews: dict[str, Overview | None]
-    """By admin URL."""
+    """Each router's overview, by admin URL."""
     history: CleanHistory | None
 
 
@@ -78,7 +78,7 @@ def _forget_router(metros: list[MetroClient], router_id: str) -> None:
 
 
 def _fetch_status(metro: MetroClient) -> _MetroStatus:
-    """A failed call becomes one of the view's problems."""
+    """Fetch a metro's status from its routers. A failed call becomes one of the view's problems."""
     results = _admin.call_concurrently(
         lambda url: metro.call_router(url, "/overview", Overview), metro.admin_urls
     )

@@ -16,7 +16,7 @@ import httpx2
 import openai
 
 RECONNECTIONS_EXTENSION = "hearthline_reconnections"
-"""In a stream's `Response.extensions`: a list that gets the base URL of each new connection."""
+"""The key in a stream's `Response.extensions` of a list with each new connection's base URL."""
 
 _CONNECT_TIMEOUT_S = 2.0
 _STREAM_TIMEOUT_S = 15.0
@@ -38,13 +38,16 @@ _MODELS_URL = re.compile(r"(?P<base>.+?/v1)/(?P<api>models)(?P<suffix>/.+)?")
 _BODY_HEADERS = ("content-length", "content-encoding", "transfer-encoding")
 _LAST_EVENT_TYPES = ("response.completed", "response.incomplete")
 _PROXY_STATUSES = (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS)
-"""Beside 5xx, a load balancer's transient errors."""
+"""The transient errors of a load balancer, besides 5xx."""
 _END_COMMENT = b": end"
 """The only frame of a Responses stream that is resumed after its last event."""
 _RETRY_COUNT_HEADER = "x-stainless-retry-count"
 
 _latest_creation: contextvars.ContextVar[tuple[bytes, str]] = contextvars.ContextVar("creation")
-"""Its digest and idempotency key. The SDK retries a call in the same thread or task."""
+"""The digest and idempotency key of the latest creation.
+
+The SDK retries a call in the same thread or task.
+"""
 
 
 class Routers:
@@ -72,7 +75,10 @@ class StreamInterruptedError(Exception):
 
 
 class Call:
-    """A creation gets an idempotency key, so a retry never runs it twice."""
+    """Decides the retries of one API call, and tracks its position in the stream.
+
+    A creation gets an idempotency key, so a retry never runs it twice.
+    """
 
     def __init__(self, routers: Routers, request: httpx2.Request, url: re.Match[str]) -> None:
         self.is_finished = False
@@ -100,7 +106,7 @@ class Call:
         self._is_probing = self._has_probed = False
         """A call that does not stream gets no keep-alives, so a probe follows each silence."""
         self._is_first_probe = False
-        """It goes to the silent router, which may only be computing a long answer."""
+        """Whether the next try goes to the silent router, which may only be computing."""
         self._probe_count = self._router_offset = 0
         """The offset from `Routers.current_index` moves this call without the client's others."""
         self._started_at = self._sent_at = time.monotonic()
@@ -157,7 +163,10 @@ class Call:
         )
 
     def build_final_response(self, response: httpx2.Response) -> httpx2.Response:
-        """A repeated delete finds the result of an earlier try, whose reply was lost."""
+        """Return the caller's response.
+
+        A repeated delete succeeds if an earlier try has deleted the request.
+        """
         is_repeated_delete = self._method == "DELETE" and self._has_failed
         if not is_repeated_delete or _get_error(response).get("code") != "request_deleted":
             return response
@@ -249,12 +258,15 @@ class Call:
         return frame + b"\n\n"
 
     def check_end(self) -> None:
-        """A proxy can turn a broken stream into a clean end, which the SDK accepts silently."""
+        """Raise an error if the stream has ended before its last event.
+
+        A proxy can turn a broken stream into a clean end, which the SDK accepts silently.
+        """
         if not (self.is_finished or (self._has_finish_reason and not self._expects_usage)):
             raise httpx2.RemoteProtocolError("The stream ended before its last event.")
 
     def _follow_next_attempt(self, error: dict[str, Any]) -> bool:
-        """Only a caller that holds no output may be given another attempt."""
+        """Continue with the next attempt and return True, if the caller holds no output yet."""
         if error.get("code") != "attempt_abandoned" or self._has_output or not self._is_creation:
             return False
         self._position = {"starting_after": -1, **self._position, "attempt": error["next_attempt"]}
@@ -271,7 +283,10 @@ class Call:
             return _STREAM_TIMEOUT_S  # The router refuses it at once.
 
     def _get_callers_timeout_s(self) -> float:
-        """Without a stream, a timeout below the SDK's default covers all tries together."""
+        """Return the timeout that the caller has set.
+
+        Without a stream, a timeout below the SDK's default covers all tries together.
+        """
         timeout_s: float = self._original.extensions.get("timeout", {}).get("read") or math.inf
         if self._is_streaming:
             return timeout_s

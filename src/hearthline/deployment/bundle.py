@@ -71,6 +71,6 @@ def build_systemd_files(units: Sequence[str], state_directory: str) -> Bundle:
 
 
 def read_bundle(directory: Path) -> Bundle:
-    """Raises `OSError` unless `directory` is a machine's."""
+    """Read a machine's bundle. Raises `OSError` unless `directory` holds one."""
     paths = [directory / UNITS_FILE, *filter(Path.is_file, directory.rglob("[!.]*"))]
     return {path.relative_to(directory).as_posix(): path.read_bytes() for path in paths}

@@ -25,7 +25,7 @@ OBJECT_STORE_FILES = {
     "credentials_path": "object-store/credentials",
     "authority_path": "object-store/authority.pem",
 }
-"""By key of `[object_store]`: the path of its file in the bundle of a machine with routers."""
+"""The path of each file of `[object_store]`, by key, in the bundle of a machine with routers."""
 
 _HAPROXY_SERVER = re.compile(rb"^(  server router-(\d+) )(\S+)", re.MULTILINE)
 _HAPROXY_CONFIG = """\

@@ -62,7 +62,7 @@ class _Manifest(msgspec.Struct, frozen=True):
     home_addresses: list[HomeAddresses] = []
     """Each set that tokens have held."""
     object_store_path: str = ""
-    """Of the embedded store. It stays the default after its machine has left the fleet file."""
+    """The embedded store's path. It stays the default after its machine has left the fleet file."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -74,7 +74,10 @@ class Changes:
 
 
 class Generator:
-    """Its methods raise `ConfigError`, `OSError` or `ValueError`."""
+    """Generates each machine's configuration and credentials from a fleet file.
+
+    Its methods raise `ConfigError`, `OSError` or `ValueError`.
+    """
 
     def __init__(self, fleet: FleetFile, base_directory: Path) -> None:
         self.output_directory = base_directory / fleet.output_directory
@@ -98,7 +101,7 @@ class Generator:
         *,
         allows_import: bool = False,
     ) -> Changes:
-        """Nothing is written before every configuration has been validated.
+        """Validate every configuration, and only then write the files that have changed.
 
         The homes of `updated_metros` no longer depend on the addresses of earlier tokens.
         """
@@ -140,7 +143,10 @@ class Generator:
             raise ConfigError(f"machines have left the fleet file; restore them, or pass {options}")
 
     def _check_authorities(self) -> None:
-        """A mistyped `authority_directory` must not give a running fleet new credentials."""
+        """Refuse a missing authority.
+
+        A mistyped `authority_directory` must not give a running fleet new credentials.
+        """
         directories = [self._authority_directory] * bool(self._previous.machine_ids)
         for metro in {machine_id.partition("/")[0] for machine_id in self._previous.machine_ids}:
             directories.append(get_journal_authority_directory(self._authority_directory, metro))
@@ -151,7 +157,7 @@ class Generator:
                 )
 
     def _check_replica_ports(self) -> None:
-        """Routers and replicas that have restarted must still find a majority of the replicas."""
+        """Refuse to move so many replicas that a restarted process would find no majority."""
         for metro in self._fleet.all_metros:
             moved_names = []
             for machine in metro.replicas:
@@ -170,7 +176,7 @@ class Generator:
                 )
 
     def _recover_authorities(self) -> None:
-        """An authority's directory may be from a backup, and lack what it has published since."""
+        """Merge the published trust lists into each authority, which may be from a backup."""
         trust_lists: dict[Path, dict[bytes, Path]] = {}
         for name in self._previous.paths:
             if (path := self.output_directory / name).name == TRUST_FILE and path.exists():
@@ -188,7 +194,10 @@ class Generator:
         return self._authority_directory
 
     def _revoke_machine(self, machine_id: str) -> None:
-        """Its token needs no record: that is revoked by its absence from the routers' files."""
+        """Revoke a machine's credentials.
+
+        Its token is revoked by its absence from the routers' files.
+        """
         metro, _, name = machine_id.partition("/")
         paths = [
             path

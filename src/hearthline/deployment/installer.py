@@ -29,7 +29,7 @@ _READY_TIMEOUT_S = 300.0
 _SCAN_TIMEOUT_S_PER_GB = 300.0
 """Added for a replica, whose start scans its own database and possibly the others'."""
 _NEW_ROUTER_TIMEOUT_S = 20.0
-"""In a metro without homes, a router does not become ready."""
+"""The wait for a new router. In a metro without homes, a router does not become ready."""
 _HAPROXY_FILE = "haproxy/haproxy.cfg"
 _JOURNAL_FILE = "journal.toml"
 _PREVIOUS_JOURNAL_FILE = "journal-previous.toml"
@@ -37,7 +37,10 @@ _PREVIOUS_JOURNAL_FILE = "journal-previous.toml"
 
 
 class Installer:
-    """Under a `root` other than /, as for a disk image, units are enabled and not started."""
+    """Writes a bundle's files, and starts or reloads its systemd units.
+
+    Under a `root` other than /, as for a disk image, units are enabled and not started.
+    """
 
     def __init__(self, root: Path, kind: Literal["server", "home"]) -> None:
         """A machine may have one bundle of each `kind`."""
@@ -51,7 +54,10 @@ class Installer:
         return self._root / Path(absolute_path).relative_to("/")
 
     def install_bundle(self, files: bundle.Bundle, *, should_restart: bool) -> None:
-        """Running routers and HAProxy reload. With `should_restart`, services restart in turn."""
+        """Install `files`, and reload routers and HAProxy.
+
+        With `should_restart`, restart services in turn.
+        """
         units = files[bundle.UNITS_FILE].decode().split()
         self._check_trust_lists(files)
         running = [
@@ -148,7 +154,9 @@ class Installer:
         _run_command("systemd-tmpfiles", *self._root_flags, "--create", config_name)
 
     def _write_config_files(self, files: bundle.Bundle, old_addresses: dict[int, bytes]) -> None:
-        """Each file gets its directory's owner. Trust lists apply at once, so they come last.
+        """Write the bundle's files, each with its directory's owner.
+
+        Trust lists apply at once, so they come last.
 
         HAProxy keeps the `old_addresses` of the routers that have not restarted yet.
         """

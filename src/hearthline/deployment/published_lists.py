@@ -80,7 +80,7 @@ def _list_copy_paths(authority: Authority, copy_directory: Path) -> list[Path]:
 
 @contextlib.contextmanager
 def _log_file_error(path: Path) -> Iterator[None]:
-    """A user without a writable home directory must still be able to revoke."""
+    """Log an `OSError`, because a user without a writable home directory must be able to revoke."""
     try:
         yield
     except OSError as error:

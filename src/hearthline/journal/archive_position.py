@@ -24,11 +24,11 @@ class ArchivePosition(Stored, frozen=True):
     archive_name: str
     """The metro's name when its archive was started. A renamed metro keeps its archive."""
     cluster_id: int = 0
-    """Of the journal that has written the latest fence, and has indexed everything before it."""
+    """The cluster that has written the latest fence, and has indexed everything before it."""
     next_number: int = 0
-    """Of the first log entry that the journal has not applied."""
+    """The number of the first log entry that the journal has not applied."""
     indexed_number: int = 0
-    """Of the first log entry that may be missing from the index."""
+    """The number of the first log entry that may be missing from the index."""
     index_due_s: float = 0.0
     """The journal time before which nothing is indexed, so that a minute has few runs."""
     archived_journal_s: float = 0.0
@@ -61,7 +61,7 @@ class JournalView(NamedTuple):
 
     @property
     def archive_lag_s(self) -> float:
-        """For how long the queue has not been read, or the index has been overdue."""
+        """The time for which the queue has not been read, or the index has been overdue."""
         position = self.position or ArchivePosition("")
         due_s = position.archived_journal_s
         if position.indexed_number < position.next_number:
@@ -72,7 +72,10 @@ class JournalView(NamedTuple):
         return journal_time_s + self.require_position().time_offset_s
 
     def require_position(self) -> ArchivePosition:
-        """Until a recovered journal has caught up, a request that the index lacks may be there."""
+        """Return the position, or raise `ArchiveNotReadyError`.
+
+        Until a recovered journal has caught up, the index may lack an archived request.
+        """
         if not (self.position and self.is_current):
             raise ArchiveNotReadyError("the journal has not caught up with its archive")
         return self.position
@@ -87,7 +90,7 @@ async def read_journal_view(store: Transactor) -> JournalView:
 
 
 def decode_journal_view(result: Result) -> JournalView:
-    """`result` has read `VIEW_KEYS`."""
+    """Decode `result`, which has read `VIEW_KEYS`."""
     if not (clock := decode_reading(result.find_entry(keys.CLOCK))):
         raise CorruptValueError("journal time is corrupt, and is being repaired")
     entry = result.find_entry(keys.ARCHIVE_POSITION)
@@ -109,7 +112,7 @@ async def open_archive(store: Transactor, objects: ObjectStore) -> tuple[Archive
 
 
 async def may_have_requests(store: Store, objects: ObjectStore) -> bool:
-    """Whether the metro stores a request, a file or a batch. True if that cannot be read."""
+    """Return whether the metro stores a request, a file or a batch, and True if that is unknown."""
     if await has_any_request(store):  # First, because outcomes move from there to the archive.
         return True
     try:

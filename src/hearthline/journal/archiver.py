@@ -45,7 +45,7 @@ from hearthline.store.interface import Result, Store, StoreUnavailableError, Tra
 from hearthline.store.values import Stored, encode_value
 
 MAX_ENTRY_REQUESTS = 5000
-"""Above the requests of one second, at the highest rate that a journal commits."""
+"""The most requests in one log entry. It exceeds what a journal can commit in one second."""
 JOURNAL_RETENTION_S = 120.0
 """How long an archived outcome stays in the journal, so that a resume needs no object store."""
 INDEX_INTERVAL_S = 30.0
@@ -71,9 +71,9 @@ class JournalUpdate(Stored, frozen=True):
     time_s: float = 0.0
     """The journal time up to which the queue was read."""
     text_expiries: dict[int, list[str]] = {}
-    """By journal time: the requests whose undelivered `TEXT` key is deleted then."""
+    """The requests whose undelivered `TEXT` key is deleted, by the journal time of the deletion."""
     discarded_ids: list[str] = []
-    """Of a backup's requests whose outcomes the archive has already, or has had."""
+    """The IDs of a backup's requests whose outcomes the archive has already, or has had."""
     removal_s: float = 0.0
     """The journal time from which the entry's outcomes may leave the journal."""
 
@@ -126,7 +126,10 @@ class Archiver:
 
 
 class _Pass:
-    """Every read is from one cluster, and every write is conditional on the position."""
+    """One pass of the archiver over the journal's queue.
+
+    Every read is from one cluster, and every write is conditional on the position.
+    """
 
     def __init__(
         self,
@@ -146,7 +149,10 @@ class _Pass:
         self._latest_result: Result | None = None
 
     async def transact(self, transaction: Transaction) -> Result:
-        """A bulk read need only follow the earlier results of this pass."""
+        """Run `transaction` on this pass's cluster.
+
+        A bulk read need only follow the earlier results.
+        """
         if transaction.is_bulk_read:
             transaction = replace(transaction, as_of=self._latest_result)
         result = await self._store.transact(transaction)
@@ -349,7 +355,7 @@ class _Pass:
     async def _upload_segments(
         self, segments: Sequence[Segment], is_logged: Callable[[], Awaitable[bool]] | None = None
     ) -> None:
-        """Only one segment is read at a time, which bounds the bytes in flight.
+        """Upload `segments`, reading one at a time, which bounds the bytes in flight.
 
         The reads overlap `is_logged`, which tells whether the log has the segments' entry.
         """
@@ -403,9 +409,10 @@ class _Pass:
     async def _save_position(
         self, puts: Sequence[Put] = (), deletes: Sequence[bytes] = (), **changes: object
     ) -> None:
-        """Every write replaces the position, so that none applies to a backup that lacks the last.
+        """Commit `puts` and `deletes` with the position.
 
-        A restored journal reuses revisions, but only after its generation has changed.
+        Every write replaces the position, so that none applies to a backup that lacks the last. A
+        restored journal reuses revisions, but only after its generation has changed.
         """
         position = replace(self._position, **changes)
         conditions = [
@@ -433,7 +440,10 @@ def _group_outcome_keys(segment: Segment) -> list[list[bytes]]:
 def _list_writes(
     update: JournalUpdate, segments: Sequence[Segment], number: int
 ) -> tuple[list[Put], list[bytes]]:
-    """The expiries come first, because a backup can be taken between any two of the writes."""
+    """Return the puts and deletes that apply `update`.
+
+    The expiries come first, because a backup can be taken between any two of the writes.
+    """
     puts = []
     for due_s, request_ids in update.text_expiries.items():
         text_keys = [keys.TEXT + each.encode() for each in request_ids]

@@ -41,7 +41,10 @@ class CheckedStore:
         return result
 
     async def _transact_with_generation(self, transaction: Transaction) -> Result:
-        """Spare a starting router the check's round trip. No caller reads `GENERATION` itself."""
+        """Run `transaction` and the generation's check in one round trip.
+
+        No caller reads `GENERATION` itself.
+        """
         reads = [*transaction.reads, keys.GENERATION]
         result = await self._store.transact(replace(transaction, reads=reads))
         if is_registered(result):

@@ -34,7 +34,7 @@ class ExpiryTime(NamedTuple):
     time_s: float
     unwritten_s: float = 0.0
     revision: int = ABSENT
-    """Of the stored time. Only older values have aged by `unwritten_s`."""
+    """The revision of the stored time. Only older values have aged by `unwritten_s`."""
 
     @property
     def latest_s(self) -> float:
@@ -61,7 +61,10 @@ class JournalClock:
         self._seen_at = runtime.get_time()
 
     async def advance_time(self, *, is_standby: bool = False) -> None:
-        """A standby writes only once the value has been unchanged for most of `MAX_STEP_S`."""
+        """Add the elapsed time to journal time.
+
+        A standby writes only once the value has been unchanged for most of `MAX_STEP_S`.
+        """
         await self._read_clock()
         now = self._get_time()
         step_s = min(MAX_STEP_S, now - self._seen_at)

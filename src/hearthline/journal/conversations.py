@@ -25,11 +25,20 @@ from hearthline.store.scans import PAGE_SIZE, read_pages
 from hearthline.store.values import encode_value
 
 COPY_RETENTION_S = 600.0
-"""From the latest write of a copy. A delete blocks its conversation's copy for as long."""
+"""The lifetime of a copy from its latest write.
+
+A delete blocks its conversation's copy for as long.
+"""
 MAX_COPY_AGE_S = COPY_RETENTION_S / 4
-"""From the reads of a copy's turns until its write. So no delete's block expires in between."""
+"""The limit on the time between the reads of a copy's turns and its write.
+
+No delete's block can expire in between.
+"""
 MAX_COPIED_BYTES = 128 << 20
-"""Of the copies that one router has written. A tenant may hold as much as remains free."""
+"""The limit on the copies that one router has written.
+
+A tenant may hold as much as remains free.
+"""
 
 _ENTRY_BYTES = 256
 """The keys of a copy, and its accounting."""
@@ -67,7 +76,7 @@ class ConversationCopies:
         self._store = store
         self._state = state
         self._written = collections.OrderedDict[str, _WrittenCopy]()
-        """By root ID, oldest first."""
+        """The copies that this router has written, by root ID, oldest first."""
         self._bytes_by_tenant = collections.Counter[str]()
         self._total_bytes = 0
 

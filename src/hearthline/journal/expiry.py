@@ -22,10 +22,10 @@ from hearthline.store.scans import PAGE_SIZE, read_pages
 from hearthline.store.values import Stored, encode_value
 
 EARLY_REMOVAL_S = 90.0
-"""Above `TARGET_JOURNAL_BYTES`, archived outcomes leave the journal this much sooner."""
+"""How much sooner archived outcomes leave a journal that exceeds `TARGET_JOURNAL_BYTES`."""
 
 _LARGE_PAGE_SIZE = 16
-"""For values of up to megabytes."""
+"""The page size for values of up to megabytes."""
 
 
 class ExpiringKeys(Stored, frozen=True):

@@ -34,7 +34,7 @@ class Generation(Stored, frozen=True):
     restored_revision: int | None = None
     """The highest revision of the requests that must not generate again, if not the key's own."""
     restored_cluster_id: int = 0
-    """In a restore's marker, the cluster that the restore has created."""
+    """The cluster that a restore has created. Set only in a restore's marker."""
 
 
 def encode_generation(
@@ -54,7 +54,7 @@ def decode_generation(result: Result) -> Generation | None:
 
 
 def is_registered(result: Result) -> bool:
-    """`result` has read the `GENERATION` key."""
+    """Return whether the generation names the cluster of `result`, which has read `GENERATION`."""
     generation = decode_generation(result)
     return generation is not None and generation.cluster_id == result.cluster_id
 
@@ -106,7 +106,10 @@ def _has_cluster_changed(result: Result, known_cluster_id: int) -> bool:
 async def register_generation(
     store: Store, sessions: KeyRange, known_cluster_id: int, metro: str
 ) -> None:
-    """`known_cluster_id` is that of the caller's latest session, or 0."""
+    """Write the generation of a new cluster.
+
+    `known_cluster_id` is that of the caller's latest session, or 0.
+    """
     read = Transaction(reads=[keys.GENERATION, sessions], is_urgent=True)
     if is_registered(result := await store.transact(read)):
         return
@@ -136,7 +139,7 @@ def _find_restored_revision(result: Result) -> int | None:
 
 
 def predates_restore(entry: Entry, result: Result) -> bool:
-    """`result` has read both `entry` and the `GENERATION` key."""
+    """Return whether a restore brought `entry` back. `result` has read it and `GENERATION`."""
     if not (is_restored(result) and (generation := decode_generation(result))):
         return False
     if (revision := generation.restored_revision) is None:

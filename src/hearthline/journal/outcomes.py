@@ -52,7 +52,7 @@ from hearthline.store.scans import PAGE_SIZE
 from hearthline.store.values import Stored, encode_value
 
 UNDELIVERED_RETENTION_S = 3600.0
-"""Of a `store: false` text that nobody receives, and of the open bill of a failure."""
+"""The retention of a `store: false` text that nobody receives, and of a failure's open bill."""
 MAX_OPEN_BILL_S = 86_400.0
 """Whatever the retention, because an open bill stays in the journal."""
 LOST = Failure(
@@ -83,7 +83,10 @@ def build_corrupt_outcome(info: RequestInfo, finished_at: float = 0.0) -> Outcom
 
 
 def build_lost_outcome(info: RequestInfo, finished_at: float) -> Outcome:
-    """It has no text, because the lost commits may have included a delete."""
+    """Return the outcome of a lost request.
+
+    It has no text, because the lost commits may have included a delete.
+    """
     failure = replace(LOST, request_id=info.request_id)
     info = replace(info, api_context=b"")
     return Outcome(info, 1, None, finished_at, failure=failure, key_status=KeyStatus.UNKNOWN)
@@ -121,7 +124,10 @@ def encode_outcome(outcome: Outcome, bill: Bill, retention_s: float, time_s: flo
 
 
 class OutcomeStore:
-    """Its methods can also raise `ObjectStoreUnavailableError`, but not for a recent outcome."""
+    """Reads and erases outcomes, in the journal or the archive, and records their deliveries.
+
+    Its methods can also raise `ObjectStoreUnavailableError`, but not for a recent outcome.
+    """
 
     def __init__(
         self,
@@ -137,7 +143,7 @@ class OutcomeStore:
         self.get_tenant_retention_s: Callable[[str], float | None] = lambda tenant: None
         """An upper bound on the retention of a tenant's new outcomes."""
         self.unwritten_s = 0.0
-        """For how long a full disk has stopped journal time. Outcomes expire meanwhile."""
+        """The time for which a full disk has stopped journal time. Outcomes expire meanwhile."""
         self.conversations = ConversationCopies(store, state)
         self._store = store
         self._objects = objects
@@ -247,7 +253,8 @@ class OutcomeStore:
     async def _read_archived_outcome(
         self, unknown_info: RequestInfo, restored: Outcome | None, read: Result
     ) -> Outcome | None:
-        """`restored` is what a recovered journal holds, which the archive overrides."""
+        """Read an outcome from the archive, which overrides `restored`, a recovered journal's copy.
+        """
         view = decode_journal_view(read)
         request_id, position = unknown_info.request_id, view.require_position()
         archive = Archive(self._objects, position.archive_name)

@@ -22,16 +22,19 @@ from hearthline.store.values import Stored, encode_value
 Put: TypeAlias = tuple[bytes, bytes]
 
 BULK_KEY_COUNT = 1000
-"""Of the small values or the deletes in one transaction. Their round trips bound a catch-up."""
+"""The most small values or deletes in one transaction. Their round trips bound a catch-up."""
 TEXT_RETENTION_S = 60.0
-"""From the delivery of a `store: false` outcome."""
+"""The retention of a `store: false` text after its delivery."""
 
 _NO_DELIVERY = Delivery()
 _SPARSE_SHARE = 1 / 40
-"""After a read that fills no more of a page, the next one spans twice the time."""
+"""The share of a page up to which a read is sparse. The next read then spans twice the time."""
 _FIRST_READ_S = 8
-"""Of journal time. It exceeds the interval at which an idle archiver advances its position, and
-the lag of a router's journal time."""
+"""The span of the first read, in journal time.
+
+It exceeds the interval at which an idle archiver advances its position, and the lag of a router's
+journal time.
+"""
 
 
 class Transactor(Protocol):
@@ -42,7 +45,7 @@ class NewOutcome(Stored, frozen=True):
     """What the queue's reader must know about an outcome without decoding it."""
 
     size_bytes: int
-    """Of the value of its `OUTCOME` key."""
+    """The size of the value of the `OUTCOME` key."""
     retention_s: float
     has_text_key: bool = False
     key: KeyEvidence | None = None
@@ -59,9 +62,9 @@ class StoredBill(Stored, frozen=True):
 class QueuePage(NamedTuple):
     keys: list[bytes]
     deliveries: dict[str, Delivery]
-    """By request ID. It is empty for a request that only an outcome's entry or a timer names."""
+    """Each request's deliveries. They are empty if only an outcome's entry or a timer names it."""
     time_s: int
-    """Of the last entry. Every earlier delivery has been read, so timers are judged by this."""
+    """The time of the last entry. Every earlier delivery has been read, so timers use this time."""
 
 
 class BillUpdate(Stored, frozen=True):
@@ -71,7 +74,7 @@ class BillUpdate(Stored, frozen=True):
     bills: dict[str, StoredBill | None] = {}
     """The changed ones by request ID, with None for one that is closed."""
     early_deliveries: dict[str, Delivery | None] = {}
-    """Of unfinished requests, with None for one that a bill has taken over."""
+    """The deliveries of unfinished requests, with None for one that a bill has taken over."""
     timers: dict[int, list[str]] = {}
     """Request IDs by journal time."""
 
@@ -81,7 +84,7 @@ class QueuedRequest(NamedTuple):
 
     stored: StoredBill | None
     revision: int
-    """Of `stored`."""
+    """The revision of `stored`."""
     early_delivery: Delivery | None
     is_unfinished: bool
 
@@ -95,7 +98,7 @@ class BillPlan(NamedTuple):
     usage: list[UsageRecord]
     new_outcomes: dict[str, NewOutcome]
     text_expiries: dict[int, list[str]]
-    """By journal time: the new outcomes whose `TEXT` key no delivery has given an expiry."""
+    """The new outcomes whose `TEXT` key no delivery has given an expiry, by journal time."""
 
 
 def format_time_key(prefix: bytes, time_s: float, name: str = "") -> bytes:
@@ -103,12 +106,15 @@ def format_time_key(prefix: bytes, time_s: float, name: str = "") -> bytes:
 
 
 def encode_outcome_entry(request_id: str, time_s: float) -> Put:
-    """The ID is in the key, so that a corrupt value does not lose the outcome."""
+    """Return an outcome's queue entry.
+
+    The ID is in the key, so a corrupt value loses no outcome.
+    """
     return format_time_key(keys.QUEUE, time_s, request_id), encode_value({})
 
 
 def encode_deliveries(deliveries: Mapping[str, Delivery], time_s: float, name: str) -> Put:
-    """`name` must be unique. At most `PAGE_SIZE` deliveries fit one entry."""
+    """Return a queue entry for at most `PAGE_SIZE` deliveries. `name` must be unique."""
     return format_time_key(keys.QUEUE, time_s, name), encode_value(deliveries)
 
 
@@ -143,7 +149,7 @@ async def read_queue_pages(
 async def read_queued_requests(
     store: Transactor, page: QueuePage, default_retention_s: float
 ) -> dict[str, QueuedRequest]:
-    """`default_retention_s` is for an outcome whose bill is corrupt."""
+    """Read the bills of the requests in `page`. `default_retention_s` is for a corrupt bill."""
     request_ids, requests = list(page.deliveries), {}
     found = await _read_request_keys(store, request_ids, (keys.BILL, keys.EARLY_DELIVERY))
     # One transaction, so that a request is seen either as unfinished or with its bill.
@@ -168,7 +174,10 @@ async def read_queued_requests(
 def plan_bill_update(
     page: QueuePage, requests: Mapping[str, QueuedRequest], discarded_ids: Iterable[str]
 ) -> BillPlan:
-    """The bills of `discarded_ids` are closed without a record."""
+    """Apply the deliveries of `page` to their bills.
+
+    Those of `discarded_ids` close without a record.
+    """
     plan = BillPlan(BillUpdate(page.keys, dict.fromkeys(discarded_ids)), [], {}, {})
     for request_id, (stored, _, early_delivery, is_unfinished) in requests.items():
         delivery = (early_delivery or _NO_DELIVERY).merge(page.deliveries[request_id])

@@ -59,7 +59,7 @@ _CORRUPT_RECORD = Record(owner="", attempt=1, node_id=None)
 
 
 class OwnershipLostError(Exception):
-    """This router no longer owns the request: its session ended, or the record changed."""
+    """The router no longer owns the request: its session ended, or the record changed."""
 
 
 class ClaimChangedError(Exception):
@@ -76,7 +76,7 @@ class ClaimWrite(msgspec.Struct, frozen=True):
     conditions: Sequence[tuple[bytes, int]]
     put: tuple[bytes, bytes]
     cluster_id: int
-    """Of the journal from which the conditions were read."""
+    """The cluster ID of the journal from which the conditions were read."""
     reads: Sequence[bytes] = ()
     """Read together with the write, for `VersionedRecord.claim_result`."""
 
@@ -86,16 +86,17 @@ class VersionedRecord(msgspec.Struct, frozen=True):
     record: Record
     revision: int
     work_bytes: int = 0
-    """After a creation or a claim: the stored size of the `Work`."""
+    """The stored size of the `Work`, after a creation or a claim."""
     abandoned_outputs: tuple[AttemptOutput, ...] = ()
-    """After a claim: what an earlier owner gave to `commit_move`."""
+    """What an earlier owner gave to `commit_move`. Set after a claim."""
     is_adopted: bool = False
-    """For `finalize_request`: the owner got the request by a claim."""
+    """Whether the owner got the request by a claim. `finalize_request` reads this."""
     claim_result: Result | None = None
-    """After a creation with a `ClaimWrite`: the result of its last try."""
+    """The result of the last try of a creation with a `ClaimWrite`."""
 
 
 class RequestJournal(OutcomeStore):
+    """Creates, updates, claims and finalizes the records of requests, and reads them."""
     def create_request(
         self,
         work: Work,
@@ -183,7 +184,10 @@ class RequestJournal(OutcomeStore):
         raise OwnershipLostError
 
     async def read_request(self, request_id: str, tenant: str) -> VersionedRecord | Outcome | None:
-        """A record only ever becomes an outcome, so the second read cannot miss the request."""
+        """Return a request's record, or else its outcome.
+
+        A record only ever becomes an outcome, so the second read cannot miss the request.
+        """
         if (result := await self._select_record(request_id)).entries:
             return _decode_record(result.entries[0])
         if not (outcome := await self.read_outcome(request_id, tenant, result)):

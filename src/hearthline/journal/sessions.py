@@ -95,7 +95,7 @@ class Membership:
         self._observed_s = 0.0
         """The time for which this router has watched the sessions. It never outruns the clock."""
         self._unchanged_since: dict[tuple[bytes, int], float] = {}
-        """By key and revision, in terms of `_observed_s`."""
+        """The `_observed_s` since which each session is unchanged, by key and revision."""
 
     @property
     def is_session_certain(self) -> bool:

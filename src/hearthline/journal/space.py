@@ -31,15 +31,17 @@ A large tenant can overrun its limit, with later outcomes and with history that 
 _RESERVE_STATUS_COUNT = 3
 """The lowest of these statuses counts for the reserve, since etcd's size has brief peaks."""
 _MAX_GROWTH_FRACTION = 1 / 16
-"""Of its prompts: what a tenant's flex work may add to the journal beyond its share."""
+"""What a tenant's flex work may add to the journal beyond its share, as a fraction of its prompts.
+"""
 _DECAY_STEP_COUNT = 20
 """The counts decay this many times in one lifetime."""
 _MIN_COUNTED_BYTES = 256
 _RECENT_LIFETIME_S = 150.0
-"""From its archiving until an outcome has left the journal, or a delivered text is erased."""
+"""The time from its archiving until an outcome has left the journal, or a delivered text is erased.
+"""
 _UNDELIVERED_LIFETIME_S = 3600.0
 _BILL_BYTES = 500
-"""Of an open bill and its timer."""
+"""The size of an open bill and its timer."""
 _MAX_REMEMBERED_OUTCOMES = 10_000
 """An outcome that is delivered or deleted after this many later ones stays in its count."""
 
@@ -47,9 +49,9 @@ _MAX_REMEMBERED_OUTCOMES = 10_000
 class _CountedOutcome(msgspec.Struct, gc=False):
     tenant: str
     size_bytes: float
-    """Its part of `JournalSpace.outcomes`, at `journal_s`."""
+    """The outcome's part of `JournalSpace.outcomes`, at `journal_s`."""
     open_bytes: float
-    """Of its bill and its `TEXT` key, until its delivery."""
+    """The size of the outcome's bill and `TEXT` key, until its delivery."""
     journal_s: float
 
 
@@ -86,30 +88,34 @@ class _Ledger:
 
 
 class JournalSpace:
+    """Estimates each tenant's bytes in the journal, and decides whether it may add more."""
     def __init__(self, state: JournalState) -> None:
         self.outcomes = _Ledger(_RECENT_LIFETIME_S)
-        """It does not decay while the archiver is behind."""
+        """Each tenant's outcome bytes. They do not decay while the archiver is behind."""
         self._undelivered = _Ledger(_UNDELIVERED_LIFETIME_S)
         """Open bills, and the texts of `store: false` requests."""
         self._counted_by_id = OrderedDict[str, _CountedOutcome]()
         """The latest outcomes that this router has committed."""
         self._unsent_deleted_ids = deque[str](maxlen=_MAX_REMEMBERED_OUTCOMES)
         self._flex_growth = _Ledger(_RECENT_LIFETIME_S)
-        """Above `_MAX_GROWTH_FRACTION`, of the flex requests that have ended beyond the share."""
+        """The growth above `_MAX_GROWTH_FRACTION` by flex work that ended beyond the share."""
         self._prompt_bytes: dict[str, int] = {}
-        """By tenant, of the unfinished requests that this router has created and owns."""
+        """Each tenant's bytes in the unfinished requests that this router has created and owns."""
         self._adopted_prompt_bytes: dict[str, int] = {}
         self._router_count = 1
         self._added_prompt_bytes = 0
-        """Since the last status."""
+        """The prompt bytes written since the last status."""
         self._state = state
         self._free_bytes = self._max_free_bytes = math.inf
-        """This router's parts, at the last status."""
+        """This router's parts of the free space, at the last status."""
         self._recent_used_bytes = deque[float](maxlen=_RESERVE_STATUS_COUNT)
         """Each with the writes up to the last status, as if every router wrote like this one."""
 
     def _compute_limit_bytes(self, reserved_bytes: int = 0) -> float:
-        """A burst must not outrun the status, so the writes since then count too."""
+        """Return a tenant's limit.
+
+        The writes since the last status count, so a burst cannot outrun it.
+        """
         added_bytes = self._added_prompt_bytes + self.outcomes.added_bytes + reserved_bytes
         return max(
             _SHARE.compute_limit(self._free_bytes - added_bytes),
@@ -128,7 +134,10 @@ class JournalSpace:
     def record_outcome(
         self, info: RequestInfo, size_bytes: int, text_bytes: int, *, is_adopted: bool
     ) -> None:
-        """`text_bytes` is the size of the `TEXT` key of a `store: false` request."""
+        """Count a committed outcome.
+
+        `text_bytes` is the size of a `store: false` request's `TEXT` key.
+        """
         share = 1 / self._router_count if is_adopted else 1
         self.outcomes.add_bytes(info.tenant, share * size_bytes)
         self.outcomes.added_bytes += (1 - share) * size_bytes + text_bytes
@@ -150,7 +159,10 @@ class JournalSpace:
             counted.size_bytes, counted.open_bytes = counted.size_bytes + text_bytes, 0.0
 
     def add_prompt_bytes(self, tenant: str, size_bytes: int, *, is_adopted: bool = False) -> None:
-        """`size_bytes` is negative when this router stops owning the request."""
+        """Add to the tenant's prompts.
+
+        `size_bytes` is negative when this router stops owning one.
+        """
         bytes_by_tenant = self._adopted_prompt_bytes if is_adopted else self._prompt_bytes
         if total_bytes := bytes_by_tenant.pop(tenant, 0) + size_bytes:
             bytes_by_tenant[tenant] = total_bytes

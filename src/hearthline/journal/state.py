@@ -9,7 +9,8 @@ class JournalState:
     time_s: float = 0.0
     """Journal time as of the last heartbeat, so it is valid during a session. See `clock.py`."""
     cluster_id: int = 0
-    """Of the store in which the latest session was started, or 0 before the first."""
+    """The cluster ID of the store in which the latest session was started, or 0 before the first.
+    """
     registry_read_at: float = -math.inf
     """Monotonic start time of the last read that showed nothing newer in the registry's cache."""
     metro: str = ""

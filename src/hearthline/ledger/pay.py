@@ -33,20 +33,20 @@ MonthName: TypeAlias = Annotated[str, msgspec.Meta(pattern=MONTH_PATTERN)]
 
 
 class TokenRates(msgspec.Struct):
-    """In USD per million tokens."""
+    """A model's pay, in USD per million tokens."""
 
     prompt: Decimal | None = None
     completion: Decimal | None = None
-    """For either, None is the rate of `DEFAULT_MODEL`, or else 0."""
+    """For this and `prompt`, None stands for the rate of `DEFAULT_MODEL`, or else 0."""
 
 
 class Terms(msgspec.Struct):
     available_hour: Decimal = Decimal(0)
-    """In USD per GPU."""
+    """The pay for one available hour, in USD per GPU."""
     token_rates: dict[str, TokenRates] = {}
-    """By model."""
+    """The pay for tokens, by model."""
     gpu_counts: dict[str, int] = {}
-    """By home: the most GPUs whose availability is paid. The default is 1."""
+    """The most GPUs whose availability is paid, by home. The default is 1."""
 
     def get_token_rate(self, model: str, kind: str) -> Decimal:
         for name in (model, DEFAULT_MODEL):
@@ -76,7 +76,7 @@ class TermsChange(msgspec.Struct, forbid_unknown_fields=True):
 
 class Schedule(msgspec.Struct):
     terms: dict[str, Terms] = {}
-    """By the first month to which they apply."""
+    """The terms, by the first month to which they apply."""
 
     def find_terms(self, month: str) -> Terms | None:
         months = [each for each in self.terms if each <= month]

@@ -35,9 +35,12 @@ class GpuHour(msgspec.Struct, omit_defaults=True, gc=False):
     busy: Intervals = []
     """An attempt was running."""
     paid: Intervals = []
-    """It served an attempt, or it offered a slot and had passed its latest probe."""
+    """When the GPU served an attempt, or offered a slot and had passed its latest probe."""
     unprobed: Intervals = []
-    """It offered a slot, and had no probe's result. With `paid`, this is its available time."""
+    """When the GPU offered a slot without a probe's result.
+
+    With `paid`, this is its available time.
+    """
     watts: int = 0
     """The home's claim."""
 
@@ -64,12 +67,12 @@ class Delta(msgspec.Struct, omit_defaults=True):
 
     gpus: dict[GpuKey, GpuHour] = {}
     streams: dict[str, float] = {}
-    """By `StreamResult`."""
+    """The number of streams, by `StreamResult`."""
 
 
 class Hour(Delta, omit_defaults=True):
     delta_names: set[str] = set()
-    """Of the deltas that it includes."""
+    """The names of the deltas that the hour includes."""
 
 
 class MonthIndex(msgspec.Struct, omit_defaults=True):
@@ -78,7 +81,7 @@ class MonthIndex(msgspec.Struct, omit_defaults=True):
     hour_paths: dict[int, str] = {}
     """The current version of each `Hour`. Hours count from the epoch."""
     streams: dict[int, dict[str, float]] = {}
-    """By hour."""
+    """The numbers of streams, by hour."""
 
 
 class Month(MonthIndex, omit_defaults=True):

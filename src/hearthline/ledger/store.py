@@ -49,7 +49,10 @@ def format_delta_name(hour: int, secret: bytes) -> str:
 
 
 class LedgerStore:
-    """Each method may raise `ObjectStoreUnavailableError`, and can then be repeated."""
+    """Reads, writes and merges the ledger's objects.
+
+    Each method may raise `ObjectStoreUnavailableError`, and can then be repeated.
+    """
 
     def __init__(self, objects: ObjectStore, name: str, generate_secret: Callable[[int], bytes]):
         self._objects = objects
@@ -57,7 +60,7 @@ class LedgerStore:
         self._generate_secret = generate_secret
 
     async def write_delta(self, name: str, data: bytes) -> None:
-        """`data` is an encoded `Delta`. However often it is written, it counts once."""
+        """Store `data`, an encoded `Delta`. However often it is written, it counts once."""
         await self._objects.create_object(f"{self._directory}/deltas/{name}", data)
 
     async def merge_deltas(self) -> list[str]:
@@ -158,7 +161,10 @@ class LedgerStore:
                         content.delta_names.add(_get_name(path))
 
     async def _delete_old_versions(self, hour: int, path: str | None, delta_count: int) -> None:
-        """A later commit has more deltas than `path`, so it cannot refer to a deleted version."""
+        """Delete the versions of `hour` that `path` has replaced.
+
+        A later commit has more deltas than `path`, so it cannot refer to a deleted version.
+        """
         infos = await self._objects.list_objects(f"{self._directory}/hours/{hour}")
         old_paths = (
             info.path

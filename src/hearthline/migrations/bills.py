@@ -42,7 +42,7 @@ class UnbilledUsage(OldValue, frozen=True):
     """What a complete delivery would add. It also marks an undelivered `store: false` text."""
     open_bill: OpenBill | None = None
     open_bill_copy: OpenBill | None = None
-    """In the tombstone of a `store: false` request, if release 0.7.0 dropped `open_bill`."""
+    """Set in the tombstone of a `store: false` request, if release 0.7.0 dropped `open_bill`."""
 
 
 class PendingUsage(OldValue, frozen=True):
@@ -105,7 +105,10 @@ def build_paid_bill(pending: Sequence[UsageRecord], closes_journal_s: float) -> 
 
 
 def _sum_records(records: Sequence[UsageRecord]) -> UsageRecord:
-    """The sum's other fields are those of the request's first record, if that is among them."""
+    """Add the counts of `records`.
+
+    Other fields are those of the request's first record, if present.
+    """
     ranked = sorted(records, key=lambda each: (each.is_adjustment, not each.has_counts))
     return functools.reduce(UsageRecord.add_counts, ranked)
 

@@ -51,7 +51,7 @@ class _RegistryEntry(msgspec.Struct, frozen=True, array_like=True):
 
 class _ForwardingTable(OldValue, frozen=True):
     routings: dict[str, Routing]
-    """By an ID that sorts them by version."""
+    """The routings, by an ID that sorts them by version."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -88,7 +88,10 @@ class InfoConverter:
 
 
 async def migrate_claims(migration: Migration) -> None:
-    """This must precede the registry's step, which deletes the forwarding table."""
+    """Convert the claims.
+
+    This must precede the registry's step, which deletes the forwarding table.
+    """
     homes, time_s = await _publish_homes(migration), await read_journal_time(migration)
 
     def build_put(

@@ -22,7 +22,10 @@ _USAGE_PREFIXES = (b"receipt/", b"deferred-usage/", origin.USAGE_BATCH)
 
 
 async def _migrate_clock_and_roster(migration: Migration) -> None:
-    """The old clock stays, so that each outcome is converted alike at any time."""
+    """Copy the clock and the roster.
+
+    The old clock stays, so that each outcome is converted alike at any time.
+    """
     entries = await migration.read_entries([keys.CLOCK, _ROSTER])
     changes = []
     if keys.CLOCK not in entries:
@@ -43,7 +46,7 @@ async def _remove_remaining_entries(migration: Migration) -> None:
 
 
 def _convert_remaining_entry(entry: Entry) -> list[tuple[bytes, bytes]]:
-    """Usage that no step could convert is kept for the operator."""
+    """Return the puts that keep corrupt values and unconverted usage for the operator."""
     if entry.key.startswith(b"corrupt/"):
         return [(keys.PREFIX + entry.key, entry.value)]
     is_usage = entry.key.startswith(_USAGE_PREFIXES)

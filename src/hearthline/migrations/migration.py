@@ -50,7 +50,7 @@ class Change(NamedTuple):
     puts: Sequence[tuple[bytes, bytes]] = ()
     old_entries: Sequence[Entry] = ()
     conditions: Sequence[tuple[bytes, int]] = ()
-    """Of keys that stay."""
+    """Conditions on keys that the change does not replace."""
 
 
 @dataclass(slots=True)
@@ -63,11 +63,12 @@ class Migration:
     """The router's `journal.retention_s`, which applied to every outcome of the old formats."""
     router_id: str
     state_directory: Path
-    """Of this router's own files."""
+    """The directory of this router's own files."""
     credentials: RouterCredentials
     cluster_id: int = 0
     format_revision: int = ABSENT
-    """Of this router's write of `FORMAT_KEY`, which fences each of its later writes."""
+    """The revision of this router's write of `FORMAT_KEY`, which fences each of its later writes.
+    """
 
     async def transact(self, transaction: Transaction) -> Result:
         """Run `transaction`, unless this router has lost the migration or a condition fails."""

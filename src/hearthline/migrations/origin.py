@@ -53,7 +53,7 @@ _USAGE_BATCH_TYPES: Any = _UsageBatch | list[UsageRecord]
 
 
 async def read_batch_position(migration: Migration) -> BatchPosition:
-    """A corrupt position is recomputed from the numbers of the batches."""
+    """Read the position of the next usage batch. A corrupt one is recomputed from the batches."""
     entry = await migration.read_entry(NEXT_BATCH)
     value = decode_old(entry, _POSITION_TYPES)
     if isinstance(value, BatchPosition):
@@ -125,7 +125,10 @@ async def read_old_cluster_id(migration: Migration) -> int:
 
 
 async def is_restored(migration: Migration) -> bool:
-    """After the fence: return whether the journal has been restored since the old release ran."""
+    """Return whether the journal has been restored since the old release ran.
+
+    Call it after the fence.
+    """
     return not is_registered(await migration.transact(Transaction(reads=[keys.GENERATION])))
 
 

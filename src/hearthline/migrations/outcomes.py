@@ -121,6 +121,7 @@ def _list_usage_keys(name: bytes) -> list[bytes]:
 
 @dataclass(frozen=True, slots=True)
 class OutcomeConverter:
+    """Converts the outcomes of an old journal, in pages or one at a time on demand."""
     migration: Migration
     info_converter: InfoConverter
     time_s: float
@@ -226,7 +227,10 @@ class OutcomeConverter:
 
 
 def _decode_pending_usage(name: bytes, entries: dict[bytes, Entry]) -> dict[Entry, UsageRecord]:
-    """A corrupt value is left out, so that it stays for the operator."""
+    """Decode a request's pending usage.
+
+    A corrupt value is left out, so it stays for the operator.
+    """
     return {
         entry: pending.usage
         for suffix in _PENDING_SUFFIXES

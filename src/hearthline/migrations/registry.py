@@ -87,7 +87,7 @@ class _Registry(msgspec.Struct):
     models: dict[str, Model] = {}
     homes: dict[str, _HomeCertificate] = {}
     used_serial_numbers: dict[str, str] = {}
-    """By METRO/ID."""
+    """The serial number of each certificate in use, by METRO/ID."""
     issued_serial_numbers: dict[str, str] = {}
     home_fingerprints: dict[str, tuple[str, ...]] = {}
     forwarding: dict[str, _ForwardingTable] = {}
@@ -97,7 +97,7 @@ class _Entry(msgspec.Struct, array_like=True):
     kind: str
     name: str
     version: int
-    """For a command's entry, its wall time in milliseconds."""
+    """The entry's version. For a command's entry, that is its wall time in milliseconds."""
     value: bytes
     """Empty for a deleted entry."""
 
@@ -112,7 +112,10 @@ async def check_import(migration: Migration) -> None:
 
 
 async def migrate_registry(migration: Migration) -> None:
-    """The old keys stay until the import is complete, and are deleted with all remaining ones."""
+    """Import the old registry into the log.
+
+    The old keys stay until the import is complete, and are deleted with all remaining ones.
+    """
     if not (log := await _open_log(migration)):
         return
     old = await _read_format_1(migration)
@@ -191,7 +194,7 @@ async def _read_format_1(migration: Migration) -> _Registry | None:
 
 
 async def _read_format_2(migration: Migration) -> AsyncIterator[list[_Entry]]:
-    """A corrupt value is skipped, unless its key alone shows a revocation."""
+    """Yield the entries in pages. A corrupt value is skipped, unless its key shows a revocation."""
     async for page in migration.read_pages(_ENTRY_PREFIX):
         entries = []
         for stored in page:

@@ -65,7 +65,10 @@ async def migrate_replica_directory(config: SupervisorConfig) -> None:
 
 
 def _has_plain_peer_url(config: SupervisorConfig, disk: ReplicaDisk, state: ReplicaState) -> bool:
-    """A sole replica dials no peer, and updates its own URL when it starts."""
+    """Return whether the replica's peer URL still lacks TLS.
+
+    A sole replica dials no peer, and updates its own URL when it starts.
+    """
     if config.credentials_directory or not config.other_replicas:
         return False
     if not state.history:
@@ -100,7 +103,10 @@ async def _convert_peer_urls(config: SupervisorConfig, disk: ReplicaDisk, epoch:
 
 
 async def _has_converted_peer(config: SupervisorConfig, group: Group) -> bool:
-    """A supervisor with data answers with an epoch only after this conversion."""
+    """Return whether another replica is converted.
+
+    A supervisor with data answers with an epoch only after this conversion.
+    """
     statuses = await asyncio.gather(*map(group.fetch_supervisor_status, config.other_replicas))
     return any(each and each.epoch_number and not each.is_empty for each in statuses)
 

@@ -22,7 +22,7 @@ _SIBLING_PREFIXES = (b"record/", b"received/", b"abandoned/")
 
 class _OldRecord(OldValue, frozen=True):
     has_receipts: bool = False
-    """Before release 0.8.0, no receipt showed that a client had its acknowledgement."""
+    """False before release 0.8.0, where no receipt showed that a client had its acknowledgement."""
 
 
 class _OldReceipt(OldValue, frozen=True):
@@ -31,7 +31,10 @@ class _OldReceipt(OldValue, frozen=True):
 
 
 async def migrate_requests(migration: Migration) -> None:
-    """A request that a restore had brought back is dropped, and then gives 410 as before."""
+    """Convert each unfinished request.
+
+    A request that a restore had brought back is dropped, and then gives 410 as before.
+    """
     info_converter = await InfoConverter.open(migration)
     restored_revision = await origin.read_restored_revision(migration)
     async for works in migration.read_pages(_WORK):
@@ -59,7 +62,10 @@ def _convert_request(
     record_entry: Entry,
     receipt_entry: Entry | None,
 ) -> list[tuple[bytes, bytes]]:
-    """A corrupt value is moved as it is, so that the adopter fails its request."""
+    """Return a request's new entries.
+
+    A corrupt value is moved as it is, so the adopter fails it.
+    """
     record = decode_old(record_entry, _OldRecord)
     work_value = encode_value(work) if work else work_entry.value
     puts = [(keys.RECORD + name, record_entry.value), (keys.WORK + name, work_value)]

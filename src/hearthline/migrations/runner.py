@@ -39,9 +39,9 @@ class JournalFormat(Stored, frozen=True):
 
     version: int
     migrator: str = ""
-    """During a migration to `version`, a random name of the process that runs it."""
+    """A random name of the process that is migrating the journal to `version`, if any."""
     usable_cluster_id: int | None = None
-    """Of the journal in which only the background steps remain. A backup of it is not usable."""
+    """The cluster in which only the background steps remain. A backup of it is not usable."""
 
 
 class NewerFormatError(ConfigError):
@@ -59,9 +59,9 @@ class MigratedStore:
         self._finished_file_steps: list[journal.Step] = []
         self.inner_store = migration.store
         self._name = ""
-        """In `JournalFormat.migrator`, once this process has tried to migrate."""
+        """This process's name for `JournalFormat.migrator`, once it has tried to migrate."""
         self._cluster_id: int | None = None
-        """Of the journal that is known to be usable."""
+        """The cluster ID of the journal that is known to be usable."""
         self._converter: OutcomeConverter | None = None
         """Set while that journal may have old outcomes."""
         self._is_current, self._needs_check = asyncio.Event(), asyncio.Event()
@@ -93,7 +93,7 @@ class MigratedStore:
         await self.inner_store.close()
 
     async def run(self) -> None:
-        """Raises `NewerFormatError`, after which the router must exit."""
+        """Keep the format current. Raises `NewerFormatError`, after which the router must exit."""
         while True:
             try:
                 self._needs_check.clear()
@@ -116,7 +116,10 @@ class MigratedStore:
     async def _read_outcome(
         self, converter: OutcomeConverter, name: bytes, read: Transaction
     ) -> Result:
-        """A conversion conflicts with another of the same outcome, and with a new migrator."""
+        """Convert the outcome `name`, and then run `read`.
+
+        A conversion conflicts with another of the same outcome, and with a new migrator.
+        """
         for _ in range(_CONVERSION_ATTEMPT_COUNT):
             with contextlib.suppress(MigrationConflictError):
                 if self._converter:
@@ -207,7 +210,7 @@ class MigratedStore:
         return now - self._heartbeat[1] < _TAKEOVER_TIMEOUT_S
 
     async def _migrate_journal(self, usable: JournalFormat | None) -> None:
-        """With `usable`, the stored format, only the background steps remain."""
+        """Run the migration. If the stored format is `usable`, only the background steps remain."""
         migration = self._migration
         self._name = (
             self._name or f"{migration.router_id}.{migration.runtime.generate_secret(8).hex()}"

@@ -31,7 +31,10 @@ async def discard_superseded_requests(migration: Migration) -> None:
 
 
 async def migrate_usage(migration: Migration) -> None:
-    """The batches of a superseded backup are left, so that they are kept for the operator."""
+    """Copy the unacknowledged usage batches to the log.
+
+    The batches of a superseded backup are left, so that they are kept for the operator.
+    """
     if await _is_superseded(migration):
         return
     archive = Archive(migration.objects, migration.metro)

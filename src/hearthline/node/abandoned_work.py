@@ -7,7 +7,10 @@ from hearthline.node.engine_record import EngineRecord
 
 
 def stops_at_disconnect(engine: EngineConfig, record: EngineRecord) -> bool:
-    """Ollama ends a stream, but not a prefill, at the close (measured in journal/bugs/K283.md)."""
+    """Return whether closing a connection ends the engine's stream.
+
+    Ollama ends a stream, but not a prefill, at the close (measured in journal/bugs/K283.md).
+    """
     return engine.kind == "ollama" or bool(record.is_ollama)
 
 

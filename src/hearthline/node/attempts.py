@@ -25,9 +25,12 @@ from hearthline.protocol.messages import (
 RETENTION_S = 120.0
 """How long a finished attempt waits for `Confirm`, and a tombstone lasts."""
 MAX_RETAINED_BYTES = 16 << 20
-"""While finished attempts hold more than this, the node takes no work. Nothing is evicted."""
+"""The limit on the output of finished attempts.
+
+Above it the node takes no work, and evicts nothing.
+"""
 MAX_TOMBSTONE_COUNT = 10_000
-"""Beyond this the oldest is dropped."""
+"""The limit on tombstones, beyond which the oldest is dropped."""
 
 FLEX_WAIT_TIMEOUT_S = 30.0
 """A flex prefill that has waited this long for interactive work gives up its slot."""
@@ -50,7 +53,10 @@ class _Tombstone(NamedTuple):
 
 
 class AttemptTable:
-    """A known attempt is in exactly one of three maps: charged, retained or tombstones."""
+    """Holds a node's attempts, and decides which to stop, keep or hand to another router.
+
+    A known attempt is in exactly one of three maps: charged, retained or tombstones.
+    """
 
     def __init__(self, engines: Sequence[EngineConfig]) -> None:
         self._engines = engines

@@ -88,7 +88,7 @@ class _ChargedCall:
 
 
 class CallTable:
-    """The charged calls of one engine."""
+    """Starts one engine's calls, and counts each as a slot until the engine has stopped it."""
 
     def __init__(
         self, engine: Engine, record: EngineRecord, gauge: Gauge | None, runtime: Runtime
@@ -111,7 +111,10 @@ class CallTable:
         self._unverified_calls: list[_ChargedCall] = []
         """Cancelled and disconnected, but perhaps still computed."""
         self._cancel_times: dict[_ChargedCall | None, float] = {}
-        """Of the charged calls, oldest first. None is the orphans, if a gauge shows them."""
+        """When each charged call was cancelled, oldest first.
+
+        None stands for the orphans in a gauge.
+        """
         if self.orphan_count and gauge:
             self._cancel_times[None] = runtime.get_time()
         self._stop_samples_s: deque[float] = deque(maxlen=_STOP_SAMPLE_COUNT)
@@ -130,7 +133,9 @@ class CallTable:
         return bool(self._cancel_times) and now >= self._record.cancelled_at + STOP_TIMEOUT_S
 
     def count_hidden_slots(self, now: float, *, includes_abandoned: bool) -> int:
-        """Abandoned work is what remains of cancelled calls, if a watchdog can suspend it.
+        """Return the slots of work that no call shows, such as a model load.
+
+        Abandoned work is what remains of cancelled calls, if a watchdog can suspend it.
 
         It always counts beside an uncancelled call, which a suspension would stop too.
         """

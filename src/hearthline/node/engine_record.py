@@ -28,7 +28,9 @@ class AgentPhase(enum.IntEnum):
 
 
 class EngineRecord(ctypes.Structure):
-    """It outlives every process, but not a reboot. Each field has one writer at a time.
+    """One engine's state, in memory that the agent and the watchdog share.
+
+    The record outlives every process, but not a reboot. Each field has one writer at a time.
 
     Times are on the lease clock.
     """

@@ -30,7 +30,7 @@ class HomeCalls:
         self._logs = logs
         self._runtime = runtime
         self._links: dict[Link, None] = {}
-        """To the routers of the home's own metro that accept calls."""
+        """The links to the routers of the home's own metro that accept calls."""
         self._handles = itertools.count(1)
         self._replies: dict[int, asyncio.Future[bytes | None]] = {}
         self._log_read_count = 0

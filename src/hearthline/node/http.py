@@ -170,6 +170,6 @@ async def fetch_body(
     body: dict[str, Any] | None = None,
     max_bytes: int = MAX_RESPONSE_BYTES,
 ) -> bytes:
-    """Like `HttpPoller.fetch_body`, on a connection of its own."""
+    """Act as `HttpPoller.fetch_body`, on a connection of its own."""
     with contextlib.closing(HttpPoller(url, body, max_bytes)) as poller:
         return await poller.fetch_body(timeout_s)

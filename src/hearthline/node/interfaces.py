@@ -38,7 +38,10 @@ class EngineListener(Protocol):
     """Receives one call's output, then a finish or a failure, then the close."""
 
     def mark_provisional(self) -> None:
-        """Precedes the output of a call whose complete answer may yet violate its schema."""
+        """Note that the complete answer may yet violate its schema.
+
+        This precedes the call's output.
+        """
 
     def handle_text(self, text: str, token_count: int) -> None:
         """Take `token_count` tokens of plain content."""
@@ -47,16 +50,18 @@ class EngineListener(Protocol):
         """Take any other output: a chunk without `ENVELOPE_KEYS`, role or finish reason."""
 
     def handle_progress(self) -> None:
-        """The engine works on the call although it sends no output."""
+        """Note that the engine works on the call although it sends no output."""
 
     def handle_finish(self, chunk: JsonObject, usage: JsonObject | None) -> None:
         """Take the chunk that has the finish reason, and the engine's `usage` if it sent one."""
 
     def handle_failure(self, reason: StopReason, message: str) -> None:
-        """The call cannot finish. The listener cancels it."""
+        """Note that the call cannot finish. The listener must cancel it."""
 
     def handle_close(self) -> None:
-        """The engine has stopped working on the call. Called exactly once, after a cancel too.
+        """Note that the engine has stopped working on the call.
+
+        Called exactly once, after a cancel too.
 
         Without an earlier finish, failure or cancel, it means that the engine failed.
         """

@@ -23,11 +23,14 @@ from hearthline.runtime import Runtime
 
 _MIN_REDIAL_DELAY_S = 0.2
 _MAX_REDIAL_DELAY_S = 1.0
-"""While a router is unreachable. Such a dial costs a few packets."""
+"""The longest redial delay while a router is unreachable. Such a dial costs a few packets."""
 _MAX_REFUSED_DELAY_S = 300.0
-"""While a router refuses this home. Such a dial costs both ends a TLS handshake."""
+"""The longest redial delay while a router refuses this home. Each dial costs a TLS handshake."""
 _MAX_CONCURRENT_DIALS = 8
-"""For the own metro, and again for all neighbours. Unbounded handshakes all time out together."""
+"""The limit for the own metro, and again for all neighbours.
+
+Without one, the handshakes all time out together.
+"""
 _STABLE_LINK_S = 3.0
 """A link that closes sooner counts as a failed dial, as with a router that is stopping."""
 
@@ -78,7 +81,7 @@ class LinkManager:
         self, config: NodeConfig, runtime: Runtime, network: Network, listener: LinkListener
     ) -> None:
         self.connections: dict[tuple[str, str], Connection] = {}
-        """By the router's metro and name."""
+        """The open connections, by the router's metro and name."""
         self.errors: dict[str, str] = {}
         """Why each address that should have a link has none, and any fault of the certificate."""
         self._config = config

@@ -33,7 +33,7 @@ _SAFE_FIELDS = (
     *("restart_delay_s", "pid", "command", "version", "release", "cause", "request_id", "error"),
 )
 _ENGINE_LOGGERS = ("hearthline.node.engines.", "hearthline.node.calls")
-"""Their `error` can quote an engine's reply."""
+"""The loggers whose `error` field can quote an engine's reply."""
 _logger = logging.getLogger(__name__)
 
 
@@ -57,7 +57,10 @@ class LogBuffer:
         return LogPage(sorted(records, key=lambda each: each.wall_time)[-query.limit :])
 
     async def save_periodically(self) -> None:
-        """A thread writes, so that a slow disk cannot delay the power lease."""
+        """Save new records until cancelled.
+
+        A thread writes, so a slow disk cannot delay the power lease.
+        """
         while True:
             await asyncio.sleep(_SAVE_DELAY_S)
             if self._has_changed:

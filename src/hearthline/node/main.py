@@ -147,7 +147,10 @@ def _create_agent(
         return compute_spare_watts(offered_engines, counts, budget_watts) >= 0
 
     def can_cancel_prefill(client: HttpEngine) -> bool:
-        """Without a gauge the cancelled call keeps its power, which only a full budget covers."""
+        """Return whether a prefill may be cancelled for another.
+
+        Without a gauge the cancelled call keeps its power, which only a full budget covers.
+        """
         adapter, counts = client.health.adapter, [engine.slots for engine in offered_engines]
         if adapter.defers_cancel or adapter.gauge:
             return not adapter.defers_cancel

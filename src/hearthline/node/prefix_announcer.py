@@ -19,7 +19,7 @@ class PrefixAnnouncer:
         self._gpus = gpus
         self._metro = metro
         self._links: dict[Link, float | None] = {}
-        """For each link, the time of its oldest unsent announcement."""
+        """The time of each link's oldest unsent announcement."""
 
     def prepare_reply(self, link: Link) -> None:
         """Call before a reply on `link`. The first to a router of the metro lists the caches."""

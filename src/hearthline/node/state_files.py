@@ -86,7 +86,7 @@ def lock_pid_file(path: Path) -> Iterator[Callable[[], bool]]:
 
 
 def open_locked_pid_file(path: Path) -> BinaryIO:
-    """Like `lock_pid_file`. The lock lasts until the result is closed."""
+    """Act as `lock_pid_file`, but keep the lock only until the result is closed."""
     file = open_state_file(path)
     for _ in range(_LOCK_ATTEMPT_COUNT):  # `find_process` holds a shared lock for an instant.
         if _try_lock(file, fcntl.LOCK_EX):

@@ -119,7 +119,10 @@ def format_status(status: NodeStatus) -> str:
 
 
 def _has_engine_failed(engine: TrackedEngine, *, is_paused: bool) -> bool:
-    """No engine starts or loads its model without power, or during a pause."""
+    """Return whether the engine has a failure of its own.
+
+    No engine starts or loads its model without power, or during a pause.
+    """
     failure = engine.get_failure()
     if failure is None or failure.endswith(WAITING_FOR_POWER):
         return False

@@ -12,7 +12,7 @@ precedes the cut, so they also bound the time since the cut.
 
 NOTICE_S = 3.0
 SAFETY_MARGIN_S = 0.1
-"""For the delivery of a signal on a busy machine."""
+"""The time allowed for the delivery of a signal on a busy machine."""
 KILL_TIMER_S = 2.9
 GAUGE_TIMEOUT_S = 0.1
 LEASE_DURATION_S = 2.75
@@ -30,11 +30,11 @@ MAX_STOP_TIME_S = STREAM_LEASE_S - START_WINDOW_S
 STOP_TIMEOUT_S = 1.0
 """An engine that keeps a cancelled call for longer gets no work until it drops the call."""
 ORPHAN_TIMEOUT_S = 2.0
-"""Without a gauge, how long the calls of a killed agent are assumed to go on."""
+"""How long the calls of a killed agent are assumed to continue, if the engine has no gauge."""
 HIDDEN_WORK_TIMEOUT_S = 120.0
 """How long a cancelled prefill is assumed to go on, on an engine that cannot show its end."""
 IDLE_TIMER_S = KILL_TIMER_S - ANSWER_TIMEOUT_S
-"""While no work can start, no future answer of the panel requires a stop sooner than this."""
+"""The stop timer while no work can start. No future answer of the panel requires a sooner stop."""
 LEASE_CHECK_INTERVAL_S = 0.25
 """Event loop timers do not count a suspend to RAM, so this bounds the overrun after one."""
 

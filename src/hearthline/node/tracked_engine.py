@@ -58,7 +58,10 @@ class TrackedEngine:
                 interval_s = min(1.2 * interval_s, _RECORD_POLL_INTERVAL_S)
 
     def set_kv_cache_bits(self, bit_count: int) -> None:
-        """The watchdog restarts a managed engine that has another setting."""
+        """Set the KV cache's bits.
+
+        The watchdog restarts a managed engine that has another setting.
+        """
         self._record.kv_cache_bits = bit_count
 
     def get_unavailable_reason(self) -> str | None:

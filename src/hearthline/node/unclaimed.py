@@ -12,7 +12,7 @@ from hearthline.protocol.messages import UNCLAIMED_TIMEOUT_S, Ping
 from hearthline.protocol.request_ids import parse_metro
 
 _CLOSED_LINK_DELAY_S = 2.0
-"""By then a live owner has handed the request over itself."""
+"""The delay after a link's close, by which a live owner has handed the request over itself."""
 _SILENT_LINK_DELAY_S = 3.0
 """A router pings the link of a running attempt every second."""
 _MISSED_PING_S = 1.25
@@ -34,7 +34,10 @@ class HolderLeases:
         self._renewed_at: dict[Link, float] = {}
 
     def record_session(self, link: Link, ping: Ping, now: float) -> None:
-        """However late a heartbeat commits, it proves that the session lived when it was sent."""
+        """Renew the lease of `link` from the session state in `ping`.
+
+        However late a heartbeat commits, it proves that the session lived when it was sent.
+        """
         if ping.is_session_certain:
             self.remove_link(link)
             return

@@ -59,7 +59,10 @@ async def _race_writes(store: ObjectStore, path: str, version: str | None) -> st
 
 
 async def _try_write(store: ObjectStore, path: str, data: bytes, version: str | None) -> bool:
-    """Some services make concurrent writers of one path wait beyond the timeout."""
+    """Return whether a conditional write has succeeded, and False after a timeout.
+
+    Some services make concurrent writers of one path wait beyond the timeout.
+    """
     with contextlib.suppress(ObjectStoreUnavailableError):
         return await store.write_object(path, data, version)
     return False

@@ -21,14 +21,14 @@ class ObjectStoreUnavailableError(Exception):
 class StoredObject(NamedTuple):
     data: bytes
     version: str
-    """For `replace_object`. Two objects with equal data may have one version."""
+    """The version to pass to `replace_object`. Two objects with equal data may have one version."""
 
 
 class ObjectInfo(NamedTuple):
     path: str
     size_bytes: int
     modified_at: float
-    """By the store's wall clock, which may round it down to a second."""
+    """The time by the store's wall clock, which may round it down to a second."""
 
 
 class ObjectStore(abc.ABC):

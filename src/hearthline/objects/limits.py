@@ -7,7 +7,7 @@ from collections.abc import AsyncIterator
 from hearthline.objects.interface import ObjectStoreUnavailableError
 
 CALL_TIMEOUT_S = 5.0
-"""From the start of a call, with its wait for a slot and its retries."""
+"""The timeout of a whole call, with its wait for a slot and its retries."""
 MIN_BYTES_PER_S = 2 << 20
 """A call gets the time to move its data at this rate, in addition to `CALL_TIMEOUT_S`."""
 MAX_PENDING_CALLS = 4096

@@ -24,7 +24,7 @@ _METRO_DIRECTORIES = (
     "totals",
     "usage",
 )
-"""Below each, a metro has the object or the directory with its name."""
+"""The directories in which each metro has an object or a subdirectory with its name."""
 _CREATE_ONLY_PATHS = (IDENTITY_PATH, "registry/*")
 _REPLACEABLE_PATHS = (
     "claims/homes",

@@ -28,7 +28,7 @@ from hearthline.protocol.files import sync_directory
 _READER_COUNT = 2
 _CHECKPOINT_TIMEOUT_MS = 200
 _MAX_RESERVED_BYTES = 16 << 20
-"""Of the disk, for the log of deletes and of writes to free pages."""
+"""The disk space kept free for the log of deletes and of writes to free pages."""
 _PAGE_QUERY = "SELECT * FROM pragma_page_size, pragma_page_count, pragma_freelist_count"
 _CREATION_SCRIPT = """
 PRAGMA journal_mode = WAL;
@@ -41,7 +41,10 @@ _T = TypeVar("_T")
 
 
 class SqliteObjectStore(ObjectStore):
-    """Reads have their own threads, so that they never wait for another process's write lock."""
+    """An `ObjectStore` in one SQLite file.
+
+    Reads have their own threads, so that they never wait for another process's write lock.
+    """
 
     def __init__(self, path: Path) -> None:
         try:
@@ -55,7 +58,7 @@ class SqliteObjectStore(ObjectStore):
         self._writer = ThreadPoolExecutor(1, "object-writer")
         self._readers = ThreadPoolExecutor(_READER_COUNT, "object-reader")
         self._connections: dict[int, sqlite3.Connection] = {}
-        """By thread ID."""
+        """Each thread's connection, by thread ID."""
 
     async def write_object(self, path: str, data: bytes, version: str | None) -> bool:
         def write_row(connection: sqlite3.Connection) -> bool:
@@ -105,7 +108,10 @@ class SqliteObjectStore(ObjectStore):
 
     async def delete_object(self, path: str) -> None:
         def delete_row(connection: sqlite3.Connection) -> None:
-            """Zeroing an object takes its size in the log, so a full disk goes without that."""
+            """Zero and delete the object.
+
+            Zeroing takes its size in the log, so a full disk only deletes.
+            """
             statement = "DELETE FROM objects WHERE path = ?"
             try:
                 _erase_data(connection, statement, (path,))
@@ -140,7 +146,10 @@ class SqliteObjectStore(ObjectStore):
             raise ObjectStoreUnavailableError(f"{self._path}: {error}") from error
 
     def _require_space(self, connection: sqlite3.Connection, size_bytes: int) -> None:
-        """Without room for a checkpoint the log is never reused, and even deletes fail for good."""
+        """Raise `OSError` unless the disk has space for `size_bytes` and a checkpoint.
+
+        Without a checkpoint the log is never reused, and even deletes fail permanently.
+        """
         if not self._has_space(connection, size_bytes):
             _truncate_log(connection)
             if not self._has_space(connection, size_bytes):

@@ -62,7 +62,7 @@ _FIELD_CAPABILITIES: dict[str, tuple[Capability, tuple[object, ...]]] = {
     "repetition_penalty": (Capability.PENALTIES, (1,)),
     "repeat_penalty": (Capability.PENALTIES, (1,)),
 }
-"""By field: the capability that it needs, and the values with which it needs none."""
+"""Each field's required capability, and the values with which it needs none."""
 
 
 class PromptFeatures(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
@@ -70,7 +70,7 @@ class PromptFeatures(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
 
     capabilities: tuple[Capability, ...] = ()
     capability_fields: tuple[str, ...] = ()
-    """For each of `capabilities`, the first field that needs it."""
+    """The first field that needs each of `capabilities`."""
     has_tools: bool = False
     """An engine may buffer a tool call, and so be silent for long."""
     media_count: int = 0

@@ -74,7 +74,7 @@ _NEUTRAL_VALUES: dict[str, tuple[object, str]] = {
 
 _LOGPROB_CHUNK_BYTES = 350
 _TOP_LOGPROB_BYTES = 120
-"""With `_LOGPROB_CHUNK_BYTES`, an upper estimate of one token's chunk with log probabilities."""
+"""The bytes per alternative in an upper estimate of a chunk with log probabilities."""
 
 _REMOTE_REFERENCE = re.compile(rb'"\$(?:ref|dynamicRef|recursiveRef)":"[^"#]')
 """Any reference but a fragment. A relative one also names another document."""
@@ -307,7 +307,7 @@ def rebuild_request(
 
 
 def decode_granted_request(body: bytes) -> dict[str, Any]:
-    """The agent's check of a grant's body. Only routers know the catalogue's patterns."""
+    """Decode and check a grant's body in the agent. Only routers know the catalogue's patterns."""
     return rebuild_request(decode_object(body), ("*",))
 
 

@@ -32,9 +32,9 @@ class CertificateRequest(msgspec.Struct, frozen=True):
     """A DER-encoded P-256 key."""
     token_secret: str = ""
     certificate: bytes = b""
-    """For a renewal, in DER. It is in the body because TLS rejects an expired certificate."""
+    """The certificate to renew, in DER. It is in the body because TLS rejects an expired one."""
     signature: bytes = b""
-    """Of `public_key`, by the key of `certificate`. A replay certifies the same key again."""
+    """A signature of `public_key` by the key of `certificate`. A replay certifies the same key."""
     issuer: bytes = b""
     """The DER certificate that signed `certificate`, unless a root did."""
 
@@ -65,11 +65,14 @@ class Token(msgspec.Struct, frozen=True, array_like=True):
     authority: bytes
     """The DER certificate of the authority to whose routers the home reveals `secret`."""
     other_authorities: tuple[bytes, ...] = ()
-    """Likewise, while authorities overlap."""
+    """The same for the other roots, while authorities overlap."""
     node_config: str = ""
     """The home's TOML file, for `hearthline home install`."""
     hardware: str = ""
-    """Not in `node_config`, which a home of release 0.8.0 must be able to install."""
+    """The home's hardware.
+
+    It is not in `node_config`, which release 0.8.0 must be able to install.
+    """
 
     @property
     def authority_pem(self) -> str:

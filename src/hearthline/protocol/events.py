@@ -85,7 +85,7 @@ class _Choice(msgspec.Struct, gc=False):
     logprobs: _Logprobs | msgspec.UnsetType | None = msgspec.UNSET
     finish_reason: str | None = None
     stop_reason: str | int | msgspec.UnsetType | None = msgspec.UNSET
-    """From vLLM: the stop sequence or token that matched."""
+    """The stop sequence or token that matched, as vLLM reports it."""
 
 
 class _ChunkFields(_Fields):
@@ -165,7 +165,7 @@ class ChunkSanitizer:
         self._has_answer = False
         self._call_count = 0
         self._calls: dict[int | str | None, _ToolCall] = {}
-        """By the engine's `index` and by `id`. The key None has the call of the last fragment."""
+        """The calls by the engine's `index` and by `id`. None has the call of the last fragment."""
 
     def sanitize_chunk(self, chunk: Chunk, *, is_last: bool) -> Chunk:
         """Return `chunk` with only known fields and no line break, or raise `ProtocolError`."""
@@ -216,7 +216,10 @@ class ChunkSanitizer:
     def _find_continued_call(
         self, fragment: _ToolCallDelta, function: _FunctionDelta
     ) -> _ToolCall | None:
-        """Some engines omit `index`, or give every call index 0, or repeat `id` and `name`."""
+        """Return the call that `fragment` continues, or None for a new one.
+
+        Some engines omit `index`, or give every call index 0, or repeat `id` and `name`.
+        """
         if fragment.index is not None:
             call = self._calls.get(fragment.index)
         else:

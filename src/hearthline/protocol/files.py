@@ -26,7 +26,7 @@ def write_private_file(path: Path, content: bytes, owner: tuple[int, int] | None
 
 
 def update_private_file(path: Path, content: bytes) -> None:
-    """Like `write_private_file`, but a file that already has `content` is not touched."""
+    """Act as `write_private_file`, but do not touch a file that already has `content`."""
     if not path.exists() or path.read_bytes() != content:
         write_private_file(path, content)
 

@@ -25,7 +25,7 @@ class LogQuery(msgspec.Struct, frozen=True):
 
 class LogRecord(msgspec.Struct, frozen=True):
     wall_time: Annotated[float, msgspec.Meta(ge=0, le=1e10)]
-    """By the home's clock."""
+    """The record's time, by the home's clock."""
     process: Annotated[str, msgspec.Meta(max_length=20)]
     level: Annotated[str, msgspec.Meta(max_length=20)]
     text: Annotated[str, msgspec.Meta(max_length=MAX_LOG_TEXT_LENGTH)]
@@ -43,7 +43,7 @@ class Statement(msgspec.Struct):
     metro: str
     home: str
     gpus: int
-    """As the home reported them."""
+    """The number of GPUs that the home has reported."""
     paid_gpus: int
     prompt_tokens: int
     completion_tokens: int
@@ -62,6 +62,6 @@ class Statement(msgspec.Struct):
 
 class Earnings(msgspec.Struct, frozen=True):
     statements: list[Statement]
-    """Of the previous and the current month."""
+    """The statements of the previous and the current month."""
     read_at: float
     """The router's wall time."""

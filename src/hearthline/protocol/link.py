@@ -11,7 +11,7 @@ from hearthline.protocol.peer_messages import PeerMessage
 
 
 class TrustUpdate(Fields, frozen=True, tag=62):
-    """From a router on any link: its trust list. The network layer consumes it."""
+    """A router's trust list, sent on any link. The network layer consumes it."""
 
     content: bytes
 
@@ -42,7 +42,7 @@ class Identity:
     expires_at: float = field(default=math.inf, compare=False)
     """Wall time."""
     issuer_serial_number: int = field(default=0, compare=False)
-    """Of the issuer that signed a home's certificate, or 0 if a root did."""
+    """The serial number of the issuer that signed a home's certificate, or 0 if a root did."""
     fingerprint: str = field(default="", compare=False)
 
     @property
@@ -69,7 +69,7 @@ class Link(Protocol):
         """Send `message` before the next one passed to `send`, which saves a system call."""
 
     def set_polled(self, is_polled: bool) -> None:
-        """While `is_polled`, input and the peer's close wait for `Network.poll_links`."""
+        """Set whether input and the peer's close wait for `Network.poll_links`."""
 
     def close(self, reason: str) -> None:
         """Deliver no more messages. `handle_close` follows in a later loop iteration."""
@@ -80,7 +80,7 @@ class LinkHandler(Protocol):
         """Process one message. An exception closes the link."""
 
     def handle_close(self, reason: str) -> None:
-        """Called exactly once, whichever end closed the link."""
+        """Handle the link's close. Called exactly once, whichever end closed it."""
 
 
 HandlerFactory: TypeAlias = Callable[[Link], LinkHandler]

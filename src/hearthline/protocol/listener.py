@@ -18,18 +18,21 @@ from hearthline.protocol.addresses import split_address
 
 _BACKLOG = 4096
 _ABORT_DELAY_S = 0.01
-"""For the transports to read the end of their streams."""
+"""The time that the transports get to read the end of their streams."""
 _ERROR_PAUSE_S = 0.1
 _LOG_INTERVAL_S = 1.0
 HANDSHAKE_TIMEOUT_S = 10.0
 MAX_HANDSHAKE_COUNT = 2048
-"""Beyond this many unfinished TLS handshakes, a new connection replaces the oldest."""
+"""The limit on unfinished TLS handshakes, beyond which a new connection replaces the oldest."""
 
 _logger = logging.getLogger(__name__)
 
 
 class Listener:
-    """By default it empties its backlog. A lower `accept_limit` leaves time for other work."""
+    """Accepts TCP or TLS connections on one address.
+
+    By default it empties its backlog. A lower `accept_limit` leaves time for other work.
+    """
 
     def __init__(
         self,
@@ -50,7 +53,7 @@ class Listener:
         self._next_log_at = 0.0
         self._create_protocol = create_protocol
         self.ssl_context = ssl_context
-        """It may be replaced, for the connections accepted from then on."""
+        """The TLS context. A replacement applies to the connections accepted from then on."""
         self._loop = asyncio.get_running_loop()
         self._tasks: dict[asyncio.Task[None], None] = {}
         family, *_, socket_address = socket.getaddrinfo(*split_address(address))[0]
@@ -135,7 +138,10 @@ class Listener:
 
 
 def _has_peer_closed(connection: socket.socket) -> bool:
-    """Unlike a read, this sees the end of the stream behind unread data."""
+    """Return whether the peer has closed its end.
+
+    Unlike a read, this sees the end of the stream behind unread data.
+    """
     poller = select.poll()
     poller.register(connection, select.POLLRDHUP)
     return bool(poller.poll(0))

@@ -17,7 +17,7 @@ PREDICTION_ERROR = 0.08
 INFLOW_WEIGHT = 0.5
 """Weight of new tokens x the GPU's cache inflow / the square of the mean prefill rate."""
 MIN_INFLOW_FRACTION = 0.3
-"""For a short prompt, a GPU's inflow counts as at least this fraction of its prefill rate."""
+"""The least inflow that a short prompt assumes for a GPU, as a fraction of its prefill rate."""
 OCCUPANCY_WEIGHT = 0.15
 """Weight of the square of the GPU's occupancy, including the request."""
 LATENCY_WEIGHT = 0.075
@@ -43,7 +43,7 @@ ROUND_COUNT = 3
 ROUND_RTT_COUNT = 1.5
 """A round waits for this many median round trips."""
 MIN_ROUND_SAVING = 0.15
-"""With an offer in hand, another round must promise to lower the cost by this much."""
+"""The saving in cost that another round must promise, once the search has an offer."""
 REPORT_TIME_CONSTANT_S = 0.5
 """A GPU's reported load fades into its mean load with this time constant."""
 RANK_NOISE = 0.5
@@ -71,7 +71,10 @@ MAX_RESERVE_FRACTION = 0.15
 MAX_SLOT_RESERVE_FRACTION = 0.11
 """The same limit for the slots that it leaves free. Keep it below 1 - `TARGET_OCCUPANCY`."""
 SMALL_METRO_SLOT_COUNT = 700
-"""Above this, that limit and 1 - `TARGET_OCCUPANCY` shrink with the square root of the slots."""
+"""The size of a small metro.
+
+Above it, that limit and 1 - `TARGET_OCCUPANCY` shrink with the square root of the slots.
+"""
 RESERVED_BACKLOG_S = 0.2
 """The most prefill backlog that a tenant may cause on a GPU in its reserve."""
 FAILURES_PER_SUCCESS = 0.25

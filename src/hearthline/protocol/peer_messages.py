@@ -17,7 +17,7 @@ class PeerPing(Fields, frozen=True, tag=40):
     """Caller to callee: a probe, which `PeerPong` answers."""
 
     counters: Counters | None = None
-    """Only to a router of the same metro."""
+    """The sender's counters, only for a router of the same metro."""
 
 
 class PeerPong(Fields, frozen=True, tag=41):

@@ -43,7 +43,7 @@ class LinkTable:
         self.trust = trust
         self.links: dict[TlsLink, asyncio.Transport] = {}
         self._polled_links: dict[int, TlsLink] = {}
-        """By descriptor: each open link that has ever been polled."""
+        """Each open link that has ever been polled, by descriptor."""
         self._epoll: select.epoll | None = None
 
     def add_polled_link(self, descriptor: int, link: "TlsLink") -> None:
@@ -68,7 +68,7 @@ class LinkTable:
 
 
 class TlsLink(asyncio.Protocol):
-    """Implements `Link`."""
+    """A `Link` over TCP and TLS, which frames messages and defers writes."""
 
     __slots__ = (
         "_create_handler",

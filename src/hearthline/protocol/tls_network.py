@@ -23,7 +23,7 @@ from hearthline.protocol.tls_link import LinkTable, TlsLink
 from hearthline.protocol.tls_session import TlsSession
 
 CONNECT_TIMEOUT_S = 5.0
-"""For the TCP connection, and again for the TLS handshake."""
+"""The timeout of the TCP connection, and again of the TLS handshake."""
 
 _MAX_HANDSHAKES_PER_ITERATION = 8
 _HANDSHAKE_INTERVAL_S = 0.02
@@ -31,7 +31,7 @@ _HANDSHAKE_INTERVAL_S = 0.02
 _TRUST_INTERVAL_S = 0.5
 _NEXT_ADDRESS_DELAY_S = 0.25
 _resolver_threads = ThreadPoolExecutor(16, "resolver")
-"""Not the event loop's threads, in which slow lookups would delay those of the panel's host."""
+"""Separate threads, because in the event loop's, slow lookups would delay the panel's."""
 
 
 class _LinkListener(Listener):
@@ -68,7 +68,7 @@ class TlsNetwork:
         )
 
     async def distribute_trust_list(self) -> None:
-        """On a router: follow the directory's trust list, and send the lists on every link."""
+        """Follow the directory's trust list, and send the lists on every link. Routers run this."""
         trust = self.trust
         while True:
             await asyncio.sleep(_TRUST_INTERVAL_S)
@@ -126,6 +126,9 @@ class TlsNetwork:
 
 
 async def _resolve_host(host: str, port: int) -> Sequence[aiohappyeyeballs.AddrInfoType]:
-    """The system's resolver bounds this call. A dead nameserver costs it 5 s by default."""
+    """Resolve `host` in a thread.
+
+    The system's resolver bounds this call. A dead nameserver costs it 5 s by default.
+    """
     resolve = functools.partial(socket.getaddrinfo, host, port, type=socket.SOCK_STREAM)
     return await asyncio.get_running_loop().run_in_executor(_resolver_threads, resolve)

@@ -30,15 +30,15 @@ from hearthline.registry.state import (
 
 # These are part of the log's format.
 MAX_PROJECTS = 100
-"""Of one tenant, without the archived ones."""
+"""The limit on one tenant's projects, without the archived ones."""
 MAX_SERVICE_ACCOUNTS = MAX_KEYS = 1000
-"""Of one tenant."""
+"""The limits for one tenant."""
 MAX_FLEET_KEYS = 900_000
-"""Beyond this many valid keys, only the operator can add one."""
+"""The number of valid keys beyond which only the operator can add one."""
 MAX_CHANGE_BURST = 500
 CHANGES_PER_DAY = 50
 UNLIMITED_RATE = 10**12
-"""Per minute. The API has no other way to express the absence of a rate limit."""
+"""A rate per minute that stands for no limit, which the API cannot express otherwise."""
 DEFAULT_PROJECT = Project("Default project")
 
 Label: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\S", max_length=256)]
@@ -225,7 +225,10 @@ class SetSpendLimit(_AccountChange, frozen=True):
     """None removes the limit."""
     key_id: _Id = ""
     is_for_tenant: bool = False
-    """Otherwise it is for the key, or without `key_id` for the project."""
+    """Whether the limit is the tenant's.
+
+    Otherwise it is the key's, or without `key_id` the project's.
+    """
 
     def change_account(self, registry: Registry, tenant: str, now: float) -> None:
         self.get_active_project(registry, tenant)
@@ -270,7 +273,7 @@ class RecordReachedLimits(BaseChange, frozen=True):
     required_scope = "router"
     month: int
     billed_costs: dict[str, Annotated[int, msgspec.Meta(ge=0)]]
-    """In nano-USD, by TENANT/SCOPE."""
+    """The costs in nano-USD, by TENANT/SCOPE."""
 
     def apply(self, registry: Registry, author: Author) -> None:
         for name, cost in self.billed_costs.items():
@@ -295,7 +298,7 @@ AccountChange: TypeAlias = (
 
 
 def _take_budget(registry: Registry, author: Author) -> None:
-    """A token bucket in the time of the log's entries, which bounds what one tenant appends."""
+    """Charge a change to the tenant's token bucket, which runs on the time of the log's entries."""
     budget = registry.change_budgets.get(author.tenant, ChangeBudget())
     now = max(author.wall_time, budget.updated_at)
     count = max(0.0, budget.used_count - CHANGES_PER_DAY * (now - budget.updated_at) / 86_400)

@@ -51,16 +51,16 @@ class Snapshot(Stored, frozen=True):
     page_count: int = 0
     size_bytes: int = 0
     trust_hash: bytes = b""
-    """Of the newest trust list at the time when its content was last derived from the log."""
+    """The hash of the newest trust list when the content was last derived from the log."""
 
 
 class CacheHead(Stored, frozen=True):
     position: Position = Position()
     cluster_id: int | None = None
-    """Of the journal in which a router has seen that `position` is not from before a restore."""
+    """The cluster in which a router has seen that `position` is not from before a restore."""
     snapshot: Snapshot = Snapshot()
     tail_bytes: int = 0
-    """Of the entries after the snapshot."""
+    """The size of the entries after the snapshot."""
 
     @property
     def needs_snapshot(self) -> bool:
@@ -92,7 +92,7 @@ _row_decoders: dict[str, msgspec.msgpack.Decoder[dict[str, Any]]] = {
 
 
 def decode_state(result: Result) -> CacheState:
-    """`result` has read `keys.REGISTRY_HEAD`."""
+    """Decode the cache's state from `result`, which has read `keys.REGISTRY_HEAD`."""
     entry = result.find_entry(keys.REGISTRY_HEAD)
     head = decode_entry(entry, CacheHead) if entry else None
     return CacheState(

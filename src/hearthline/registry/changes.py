@@ -128,7 +128,10 @@ class AddKey(BaseChange, frozen=True):
     issued_at: Annotated[float, msgspec.Meta(gt=0, le=1e10)] | None = None
     """Identifies a rotation, whose repeat then revokes no later key."""
     public_key: Annotated[str, msgspec.Meta(pattern=r"^([0-9a-f]{64})?\Z")] = ""
-    """In hexadecimal. Without it, a router must show the key itself to another metro."""
+    """The key in hexadecimal.
+
+    Without it, a router must show the API key itself to another metro.
+    """
     is_admin: bool = False
     """A rotation revokes only the keys of the same kind."""
 
@@ -218,7 +221,10 @@ class SetModel(BaseChange, frozen=True):
     claimed_names: tuple[ModelName, ...] = ()
     """The models that were served without a catalogue, and must stay served."""
     changed_fields: tuple[str, ...] | None = None
-    """With None, all. The other fields of `model` apply only to a model that is not catalogued."""
+    """The fields to change, or None for all.
+
+    The others apply only to a model that is not catalogued.
+    """
 
     def apply(self, registry: Registry, author: Author) -> None:
         if unknown := set(self.changed_fields or ()).difference(Model.__struct_fields__):

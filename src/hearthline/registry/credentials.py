@@ -32,7 +32,7 @@ _ACCESS_TOKEN_PREFIX = "hls-"
 
 
 class FileCredentials(RouterCredentials):
-    """Those in a router's `credentials_directory`. Raises `OSError` or `ValueError`."""
+    """The credentials in a router's `credentials_directory`. Raises `OSError` or `ValueError`."""
 
     def __init__(
         self, directory: Path, trust: TrustStore, issuer_directory: Path | None = None

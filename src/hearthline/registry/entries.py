@@ -49,11 +49,11 @@ class Position(Stored, frozen=True):
     """The state of a reader after some entries, apart from the registry itself."""
 
     number: int = 0
-    """Of the next entry."""
+    """The number of the next entry."""
     chain_hash: bytes = b""
-    """Of all earlier entries, the invalid ones too."""
+    """The hash of all earlier entries, the invalid ones too."""
     entry_hash: bytes = b""
-    """Of the last entry."""
+    """The hash of the last entry."""
     is_disputed: bool = False
     """Whether the last entry of an operator was signed for another `chain_hash`."""
 
@@ -192,7 +192,10 @@ def verify_router(certificate_der: bytes, authority_pem: str) -> Identity | None
 
 @functools.lru_cache(maxsize=1024)
 def _is_root(certificate_der: bytes, authority_pem: str) -> bool:
-    """Only the key counts, because a root's certificate can be renewed."""
+    """Return whether the certificate is one of the roots.
+
+    Only the key counts, because a root's certificate can be renewed.
+    """
     try:
         key = x509.load_der_x509_certificate(certificate_der).public_key()
     except (ValueError, x509.InvalidVersion, UnsupportedAlgorithm):
@@ -202,7 +205,7 @@ def _is_root(certificate_der: bytes, authority_pem: str) -> bool:
 
 
 def is_signed(signer: bytes, signature: bytes, content: bytes) -> bool:
-    """`signer` is a public key or a certificate that the caller trusts."""
+    """Verify `signature` with `signer`, a public key or a certificate that the caller trusts."""
     try:
         if len(signer) in (_PUBLIC_KEY_BYTES, _ADMIN_KEY_SIGNER_BYTES):
             public_key = ed25519.Ed25519PublicKey.from_public_bytes(signer[:_PUBLIC_KEY_BYTES])

@@ -113,7 +113,7 @@ def build_routings(weights: dict[str, float]) -> dict[str, Routing]:
 
 
 def _merge_homes(known: EnrolledHome, imported: EnrolledHome) -> EnrolledHome:
-    """A neighbour's import has only a part of a home's entry."""
+    """Merge two entries of one home, because a neighbour's import has only a part of it."""
     if known.metro != imported.metro:
         return known
     parse_number = functools.partial(int, base=16)

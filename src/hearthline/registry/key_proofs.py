@@ -13,7 +13,7 @@ from hearthline.registry.entries import derive_signing_key, is_signed
 from hearthline.registry.state import ApiKey
 
 _MAX_CACHED_PROOFS = 1 << 16
-"""In each direction. A miss costs one Ed25519 operation."""
+"""The size of the caches for signing and verifying. A miss costs one Ed25519 operation."""
 
 
 class KeyProof(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -21,9 +21,9 @@ class KeyProof(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     key_hash: str = ""
     signature: bytes = b""
-    """Of the calling metro's name, so the metro that verifies it cannot use it."""
+    """A signature of the calling metro's name, so the metro that verifies it cannot use it."""
     api_key: str = ""
-    """Instead of `signature`, if the registry has only the key's hash."""
+    """The API key itself, in place of `signature`, if the registry has only the key's hash."""
 
     def __repr__(self) -> str:
         return f"KeyProof({self.key_hash!r})"
@@ -45,7 +45,7 @@ def create_proof(api_key: str, public_key: bytes, metro: str) -> KeyProof:
 
 
 def verify_proof(proof: KeyProof, key: ApiKey, caller_metro: str) -> bool:
-    """`key` is the registry's entry for `proof.key_hash`."""
+    """Verify `proof` against `key`, the registry's entry for `proof.key_hash`."""
     if proof.api_key:
         return hmac.compare_digest(hash_secret(proof.api_key), proof.key_hash)
     return bool(key.public_key) and _verify_signature(key.public_key, proof.signature, caller_metro)

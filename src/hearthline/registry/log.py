@@ -31,13 +31,13 @@ from hearthline.registry.tables import Modification
 from hearthline.runtime import Runtime
 
 MAX_ENTRY_COUNTS = {"tenants": 1_000_000, "api_keys": 1_000_000, "tokens": 100_000}
-"""By kind. Writers refuse an entry that would exceed one. Revoked and deleted ones do not count."""
+"""The limit on each kind, which writers enforce. Revoked and deleted entries do not count."""
 MAX_CONFLICT_COUNT = 100
 
 _MAX_PARALLEL_READS = 32
 _MAX_RECENT_BYTES = 4 << 20
 _BYTES_PER_STEP = 8 << 10
-"""Of the entries that are applied in one iteration of the event loop, in about 5 ms."""
+"""The size of the entries that one iteration of the event loop applies, in about 5 ms."""
 _LAST_ENTRY_CHECK_INTERVAL_S = 10.0
 _CONFLICT_BACKOFF_S = 0.02
 
@@ -49,11 +49,14 @@ class LogFailedError(ObjectStoreUnavailableError):
 
 
 class RegistryLog:
-    """Its coroutines raise `ObjectStoreUnavailableError`, after which a write may still apply."""
+    """Reads and appends the log's entries, and applies them to `current`.
+
+    Its coroutines raise `ObjectStoreUnavailableError`, after which a write may still apply.
+    """
 
     def __init__(self, objects: ObjectStore, runtime: Runtime) -> None:
         self.current = Registry()
-        """Only entries modify it. `replace_copy` assigns another object."""
+        """The registry. Only entries modify it, and `replace_copy` assigns another object."""
         self.position = Position()
         self.read_at = -math.inf
         """The start of the last read that reached the end of the log."""

@@ -25,7 +25,7 @@ class LogMirror:
         self._objects = objects
         self._copies = copies
         self._position = Position()
-        """After the entries of `copies` that this process has read or written."""
+        """The position after the entries of `copies` that this process has read or written."""
         self._lock = asyncio.Lock()
 
     async def run(self) -> None:

@@ -33,14 +33,14 @@ class RouterCredentials:
         self.authority_pem = authority_pem
         self.signer_list = signer_list
         self.root_key = root_key
-        """Only if the router enrols homes with the root's own key, as under `hearthline up`."""
+        """Set only if the router enrols homes with the root's own key, as under `hearthline up`."""
 
     def select_import_key(self, registry: Registry, metro: str) -> SigningKey | None:
         """Return None if `metro` has used up its import."""
         return self.root_key or (self.key if registry.can_import(metro) else None)
 
     def reload_signer_list(self) -> None:
-        """Raises `OSError` or `ValueError`."""
+        """Read the list of signers again. Raises `OSError` or `ValueError`."""
 
     def list_trust_lists(self) -> list[bytes]:
         return []

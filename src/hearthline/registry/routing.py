@@ -28,13 +28,13 @@ class Route(msgspec.Struct, frozen=True, array_like=True, gc=False):
     metro: str | None = None
     """The metro of an ID that the request refers to. It overrides `digest`."""
     later_checksums: tuple[int, ...] = ()
-    """For each later message, the CRC-32 of the text through it. Only the entry has them."""
+    """The CRC-32 of the text through each later message. Only the entry router has them."""
 
 
 class Routing(Stored, frozen=True):
     version: Annotated[int, msgspec.Meta(ge=1, lt=10**9)]
     weights: Annotated[dict[Name, _Weight], msgspec.Meta(max_length=1000)]
-    """Of every metro. An entry has weight 0."""
+    """The weight of every metro. An entry has weight 0."""
     tenant_metros: Annotated[dict[Name, Name], msgspec.Meta(max_length=1000)] = msgspec.field(
         default_factory=dict
     )
@@ -77,7 +77,7 @@ def build_route(
     messages: Iterable[Mapping[str, Any]],
     metro: str | None = None,
 ) -> Route:
-    """`messages` are as the client sent them."""
+    """Return a request's route. `messages` must be as the client sent them."""
     texts, remaining = [tenant, model, prompt_cache_key or ""], iter(messages)
     for message in remaining:
         texts += _list_texts(message)

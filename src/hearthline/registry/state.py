@@ -27,7 +27,7 @@ CURRENT = "current"
 """The name of the entry in a table that has only one."""
 
 Scope: TypeAlias = Literal["read", "usage", "homes", "tenants", "all"]
-"""Of an admin token. Each includes `read`."""
+"""The scope of an admin token. Each includes `read`."""
 Hexadecimal: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{1,40}\Z")]
 
 
@@ -55,7 +55,7 @@ class Tenant(Stored, frozen=True, gc=False):
     """How long its outcomes are kept, if that is less than the default. 0 is the default."""
     tokens_per_minute: int = 0
     spend_limit_cents: int = 0
-    """For each calendar month in UTC."""
+    """The limit for each calendar month in UTC."""
 
     def compute_rate_limit(self) -> RateLimit:
         return RateLimit(math.ceil(60 * self.requests_per_s), self.tokens_per_minute)
@@ -65,9 +65,9 @@ class OwnLimits(Stored, frozen=True):
     """What a tenant sets for itself. The operator's limits apply too."""
 
     spend_cents: dict[str, int] = {}
-    """By scope: see `get_project_scope`."""
+    """The monthly spend limits, by scope. See `get_project_scope`."""
     rates: dict[str, RateLimit] = {}
-    """By PROJECT_ID/MODEL."""
+    """The rate limits, by PROJECT_ID/MODEL."""
 
 
 _NO_LIMITS = OwnLimits()
@@ -114,7 +114,7 @@ class ApiKey(Stored, frozen=True, gc=False):
     is_admin: bool = False
     """An admin key manages its tenant's account, and cannot submit or read requests."""
     details: KeyDetails | None = None
-    """Only of a key that its tenant has created."""
+    """Set only for a key that its tenant has created."""
 
 
 class KeyRotation(Stored, frozen=True, gc=False):
@@ -143,7 +143,7 @@ class EnrolledHome(Stored, frozen=True):
     expires_at: float = 0.0
     """Wall time, or 0 before the first use. A renewal raises it before its certificate is used."""
     fingerprints: tuple[str, ...] = ()
-    """Of the latest certificates. They stay valid if their issuer is revoked."""
+    """The fingerprints of the latest certificates, which stay valid if their issuer is revoked."""
 
 
 class Signer(Stored, frozen=True):
@@ -171,7 +171,7 @@ class SignerList(Stored, frozen=True):
 class Trust(Stored, frozen=True):
     authority_pem: str
     version: int = 0
-    """Of the trust list that named these roots."""
+    """The version of the trust list that named these roots."""
 
 
 class MetroImport(Stored, frozen=True):
@@ -182,6 +182,7 @@ class MetroImport(Stored, frozen=True):
 
 
 class Registry:
+    """The tables of tenants, keys, models, homes and trust, with their indexes and checks."""
     tenants: Table[Tenant]
     deleted_tenants: Table[bool]
     """A name is never reused, because request IDs and idempotency keys derive from it."""
@@ -190,42 +191,43 @@ class Registry:
     tenant_keys: Table[bool]
     """An index of `api_keys`, by TENANT/KEY_ID."""
     revoked_keys: Table[ApiKey]
-    """By hash, so that nothing adds one again, and the requests that it began can finish."""
+    """The keys by hash, so that nothing adds one again, and their requests can finish."""
     key_rotations: Table[KeyRotation]
-    """By tenant, and by TENANT/admin for admin keys: the latest."""
+    """The latest rotation, by tenant, and by TENANT/admin for admin keys."""
     imported_rotations: Table[KeyRotation]
-    """By tenant: the latest that an earlier release made."""
+    """Each tenant's latest rotation by an earlier release."""
     projects: Table[Project]
-    """By TENANT/PROJECT_ID. The default project is here only if it was renamed."""
+    """The projects by TENANT/PROJECT_ID. The default project is here only if it was renamed."""
     service_accounts: Table[ServiceAccount]
-    """By TENANT/PROJECT_ID/ID."""
+    """The service accounts by TENANT/PROJECT_ID/ID."""
     own_limits: Table[OwnLimits]
-    """By tenant, unless it has none."""
+    """The limits of each tenant that has set any."""
     reached_limits: Table[ReachedLimit]
-    """By TENANT/SCOPE, as in `OwnLimits.spend_cents`. A hint for routers that have no lease yet."""
+    """A hint for routers that have no lease yet, by TENANT/SCOPE as in `OwnLimits.spend_cents`."""
     change_budgets: Table[ChangeBudget]
-    """By tenant."""
+    """Each tenant's budget of changes."""
     tokens: Table[EnrolmentToken]
-    """By hash."""
+    """The enrolment tokens by hash."""
     homes: Table[EnrolledHome]
     home_counts: Table[int]
-    """By metro: the entries of `homes` that its routers have added."""
+    """The number of entries in `homes` that each metro's routers have added."""
     revoked_homes: Table[str]
     """The metro of each, or an empty string if it never enrolled."""
     drained_homes: Table[bool]
     """False after `home undrain`, so that no import drains the home again."""
     quarantines: Table[Quarantine]
-    """By ID, or by ID/METRO for one that applies only in the neighbour that decided it."""
+    """The quarantines by ID, or by ID/METRO if one applies only in the neighbour that decided it.
+    """
     models: Table[Model]
     routings: Table[Routing]
     trust: Table[Trust]
     trust_lists: Table[bytes]
-    """By hash: the newest, and each earlier one with a revocation that later ones lack."""
+    """The newest list, and each earlier one with a revocation that later ones lack, by hash."""
     revoked_serial_numbers: Table[bool]
-    """Of every trust list so far, in hexadecimal."""
+    """The serial numbers in every trust list so far, in hexadecimal."""
     signer_lists: Table[SignerList]
     imports: Table[MetroImport]
-    """By metro."""
+    """The state of each metro's import."""
 
     def __init__(self) -> None:
         self._modifications: list[Modification] = []
@@ -373,9 +375,12 @@ class Registry:
 VALUE_TYPES: dict[str, Any] = {
     kind: typing.get_args(table_type)[0] for kind, table_type in Registry.__annotations__.items()
 }
-"""By kind, which is the name of a table."""
+"""The value type of each kind, which is the name of a table."""
 
 
 def get_ordered_serial_number(peer: Identity) -> int:
-    """Certificates of generation 0 have no known order, so none of them replaces another."""
+    """Return the serial number by which a home's certificates are ordered.
+
+    Certificates of generation 0 have no known order, so none of them replaces another.
+    """
     return peer.serial_number if peer.generation else 0

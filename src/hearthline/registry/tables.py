@@ -54,7 +54,7 @@ class Table(Mapping[str, _V], Generic[_V]):
             self[name] = None
 
     def load_value(self, name: str, value: _V | None) -> None:
-        """Like an assignment, but without a record."""
+        """Set or remove `name`, without a record for reverting it."""
         if value is not None:
             if name not in self._values:
                 self._names.add(name)

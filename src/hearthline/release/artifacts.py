@@ -24,7 +24,7 @@ class Entry(msgspec.Struct, frozen=True, array_like=True):
     size_bytes: int = 0
     is_executable: bool = False
     link_target: str = ""
-    """Of a symbolic link, relative to its directory."""
+    """The target of a symbolic link, relative to its directory."""
 
 
 class Index(msgspec.Struct, frozen=True):
@@ -63,7 +63,7 @@ class FileTree:
         self._offsets = [0, *itertools.accumulate(entry.size_bytes for entry in entries)]
 
     def create_files(self) -> None:
-        """Existing files keep their content."""
+        """Create the artifact's empty files and its links. Existing files keep their content."""
         for entry in self._entries:
             path = self._root / entry.path
             path.parent.mkdir(parents=True, exist_ok=True)
@@ -73,7 +73,7 @@ class FileTree:
                 path.symlink_to(entry.link_target)
 
     def read_chunk(self, index: int) -> bytes:
-        """The result is shorter than the chunk where a file is incomplete."""
+        """Return a chunk's bytes, or fewer where a file is incomplete."""
         parts = []
         for path, offset, size_bytes in self._locate_chunk(index):
             with path.open("rb") as file:
@@ -105,7 +105,10 @@ class FileTree:
 
 
 def _list_entries(directory: Path, root: Path) -> Iterator[Entry]:
-    """A link that leaves `root`, as in a Hugging Face cache, becomes a copy of its target."""
+    """Yield the files and links below `directory`.
+
+    A link that leaves `root`, as in a Hugging Face cache, becomes a copy of its target.
+    """
     for path in sorted(directory.iterdir()):
         target = path.resolve(strict=True)
         if path.is_symlink() and target.is_relative_to(root.resolve()):

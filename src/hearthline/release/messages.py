@@ -45,7 +45,10 @@ class HomeReport(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class Directive(msgspec.Struct, frozen=True):
-    """From the metro's driver. It is not signed, so a home follows it only within the plan."""
+    """An instruction from the metro's driver.
+
+    It is not signed, so a home follows it only within the plan.
+    """
 
     installation_id: _Id
     """What the home should download, if it runs another."""
@@ -59,9 +62,9 @@ class Directive(msgspec.Struct, frozen=True):
 class CheckIn(msgspec.Struct, frozen=True):
     report: HomeReport
     directive: Directive | None = None
-    """This router's last."""
+    """The last directive that the called router has sent."""
     offered_version: int = 0
-    """Of the last plan that this router has sent, which the home may have refused."""
+    """The version of the last plan that this router has sent, which the home may have refused."""
 
 
 class CheckInReply(msgspec.Struct, frozen=True):

@@ -50,7 +50,7 @@ class Artifact(msgspec.Struct, frozen=True):
 class Component(msgspec.Struct, frozen=True):
     artifact: Artifact
     path: str = ""
-    """Within the artifact: an engine's program, or a model's file."""
+    """The path of an engine's program or a model's file, within the artifact."""
     version: str = ""
 
 
@@ -59,9 +59,9 @@ class Profile(msgspec.Struct, frozen=True, omit_defaults=True):
 
     agent: Component | None = None
     engines: dict[str, Component] = {}
-    """By the engine's `kind`."""
+    """The engines by `kind`."""
     models: dict[str, Component] = {}
-    """By the model's name."""
+    """The models by name."""
     settings: dict[str, Any] = {}
 
     def merge_profile(self, later: "Profile") -> "Profile":
@@ -111,9 +111,9 @@ class Installation(msgspec.Struct, frozen=True):
     """The merged profiles of one home. The default is the software that it was set up with."""
 
     id: str = ""
-    """It differs for each list of rollouts, so that a new rollout repeats a failed profile."""
+    """An ID that differs for each list of rollouts, so a new rollout repeats a failed profile."""
     name: str = ""
-    """Of the newest profile."""
+    """The name of the newest profile."""
     profile: Profile = msgspec.field(default_factory=Profile)
     rollout_numbers: tuple[int, ...] = ()
 
@@ -162,5 +162,5 @@ class SignedPlan(msgspec.Struct, frozen=True):
     """A `Plan` in JSON."""
 
     def decode_plan(self) -> Plan:
-        """This verifies nothing. Raises `ValueError`."""
+        """Return the plan without verifying it, or raise `ValueError`."""
         return msgspec.json.decode(self.content, type=Plan)

@@ -33,7 +33,10 @@ from hearthline.store.interface import StoreUnavailableError, select_prefix
 from hearthline.store.sqlite.file import replace_journal
 
 _BACKUP_APPLICATION_ID = int.from_bytes(b"HLBK")
-"""In the database header. It tells a backup that has lost its digest from one that had none."""
+"""A mark in the database header.
+
+It tells a backup that has lost its digest from one that had none.
+"""
 _SQLITE_HEADER = b"SQLite format 3\0"
 _DIGEST_BYTES = 32
 _READ_BYTES = 1 << 20

@@ -31,7 +31,7 @@ class Digest(msgspec.Struct, frozen=True):
     cluster_id: int
     revision: int
     hash: int = 0
-    """Of its data at the requested revision. 0 if that is 0, or above `revision`."""
+    """The hash of the data at the requested revision. 0 if that is 0, or above `revision`."""
     compact_revision: int = 0
 
 
@@ -61,7 +61,7 @@ async def find_inconsistency(group: Group, names: Sequence[str]) -> str | None:
 
 
 async def fetch_digest(group: Group, name: str, revision: int) -> Digest:
-    """Raises `StoreUnavailableError`."""
+    """Return the digest of replica `name` at `revision`, or raise `StoreUnavailableError`."""
     endpoint = group.get_endpoint(name)
     header = await commit_barrier(endpoint, group.get_write_timeout_s())
     if not 0 < revision <= header.revision:

@@ -37,6 +37,7 @@ class Verdict(enum.Enum):
 
 
 class DataCheck:
+    """Scans and hashes this replica's database, and decides whether it is damaged."""
     def __init__(
         self,
         config: SupervisorConfig,
@@ -46,7 +47,10 @@ class DataCheck:
         self._config, self._group, self._get_reports = config, group, get_reports
 
     async def scan_own_data(self) -> Verdict:
-        """Damage that every voter shares has no intact copy, so it counts against none of them."""
+        """Scan this replica's database for damaged values.
+
+        Damage that every voter shares has no intact copy, so it counts against none of them.
+        """
         own_name = self._config.name
         endpoint = self._group.get_endpoint(own_name)
         try:
@@ -63,7 +67,10 @@ class DataCheck:
         return Verdict.UNKNOWN
 
     async def check_own_data(self) -> Verdict:
-        """A compaction can disturb one hash, so `DAMAGED` takes two comparisons."""
+        """Compare this replica's hash with the others'.
+
+        A compaction can disturb one hash, so `DAMAGED` takes two comparisons.
+        """
         verdict = await self._compare_with_others()
         return await self._compare_with_others() if verdict is Verdict.DAMAGED else verdict
 
@@ -112,7 +119,10 @@ class DataCheck:
         return sum(not member.is_learner for member in members)
 
     async def _count_majority(self, name: str) -> int:
-        """After a restore, etcd has fewer voters than there are replicas."""
+        """Return the size of a majority of the voters.
+
+        After a restore, etcd has fewer voters than there are replicas.
+        """
         return count_majority(min(await self._count_voters(name), len(self._config.replicas)))
 
     async def _compare_with_others(self) -> Verdict:
@@ -150,7 +160,7 @@ class DataCheck:
         return independent_count >= 2 and any(each.is_voter for each in present)
 
     def _list_other_names(self) -> list[str]:
-        """In random order, except that those which are likely to respond come first."""
+        """Return the other replicas in random order, with those likely to respond first."""
         names, reports = [each.name for each in self._config.other_replicas], self._get_reports()
         likely_names = {name for name, each in reports.items() if each.is_voter or each.is_private}
         return sorted(names, key=lambda name: (name not in likely_names, random.random()))

@@ -46,9 +46,12 @@ flipped bit and no run of zeros turns `keys.PREFIX` into this."""
 @dataclass(slots=True)
 class Damage:
     entries: dict[bytes, Entry] = field(default_factory=dict)
-    """By key, the current entries that are damaged, as etcd returns them."""
+    """The current entries that are damaged, by key, as etcd returns them."""
     first_key: bytes | None = None
-    """Of any damaged version. One that was replaced harms no read, but changes etcd's hash."""
+    """The key of any damaged version.
+
+    One that was replaced harms no read, but changes etcd's hash.
+    """
     structure_error: str = ""
     """Why entries may be missing, or have returned after their deletion."""
 
@@ -64,7 +67,7 @@ class _StructureError(Exception):
 
 
 def find_damage(file: BinaryIO, meta_page: bytes = b"") -> Damage:
-    """Blocks. A failed read is damage too.
+    """Return the damage in a database file, including any failed read. Blocks.
 
     A process may write `file` meanwhile only if `meta_page` is that of an open read transaction.
     """
@@ -83,7 +86,10 @@ def find_damage(file: BinaryIO, meta_page: bytes = b"") -> Damage:
 def _check_entries(
     items: Iterator[tuple[bytes, bytes]], compacted_revision: int, output_damage: Damage
 ) -> None:
-    """`items` are oldest first, so a later version of a key replaces a damaged one."""
+    """Add each damaged entry to `output_damage`.
+
+    `items` are oldest first, so a later version of a key replaces a damaged one.
+    """
     damaged_entries, key_hashes = output_damage.entries, set[int]()
     previous_main, previous_sub, expected_varint = 0, 0, b""
     deleted_keys: list[bytes] = []
@@ -157,7 +163,7 @@ class _Tree:
         return page
 
     def list_bucket(self, bucket: bytes) -> Iterator[tuple[bytes, bytes]]:
-        """A small bucket has its page in its own value."""
+        """Yield a bucket's keys and values. A small bucket has its page in its own value."""
         (root_id,) = _BUCKET_HEADER.unpack_from(bucket)
         return self.list_items(
             self.read_page(root_id) if root_id else bucket[_BUCKET_HEADER.size :]

@@ -33,7 +33,7 @@ _RESTORE_QUOTA_FACTOR = 3
 
 
 async def scan_file(path: Path) -> Damage:
-    """No process may write the file meanwhile. Raises `OSError` if it cannot be opened."""
+    """Return the damage in `path`, which no process may write meanwhile. May raise `OSError`."""
     if damage := await asyncio.to_thread(_read_damage, path):
         _logger.error("a database is damaged", extra={"path": str(path), "error": str(damage)})
     return damage

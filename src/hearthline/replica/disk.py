@@ -31,7 +31,7 @@ the copy may be needed until the journal serves."""
 
 
 class ReplicaDisk:
-    """Every method blocks."""
+    """Reads, moves and installs the data in a replica's directory. Every method blocks."""
 
     def __init__(self, data_directory: Path) -> None:
         self._data_directory = data_directory

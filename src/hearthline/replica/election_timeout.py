@@ -22,7 +22,7 @@ _FSYNC_MARGIN = 4
 
 class Sample(NamedTuple):
     slowest_fsync_s: float
-    """Of all replicas. The other fields are the values of `METRIC_NAMES`."""
+    """The slowest fsync of all replicas. The other fields are the values of `METRIC_NAMES`."""
     has_leader: float
     commit_index: float
     fsync_count: float
@@ -48,7 +48,10 @@ class ElectionMonitor:
         """The slowest since `_baseline`, because a replica that restarts etcd reports none."""
 
     def choose_timeout_ms(self, sample: Sample, now: float, is_redundant: bool) -> int:
-        """`is_redundant` is whether a majority votes without this replica."""
+        """Return the election timeout that etcd needs.
+
+        `is_redundant` is whether a majority votes without this replica.
+        """
         baseline = self._baseline
         if not baseline or sample.has_leader or sample.commit_index != baseline.commit_index:
             baseline = self._baseline = sample

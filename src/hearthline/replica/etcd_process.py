@@ -21,7 +21,7 @@ from hearthline.replica.state import PeerEpoch
 from hearthline.store.interface import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_OPERATIONS
 
 RESTART_FLAGS = ("--initial-cluster-state=existing",)
-"""For a start from a log. With this state, etcd cannot create a group if it finds none."""
+"""The flags for a start from a log. With them, etcd cannot create a group if it finds none."""
 
 _PR_SET_PDEATHSIG, _PR_SET_TIMERSLACK = 1, 29
 _TIMER_SLACK_NS = 2_000_000
@@ -39,8 +39,10 @@ _TUNING_VARIABLES = {
     # etcd formats the whole of a slow transaction for its warning, even if it then logs nothing.
     "ETCD_EXPERIMENTAL_WARNING_APPLY_DURATION": "1h",
 }
-"""For millions of keys; see journal/retention.md. Unlike a flag, a variable that a later version
-of etcd has renamed does not stop it from starting."""
+"""Settings for millions of keys; see journal/retention.md.
+
+Unlike a flag, a variable that a later version of etcd has renamed does not stop it from starting.
+"""
 
 
 @dataclass(frozen=True, slots=True)
@@ -48,12 +50,12 @@ class Overrides:
     """How a run of etcd differs from that of a member that serves."""
 
     flags: Mapping[str, object] = field(default_factory=dict)
-    """By name, without the dashes."""
+    """Flags by name, without the dashes."""
     environment: Mapping[str, str] = field(default_factory=dict)
     peer_hosts: Set[str] = frozenset()
     """The names in its peer certificate, in place of this replica's."""
     stop_timeout_s: float = 1.0
-    """From SIGTERM to SIGKILL."""
+    """The time from SIGTERM to SIGKILL."""
 
 
 NO_OVERRIDES = Overrides()

@@ -28,6 +28,7 @@ _WRITE_SAMPLE_COUNT = 3
 
 
 class StateExchange:
+    """Owns a replica's `ReplicaState`, and merges into it what supervisors and routers report."""
     def __init__(
         self,
         config: SupervisorConfig,
@@ -39,9 +40,9 @@ class StateExchange:
         """The latest state, which may not be on disk yet."""
         self.check = Check.COMPARING
         self.router_revisions: dict[int, int] = {}
-        """By cluster ID, the highest revision that a router has reported."""
+        """The highest revision that a router has reported, by cluster ID."""
         self.stopping_names: set[str] = set()
-        """Of the replicas that have reported `is_stopping` since a planned stop cleared this."""
+        """The replicas that have reported `is_stopping` since a planned stop cleared this set."""
         self._config = config
         self._file = state_file
         self._build_report = build_report
@@ -53,7 +54,7 @@ class StateExchange:
         self._routers_seen_at: dict[str, float] = {}
         self._remembering_machines: set[str] = set()
         self._current_machines: set[str] = set()
-        """Those of `_remembering_machines` with a router that knows its last commit."""
+        """The `_remembering_machines` with a router that knows its last commit."""
         self._routers_reachable_since = self._loop.time()
         self._regression = "", -math.inf
         self._write_durations_s: deque[float] = deque(maxlen=_WRITE_SAMPLE_COUNT)
@@ -164,7 +165,10 @@ class StateExchange:
                     has_news.set()
 
     async def _save_unless_only_ticks(self) -> None:
-        """The next periodic save covers the other replicas' ticks, and reports any failure."""
+        """Save the state, unless only ticks have changed.
+
+        The next periodic save covers the other replicas' ticks, and reports any failure.
+        """
         if not self._has_only_unsaved_ticks():
             with contextlib.suppress(OSError):
                 await self.save_state()

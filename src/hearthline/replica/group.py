@@ -59,11 +59,14 @@ class _Connector(aiohttp.TCPConnector):
 
 
 class Group:
-    """A method that can return None does so for a process that does not respond."""
+    """Calls the etcd members and the supervisors of one journal.
+
+    A method that can return None does so for a process that does not respond.
+    """
 
     def __init__(self, config: SupervisorConfig) -> None:
         self.get_write_timeout_s: Callable[[], float] = lambda: REQUEST_TIMEOUT_S
-        """For a call that commits. A supervisor replaces it with one that follows the disks."""
+        """The timeout of a call that commits. A supervisor sets one that follows the disks."""
         self._config = config
         self._ssl_context = create_client_context(config.credentials_directory)
         self._grpc_context = create_grpc_context(config.credentials_directory)

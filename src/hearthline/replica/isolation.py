@@ -48,7 +48,7 @@ class IsolatedEtcd:
     process: asyncio.subprocess.Process
     client_address: str
     metrics_url: str
-    """Without a leader, etcd does not serve its client address."""
+    """The URL of the metrics. Without a leader, etcd does not serve its client address."""
 
     async def fetch_progress(self, group: Group) -> Progress | None:
         """Return None until etcd has loaded its database."""

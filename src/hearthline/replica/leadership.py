@@ -7,7 +7,10 @@ from collections.abc import Iterable, Mapping, Sequence
 
 SAMPLE_INTERVAL_S = 0.5
 IDLE_SAMPLE_INTERVAL_S = 4.0
-"""While nothing suggests a slow disk. A sample reads all of etcd's metrics, which takes 8 ms."""
+"""The interval while nothing suggests a slow disk.
+
+A sample reads all of etcd's metrics, which takes 8 ms.
+"""
 SAMPLE_COUNT = 3
 SLOW_FSYNC_S = 0.03
 MIN_SPEEDUP = 3
@@ -16,12 +19,15 @@ MIN_TRANSFER_INTERVAL_S = 10.0
 
 
 def is_disk_slow(samples_s: Sequence[float]) -> bool:
-    """`samples_s` are the mean fsync times of the latest intervals. One stall is not enough."""
+    """Return whether every mean fsync time in `samples_s` is slow. One stall is not enough."""
     return len(samples_s) >= SAMPLE_COUNT and min(samples_s) >= SLOW_FSYNC_S
 
 
 def needs_samples(samples_s: Sequence[float], latest_durations_s: Iterable[float]) -> bool:
-    """`latest_durations_s` are of any replica's last fsync, by etcd or by its supervisor."""
+    """Return whether samples are missing, or suggest a slow disk.
+
+    `latest_durations_s` are of any replica's last fsync, by etcd or by its supervisor.
+    """
     durations_s = (*samples_s, *latest_durations_s)
     return len(samples_s) < SAMPLE_COUNT or max(durations_s) >= SLOW_FSYNC_S
 

@@ -14,7 +14,7 @@ from hearthline.store.interface import StoreUnavailableError
 
 _SAMPLE_INTERVAL_S = 0.15
 _PROBE_INTERVAL_S = 1.0
-"""Between the empty commits that show this replica to be a voter."""
+"""The interval between the empty commits that show this replica to be a voter."""
 _COMMIT_INDEX_METRIC = "etcd_server_proposals_committed_total"
 
 
@@ -31,7 +31,7 @@ class DurableIndexTracker:
         self.commit_index = 0
         self._log_version: object = None
         self._written_index = 0
-        """In the file, but not known to be synced."""
+        """The commit index that is in the file, but not known to be synced."""
 
     def add_sample(self, version_before: object, commit_index: int, version_after: object) -> None:
         """Pass values in the order of their reads. Each write changes the log file's version."""
@@ -43,7 +43,7 @@ class DurableIndexTracker:
 
 
 class LogProgress:
-    """For one etcd process."""
+    """Polls one etcd process, and records the progress of its log in the replica's state."""
 
     def __init__(self, replica: Replica) -> None:
         self._replica = replica
@@ -52,7 +52,10 @@ class LogProgress:
         self._status_at = -math.inf
 
     async def follow_status(self) -> str:
-        """Also commit an empty entry when the latest write lacks a later one, which syncs it."""
+        """Poll etcd's status.
+
+        Also commit an empty entry when the latest write lacks a later one, which syncs it.
+        """
         replica, tracker = self._replica, self._tracker
         endpoint = replica.group.get_endpoint(replica.config.name)
         revision, write_index, probed_at = 0, 0, -math.inf
@@ -86,7 +89,7 @@ class LogProgress:
             await asyncio.sleep(_SAMPLE_INTERVAL_S)
 
     def record_status(self, status: MemberStatus) -> None:
-        """A damaged replica has cleared `position`, which must then stay None."""
+        """Record the log's position, unless a damaged replica has cleared it."""
         replica, exchange = self._replica, self._replica.exchange
         if not (status.is_learner or exchange.state.stale_reason):
             replica.etcd_status, position = status, (status.raft_term, status.raft_index)

@@ -71,6 +71,7 @@ _START_CHECK_INTERVAL_S = 1.0
 
 
 class MemberRunner:
+    """Starts one etcd process, promotes it to a voter, and runs the checks that can stop it."""
     def __init__(self, replica: Replica, has_command: Callable[[], bool]) -> None:
         self._replica = replica
         self._exchange = replica.exchange
@@ -86,7 +87,7 @@ class MemberRunner:
         self._defragmentation_until = 0.0
         """A defragmentation has killed etcd, and its retry can precede the next status."""
         self._is_source_verified = False
-        """From the checks of one copy of a database, until etcd has installed the next."""
+        """True from the checks of one copy of a database, until etcd has installed the next."""
         self._election_timeout_ms = replica.config.election_timeout_ms
 
     @property
@@ -94,7 +95,7 @@ class MemberRunner:
         return self._replica.group.get_endpoint(self._replica.config.name)
 
     async def run_private_member(self, flags: Sequence[str]) -> int | None:
-        """Like `run_member`, but out of the routers' reach, and only until its data is checked."""
+        """Act as `run_member`, but unreachable for routers, and only until its data is checked."""
         replica, config = self._replica, self._replica.config
         with (
             reserve_address(config.own_replica.client_address) as address,
@@ -224,7 +225,10 @@ class MemberRunner:
         return f"restarting etcd with an election timeout of {timeout_ms} ms, to match the disks"
 
     def _choose_first_election_timeout_ms(self, *, is_overdue: bool) -> int:
-        """etcd serves no metrics before its first election, so the supervisors' writes decide."""
+        """Return the election timeout for etcd's start.
+
+        etcd serves no metrics before its first election, so the supervisors' writes decide.
+        """
         reports = self._exchange.get_reports().values()
         durations_s = [report.write_duration_s for report in reports if not report.is_stale]
         if not is_overdue:
@@ -360,7 +364,10 @@ class MemberRunner:
             gate.resume_process()
 
     def _may_install(self) -> bool:
-        """A learner has no data to lose. During a space alarm, a router defragments the file."""
+        """Return whether etcd may replace its database file.
+
+        A learner has no data to lose. During a space alarm, a router defragments the file.
+        """
         status = self._replica.etcd_status
         is_full = bool(status and status.has_space_alarm)
         is_full |= time.monotonic() < self._defragmentation_until
@@ -386,7 +393,10 @@ class MemberRunner:
         await self._exchange.save_state()
 
     async def _scan_after_refusals(self) -> str:
-        """Another replica has refused a database, which may be this one's, or differ from it."""
+        """Scan this database whenever another replica has refused one.
+
+        Another replica has refused a database, which may be this one's, or differ from it.
+        """
         replica, reports = self._replica, self._exchange.get_reports()
         counts = {name: report.refused_snapshot_count for name, report in reports.items()}
         while True:
@@ -403,7 +413,10 @@ class MemberRunner:
                 return "restarting etcd to scan its database, after another replica refused one"
 
     async def _confirm_copy(self) -> None:
-        """A copy that equals every other database is as good a witness as its source."""
+        """Confirm this replica's copied database if it equals all the others.
+
+        A copy that equals every other database is as good a witness as its source.
+        """
         snapshot_count = self._snapshot_count
         if (
             self._exchange.state.is_unconfirmed_copy
@@ -418,7 +431,10 @@ class MemberRunner:
         return f"stopped etcd, because {reason}"
 
     async def _remove_unlisted_voters(self) -> str:
-        """The first replica does so, once all vote and have the same list of replicas."""
+        """Remove the voters that are no longer configured.
+
+        The first replica does so, once all vote and have the same list of replicas.
+        """
         replica, config = self._replica, self._replica.config
         names = {each.name for each in config.replicas}
         while True:
@@ -449,7 +465,10 @@ class MemberRunner:
         return "restarting etcd to close the connections of revoked credentials"
 
     async def _detect_failed_start(self) -> str:
-        """Only time with a leader counts, because without one a restart gains nothing."""
+        """Return when etcd has taken too long to become a voter.
+
+        Only time with a leader counts, because without one a restart gains nothing.
+        """
         replica, self._start_elapsed_s = self._replica, 0.0
         while not await self._is_start_overdue():
             await asyncio.sleep(_START_CHECK_INTERVAL_S)

@@ -202,7 +202,10 @@ def _list_removable_voters(members: Sequence[_Member], config: SupervisorConfig)
 
 
 def _list_unlisted_voters(members: Sequence[_Member], config: SupervisorConfig) -> list[_Member]:
-    """A delayed removal must name the same member as a later one, so the order is stable."""
+    """Return the voters that `config` does not list.
+
+    A delayed removal must name the same member as a later one, so the order is stable.
+    """
     names = {replica.name for replica in config.replicas}
     unlisted = (m for m in members if not m.is_learner and m.get_replica_name(config) not in names)
     return sorted(unlisted, key=lambda each: (each.retirement_number or 0x100, each.member_id))

@@ -44,10 +44,11 @@ class GroupStatus:
         return bool(self.leader_name and do_all_vote and not error)
 
     def do_others_vote(self, excluded_names: Collection[str], own_name: str) -> bool:
-        """Of `excluded_names`, only `own_name` and the pending replacements need not vote.
+        """Return whether the other replicas vote.
 
-        The leader may be among them, so this does not need to find it. A majority of the
-        supervisors must run, because a restarted replica waits for those.
+        Of `excluded_names`, only `own_name` and the pending replacements need not vote. The leader
+        may be among them, so this does not need to find it. A majority of the supervisors must run,
+        because a restarted replica waits for those.
         """
         running_names = {own_name, *(name for name, item in self.statuses.items() if item)}
         if len(running_names) < count_majority(len(self.statuses)):
@@ -185,7 +186,7 @@ async def describe_group(config: SupervisorConfig) -> GroupStatus:
 async def _find_unlisted_voters(
     config: SupervisorConfig, group: Group, statuses: list[SupervisorStatus]
 ) -> tuple[str | None, Collection[str]]:
-    """Return their description, and the names of their pending replacements.
+    """Return a description of the unlisted voters, and the names of their pending replacements.
 
     Any voter is asked, because the leader itself can be unlisted.
     """

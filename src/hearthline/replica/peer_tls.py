@@ -47,7 +47,10 @@ def prepare_peer_credentials(
 
 
 def _list_own_names(config: SupervisorConfig) -> Sequence[x509.GeneralName]:
-    """etcd also compares a client's certificate with the address from which it dials."""
+    """Return the names for this replica's peer certificate.
+
+    etcd also compares a client's certificate with the address from which it dials.
+    """
     if config.credentials_directory:
         return read_alternative_names(config.credentials_directory)
     hosts = {*LOOPBACK_HOSTS, split_address(config.own_replica.peer_address)[0]}
@@ -67,7 +70,8 @@ def _sign_certificate(
     extension: x509.ExtensionType,
     authority_key: ec.EllipticCurvePrivateKey,
 ) -> bytes:
-    """The certificate is valid at any time, so that a wrong clock cannot prevent a recovery."""
+    """Return a certificate that is valid at any time, so a wrong clock cannot prevent a recovery.
+    """
     builder = x509.CertificateBuilder(
         issuer_name=_AUTHORITY_NAME,
         subject_name=subject,

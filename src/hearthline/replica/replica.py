@@ -31,6 +31,7 @@ _MAX_WRITE_TIMEOUT_S = 30.0
 
 
 class Replica:
+    """The state that the parts of one supervisor share: its phase, disk, group and reports."""
     def __init__(self, config: SupervisorConfig, disk: ReplicaDisk, group: Group) -> None:
         """Blocks while it reads the state from `disk`."""
         self.config = config
@@ -134,7 +135,7 @@ class Replica:
         )
 
     async def observe_group(self, should_probe: bool) -> View:
-        """Without `should_probe`, the view shows no leader."""
+        """Return the `View` for a decision. Without `should_probe`, it shows no leader."""
         names = [replica.name for replica in self.config.other_replicas]
         statuses = await self.group.probe_members(names) if should_probe else {}
         trust = self.revocations.trust if self.revocations else None

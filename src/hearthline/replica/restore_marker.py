@@ -40,7 +40,10 @@ def encode_restore_marker(stored: bytes, cluster_id: int, revision: int) -> byte
 
 
 async def write_restore_marker(endpoint: Endpoint) -> None:
-    """Also end every session. `endpoint` is an isolated etcd that serves the restored data."""
+    """Write the restore's marker.
+
+    Also end every session. `endpoint` is an isolated etcd that serves the restored data.
+    """
     key, sessions = keys.GENERATION, select_prefix(keys.SESSION, 1)
     read = await call_method(endpoint, Method.READ, {"key": key}, _RangeResponse, _TIMEOUT_S)
     stored = read.entries[0].value if read.entries else b""

@@ -25,7 +25,7 @@ _POLL_INTERVAL_S = 1.0
 _STATUS_PROPAGATION_S = 2.0
 """How long a restarted member votes before the next may stop, so that routers have found it."""
 _ABSENT_REPLICA_TIMEOUT_S = 5.0
-"""After this long without a spare voter, etcd restarts although that stops writes."""
+"""The wait for a spare voter, after which etcd restarts although that stops writes."""
 _RESTARTING_REPLICA_TIMEOUT_S = 60.0
 """The same while another replica restarts for the revocation, which may take long or fail."""
 
@@ -74,7 +74,10 @@ class Revocations:
                 _logger.error("trust list not applied", extra={"error": str(error)})
 
     async def wait_for_restart(self) -> None:
-        """Called once etcd votes. Each replica sets its flag before it reads those of others."""
+        """Return when it is this replica's turn to restart etcd for a revocation.
+
+        Called once etcd votes. Each replica sets its flag before it reads those of others.
+        """
         await asyncio.sleep(_STATUS_PROPAGATION_S)
         replica_count, loop = len(self._config.replicas), asyncio.get_running_loop()
         pending_since = loop.time()
@@ -107,7 +110,10 @@ class Revocations:
             return serial_numbers
 
     def _write_crl(self, serial_numbers: frozenset[int]) -> None:
-        """etcd compares only serial numbers. From 3.6 on it reads only DER."""
+        """Write the revocation list that etcd reads.
+
+        etcd compares only serial numbers. From 3.6 on it reads only DER.
+        """
         start, end = datetime.datetime(1970, 1, 1), datetime.datetime(9999, 12, 31)
         entries = [x509.RevokedCertificateBuilder(each, start).build() for each in serial_numbers]
         builder = x509.CertificateRevocationListBuilder(self._subject, start, end, [], entries)
@@ -116,7 +122,7 @@ class Revocations:
 
 
 def _read_crl(path: Path) -> frozenset[int] | None:
-    """It has the revocations that this replica learned from others before its restart."""
+    """Return the revocations that this replica learned from others before its restart."""
     try:
         return frozenset(each.serial_number for each in x509.load_der_x509_crl(path.read_bytes()))
     except (OSError, ValueError):

@@ -27,7 +27,7 @@ WITNESS_TIMEOUT_S = 5.0
 """How long a start waits for every witness."""
 
 ROUTER_QUORUM_TIMEOUT_S = 60.0
-"""After this long, one router's answer replaces those of half of the routers' machines."""
+"""The time after which one router's answer replaces those of half of the routers' machines."""
 
 ELECTION_TIMEOUT_S = 15.0
 """How long a start waits for an election among a majority that is running or more advanced."""
@@ -70,18 +70,18 @@ class View:
     failed_start_count: int
     """Runs of etcd since it was last a voter that failed because of its data."""
     reports: Mapping[str, PeerReport]
-    """Of the other supervisors that answer now."""
+    """The reports of the other supervisors that answer now."""
     router_machines: Set[str]
     """The machines from which a router has sent its histories, and has forgotten none."""
     serving_names: Set[str]
     """The other replicas through which a write has just committed, which proves a leader."""
     revoked_serial_numbers: Set[int] = frozenset()
     authority_fingerprints: Set[str] = frozenset()
-    """Of the journal authorities that this process trusts."""
+    """The fingerprints of the journal authorities that this process trusts."""
     machines_with_lost_writes: Set[str] = frozenset()
     """The machines from which a router has answered that it has lost its histories."""
     crashed_machines: Set[str] = frozenset()
-    """Those of `router_machines` whose routers may have forgotten their last commits."""
+    """The `router_machines` whose routers may have forgotten their last commits."""
     regression: str = ""
     """How the serving journal is behind a commit that a router has seen, if it is."""
     peer_address: str = ""
@@ -137,7 +137,7 @@ def count_majority(replica_count: int) -> int:
 
 
 def decide_action(state: ReplicaState, view: View) -> Decision:
-    """Every decision but `Run` stops a running etcd."""
+    """Decide what the supervisor does next. Every decision but `Run` stops a running etcd."""
     if recovering_names := [name for name, each in view.reports.items() if each.is_recovering]:
         return Wait(f"an operator is forcing a recovery from {recovering_names[0]}")
     stale_reason = state.stale_reason if view.has_data else "it is empty"
@@ -172,7 +172,10 @@ def decide_action(state: ReplicaState, view: View) -> Decision:
 
 
 def needs_log_check(state: ReplicaState, view: View) -> bool:
-    """A stale disk is checked only without voters, as a candidate for a forced recovery."""
+    """Return whether the log must be checked before etcd starts.
+
+    A stale disk is checked only without voters, as a candidate for a forced recovery.
+    """
     if not view.has_data or view.is_etcd_running or view.log_check is LogCheck.PASSED:
         return False
     has_voters = any(report.is_voter for report in view.reports.values())
@@ -292,7 +295,10 @@ def _decide_announcement(state: ReplicaState, view: View, has_leader: bool) -> W
 
 
 def _should_await_election(state: ReplicaState, view: View) -> bool:
-    """In a bare majority, the longest log wins. A further voter lets a shorter one overwrite it."""
+    """Return whether this replica's start must wait for an election.
+
+    In a bare majority, the longest log wins. A further voter lets a shorter one overwrite it.
+    """
     if view.is_etcd_running or view.ready_s >= ELECTION_TIMEOUT_S:
         return False
     if any(report.is_revision_checked for report in view.reports.values()):

@@ -41,7 +41,10 @@ class SnapshotGate:
         fcntl.fcntl(self._descriptor, fcntl.F_SETFL, os.O_ASYNC | os.O_NONBLOCK)
 
     def choose_signal(self, *, may_resume: bool) -> None:
-        """A defragmentation ends with a rename too, so it is only suspended."""
+        """Choose whether the next rename suspends or kills etcd.
+
+        A defragmentation ends with a rename too, so it is only suspended.
+        """
         may_resume = may_resume or any(self._directory.glob("db.tmp*"))
         fcntl.fcntl(
             self._descriptor, fcntl.F_SETSIG, signal.SIGSTOP if may_resume else signal.SIGKILL

@@ -25,7 +25,7 @@ class PeerEpoch(NamedTuple):
 
 
 NO_EPOCH = PeerEpoch(0, 0, b"")
-"""That of a replica that has neither data nor a report from another."""
+"""The epoch of a replica that has neither data nor a report from another."""
 
 MAX_PEER_SERIAL_NUMBERS = 64
 
@@ -59,7 +59,7 @@ class PeerReport(msgspec.Struct, frozen=True):
     is_voter: bool
     fsync_samples_s: tuple[float, ...] = ()
     peer_addresses: dict[str, str] = {}
-    """By replica name, as in the sender's configuration."""
+    """The peer address of each replica, by name, as in the sender's configuration."""
     has_voted: bool = False
     """Whether the sender's etcd has been a voter since its supervisor started."""
     is_private: bool = False
@@ -77,12 +77,22 @@ class PeerReport(msgspec.Struct, frozen=True):
     is_revision_checked: bool = False
     """Whether the sender's private etcd has committed, at the routers' revision or a later one."""
     write_duration_s: float = 0.0
-    """Of the sender's state file. Unlike `fsync_samples_s`, it is known before an election."""
+    """The write time of the sender's state file.
+
+    Unlike `fsync_samples_s`, it is known before an election.
+    """
     refused_snapshot_count: int = 0
-    """Since the sender's supervisor started. Each refusal makes the others scan their databases."""
+    """The refusals since the sender's supervisor started.
+
+    Each makes the others scan their databases.
+    """
 
 
 class ReplicaState(msgspec.Struct, frozen=True):
+    """What a supervisor stores about its disk and its group.
+
+    Each transition returns a new value.
+    """
     name: str
     history: History | None = None
     """None for an empty disk."""
@@ -91,7 +101,7 @@ class ReplicaState(msgspec.Struct, frozen=True):
     router_machines: frozenset[str] = frozenset()
     """The machines whose routers have recently asked for this replica's history."""
     peer_serial_numbers: tuple[int, ...] = ()
-    """Of the latest credentials to whose holders this replica has sent the secret of an epoch."""
+    """The latest credentials to whose holders this replica has sent the secret of an epoch."""
     stale_reason: str = ""
     """Why etcd must never again start from this disk."""
     has_forked: bool = False
@@ -102,7 +112,7 @@ class ReplicaState(msgspec.Struct, frozen=True):
     durable_index: int = 0
     """A commit index that etcd has synced to its log, so that an intact log replays up to it."""
     authority_fingerprints: frozenset[str] = frozenset()
-    """Of the journal authorities whose credentials could obtain the secret of `epoch`."""
+    """The journal authorities whose credentials could obtain the secret of `epoch`."""
     is_unconfirmed_copy: bool = False
     """Whether the database came from a leader's snapshot, and has not equalled all others since."""
     regression: str = ""
@@ -120,7 +130,7 @@ class ReplicaState(msgspec.Struct, frozen=True):
 
     @property
     def generation(self) -> int:
-        """That of the data on this disk."""
+        """The generation of the data on this disk."""
         return self.history.member.generation if self.history else 0
 
     @property
@@ -172,7 +182,8 @@ class ReplicaState(msgspec.Struct, frozen=True):
         )
 
     def receive_report(self, report: PeerReport, is_verified: bool) -> Self:
-        """Also enter the sender's epoch, if that is later and no history has forked."""
+        """Merge `report`, and enter the sender's epoch if that is later and no history has forked.
+        """
         state = self.receive_histories(report.histories, is_verified)
         if report.regression and get_generation(report.histories) == state.generation:
             state = state.mark_regressed(report.regression)
@@ -193,7 +204,10 @@ class ReplicaState(msgspec.Struct, frozen=True):
         return replace(self, regression=self.regression or regression)
 
     def mark_damaged(self, reason: str) -> Self:
-        """`has_forked` archives the data, in case the others' is damaged too."""
+        """Mark the disk as stale and damaged.
+
+        `has_forked` archives the data, in case the others' is damaged too.
+        """
         state, position = self.mark_stale(reason), self.position or self.damaged_position
         return replace(state, position=None, damaged_position=position, has_forked=True)
 

@@ -61,7 +61,10 @@ def draw_entropy() -> Entropy:
 
 
 class Supervisor:
-    """A command that does not apply in the replica's state raises `ConfigError`."""
+    """Starts, stops and rebuilds one replica's etcd, and runs operators' commands.
+
+    A command that does not apply in the replica's state raises `ConfigError`.
+    """
 
     def __init__(self, replica: Replica) -> None:
         self._replica = replica
@@ -228,7 +231,10 @@ class Supervisor:
         return await self._count_failed_start(replay.exit_code)
 
     async def _scan_stopped_database(self) -> None:
-        """A sole replica has nothing to rejoin, so it starts, and then repairs what it can."""
+        """Scan the database file, and record any damage.
+
+        A sole replica has nothing to rejoin, so it starts, and then repairs what it can.
+        """
         self._replica.set_phase(Phase.WAITING, "scanning its database")
         if await database_scan.scan_file(self._disk.database_path):
             self._exchange.state = self._exchange.state.mark_damaged(database_scan.DAMAGE_REASON)
@@ -250,7 +256,10 @@ class Supervisor:
         )
 
     async def _save_whole_log(self, output_path: Path) -> bool:
-        """The other replicas stop etcd meanwhile, because their writes would be discarded."""
+        """Save a backup with every entry of this replica's log.
+
+        The other replicas stop etcd meanwhile, because their writes would be discarded.
+        """
         self._replica.is_recovering = True
         try:
             return await temporary_quorum.save_whole_log(
@@ -283,7 +292,10 @@ class Supervisor:
         return await isolation.check_empty_start(self._config, self._disk, self._replica.group)
 
     async def _rejoin(self, decision: rules.Rejoin, view: rules.View) -> None:
-        """The data is moved only once the group has accepted the new member."""
+        """Join the group as a new member.
+
+        The data is moved only once the group has accepted the new member.
+        """
         config, exchange, group = self._config, self._exchange, self._replica.group
         if view.has_data:
             self._replica.set_phase(
@@ -328,7 +340,10 @@ class Supervisor:
         return warning
 
     async def _start_member(self, state: ReplicaState, flags: Sequence[str]) -> None:
-        """A new member has no past to compare, so the next step starts it."""
+        """Adopt `state` as that of a new member.
+
+        A new member has no past to compare, so the next step starts it.
+        """
         self._exchange.state, self._exchange.check = state, rules.Check.VERIFIED
         self._first_start_flags, self._replica.failed_start_count = flags, 0
         self._replica.is_data_checked, self._replica.readable_index = True, math.inf

@@ -39,11 +39,11 @@ from hearthline.replica.peer_tls import LOOPBACK_HOSTS
 from hearthline.replica.snapshots import save_snapshot
 
 _ELECTION_TIMEOUT_S = 25.0
-"""Without progress. A new member waits up to 10 s, twice, for a peer that is paused."""
+"""The timeout without progress. A new member waits up to 10 s, twice, for a paused peer."""
 _TRANSFER_TIMEOUT_S = 900.0
-"""Without progress but with a leader, which first sends its whole database."""
+"""The timeout without progress but with a leader, which first sends its whole database."""
 _ADDRESS_TIMEOUT_S = 10.0
-"""For the replicas on this machine to stop etcd. A paused one never does."""
+"""The wait for the replicas on this machine to stop etcd. A paused one never does."""
 _TIMING_FLAGS = {"heartbeat-interval": 100, "election-timeout": 1000}
 _CHUNK_BYTES = 1 << 18
 

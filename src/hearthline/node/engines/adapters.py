@@ -43,7 +43,7 @@ class SglangAdapter(EngineAdapter):
     """Adapts SGLang, which the agent recognizes but the node does not start."""
 
     default_capabilities = frozenset({Capability.STOP})
-    """It has not been tested, and by its source ignores several fields and checks no answer."""
+    """SGLang has not been tested, and by its source ignores several fields and checks no answer."""
     hides_prefills = True
 
     def __init__(self, config: EngineConfig) -> None:
@@ -69,7 +69,10 @@ def create_adapter(config: EngineConfig) -> EngineAdapter:
 
 
 async def detect_adapter(config: EngineConfig) -> EngineAdapter:
-    """Like `create_adapter`, but ask the server if `config` has no `kind`. May raise `OSError`."""
+    """Return the adapter for `config`.
+
+    If it has no `kind`, ask the server, which may raise `OSError`.
+    """
     for adapter_type in () if config.kind else _DETECTED_TYPES:
         adapter: EngineAdapter = adapter_type(config)
         with contextlib.suppress(ValueError, ConnectionResetError):

@@ -54,7 +54,7 @@ class Suspect(enum.Enum):
     CRASH = enum.auto()
     CRASH_OR_REQUEST = enum.auto()
     CRASH_OR_TRUNCATION = enum.auto()
-    """Unless the engine is broken, it has ended the answer early because of its content."""
+    """Either the engine is broken, or it has ended the answer early because of its content."""
 
 
 class EngineError(Exception):

@@ -28,7 +28,7 @@ _SILENCE_CHECK_INTERVAL_S = 1.0
 _STEP_QUERY_TIMEOUT_S = 30.0
 """llama-server answers between two batches."""
 _MAX_HIDDEN_OUTPUT_S = 100.0
-"""It is below a router's `STALL_TIMEOUT_S`."""
+"""The limit on output that the engine hides. It is below a router's `STALL_TIMEOUT_S`."""
 _REFUSAL_REASONS = (StopReason.CONTEXT_OVERFLOW, StopReason.INVALID_REQUEST)
 _PROBE_FIELDS = {"messages": [{"role": "user", "content": "Hi"}]}
 _PROMPT_KEYS = (
@@ -48,16 +48,16 @@ class _Probe:
         self.connection: EngineConnection
 
     def mark_provisional(self) -> None:
-        """The output is discarded."""
+        """Do nothing, because a probe's output is discarded."""
 
     def handle_text(self, text: str, token_count: int) -> None:
-        """The output is discarded."""
+        """Discard the probe's text."""
 
     def handle_chunk(self, chunk: JsonObject) -> None:
-        """The output is discarded."""
+        """Discard the probe's chunk."""
 
     def handle_progress(self) -> None:
-        """The stall timeout of the call that sent the probe goes on."""
+        """Do nothing, so that the stall timeout of the call that sent the probe continues."""
 
     def handle_finish(self, chunk: JsonObject, usage: JsonObject | None) -> None:
         self.has_finished, self.usage = True, usage or {}
@@ -71,7 +71,10 @@ class _Probe:
 
 
 class _Call:
-    """Sits between a connection and its listener. It keeps the slot while it diagnoses an error."""
+    """One engine call, between its connection and its listener.
+
+    It keeps the slot while it diagnoses an error.
+    """
 
     def __init__(
         self, engine: "HttpEngine", body: bytes, listener: EngineListener, runtime: Runtime
@@ -109,7 +112,10 @@ class _Call:
             self.connection.cancel()
 
     def prepare_request(self, send_request: Callable[[], Awaitable[None]]) -> None:
-        """`send_request` replaces `connection` as its last step, unless it fails."""
+        """Run `send_request` in a task.
+
+        As its last step, it must replace `connection`, unless it fails.
+        """
         connection = self.connection = EngineConnection(b"", OpenAiStreamDecoder(), self)
 
         def handle_end(error: EngineError | None) -> None:
@@ -131,7 +137,7 @@ class _Call:
         return self.has_tools and not self.has_ended and silence_s < MAX_TOOL_SILENCE_S
 
     def handle_hidden_step(self) -> None:
-        """The engine has run a step during the silence, as it does for invalid UTF-8."""
+        """Handle an engine step that sent no output, as happens with invalid UTF-8."""
         if not (prompt_tokens := self.connection.get_prompt_tokens()):
             return
         now = self._runtime.get_time()
@@ -213,7 +219,7 @@ class _Call:
     def _start_task(
         self, run: Callable[[], Awaitable[None]], handle_end: Callable[[EngineError | None], None]
     ) -> None:
-        """`cancel` ends the task at once. `handle_end` follows in every case."""
+        """Start `run` in a task that `cancel` ends at once. `handle_end` follows in every case."""
         errors: list[EngineError | None] = [EngineError("the agent has interrupted the call")]
 
         async def record_error() -> None:
@@ -262,7 +268,10 @@ class _Call:
     async def _diagnose_failure(
         self, suspect: Suspect, message: str, has_other_cause: bool
     ) -> None:
-        """A request is at fault if the engine fails it, and then serves another in its slot."""
+        """Decide whether the request or the engine is at fault.
+
+        A request is at fault if the engine fails it, and then serves another in its slot.
+        """
         is_closed, reason = self._is_connection_closed, StopReason.ENGINE_FAILED
         assert is_closed is not None
         prompt_probe = None
@@ -295,6 +304,7 @@ class _Call:
 
 
 class HttpEngine:
+    """An `Engine` that is reached over HTTP, through the adapter of its kind."""
     def __init__(self, config: EngineConfig, record: EngineRecord, runtime: Runtime) -> None:
         self.health = HealthMonitor(config, record, runtime)
         self._config = config
@@ -302,7 +312,10 @@ class HttpEngine:
         self._runtime = runtime
         self._calls: dict[_Call, None] = {}
         self._cache_salt: str | None = None
-        """Of every request since the last cache reset. None if the cache may be anyone's."""
+        """The salt of every request since the last cache reset.
+
+        None if the cache may be anyone's.
+        """
         self._silence_timer: asyncio.TimerHandle | None = None
         self._step_task: asyncio.Task[None] | None = None
         self._hidden_work_until = min(
@@ -359,7 +372,10 @@ class HttpEngine:
         self._runtime.spawn_task(wait_for_reset())
 
     def _check_request(self, request: JsonObject) -> None:
-        """A router's view of the capabilities may be outdated."""
+        """Refuse a request that the engine cannot serve.
+
+        A router's view of the capabilities may be outdated.
+        """
         for capability, param in list_required_capabilities(request):
             if capability not in self.health.adapter.capabilities:
                 raise create_refusal(f"`{param}` needs `{capability}`, which the engine lacks")

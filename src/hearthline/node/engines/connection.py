@@ -26,11 +26,11 @@ _logger = logging.getLogger(__name__)
 
 
 class EngineConnection(asyncio.Protocol):
-    """The protocol of one connection, and the callbacks of its `HttpResponseParser`."""
+    """Sends one request to an engine, and passes the decoded stream to an `EngineListener`."""
 
     def __init__(self, request: bytes, decoder: StreamDecoder, listener: EngineListener) -> None:
         self.suspect = Suspect.NOTHING
-        """Of the failure that the listener receives."""
+        """The likely cause of the failure that the listener receives."""
         self._request = request
         self._listener = listener
         self._parser = httptools.HttpResponseParser(self)

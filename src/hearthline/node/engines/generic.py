@@ -32,9 +32,9 @@ class EngineCommand(NamedTuple):
 
 class CacheSettings(NamedTuple):
     bit_count: int = 0
-    """Of a value in the KV cache: 8, 16, or 0 for the default of the engine's kind."""
+    """The bits of a value in the KV cache: 8, 16, or 0 for the default of the engine's kind."""
     ram_gib: int = 0
-    """For prefixes that the GPU has evicted."""
+    """The memory for prefixes that the GPU has evicted."""
 
 
 DEFAULT_CACHE = CacheSettings()
@@ -64,10 +64,10 @@ class StreamDecoder:
         return 0
 
     def check_end(self) -> None:
-        """May raise `EngineError` for a complete HTTP response that did not yield None."""
+        """Check a complete HTTP response that did not yield None. May raise `EngineError`."""
 
     def close(self) -> None:
-        """Called for each request, when the engine has closed the call or was never reached."""
+        """Release the request's resources, once the engine has closed or never got the call."""
 
 
 class ChunkFilter(StreamDecoder):
@@ -127,7 +127,8 @@ class EngineAdapter:
     default_metric: ClassVar[str | None] = None
     """The `active_requests_metric` of this kind."""
     step_metric: ClassVar[str | None] = None
-    """It rises with each step, which generates a token for every call after its prefill."""
+    """A metric that rises with each step, which generates a token for every call after its prefill.
+    """
     hides_prefills: ClassVar[bool] = False
     """Whether a prefill may be running although the gauge does not count it."""
     buffers_calls: ClassVar[bool] = True
@@ -142,7 +143,7 @@ class EngineAdapter:
         self.health_url = self._root_url + config.health_path
         metric = config.active_requests_metric or (config.kind and self.default_metric)
         self.gauge = ActivityGauge(config.url, metric) if metric else None
-        """It depends on `config` alone, because the watchdog does not detect an engine's kind."""
+        """The gauge depends only on `config`, because the watchdog detects no engine's kind."""
         self.capabilities = self.default_capabilities
         """What the engine serves exactly. `fetch_limits` may change it."""
         self.kv_cache_tokens = 0
@@ -191,7 +192,8 @@ class EngineAdapter:
         return False
 
     async def prepare_call(self, request: JsonObject) -> PreparedCall:
-        """Like `adapt_request`, but it may wait for a worker, or for the engine without its GPU."""
+        """Act as `adapt_request`, but wait if needed for a worker, or the engine without its GPU.
+        """
         raise NotImplementedError
 
     def encode_request(self, body: JsonObject) -> bytes:
@@ -226,13 +228,19 @@ def create_refusal(message: str) -> EngineError:
 
 
 def normalize_seed(request: JsonObject) -> None:
-    """llama.cpp takes the low 32 bits of `seed`, and a random seed if all of them are set."""
+    """Reduce `seed` to a value that llama.cpp obeys.
+
+    llama.cpp takes the low 32 bits of `seed`, and a random seed if all of them are set.
+    """
     if "seed" in request:
         request["seed"] %= (1 << 32) - 1
 
 
 def move_names_to_content(request: JsonObject) -> None:
-    """For a template that ignores `name`. A model would imitate a prefix in its own messages."""
+    """Prefix `name` to user and system messages, for a template that ignores it.
+
+    A model would imitate a prefix in its own messages.
+    """
     for message in request["messages"]:
         role, content = message["role"], message.get("content")
         if role in ("user", "system") and message.get("name") not in (None, "", role):

@@ -23,10 +23,11 @@ _logger = logging.getLogger(__name__)
 
 
 class HealthMonitor:
+    """Polls one engine's health, and inspects its kind and limits before it is offered."""
     def __init__(self, config: EngineConfig, record: EngineRecord, runtime: Runtime) -> None:
         self.adapter = create_adapter(config)
         self.capabilities: frozenset[Capability] | None = None
-        """Of the engine at its last inspection. None before the first."""
+        """The engine's capabilities at its last inspection. None before the first."""
         self.hides_prefills = True
         """Like the adapter's, but also true without a working gauge."""
         self.has_step_counter = False

@@ -35,7 +35,10 @@ def check_image_sizes(request: JsonObject) -> None:
 
 
 def _decode_url(url: str) -> bytes:
-    """Engines accept bad padding and trailing characters. The suffix completes any last group."""
+    """Decode a base64 data URL.
+
+    Engines accept bad padding and trailing characters. The suffix completes any last group.
+    """
     text = url.partition(",")[2].partition("=")[0]
     data = text.encode().translate(None, _NON_BASE64_BYTES)
     return base64.b64decode(data + b"A" * (-len(data) % 4))

@@ -16,7 +16,7 @@ class ReasoningCheck(ChunkFilter):
         self._is_enabled = is_enabled
         self._is_decided = False
         self._held_chunks: list[JsonObject] = []
-        """With only logprobs or whitespace."""
+        """The chunks so far, which have only logprobs or whitespace."""
 
     def has_hidden_output(self) -> bool:
         return bool(self._held_chunks) or super().has_hidden_output()

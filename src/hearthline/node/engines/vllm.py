@@ -39,7 +39,10 @@ from hearthline.node.interfaces import JsonObject
 from hearthline.protocol.capabilities import Capability
 
 _DERIVED_SLOT_TOKENS = 6144
-"""Of a 16-bit KV cache. Memory stands for the GPU's speed, so 8 bits give no further slots."""
+"""The tokens of a 16-bit KV cache that count as one slot.
+
+Memory stands for the GPU's speed, so 8 bits give no further slots.
+"""
 _MAX_DERIVED_SLOTS = 24
 """More would gain little, and slow each stream (journal/engine-sizing.md)."""
 _SLOTS_ARGUMENT = re.compile(r"--(max[-_]num[-_]seqs|config)\b")
@@ -94,7 +97,10 @@ class _CompletionDecoder(OpenAiStreamDecoder):
         return chunk
 
     def _build_entry(self, token: str, logprob: float, top: dict[str, float] | None) -> JsonObject:
-        """`top` also has the sampled token, whatever its rank."""
+        """Return a token's `logprobs` entry.
+
+        `top` also has the sampled token, whatever its rank.
+        """
         ranked = sorted((top or {}).items(), key=lambda item: -item[1])[: self._top_count]
         entry, *others = (
             {"token": text, "logprob": value, "bytes": list(text.encode(errors="replace"))}
@@ -147,6 +153,7 @@ class _EndTokenFilter(ChunkFilter):
 
 
 class VllmAdapter(TemplateAdapter):
+    """Starts and recognizes vLLM, reads its limits, and translates requests and answers for it."""
     default_capabilities = frozenset(Capability) - {Capability.TYPICAL_P}
     default_metric = "vllm:num_requests_running"
     hides_prefills = True  # It updates the gauge only after a step.
@@ -198,13 +205,19 @@ class VllmAdapter(TemplateAdapter):
         return EngineLimits(slots, context_tokens)
 
     def needs_preparation(self, request: JsonObject) -> bool:
-        """vLLM separates reasoning only if its owner has chosen a parser."""
+        """Return whether the node must render the prompt and parse the answer itself.
+
+        vLLM separates reasoning only if its owner has chosen a parser.
+        """
         framing = self._profile.framing
         has_reasoning = self._profile.reasoning_tags and framing and not framing.text_headers
         return bool(has_reasoning) or super().needs_preparation(request)
 
     def _take_stop_sequences(self, request: JsonObject) -> list[str]:
-        """vLLM would match them in the reasoning, and send their log probabilities."""
+        """Remove and return the stop sequences that the agent must match itself.
+
+        vLLM would match them in the reasoning, and send their log probabilities.
+        """
         is_exact = not (request.get("logprobs") or self._profile.can_reason())
         return [] if is_exact else super()._take_stop_sequences(request)
 
@@ -215,7 +228,10 @@ class VllmAdapter(TemplateAdapter):
         ).prompt
 
     async def _fetch_marker_ids(self, markers: list[str]) -> dict[str, int]:
-        """Mistral's own tokenizer finds no special token in a text, but has them all first."""
+        """Return the token ID of each marker.
+
+        Mistral's own tokenizer finds no special token in a text, but has them all first.
+        """
         marker_ids = await super()._fetch_marker_ids(markers)
         with contextlib.suppress(ValueError):
             body = {"tokens": list(range(_FIRST_TOKEN_COUNT))}
@@ -255,7 +271,10 @@ class VllmAdapter(TemplateAdapter):
         return (await self._query_engine("/detokenize", RenderedPrompt, {"tokens": tokens})).prompt
 
     async def _set_harmony_effort(self, tokens: list[int], effort: str) -> None:
-        """For gpt-oss, `/tokenize` ignores the effort, and writes the default in its preamble."""
+        """Write `effort` into the prompt's `tokens`.
+
+        For gpt-oss, `/tokenize` ignores the effort, and writes the default in its preamble.
+        """
         bodies = (
             {"prompt": f"Reasoning: {one}", "add_special_tokens": False}
             for one in ("medium", effort)
@@ -267,7 +286,10 @@ class VllmAdapter(TemplateAdapter):
                 return
 
     def _adapt_plan(self, plan: AnswerPlan, prompt: RawPrompt) -> AnswerPlan:
-        """A chat's prompt keeps its opening tag, so a grammar cannot have optional reasoning."""
+        """Return `plan` as vLLM can enforce it for `prompt`.
+
+        A chat's prompt keeps its opening tag, so a grammar cannot have optional reasoning.
+        """
         if prompt.value is None and plan.starts_in_reasoning:
             return replace(plan, reasoning_tags=None, starts_in_reasoning=False)
         return plan
@@ -282,7 +304,10 @@ class VllmAdapter(TemplateAdapter):
         return body, _EndTokenFilter(decoder) if body.get("logprobs") else decoder
 
     def _build_media_call(self, request: JsonObject, plan: AnswerPlan) -> PreparedCall:
-        """Only the chat endpoint takes media. Its parsers run, but the agent reads the tokens."""
+        """Return the call for a request with media.
+
+        Only the chat endpoint takes media. Its parsers run, but the agent reads the tokens.
+        """
         keeps_logprobs, tags = bool(request.get("logprobs")), plan.reasoning_tags
         request.pop("response_format", None)
         request |= {"tool_choice": "none"} if "tools" in request else {}
@@ -294,7 +319,10 @@ class VllmAdapter(TemplateAdapter):
         )
 
         async def validate_text() -> None:
-            """The text of a single token may differ from its text in a sequence."""
+            """Check the streamed text against the engine's decoding of all tokens.
+
+            The text of a single token may differ from its text in a sequence.
+            """
             try:
                 text = await self._fetch_text(token_filter.token_ids)
             except OSError as error:
@@ -343,7 +371,10 @@ class VllmAdapter(TemplateAdapter):
         return chunk.get("usage")
 
     def _derives_slots(self) -> bool:
-        """vLLM does not publish its limit on running requests, so the node must have set that."""
+        """Return whether the slot count is derived from the KV cache's size.
+
+        vLLM does not publish its limit on running requests, so the node must have set that.
+        """
         config = self._config
         has_limit = config.slots or any(map(_SLOTS_ARGUMENT.match, config.arguments))
         return config.is_managed and not has_limit
@@ -361,13 +392,13 @@ class VllmAdapter(TemplateAdapter):
 
 
 def _remove_strict_flags(request: JsonObject) -> None:
-    """For a strict tool, vLLM would build a grammar of its own."""
+    """Remove `strict` from each tool, for which vLLM would otherwise build a grammar of its own."""
     for tool in request.get("tools", ()):
         tool["function"].pop("strict", None)
 
 
 def _limit_context(context_tokens: int, model_directory: Path) -> int:
-    """vLLM does not start with a context above the model's."""
+    """Limit `context_tokens` to the model's context, above which vLLM does not start."""
     with contextlib.suppress(OSError, ValueError):
         content = (model_directory / "config.json").read_bytes()
         settings = msgspec.json.decode(content, type=_ModelSettings)

@@ -27,7 +27,7 @@ class _AnnouncementFields(msgspec.Struct):
 
 _decode_container = msgspec.json.Decoder(dict[str, msgspec.Raw] | list[msgspec.Raw]).decode
 _decode_number = msgspec.json.Decoder(Watts, strict=False).decode
-"""It also takes a number in a string, as Home Assistant gives every state."""
+"""Decodes a number, also from a string, which is how Home Assistant gives every state."""
 _decode_announcement = msgspec.json.Decoder(_AnnouncementFields).decode
 
 
@@ -38,7 +38,7 @@ class AnswerReporter:
         self._handle_confirmation = handle_confirmation
         self._last_watts: float | None = None
         self._logged_failures: set[str] = set()
-        """Since the last answer."""
+        """The failures that have been logged since the last answer."""
 
     def report_answer(self, answer: Answer, asked_at: float) -> None:
         self._handle_confirmation(answer.budget_watts, asked_at, answer.announcement)
@@ -79,7 +79,7 @@ def find_value(body: bytes, json_path: str) -> bytes:
 
 
 def _parse_announcement(body: bytes) -> Announcement | None:
-    """An invalid announcement is ignored, so that it cannot cost the home its lease."""
+    """Return the announcement in `body`. An invalid one is ignored, so it cannot cost the lease."""
     match msgspec.structs.astuple(_decode_announcement(body)):
         case (bool(), _) | (_, bool()):
             return None

@@ -14,7 +14,7 @@ from hearthline.node.time_budget import ANSWER_TIMEOUT_S, POLL_INTERVAL_S
 from hearthline.runtime import Runtime
 
 TOKEN_RETRY_DELAY_S = 10.0
-"""After a 401. Home Assistant reports each one to its owner as a failed login."""
+"""The delay after a 401. Home Assistant reports each one to its owner as a failed login."""
 
 
 class HttpPanel:
@@ -26,7 +26,7 @@ class HttpPanel:
         self._poller = self._create_poller()
         self._timestamp: bytes | None = None
         self._timestamp_asked_at = -math.inf
-        """Of the latest answer with a timestamp."""
+        """When the latest answer with a timestamp was asked for."""
         self._measured_at = -math.inf
         """A time before the timestamp's last change. The panel's own clock is never compared."""
 
@@ -63,7 +63,10 @@ class HttpPanel:
             await asyncio.sleep(max(0.0, asked_at + interval_s - runtime.get_time()))
 
     def _check_age(self, body: bytes, asked_at: float) -> None:
-        """The first timestamp has an unknown age, so it counts as stale."""
+        """Reject an answer whose timestamp has not changed for `max_age_s`.
+
+        The first timestamp has an unknown age, so it counts as stale.
+        """
         path, max_age_s = self._config.timestamp_path, self._config.max_age_s
         if path is None or max_age_s is None:
             return

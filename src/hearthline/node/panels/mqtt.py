@@ -24,7 +24,10 @@ from hearthline.runtime import Runtime
 
 MAX_PACKET_BYTES = 64 << 10
 MAX_QUEUED_MESSAGES = 64
-"""In one poll interval. Dropping later ones is safe, since each lease starts before all of them."""
+"""The limit on the messages of one poll interval.
+
+Dropping later ones is safe, since each lease starts before all of them.
+"""
 
 _PORTS = {"mqtt": 1883, "mqtts": 8883}
 _KEEP_ALIVE_S = 5
@@ -73,7 +76,8 @@ class MqttPanel:
         return read_secret(path, "password_path") if path else None
 
     def _create_client(self) -> aiomqtt.Client:
-        """It has no identifier and no session, so the broker queues nothing for it."""
+        """Return a client without an identifier or a session, for which the broker queues nothing.
+        """
         properties = Properties(PacketTypes.CONNECT)  # type: ignore[no-untyped-call]
         properties.MaximumPacketSize = MAX_PACKET_BYTES
         return aiomqtt.Client(
@@ -120,6 +124,9 @@ class MqttPanel:
 
 
 def _restore_cancellation() -> None:
-    """aiomqtt can lose a cancellation that meets a reply, or replace it with its own error."""
+    """Raise a pending cancellation again.
+
+    aiomqtt can lose a cancellation that meets a reply, or replace it with its own error.
+    """
     if (task := asyncio.current_task()) and task.cancelling():
         raise asyncio.CancelledError

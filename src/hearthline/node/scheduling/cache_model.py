@@ -16,7 +16,7 @@ from hearthline.protocol import parameters
 from hearthline.protocol.messages import MIN_PREFIX_TOKENS, Prefix
 
 MAX_PREFIX_COUNT = 4096
-"""Beyond this the least recently used prefix is dropped."""
+"""The limit on prefixes, beyond which the least recently used is dropped."""
 
 
 @dataclass(slots=True, eq=False)

@@ -44,7 +44,7 @@ class Gpu:
         self._failed_request_ids: set[str] = set()
         self._suspended_until = 0.0
         self._has_crashed = False
-        """Since the latest completion."""
+        """Whether the engine has crashed since the latest completion."""
         self._recovered_at = -math.inf
         self._inflow_tokens_per_s = self._mean_used_slots = self._averaged_at = 0.0
         self._averaged_used_slots = 0

@@ -36,7 +36,7 @@ from hearthline.protocol.messages import (
 MIN_HOLD_S = 0.02
 MAX_HOLD_S = 2.0
 MAX_QUEUE_LENGTH = 64
-"""Per GPU. When it is full, a reservation displaces only one of a lower priority."""
+"""The length of each GPU's queue. In a full one, a reservation displaces only a lower priority."""
 LATE_GRANT_S = 35.0
 """How long after the end of its hold a pull can still be granted: the slowest commit, queued."""
 
@@ -62,7 +62,7 @@ class Reservation:
     """The end of its time in the queue or, once it has pulled, of its hold."""
     pulled_at: float | None = None
     hold_wait_until: float = -math.inf
-    """Until then it stays queued, because a release of other holds would let it meet its target."""
+    """When it stops waiting for a release of other holds, which would let it meet its target."""
 
 
 class SlotLedger:
@@ -79,7 +79,7 @@ class SlotLedger:
         self._holds: list[Reservation] = []
         self._queue: list[Reservation] = []
         self._grant_delays: dict[Link, tuple[float, float]] = {}
-        """By link: the delay and the time of its latest grant for waiting work."""
+        """The delay and the time of each link's latest grant for waiting work."""
 
     def get_allowed_slots(self, now: float) -> list[int]:
         """Return each GPU's limit, given the interactive work of the other GPUs."""
@@ -261,7 +261,10 @@ class SlotLedger:
         )
 
     def _compute_hold_s(self, reservation: Reservation, now: float) -> float:
-        """The grant of waiting work follows a commit, which a slow journal prolongs."""
+        """Return how long `reservation` holds its slot.
+
+        The grant of waiting work follows a commit, which a slow journal prolongs.
+        """
         hold_s = min(max(reservation.message.hold_ms / 1000, MIN_HOLD_S), MAX_HOLD_S)
         delay_s, granted_at = self._grant_delays.get(reservation.route[0], (0.0, now))
         if _is_waiting_work(reservation) and now - granted_at < _GRANT_DELAY_LIFETIME_S:
@@ -303,7 +306,10 @@ class SlotLedger:
     def _count_free_slots(
         self, gpu: Gpu, holds: Sequence[Reservation], now: float, *, preempts_flex: bool = True
     ) -> int:
-        """Flex slots of `gpu` count as free, unless its cancel would keep their power."""
+        """Return the free slots of `gpu`.
+
+        Flex slots count as free, unless a cancel would keep their power.
+        """
         taken_count = gpu.count_slots()[0] + sum(hold.gpu is gpu for hold in holds)
         slot_limit = self._compute_slot_limits(holds, now, preempts_flex)[gpu.index]
         if preempts_flex and slot_limit < gpu.config.slots:
@@ -313,7 +319,10 @@ class SlotLedger:
     def _compute_slot_limits(
         self, holds: Sequence[Reservation], now: float, preempts_flex: bool = True
     ) -> list[int]:
-        """With `preempts_flex`, the power of flex work on any GPU counts as spare."""
+        """Return each GPU's slot limit.
+
+        With `preempts_flex`, the power of flex work counts as spare.
+        """
         slot_counts = []
         for gpu in self.gpus:
             used_slots, flex_slots = gpu.count_slots()
@@ -333,7 +342,10 @@ class SlotLedger:
     def _add_hidden_work(
         self, slot_counts: list[int], now: float, *, includes_abandoned: bool
     ) -> list[int]:
-        """As for the watchdog, a model load or a hidden prefill makes a GPU draw for one slot."""
+        """Add hidden work to `slot_counts`.
+
+        As for the watchdog, a model load or a hidden prefill makes a GPU draw for one slot.
+        """
         total_counts = []
         for gpu, slot_count in zip(self.gpus, slot_counts, strict=True):
             hidden_count = gpu.calls.count_hidden_slots(now, includes_abandoned=includes_abandoned)
@@ -357,7 +369,10 @@ class SlotLedger:
         return SlotLimit.POWER
 
     def _try_enqueue(self, reservation: Reservation, now: float) -> bool:
-        """A reservation that this displaces is declined by the next `pull_queued`."""
+        """Queue `reservation` if it can wait.
+
+        The next `pull_queued` declines one that it displaces.
+        """
         priority, gpu = reservation.message.priority, reservation.gpu
         ahead_count = sum(o.gpu is gpu and o.message.priority <= priority for o in self._queue)
         if ahead_count >= MAX_QUEUE_LENGTH or not _can_wait(reservation, now):
@@ -398,7 +413,10 @@ class SlotLedger:
 
 
 def _compute_call_limit(gpu: Gpu, slot_count: int, spare_watts: float, now: float) -> int:
-    """Under a budget for the GPU's full power, abandoned work takes no slot."""
+    """Return how many calls `gpu` may have.
+
+    Under a budget for the GPU's full power, abandoned work takes no slot.
+    """
     slot_limit = compute_slot_limit(gpu.config, slot_count, spare_watts)
     if slot_limit >= gpu.config.slots:
         return slot_limit

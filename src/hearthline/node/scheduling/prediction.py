@@ -22,14 +22,17 @@ _OUTLIER_SIGMAS = 3.0
 _CONFIGURED_RATE_ERROR = 0.3
 _FIRST_KNOT_TOKENS = 2048
 _PRIOR_DOUBLING_TOKENS = 20_000
-"""Until the curve is learned, a token at about this position costs twice as much as the first."""
+"""The position at which a token is assumed to cost twice the first, until the curve is learned."""
 _SUMMARY_TOKENS = (2000, 12_000)
 """The prompt sizes at which the line that routers receive meets the learned curve."""
 _SLOWDOWN_TIMEOUT_S = 20.0
 _MIN_EXPIRING_SLOWDOWN = 1.5
 _MIN_BASELINE_SAMPLE_COUNT = 10
 _MAX_BASELINE_DURATION_S = 0.25
-"""For the smallest prompt or one decode step. A slower GPU would get too few samples."""
+"""The longest baseline for the smallest prompt or one decode step.
+
+A slower GPU would get too few samples.
+"""
 _SHORT_PROMPT_TOKENS = 100
 
 
@@ -155,7 +158,7 @@ class DurationModel:
             row[:] = [entry + scale * other for entry, other in zip(row, self.weights, strict=True)]
 
     def _add_weight_variances(self, prior_fraction: float) -> None:
-        """Large errors may come from wrong weights, so they let each weight move faster."""
+        """Let each weight move faster after large errors, which may come from wrong weights."""
         for index, prior_variance in enumerate(self._prior_variances):
             error_ratio = self._constant_variance / self._noise_s**2
             if index:
@@ -246,7 +249,7 @@ def _clamp_variance(variance: float, initial_deviation: float, ratio: float) -> 
 
 
 def _compute_dot_product(left: Sequence[float], right: Sequence[float]) -> float:
-    """The shorter sequence counts as padded with zeros."""
+    """Return the dot product. The shorter sequence counts as padded with zeros."""
     product: float = sum(map(operator.mul, left, right))
     return product
 

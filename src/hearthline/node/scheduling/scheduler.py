@@ -27,7 +27,10 @@ _CALL_LATENCY_S = 0.2
 _FURTHER_LONG_SAFETY_FACTOR = 3.0
 """Replaces `SAFETY_FACTOR` for a long job on a GPU that already has one."""
 _MAX_PACING_DEBT_S = 0.5
-"""Without this limit, a stream that is slow for another reason would block every prefill."""
+"""The limit on a stream's pacing debt.
+
+Without it, a stream that is slow for another reason would block every prefill.
+"""
 
 
 class PrefillScheduler:
@@ -56,7 +59,7 @@ class PrefillScheduler:
         """A stream's time per token during a prefill, if the engine prefills in chunks."""
 
     def expire_slowdowns(self, now: float) -> None:
-        """Queued jobs keep the estimates with which they were admitted."""
+        """Forget old slowdowns, unless jobs are queued, which keep their admission's estimates."""
         if self.queue:
             return
         self.decode_model.expire_slowdown(now)

@@ -12,11 +12,14 @@ _TIMEOUT_S = 25.0
 
 
 class SlowTenants:
-    """While only a few tenants have had slow prefills, the others get the GPU's baseline speed."""
+    """The tenants whose prefills have recently been slow on one GPU.
+
+    While only a few tenants have had slow prefills, the others get the GPU's baseline speed.
+    """
 
     def __init__(self) -> None:
         self._expiry_times: dict[int, float] = {}
-        """By tenant key, oldest first."""
+        """The expiry time of each tenant key, oldest first."""
 
     def add_tenant(self, tenant_key: int, now: float) -> None:
         times = self._expiry_times

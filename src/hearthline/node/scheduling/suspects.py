@@ -21,14 +21,20 @@ def is_isolated(job: Job) -> bool:
 
 
 def is_suspected(job: Job) -> bool:
-    """After a single crash, the suspicion ends when the output is twice as long as it was then."""
+    """Return whether `job` still counts as a suspect.
+
+    After a single crash, the suspicion ends when the output is twice as long as it was then.
+    """
     if not (crashes := job.crashes) or crashes.count > 1:
         return job.is_suspect
     return job.token_count <= 2 * max(crashes.token_count, CRASH_START_TOKENS)
 
 
 def can_share_gpu(job: Job, others: Sequence[Job]) -> bool:
-    """`others` are the GPU's granted jobs and holds. An isolated flex job gets preempted."""
+    """Return whether `job` may join `others`, a GPU's granted jobs and holds.
+
+    An isolated flex job is no obstacle to interactive work, which preempts it.
+    """
     if any(is_isolated(other) and (job.is_flex or not other.is_flex) for other in others):
         return False
     if not job.is_suspect:
@@ -46,7 +52,10 @@ def _is_prefilled_before(other: Job, job: Job) -> bool:
 
 
 def _reaches_crash_before(other: Job, job: Job) -> bool:
-    """The streams of a GPU advance together, so `other` keeps the lead that it has now."""
+    """Return whether `other` passes the point of its crash before `job` reaches its own.
+
+    The streams of a GPU advance together, so `other` keeps the lead that it has now.
+    """
     if not (job.crashes and other.crashes and other.first_output):
         return False
     remaining_tokens = other.crashes.token_count - other.token_count

@@ -76,7 +76,10 @@ class Downloader:
             )
 
     async def download_installation(self, installation: Installation) -> None:
-        """Raises `OSError` or `CorruptArtifactError`. It outlasts any outage of the routers."""
+        """Download the missing artifacts.
+
+        Raises `OSError` or `CorruptArtifactError`, but waits through any outage of the routers.
+        """
         missing, agent = self.list_missing(installation), installation.profile.agent
         total_bytes, done_bytes = sum(each.size_bytes for each in missing), 0
         try:
@@ -104,7 +107,7 @@ class Downloader:
                 await client.aclose()
 
     async def _fetch_chunk(self, digest: str) -> bytes:
-        """Each router gets its turn, so that one of them alone cannot fail a rollout."""
+        """Fetch a chunk from each router in turn, so that one alone cannot fail a rollout."""
         corrupt_count, delay_s = 0, 0.5
         while True:
             try:
@@ -123,7 +126,10 @@ class Downloader:
 
 
 async def _compile_modules(directory: Path) -> None:
-    """The agent and the watchdog cannot write here, so each start would compile them again."""
+    """Compile the modules in `directory` to bytecode.
+
+    The agent and the watchdog cannot write here, so each start would compile them again.
+    """
     arguments = "-I", "-m", "compileall", "-qq", "-x", _UNUSED_MODULES, directory
     process = await asyncio.create_subprocess_exec("nice", sys.executable, *arguments)
     await process.wait()

@@ -19,12 +19,12 @@ from hearthline.release.plan import Installation
 Role: TypeAlias = Literal["agent", "watchdog", "updater"]
 
 UPDATER_START_FILE = "updater-starting"
-"""It exists from the launch of a profile's updater until a router has answered that updater."""
+"""A file that exists from the launch of a profile's updater until a router has answered it."""
 _LAUNCHED_VARIABLE = "HEARTHLINE_LAUNCHED_PID"
 
 
 def get_pid_path(config: NodeConfig, role: Role) -> Path:
-    """Unlike the role's own file, this one is locked before any code of a profile runs."""
+    """Return the file that is locked before any code of a profile runs, unlike the role's own."""
     return config.state_directory / f"{role}.launch"
 
 
@@ -57,7 +57,7 @@ def launch_installation(config: NodeConfig, role: Role) -> Iterator[None]:
 
 
 def _select_updater(directory: Path, proven: Installation) -> Installation:
-    """If the last launch never reached a router, use the first installation for this one."""
+    """Return `proven`, or the first installation if the last launch never reached a router."""
     path = directory / UPDATER_START_FILE
     with contextlib.suppress(OSError):
         if proven.profile.agent:

@@ -29,7 +29,7 @@ _MANAGED_ONLY_KEYS = ("arguments", "environment")
 class TrialRecord(msgspec.Struct, frozen=True):
     timeout_s: float
     failed_gpu_indexes: tuple[int, ...]
-    """These GPUs had failed before the switch."""
+    """The GPUs that had failed before the switch."""
     resume_count: int = 0
     """How often an updater has started during the trial."""
 

@@ -23,7 +23,7 @@ from hearthline.node.updates.state import SWITCH_LOCK_FILE, UpdateState, save_st
 _AGENT_EXIT_TIMEOUT_S = DRAIN_TIMEOUT_S + 15.0
 _HUNG_AGENT_EXIT_TIMEOUT_S = 5.0
 _WATCHDOG_EXIT_TIMEOUT_S = 45.0
-"""It may wait 30 s for the gauge of an engine that it does not manage."""
+"""The watchdog may wait 30 s for the gauge of an engine that it does not manage."""
 _POLL_INTERVAL_S = 0.05
 
 
@@ -35,7 +35,10 @@ def try_read_status(config: NodeConfig) -> NodeStatus | None:
 
 
 async def switch_installation(config: NodeConfig, directory: Path, state: UpdateState) -> None:
-    """Raises `OSError`, after which the old installation restarts."""
+    """Stop the agent and the watchdog, and record `state`.
+
+    After an `OSError`, the old installation restarts.
+    """
     with (directory / SWITCH_LOCK_FILE).open("ab") as lock_file:
         await asyncio.to_thread(fcntl.flock, lock_file, fcntl.LOCK_EX)
         status = try_read_status(config)

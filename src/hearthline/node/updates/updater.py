@@ -89,6 +89,7 @@ async def serve_updater(load_config: Callable[[], NodeConfig]) -> None:
 
 
 class Updater:
+    """Polls the routers for directives, installs the home's profile, and reverts a failed trial."""
     def __init__(self, config: NodeConfig, directory: Path, runtime: Runtime) -> None:
         self._config = config
         self._directory = directory
@@ -104,7 +105,7 @@ class Updater:
             content = (directory / PLAN_FILE).read_bytes()
             self._set_plan(msgspec.json.decode(content, type=SignedPlan).decode_plan())
         self._directives: dict[str, tuple[Directive, float]] = {}
-        """By router address, each with the time of its reply."""
+        """Each router's directive and the time of its reply, by address."""
         self._report = HomeReport()
         self._report_changed = asyncio.Event()
         self._has_contact = False
@@ -288,7 +289,10 @@ class Updater:
         self._state, self._trial = state, self._trial if state.trial else None
 
     def _watch_panel(self, *, is_needed: bool) -> None:
-        """The agent's lease would not tell a power cut from a release that loses the panel."""
+        """Start or stop the updater's own polling of the panel.
+
+        The agent's lease would not tell a power cut from a release that loses the panel.
+        """
         engines = self._config.engines
 
         def record_budget(watts: float, asked_at: float, _: Announcement | None = None) -> None:
@@ -311,7 +315,10 @@ class Updater:
         self._old, self._new = (restrict_installation(each, config) for each in choice)
 
     async def _poll_router(self, address: str) -> None:
-        """Every router is asked, so that a stolen one cannot withhold a newer plan."""
+        """Check in with one router until cancelled.
+
+        Every router is asked, so that a stolen one cannot withhold a newer plan.
+        """
         client, reply = RouterClient(self._config, address), _NO_REPLY
         last_error, (delay_s, max_delay_s) = "", _RETRY_DELAYS_S
         async with contextlib.aclosing(client):

@@ -111,7 +111,7 @@ class _EngineState:
         return slot_count or int(self.has_hidden_work or self.unverified_count > 0)
 
     def read_counts(self, now: float) -> None:
-        """The agent writes them in the opposite order, so no call is missed."""
+        """Read the record's counts in the reverse order of their writes, so no call is missed."""
         self.call_count = self.record.charged_count
         self.unverified_count = self.record.get_unverified_count()
         self.abandoned_count = count_abandoned_slots(self.config, self.record, now)
@@ -120,7 +120,10 @@ class _EngineState:
         self.call_count = self.unverified_count = self.abandoned_count = 0
 
     def is_loading(self) -> bool:
-        """The load of an owner's engine is the node's work only after a kill by the watchdog."""
+        """Whether the engine is loading its model as the node's work.
+
+        The load of an owner's engine is the node's work only after a kill by the watchdog.
+        """
         is_own_start = self.config.is_managed or self.record.ready_at < self.record.killed_at
         return is_own_start and self.record.ready_at < self.found_at
 
@@ -139,7 +142,10 @@ class _EngineState:
 
 
 class Enforcer:
-    """`engines` are in the order of `config.engines`."""
+    """Keeps a home's engines within its power lease, by suspending or killing them.
+
+    `engines` are in the order of `config.engines`.
+    """
 
     def __init__(
         self,
@@ -269,7 +275,10 @@ class Enforcer:
         state.has_ignored_cancel = False
 
     async def _measure_engines(self, deadline: float) -> None:
-        """The agent's counts are an upper bound, and stale if the agent is dead or paused."""
+        """Ask the busy engines how many calls they run, until `deadline`.
+
+        The agent's counts are an upper bound, and stale if the agent is dead or paused.
+        """
         while True:
             busy_states = [s for s in self._states if s.call_count or s.unverified_count]
             await asyncio.gather(*(self._measure_calls(state, deadline) for state in busy_states))
@@ -317,7 +326,7 @@ class Enforcer:
         return compute_spare_watts(self._config.engines, counts, budget_watts) >= 0
 
     def _acquire_power(self, state: _EngineState, slot_count: int, now: float) -> bool:
-        """Like `_is_covered`, but suspend other engines' abandoned work if that is sufficient."""
+        """Act as `_is_covered`, but suspend other engines' abandoned work if that suffices."""
         candidates = [other for other in self._states if other.has_only_abandoned_work()]
         if not self._is_covered(state, slot_count, now, excluded=candidates):
             return False
@@ -327,7 +336,10 @@ class Enforcer:
         return True
 
     def _suspend_excess(self) -> None:
-        """Engines whose work no client waits for go first, and model loads last among them."""
+        """Suspend engines until the rest fit the budget.
+
+        Engines whose work no client waits for go first, and model loads last among them.
+        """
 
         def get_priority(state: _EngineState) -> tuple[bool, bool, float]:
             is_awaited = state.record.uncancelled_count or state.requested_count
@@ -356,15 +368,19 @@ class Enforcer:
         state.has_hidden_work, state.suspended_at = False, self._get_time()
 
     def _has_unattended_calls(self, state: _EngineState, now: float) -> bool:
-        """A dead agent's calls have closed with its sockets."""
+        """Return whether a live but silent agent has open calls.
+
+        A dead agent's calls have closed with its sockets.
+        """
         record = state.record
         is_silent = 0 < record.agent_checked_at <= now - UNCLAIMED_TIMEOUT_S
         return is_silent and record.uncancelled_count > 0 and self._is_agent_alive()
 
     def _try_end_suspension(self, state: _EngineState, now: float) -> None:
-        """A resumed engine computes until it reads the cancels, so its old work must fit.
+        """Resume or kill a suspended engine, once the lease allows it.
 
-        A kill waits for the same lease, because the restart that follows it loads a model.
+        A resumed engine computes until it reads the cancels, so its old work must fit. A kill waits
+        for the same lease, because the restart that follows it loads a model.
         """
         record = state.record
         if record.uncancelled_count and not record.has_ignored_cancel:
@@ -413,7 +429,7 @@ class Enforcer:
             self._set_stop_deadlines(now)
 
     def _set_stop_deadlines(self, now: float) -> None:
-        """Each is the time by which the engine must stop if this was the watchdog's last check."""
+        """Set the time by which each engine must stop if this was the watchdog's last check."""
         idle_deadline = busy_deadline = self._asked_at + KILL_TIMER_S
         if not self._fits_budget(self._lease.get_newest_watts(now)):
             expiry = self._lease.get_next_expiry(now)

@@ -24,7 +24,7 @@ _logger = logging.getLogger(__name__)
 
 
 def send_continue_signals(record: EngineRecord, targets: tuple[int, ...], user_id: int) -> None:
-    """The watchdog's end. It does nothing unless an agent is receiving."""
+    """Send the agent the means to continue `targets`. Do nothing unless one is receiving."""
     with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
         sender = stack.enter_context(_create_socket())
         sender.connect(stack.enter_context(_open_address(record.path.parent)))
@@ -95,7 +95,10 @@ def _create_socket() -> socket.socket:
 
 @contextlib.contextmanager
 def _open_address(state_directory: Path) -> Iterator[str]:
-    """The path of `state_directory` may exceed the 107 bytes of a socket's address."""
+    """Yield a short address of the handover socket.
+
+    The path of `state_directory` may exceed the 107 bytes of a socket's address.
+    """
     descriptor = os.open(state_directory, os.O_PATH)
     try:
         yield f"/proc/self/fd/{descriptor}/{_SOCKET_FILE}"

@@ -25,7 +25,10 @@ _TIMER_POLL_INTERVAL_S = 0.01
 
 
 def record_agent_exit(record: EngineRecord, now: float) -> None:
-    """No gauge shows the end of a hidden prefill, or of a suspended engine's calls."""
+    """Mark the agent as exited in `record`.
+
+    No gauge shows the end of a hidden prefill, or of a suspended engine's calls.
+    """
     is_hidden = now < record.hidden_work_until or record.phase == Phase.SUSPENDED
     record.has_agent_exited = is_hidden or not record.charged_count
     record.agent_phase = AgentPhase.EXITED

@@ -38,7 +38,7 @@ class KillTimer:
         _call_libc("timer_create", time.CLOCK_BOOTTIME, *arguments)
 
     def set_deadline(self, deadline: float) -> None:
-        """`deadline` is a positive time of `CLOCK_BOOTTIME`."""
+        """Arm the timer for `deadline`, a positive time of `CLOCK_BOOTTIME`."""
         setting = (ctypes.c_long * 4)(0, 0, int(deadline), int(deadline % 1 * 1e9))
         is_absolute = 1
         _call_libc("timer_settime", self._timer_id, is_absolute, ctypes.byref(setting), None)
@@ -59,7 +59,10 @@ class DeathSignal:
                 arm_signal(descriptor)
 
     def set_target(self, target: int) -> None:
-        """`target` is as in kill(2). The caller's effective user must be root or the target's."""
+        """Aim the signal at `target`, as in kill(2).
+
+        The caller's effective user must be root or the target's.
+        """
         for descriptor in self.descriptors:
             fcntl.fcntl(descriptor, fcntl.F_SETOWN, target)
 
@@ -73,7 +76,7 @@ class DeathSignal:
 
 
 def arm_signal(descriptor: int) -> None:
-    """Without this, closing the descriptors of a `DeathSignal` sends nothing."""
+    """Make the close of a `DeathSignal`'s descriptors send its signal."""
     fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_ASYNC)
 
 
@@ -93,7 +96,10 @@ def set_targets(signals: Sequence[DeathSignal], targets: Sequence[int], user_id:
 
 
 def confine_child() -> None:
-    """Between fork and exec: end with the parent, and drop its capabilities and OOM protection."""
+    """End with the parent, and drop its capabilities and OOM protection.
+
+    Call this between fork and exec.
+    """
     for option, value in (
         (_PR_SET_PDEATHSIG, signal.SIGKILL),
         (_PR_CAP_AMBIENT, _PR_CAP_AMBIENT_CLEAR_ALL),

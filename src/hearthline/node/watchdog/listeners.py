@@ -79,7 +79,10 @@ def is_alive(process: psutil.Process) -> bool:
 
 
 def _select_listeners(listeners: set[Listener], address: IpAddress) -> list[Listener]:
-    """The kernel prefers the exact address, then its family's wildcard, then that of IPv6."""
+    """Return the listeners that get connections to `address`.
+
+    The kernel prefers the exact address, then its family's wildcard, then that of IPv6.
+    """
     if address.is_unspecified:
         address = ip_address("127.0.0.1" if address.version == 4 else "::1")
     wildcards = (type(address)(0), IPv6Address(0)) if _is_local(address) else ()

@@ -69,7 +69,7 @@ async def serve_watchdog(load_config: Callable[[], NodeConfig]) -> None:
 
 
 async def serve_watchdog_until_stopped(load_config: Callable[[], NodeConfig]) -> None:
-    """Like `serve_watchdog`, but the first cancel lets an agent that is stopping too exit first.
+    """Act as `serve_watchdog`, but at the first cancel wait for an agent that is stopping too.
 
     The watchdog's exit would end the calls that the agent lets finish, or leave an owner's engine
     to the stop timer. A second cancel ends the wait.
@@ -97,7 +97,10 @@ async def serve_watchdog_until_stopped(load_config: Callable[[], NodeConfig]) ->
 
 
 async def _wait_for_agent_exit(config: NodeConfig, serving: asyncio.Task[None]) -> None:
-    """A spawned watchdog is in the agent's process group, so it assumes that both got a signal."""
+    """Wait until a stopping agent has exited.
+
+    A spawned watchdog is in the agent's process group, so it assumes that both got a signal.
+    """
     records = [map_engine_record(config.state_directory, engine) for engine in config.engines]
     started_at = read_lease_clock()
     while is_locked(config.state_directory / AGENT_PID_FILE) and not serving.done():
@@ -120,7 +123,8 @@ async def _watch_home(
     latest_config = config
 
     def reload_config() -> NodeConfig:
-        """A change of `quiet_hours` applies without a restart of the engines."""
+        """Reload the file, so that a change of `quiet_hours` applies without an engine's restart.
+        """
         nonlocal latest_config
         return (latest_config := load_config())
 
@@ -172,7 +176,10 @@ async def _watch_home(
 async def _wait_for_orphaned_calls(
     config: NodeConfig, engines: list[EngineProcess], enforcing: asyncio.Task[None]
 ) -> None:
-    """For calls that stay charged, the stop timer would suspend an owner's engine for good."""
+    """Wait until the calls of an exited agent have ended.
+
+    For calls that stay charged, the stop timer would suspend an owner's engine for good.
+    """
     external_engines = [engine for engine in engines if isinstance(engine, ExternalEngine)]
     async with asyncio.timeout(_ORPHAN_EXIT_TIMEOUT_S):
         while not (enforcing.done() or is_locked(config.state_directory / AGENT_PID_FILE)):
@@ -182,7 +189,10 @@ async def _wait_for_orphaned_calls(
 
 
 async def _kill_busy_engines(engines: list[EngineProcess], enforcer: Enforcer) -> None:
-    """Its service manager restarts a killed engine, but nothing continues a suspended one."""
+    """Kill each owner's engine that still runs an exited agent's calls.
+
+    Its service manager restarts a killed engine, but nothing continues a suspended one.
+    """
     for index, engine in enumerate(engines):
         if isinstance(engine, ExternalEngine) and engine.has_orphaned_calls():
             is_busy = await engine.fetch_active_count(STOP_TIMEOUT_S)

@@ -40,7 +40,10 @@ _CAUSE_PATTERNS = (
     re.compile(r"\wError: (?!\d+ validation error)|Value error, "),
     re.compile(r"error|failed", re.I),
 )
-"""Of the line that tells why a start failed, best first. A Python exception follows its log."""
+"""Patterns of the line that tells why a start failed, best first.
+
+A Python exception follows its log.
+"""
 _WARNING_LINE = re.compile(r"\bWARN|Warning: ")
 _logger = logging.getLogger(__name__)
 

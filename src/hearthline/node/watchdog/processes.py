@@ -31,7 +31,10 @@ _logger = logging.getLogger(__name__)
 
 
 class EngineProcess:
-    """Implements `WatchedEngine`. A subclass says which process is the engine."""
+    """Signals and inspects the processes of one engine, as a `WatchedEngine`.
+
+    A subclass says which process is the engine.
+    """
 
     def __init__(self, node: NodeConfig, config: EngineConfig, runtime: Runtime) -> None:
         self.record = map_engine_record(node.state_directory, config)
@@ -64,7 +67,7 @@ class EngineProcess:
         return False
 
     def start_process(self) -> None:
-        """An engine that the home's owner runs has a service manager."""
+        """Do nothing, because an engine that the home's owner runs has a service manager."""
 
     def set_stop_deadline(self, stop_at: float) -> None:
         self.record.stop_at = stop_at
@@ -110,7 +113,10 @@ class EngineProcess:
         raise NotImplementedError
 
     def _inspect_process(self, process: psutil.Process) -> None:
-        """Called for a new process, and whenever it has become ready and so has its workers."""
+        """Record the processes to signal.
+
+        Called for a new process, and whenever it has become ready and so has its workers.
+        """
         start_ticks = _read_start_ticks(process.pid)
         if start_ticks != self.record.process_start_ticks:  # Its ID may be its predecessor's.
             self.record.process_id, self.record.process_start_ticks = 0, start_ticks
@@ -160,7 +166,10 @@ class ExternalEngine(EngineProcess):
         return bool(is_computing and not record.has_agent_exited)
 
     def close(self, *, is_record_current: bool) -> None:
-        """After the agent's clean exit, nothing would ever continue a suspended engine."""
+        """Release the engine when the watchdog exits.
+
+        After the agent's clean exit, nothing would ever continue a suspended engine.
+        """
         record = self.record
         if self._resolve_task:
             self._resolve_task.cancel()

@@ -37,7 +37,10 @@ _PREVIOUS_KEY_FILE = f"previous-{AUTHORITY_KEY_FILE}"
 
 
 class Authority:
-    """Its methods raise `OSError` or `ValueError`."""
+    """An authority's directory, which issues and revokes certificates.
+
+    Its methods raise `OSError` or `ValueError`.
+    """
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
@@ -202,7 +205,10 @@ class Authority:
         return encode_certificates([builder.sign(self._key, hashes.SHA256())])
 
     def _record_issue(self, metro: str, holder: str, output_path: Path, content: bytes) -> None:
-        """Also record the certificate that is replaced, in case this directory lacks its record."""
+        """Record an issued certificate.
+
+        Also record the certificate that is replaced, in case this directory lacks its record.
+        """
         self._check_root()
         issued = [x509.load_pem_x509_certificate(content)]
         with contextlib.suppress(FileNotFoundError, ValueError):
@@ -289,7 +295,7 @@ def _read_key_file(path: Path) -> tuple[ec.EllipticCurvePrivateKey, x509.Certifi
 
 
 def _create_root(path: Path) -> None:
-    """Roots that overlap need different names."""
+    """Create a root with a random name, because roots that overlap need different names."""
     subject = x509.Name.from_rfc4514_string(f"CN=Hearthline authority {secrets.token_hex(4)}")
     _write_root(path, generate_key(), subject)
 

@@ -31,7 +31,10 @@ def start_root(subject: x509.Name, key: ec.EllipticCurvePublicKey) -> x509.Certi
 
 
 def start_issuer(name: str, metro: str, key: ec.EllipticCurvePublicKey) -> x509.CertificateBuilder:
-    """The subject repeats the serial number, because `ssl` shows only the name of an issuer."""
+    """Return the unsigned certificate of an issuer.
+
+    The subject repeats the serial number, because `ssl` shows only the name of an issuer.
+    """
     serial_number = x509.random_serial_number()
     subject = x509.Name(
         [
@@ -54,7 +57,10 @@ def start_credential(
     hosts: Iterable[str],
     lifetime: datetime.timedelta,
 ) -> x509.CertificateBuilder:
-    """A node's certificate is not valid for a server. Only a router's names `ROUTER_HOSTNAME`."""
+    """Return the unsigned certificate of `identity`.
+
+    A node's certificate is not valid for a server. Only a router's names `ROUTER_HOSTNAME`.
+    """
     usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
     if identity.role is not Role.NODE:
         usages.append(ExtendedKeyUsageOID.SERVER_AUTH)

@@ -78,7 +78,7 @@ def generate_admin_token() -> str:
 
 
 def read_admin_token(path: Path) -> str:
-    """Raises `OSError`, or `ValueError` unless the file holds one token."""
+    """Return the one token in `path`, or raise `OSError` or `ValueError`."""
     token = path.read_text(encoding="utf-8-sig").strip()
     if not (token.isascii() and token.isprintable()):
         raise ValueError(f"{path} must hold one admin token and nothing else")

@@ -47,7 +47,7 @@ class TrustStore:
         """The encoded list, or empty."""
         self.version = 0
         self.earlier_lists: dict[bytes, frozenset[int]] = {}
-        """Those with revocations that `content` lacks, as after a restore of the authority."""
+        """The lists with revocations that `content` lacks, as after a restore of the authority."""
         self.change_count = 0
         self.revoked_serial_numbers: frozenset[int] = frozenset()
         self.listeners: list[Callable[[], None]] = []

@@ -20,7 +20,7 @@ from hearthline.router.config import AdminToken, RouterConfig
 TOKEN_KEY = web.RequestKey("admin_token", AdminToken)
 """The caller's token, in a request to a path that is not public."""
 _LOOPBACK_PATHS = frozenset({"/metrics", "/status"})
-"""They name tenants, so they are public only on loopback."""
+"""Paths that name tenants, and so are public only on loopback."""
 
 
 def create_access_middleware(

@@ -53,6 +53,7 @@ def create_enrolment_application(
 
 
 class _Issuer:
+    """The handlers that issue a home's first certificate, and renew it."""
     def __init__(self, router: Router, config: EnrolmentConfig, trust: TrustStore) -> None:
         self._router = router
         self._trust = trust
@@ -116,13 +117,17 @@ class _Issuer:
         return peer
 
     async def _read_registry(self) -> Registry:
-        """Anyone can reach this port, so together its callers get one cheap read at a time."""
+        """Return the registry after a refresh.
+
+        Anyone can reach this port, so together its callers get one cheap read at a time.
+        """
         self._router.registry.check_loaded()
         await self._router.registry.log.refresh()
         return self._router.registry.current
 
     def _check_issuer(self) -> None:
-        """With status 503, the home tries its next address."""
+        """Raise a 503 if this router's issuer is revoked, so that the home tries its next address.
+        """
         if self._authority.certificate.serial_number in self._trust.revoked_serial_numbers:
             raise web.HTTPServiceUnavailable(text="this router's issuer is revoked")
 
@@ -133,7 +138,7 @@ class _Issuer:
         previous: Identity | None = None,
         redemption: RedeemToken | None = None,
     ) -> web.Response:
-        """The certificate leaves this router only after the registry has recorded it."""
+        """Sign a home's certificate, and return it only after the registry has recorded it."""
         identity, chain_pem = Identity(Role.NODE, node_id, self._router.config.metro), b""
 
         def sign_certificate(registry: Registry) -> list[Change]:

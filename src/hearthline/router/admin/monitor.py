@@ -29,9 +29,12 @@ from hearthline.store.corruption import count_corrupt_values
 from hearthline.store.interface import StoreUnavailableError
 
 _JOURNAL_SAMPLE_MAX_AGE_S = 2.0
-"""On loopback `/metrics` needs no token, so its callers must not be able to load the journal."""
+"""The cache time of a sample.
+
+On loopback `/metrics` needs no token, so its callers must not be able to load the journal.
+"""
 _BACKLOG_WAIT_S = 0.5
-"""After this, a sample has the previous backlog, so that a slow object store hides no metric."""
+"""The wait before a sample uses the previous backlog, so a slow object store hides no metric."""
 _REASON_BY_LIMIT = {
     SlotLimit.NONE: "not reported",
     SlotLimit.POWER: "power cut",
@@ -48,6 +51,7 @@ _TRAFFIC_METRICS = (
 
 
 class Monitor(Collector):
+    """Describes one router, its homes and its journal, for the admin port and Prometheus."""
     def __init__(self, router: Router) -> None:
         self._router = router
         self._journal_usage: JournalUsage | None = None
@@ -56,7 +60,7 @@ class Monitor(Collector):
         self._sampled_at = -math.inf
         self._sample_lock = asyncio.Lock()
         self._releases: dict[str, str] = {}
-        """By home. It is kept after the link closes."""
+        """Each home's release. It is kept after the link closes."""
         router.fleet.node_listeners.append(self._record_release)
         directories = {
             "link": router.config.credentials_directory,

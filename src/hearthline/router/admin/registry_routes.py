@@ -57,6 +57,7 @@ def hash_admin_token(router: Router, token: str) -> str:
 
 
 class RegistryRoutes:
+    """The handlers that list the registry's entries, and append operators' signed changes."""
     def __init__(self, router: Router) -> None:
         self._router = router
         self._follower = router.registry
@@ -95,7 +96,7 @@ class RegistryRoutes:
         return web.json_response(body=msgspec.json.encode(page))
 
     async def _list_trust_lists(self, request: web.Request) -> web.Response:
-        """Those of the fleet's authority and of this metro's journal authority."""
+        """Return the trust lists of the fleet's authority and of this metro's journal authority."""
         self._follower.check_loaded()
         lists = [*self._follower.current.trust_lists.values()]
         lists += self._follower.credentials.list_trust_lists()
@@ -104,7 +105,10 @@ class RegistryRoutes:
         return web.json_response(body=msgspec.json.encode([*dict.fromkeys(lists)]))
 
     async def _get_head(self, request: web.Request) -> web.Response:
-        """With `number`, answer once the whole metro has that many entries."""
+        """Return the log's head.
+
+        With `number`, answer once the whole metro has that many entries.
+        """
         follower = self._follower
         follower.check_loaded()
         if (

@@ -30,7 +30,7 @@ class Readiness(msgspec.Struct):
     node_count: int
     """Homes of any metro whose link answers."""
     local_node_count: int
-    """Those of this metro that also have power."""
+    """The homes of this metro that also have power."""
     gray_node_count: int
     request_count: int
 
@@ -48,9 +48,9 @@ class Home(msgspec.Struct):
     release: str = ""
     """Empty if it has not linked since this router started."""
     flex_slots: int = 0
-    """In use by flex work, beside `used_slots`."""
+    """The slots in use by flex work, in addition to `used_slots`."""
     profile: str | None = None
-    """As in `Hello`."""
+    """The newest profile that the home runs. Empty before its first, and None without updates."""
 
 
 class RankedHome(msgspec.Struct):
@@ -59,7 +59,7 @@ class RankedHome(msgspec.Struct):
 
 
 class GpuDetails(msgspec.Struct):
-    """As its home reports it."""
+    """A GPU, as its home reports it."""
 
     model: str
     model_version: str
@@ -104,7 +104,7 @@ class PayoutReport(msgspec.Struct):
 
 class HomePage(msgspec.Struct):
     homes: list[Home]
-    """At most `MAX_LISTED_HOMES`, with those that need attention first."""
+    """The matching homes, at most `MAX_LISTED_HOMES`, with those that need attention first."""
     match_count: int
     unreachable_metros: list[str] = []
 
@@ -143,7 +143,7 @@ class Overview(msgspec.Struct):
     """Cumulative counts, by upper bound in seconds."""
     release: str
     stream_results: dict[str, int] = {}
-    """By `StreamResult`."""
+    """The number of streams, by `StreamResult`."""
     flex_request_count: int = 0
 
     @property
@@ -152,13 +152,13 @@ class Overview(msgspec.Struct):
 
 
 class CleanShare(msgspec.Struct):
-    """Of the offered streams, those that started within 800 ms and then completed."""
+    """The share of the offered streams that started within 800 ms and then completed."""
 
     stream_count: float = 0.0
-    """Per second in a `Traffic`."""
+    """The offered streams. In a `Traffic`, it is a rate per second."""
     share: float | None = None
     miss_shares: dict[str, float] = {}
-    """By `StreamResult`, largest first."""
+    """The share of each other `StreamResult`, largest first."""
 
 
 class CleanHistory(msgspec.Struct):
@@ -181,7 +181,7 @@ class Traffic(msgspec.Struct):
     unauthorized_per_s: float
     refused_share: float | None
     on_time_share: float | None
-    """Of the streams' first tokens, those that met their request's deadline."""
+    """The share of the streams' first tokens that met their request's deadline."""
     first_token_p50_ms: float | None
     first_token_p99_ms: float | None
     clean: CleanShare = msgspec.field(default_factory=CleanShare)
@@ -196,7 +196,7 @@ class RouterView(msgspec.Struct):
 
 
 class MetroView(msgspec.Struct):
-    """It has no `routers`, and no figures, if none of them answered."""
+    """One metro's state. It has no `routers`, and no figures, if none of them answered."""
 
     name: str
     problems: list[str]
@@ -207,7 +207,7 @@ class MetroView(msgspec.Struct):
     replica_count: int = 0
     voter_count: int = 0
     traffic: Traffic | None = None
-    """Of the last minute."""
+    """The traffic of the last minute."""
     rates: dict[str, float] = {}
     """Events per second in the last minute, by counter. Unlike `traffic`, they can be added."""
     history: list[dict[str, float] | None] = []
@@ -215,7 +215,7 @@ class MetroView(msgspec.Struct):
     flex_request_count: int = 0
     """Unfinished, whether they wait or run."""
     batch_line_count: int = 0
-    """Without a result. Those that have been submitted are flex requests too."""
+    """The batch lines without a result. Those that have been submitted are flex requests too."""
 
 
 class FleetView(msgspec.Struct):
@@ -236,7 +236,7 @@ class MirrorRange(msgspec.Struct):
 
     end_number: int
     restored_count: int = 0
-    """By the call that returns this."""
+    """The entries that this call has restored."""
 
 
 class LogHead(msgspec.Struct):
@@ -306,7 +306,7 @@ class RequestHistory(msgspec.Struct):
 class ForwardingState(msgspec.Struct, frozen=True):
     routing: Routing | None
     unsettled_metros: list[str]
-    """Those that may hold idempotency keys which the present key homes would not find."""
+    """The metros that may hold idempotency keys which the present key homes would not find."""
     has_requests: bool
     """Whether a metro without weight still holds a request or an outcome."""
     has_conversations: bool = False

@@ -30,7 +30,7 @@ _MAX_RELEASES = 10
 _STATE_RANKS = {state.value: rank for rank, state in enumerate(HomeState)}
 del _STATE_RANKS[HomeState.PENDING]  # A batch of new tokens must not hide the failed homes.
 _MAX_SILENCE_S = 15.0
-"""After this, a router that still accepts no connection counts as dead, with its machine."""
+"""The silence after which a router that accepts no connection counts as dead, with its machine."""
 
 
 class RouterReport(msgspec.Struct):
@@ -48,7 +48,7 @@ class RouterReport(msgspec.Struct):
     voter_count: int
     registry_problem: str = ""
     history: list[Counts | None] = []
-    """Only for a router that has just started."""
+    """The recent traffic, sent only to a router that has just started."""
     flex_request_count: int = 0
     batch_line_count: int = 0
     client_stream_count: int = 0
@@ -70,7 +70,10 @@ def sum_homes(homes: Sequence[Home]) -> HomeTotals:
 
 
 def select_home_reporter(reports: Iterable[RouterReport]) -> RouterReport:
-    """A router that is cut off, or has just started, sees fewer homes than there are."""
+    """Return the report with the most installed slots.
+
+    A router that is cut off, or has just started, sees fewer homes than there are.
+    """
     return max(reports, key=lambda r: (r.homes.slots["installed"], r.is_journal_available))
 
 
@@ -173,12 +176,15 @@ class LostStreams:
     def __init__(self, router: Router) -> None:
         self._router = router
         self._last_reports: dict[str, _LastReport] = {}
-        """By router ID."""
+        """Each router's last report, by router ID."""
 
     def record_poll(
         self, reports: list[RouterReport], silent_addresses: dict[str, str], now: float
     ) -> None:
-        """A router that is in neither argument has announced its stop."""
+        """Count the streams of routers that have died since the previous poll.
+
+        A router that is in neither argument has announced its stop.
+        """
         previous, self._last_reports = self._last_reports, {}
         for report in reports:
             self._last_reports[report.view.router_id] = _LastReport(report, now)
@@ -199,7 +205,7 @@ class LostStreams:
                 counts[StreamResult.ROUTER_LOST] += last.report.client_stream_count
 
     def _is_first_survivor(self, reports: list[RouterReport], lost_id: str) -> bool:
-        """Several routers poll, and one of them counts."""
+        """Return whether this router counts the loss. Several routers poll, and only one counts."""
         answering_ids = {report.view.router_id for report in reports} - {lost_id}
         router_ids = (member.router_id for member in self._router.membership.members.values())
         first_id = next((each for each in router_ids if each in answering_ids), None)

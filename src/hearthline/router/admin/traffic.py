@@ -15,7 +15,7 @@ _INTERVAL_COUNT = 120
 _RECENT_INTERVAL_COUNT = 12
 
 Counts: TypeAlias = dict[str, float]
-"""By the names of `Monitor.read_totals`. A missing name is 0."""
+"""Counts by the names of `Monitor.read_totals`. A missing name is 0."""
 
 _Number = TypeVar("_Number", int, float)
 
@@ -27,13 +27,16 @@ class _Interval:
 
 
 class TrafficHistory:
-    """It keeps what a router counted before it died, because every router has one."""
+    """Records a metro's rates from its routers' totals.
+
+    Every router has one, so the counts of a dead router are kept.
+    """
 
     def __init__(self, now: float) -> None:
         self._intervals: dict[int, _Interval] = {}
         self._started_at = self._recorded_at = now
         self._baselines: dict[str, tuple[str, float, Counts]] = {}
-        """By router: its instance ID, uptime and totals."""
+        """Each router's instance ID, uptime and totals."""
 
     def record_totals(
         self, router_id: str, instance_id: str, uptime_s: float, totals: Counts, now: float
@@ -93,7 +96,10 @@ def sum_counts(mappings: Iterable[Mapping[str, _Number]]) -> dict[str, _Number]:
 
 
 def summarize_rates(rates: Counts, *, is_fleet: bool) -> Traffic:
-    """For the fleet, a request that one metro refused and another accepted is not refused."""
+    """Return the `Traffic` of `rates`.
+
+    For the fleet, a request that one metro refused and another accepted is not refused.
+    """
     accepted = rates.get("accepted", 0.0)
     refused = rates.get("client_refusals" if is_fleet else "capacity_refusals", 0.0)
     started = rates.get("first_token:+Inf", 0.0)

@@ -49,11 +49,11 @@ from hearthline.store.witness.messages import Phase
 _ROUTER_TIMEOUT_S = 1.5
 _METRO_TIMEOUT_S = 3.5
 _HEDGE_DELAY_S = 0.3
-"""After this time without an answer, the next router of a metro is asked too."""
+"""The time without an answer after which the next router of a metro is asked too."""
 _STOP_TIMEOUT_S = 0.3
 _MEMBER_CHECK_INTERVAL_S = 0.5
 _POLLING_ROUTER_COUNT = 5
-"""Only these keep a history unasked, or links would grow with the square of the router count."""
+"""The routers that poll unasked. If all did, links would grow with the square of their number."""
 _VIEWER_TIMEOUT_S = 60.0
 _MAX_HISTORY_AGE_S = 10.0
 
@@ -65,7 +65,10 @@ class _GetRouter(msgspec.Struct):
     router_id: str
     roster: dict[str, RosterEntry]
     has_homes: bool
-    """Without it, the answer's cost does not grow with the number of homes."""
+    """Whether to include the homes.
+
+    Without them, the answer's cost does not grow with their number.
+    """
     has_history: bool
 
 
@@ -88,7 +91,7 @@ class _FindRequest(msgspec.Struct):
 class _GetStreams(msgspec.Struct):
     metro: str
     merge_timeout_s: float
-    """After this, the answer lacks the newest counts."""
+    """The wait for a merge, after which the answer lacks the newest counts."""
 
 
 _Query = TypeVar("_Query", _GetRouter, _GetMetro, _FindHomes, _FindRequest, _GetStreams)
@@ -104,6 +107,7 @@ _FIND_REQUEST = Method[_FindRequest, list[RequestHistory]](
 
 
 class Views:
+    """Asks the routers of this and other metros for their state, and combines the answers."""
     def __init__(self, router: Router) -> None:
         config = router.config
         self.monitor = Monitor(router)
@@ -213,7 +217,10 @@ class Views:
         )
 
     async def find_request(self, metro: str, request_id: str) -> RequestHistory | None:
-        """Raises `PeerUnavailableError`, or for this router's metro `StoreUnavailableError`."""
+        """Return a request's history from `metro`.
+
+        Raises `PeerUnavailableError`, or for this router's metro `StoreUnavailableError`.
+        """
         histories = await self._ask_metro(
             _FIND_REQUEST, _FindRequest(metro, request_id), self._list_histories
         )
@@ -223,7 +230,7 @@ class Views:
         await asyncio.gather(self._poll_routers(has_homes=False), self._store_roster())
 
     async def _store_roster(self) -> None:
-        """After a failure, the next poll tries again."""
+        """Store the roster in the journal. After a failure, the next poll tries again."""
         with contextlib.suppress(StoreUnavailableError):
             await _try_call(self._stored_roster.merge_copies(), _ROUTER_TIMEOUT_S)
 
@@ -282,7 +289,10 @@ class Views:
         )
 
     async def _find_homes(self, query: _FindHomes) -> HomePage:
-        """Every word of the text must occur in a home's ID, metro, state, reason or release."""
+        """Return the homes that match `query`.
+
+        Every word of the text must occur in a home's ID, metro, state, reason or release.
+        """
         if query.may_delegate:
             reports, _ = await self._poll_routers(has_homes=True)
             reporter = summaries.select_home_reporter(reports)

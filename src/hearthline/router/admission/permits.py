@@ -19,7 +19,7 @@ from hearthline.router.placement.shares import SlotShares, compute_slot_limit
 
 # One tenant can take half of each limit.
 MAX_MEMORY_BYTES = 1000 << 20
-"""For the prompts of interactive requests. Flex requests have the same again."""
+"""The limit on the prompts of interactive requests. Flex requests have the same again."""
 MIN_REQUEST_MEMORY_BYTES = 50 << 10
 """A smaller request counts as this, which limits a router to 20,480 of each kind."""
 _OUTPUT_BYTES_PER_TOKEN = 16
@@ -66,9 +66,9 @@ class TenantAllocations:
         self.flex_memory = SharedBudget(MAX_MEMORY_BYTES)
         self.starting_work = SharedBudget(parameters.MAX_STARTING_WORK)
         self.flex_backlogs: dict[tuple[str, str], FlexBacklog] = {}
-        """By tenant and model."""
+        """The flex backlogs, by tenant and model."""
         self.output_bytes: dict[str, int] = {}
-        """By tenant: the journal space that is reserved for the outputs of running flex work."""
+        """The journal space that is reserved for the outputs of each tenant's running flex work."""
         self.commit_turns = CommitTurns()
         self.commit_delay_s = 0.0
         """The moving average of the time from a new request's offer to its commit."""
@@ -109,7 +109,7 @@ class AdmissionPermit:
         is_adopted: bool = False,
     ) -> None:
         self.demand = demand
-        """For the request's first search."""
+        """The demand of the request's first search."""
         self._allocations = allocations
         self._shares = shares
         self._pool = pool

@@ -23,14 +23,14 @@ class RouterPhase(enum.IntEnum):
     """The life of a router process. It passes through the phases in order, and may skip some."""
 
     STARTING = enum.auto()
-    """Its homes are still linking, so it takes no request, and a rolling restart waits for it."""
+    """Homes are still linking, so the router takes no request, and a rolling restart waits."""
     SERVING = enum.auto()
     WITHDRAWN = enum.auto()
-    """It reports that it is not ready, so that balancers stop choosing it."""
+    """The router reports that it is not ready, so that balancers stop choosing it."""
     DRAINING = enum.auto()
-    """It also takes no new work."""
+    """The router also takes no new work."""
     STOPPING = enum.auto()
-    """It also ends the calls in progress."""
+    """The router also ends the calls in progress."""
 
 
 class Readiness:
@@ -135,7 +135,10 @@ class Readiness:
         return failures.NOT_READY if now < self._ready_at else None
 
     def classify_refusal(self, failure: Failure) -> Failure:
-        """Busy means load. If the cause may be this router, its client should try another."""
+        """Return the refusal that the client gets for `failure`.
+
+        Busy means load. If the cause may be this router, its client should try another.
+        """
         if failure.code not in (
             failures.FLEET_BUSY.code,
             "model_not_found",

@@ -52,7 +52,10 @@ class RefusalHistory:
         self._runs[tenant] = run[0] if run and now < run[1] + _RUN_GAP_S else now, now
 
     def get_retry_after_s(self, tenant: str, now: float) -> float:
-        """An overload that has lasted long will probably go on, so its retries come later."""
+        """Return the tenant's retry delay.
+
+        An overload that has lasted long will probably go on, so its retries come later.
+        """
         return min(max((now - self._runs[tenant][0]) / 2, MIN_RETRY_AFTER_S), MAX_RETRY_AFTER_S)
 
 

@@ -39,7 +39,7 @@ class Tenants:
         self._is_journal_available = is_journal_available
 
     def is_verified(self) -> bool:
-        """Until the registry is loaded, any key might be a revoked one."""
+        """Whether the registry is loaded. Until then, any key might be a revoked one."""
         return self._registry.is_loaded
 
     def authenticate(self, api_key: str, is_admin: bool = False) -> str:

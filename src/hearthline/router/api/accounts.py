@@ -9,16 +9,16 @@ from collections.abc import Callable
 from hearthline.budget import SharedBudget
 
 CPU_FRACTION = 0.25
-"""Of one core, for each kind of work: refusals, queries, and large or refused request bodies."""
+"""The fraction of one core for each of: refusals, queries, and large or refused bodies."""
 MAX_CONCURRENT_QUERIES = 16
-"""Of one tenant, while the size of their outcomes is unknown."""
+"""The limit on one tenant's queries, while the size of their outcomes is unknown."""
 MAX_CONCURRENT_READS = 32
 """The same for the responses to which one tenant's new requests refer."""
 
 MAX_STARTING_CREATIONS = 64
-"""Of one tenant, between the check of their headers and the parsing of their bodies."""
+"""The limit on one tenant's creations between the header check and the parsing of the body."""
 MAX_ACCOUNT_COUNT = 20_000
-"""Beyond this many, unused accounts are removed."""
+"""The number of accounts beyond which unused ones are removed."""
 
 _TIMER_INTERVAL_S = 0.004
 
@@ -156,7 +156,7 @@ class Account:
         self.read_slots = ReadSlots(MAX_CONCURRENT_READS)
         self.extra_reader_count = 0
         self.stream_share = 1.0
-        """Of the tenant's recent requests, those that were interactive streams."""
+        """The share of the tenant's recent requests that were interactive streams."""
         self.call_counts: dict[bytes, int] = {}
         """The running handlers, by the request ID or idempotency key that their calls name."""
         queries.free_slots = self._query_window = 1
@@ -171,7 +171,10 @@ class Account:
         )
 
     def release_query_slot(self, *, is_large: bool) -> None:
-        """Slow start: queries run one at a time after an idle period and after a large outcome."""
+        """Free a query's slot, and adjust the window.
+
+        Slow start: queries run one at a time after an idle period and after a large outcome.
+        """
         queries = self.queries
         running_count = self._query_window - queries.free_slots - 1
         is_growing = not is_large and (running_count or queries.has_waiting_actions)
@@ -185,7 +188,7 @@ class Account:
 class Accounts:
     def __init__(self, get_time: Callable[[], float], max_held_bytes: int) -> None:
         self.memory = SharedBudget(max_held_bytes)
-        """Of the bodies and outcomes that calls hold, in bytes."""
+        """The bytes of the bodies and outcomes that calls hold."""
         self.get_time = get_time
         self._accounts = OrderedDict[str, Account]()
         self._backlogged_refusals: set[CpuBudget] = set()

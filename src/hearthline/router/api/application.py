@@ -91,7 +91,7 @@ class Application:
             request.connection.finish_call(request)
 
     def _find_handler(self, request: Request) -> Handler:
-        """Also set the request's `query` and `path_parameter`."""
+        """Return the request's handler, and set its `query` and `path_parameter`."""
         head = request.call.head
         if handler := self._literal_routes.get(head.target, {}).get(head.method):
             return handler

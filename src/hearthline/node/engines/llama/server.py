@@ -35,7 +35,7 @@ from hearthline.protocol.capabilities import Capability
 from hearthline.protocol.messages import MAX_COUNT
 
 _SAMPLERS = ("penalties", "dry", "temperature", "min_p", "top_k", "typ_p", "top_p", "xtc")
-"""In vLLM's order. By default, llama-server applies the temperature last."""
+"""The samplers in vLLM's order. By default, llama-server applies the temperature last."""
 _MODALITIES = {"vision": Capability.IMAGE, "audio": Capability.AUDIO, "video": Capability.VIDEO}
 _LAST_CHUNK_FIELDS = ("content", "stop", "stop_type", "timings")
 
@@ -77,6 +77,7 @@ class _Decoder(OpenAiStreamDecoder):
 
 
 class LlamaServerAdapter(TemplateAdapter):
+    """Starts and recognizes `llama-server`, and translates requests and answers for it."""
     default_capabilities = frozenset(Capability) - {Capability.MIN_TOKENS}
     default_metric = "llamacpp:requests_processing"
     step_metric = "llamacpp:n_decode_total"
@@ -149,7 +150,10 @@ class LlamaServerAdapter(TemplateAdapter):
         return (await self._fetch_json("/apply-template", RenderedPrompt, body)).prompt
 
     def _build_template_body(self, request: JsonObject) -> JsonObject:
-        """Only the template gets the tools' schemas, which could crash the engine's compiler."""
+        """Return the request for rendering the prompt.
+
+        Only the template gets the tools' schemas, which could crash the engine's compiler.
+        """
         body = request | self._config.extra_request_fields
         for name in ("response_format", "continue_final_message", "add_generation_prompt"):
             body.pop(name, None)  # It continues any last message of the assistant.

@@ -20,7 +20,7 @@ class _Slot:
     slot_id: int
     call_count: int = 0
     cache_salt: str | None = None
-    """Of the prompt in the slot's cache. None if that may be anyone's."""
+    """The salt of the prompt in the slot's cache. None if that may be anyone's."""
     block_hashes: list[int] = field(default_factory=list)
 
     def count_reusable_blocks(self, cache_salt: str | None, block_hashes: list[int]) -> int:
@@ -43,7 +43,8 @@ class SlotAssignment:
             slot.cache_salt = None
 
     def record_start(self) -> None:
-        """The engine has begun this prompt, and so has dropped the slot's previous one."""
+        """Record that the engine has begun this prompt, and so has dropped the slot's previous one.
+        """
         if self._slot.call_count == 1:
             self._slot.cache_salt = self._cache_salt
 

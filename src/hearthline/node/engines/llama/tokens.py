@@ -61,7 +61,10 @@ class LogprobsFilter(ChunkFilter):
 
 
 def _is_single_token(entry: JsonObject) -> bool:
-    """An entry also has the text of the tokens that began its character. An alternative has not."""
+    """Return whether the text of `entry` is that of one token.
+
+    An entry also has the text of the tokens that began its character. An alternative has not.
+    """
     return entry["token"].isascii() or any(
         isinstance(other, dict) and all(other.get(key) == entry.get(key) for key in ("id", "bytes"))
         for other in entry.get("top_logprobs") or ()

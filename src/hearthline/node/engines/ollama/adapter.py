@@ -73,7 +73,10 @@ class _Description(msgspec.Struct):
         return is_harmony or "\nPARSER " in self.modelfile
 
     def drops_messages(self) -> bool:
-        """Ollama imports a file whose chat template it does not recognize with `{{ .Prompt }}`."""
+        """Return whether the template renders only the prompt.
+
+        Ollama imports a file whose chat template it does not recognize with `{{ .Prompt }}`.
+        """
         if self.template is None or "\nRENDERER " in self.modelfile:
             return False
         return ".Messages" not in self.template and ".System" not in self.template
@@ -88,6 +91,7 @@ class _LoadedModels(msgspec.Struct):
 
 
 class OllamaAdapter(EngineAdapter):
+    """Starts and recognizes Ollama, loads its model, and translates requests to its native API."""
     default_capabilities = frozenset({Capability.STOP})
     chat_path = "/api/chat"
     hides_prefills = True
@@ -124,7 +128,10 @@ class OllamaAdapter(EngineAdapter):
             raise ValueError(f"the model {self._config.model!r} {UNLOADED_MODEL_ERROR}")
 
     def check_import(self, process_id: int) -> None:
-        """Until the subshell of `_SERVE_SCRIPT` ends, the model's name may be an earlier file's."""
+        """Raise `ValueError` while Ollama imports the model.
+
+        Until the subshell of `_SERVE_SCRIPT` ends, the model's name may be an earlier file's.
+        """
         with contextlib.suppress(psutil.Error):
             server = psutil.Process(process_id)
             has_import = any(map(_is_import_shell, server.children()))
@@ -176,7 +183,10 @@ class OllamaAdapter(EngineAdapter):
         return body, OllamaStreamDecoder()
 
     def _add_settings(self, body: JsonObject) -> JsonObject:
-        """Ollama reloads the model for a request whose load options differ from the last one's."""
+        """Add the node's fixed options to `body`.
+
+        Ollama reloads the model for a request whose load options differ from the last one's.
+        """
         extra_fields = self._config.extra_request_fields
         options = body["options"] | extra_fields.get("options", {})
         fixed_fields = {

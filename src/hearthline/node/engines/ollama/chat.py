@@ -81,7 +81,10 @@ class OllamaStreamDecoder(StreamDecoder):
                 yield None
 
     def check_end(self) -> None:
-        """Only Ollama's limit on repeated tokens ends a response without `done` or `error`."""
+        """Raise `EngineError` for a response without an end.
+
+        Only Ollama's limit on repeated tokens ends a response without `done` or `error`.
+        """
         message = "Ollama aborted the answer, as it does when one token repeats more than 30 times"
         raise EngineError(message, suspect=Suspect.CRASH_OR_TRUNCATION)
 

@@ -71,13 +71,13 @@ class RawPrompt(NamedTuple):
 
 
 class TemplateAdapter(EngineAdapter):
-    """An engine that can render its chat template, and generate raw text under a grammar."""
+    """The adapter of an engine that can render its chat template, and generate under a grammar."""
 
     buffers_calls = False
     completion_path: ClassVar[str] = "/v1/completions"
     notation: ClassVar[Notation]
     text_field: ClassVar[str]
-    """Of a request to `/tokenize`."""
+    """The name of the text's field in a request to `/tokenize`."""
     reasoning_key: ClassVar[str]
     """The field in which the engine itself sends reasoning."""
 
@@ -177,14 +177,20 @@ class TemplateAdapter(EngineAdapter):
             request["chat_template_kwargs"]["reasoning_effort"] = request["reasoning_effort"]
 
     def _add_reasoning_check(self, decoder: StreamDecoder, request: JsonObject) -> StreamDecoder:
-        """Without a switch in the template, only the output shows whether the model reasons."""
+        """Wrap `decoder` in a `ReasoningCheck`, if one is needed.
+
+        Without a switch in the template, only the output shows whether the model reasons.
+        """
         is_enabled, profile = _get_reasoning_switch(request), self._profile
         if is_enabled is None or profile.has_reasoning_switch or not profile.reasoning_tags:
             return decoder
         return decoder if get_prefill(request) else ReasoningCheck(decoder, is_enabled)
 
     def _check_plan(self, plan: AnswerPlan, request: JsonObject) -> None:
-        """An engine's own parser could change the answer unnoticed, so none is used."""
+        """Refuse a plan that the node cannot parse exactly.
+
+        An engine's own parser could change the answer unnoticed, so none is used.
+        """
         profile = self._profile
         if plan.tools and not (plan.is_call_required or profile.call_syntax):
             raise create_refusal(
@@ -228,7 +234,10 @@ class TemplateAdapter(EngineAdapter):
         return compiled
 
     async def _query_engine(self, path: str, reply_type: type[_T], body: JsonObject) -> _T:
-        """Like `_fetch_json` for a tenant's request. It raises `OSError` or `EngineError`."""
+        """Post a tenant's `body` to `path`, and decode the reply.
+
+        Raises `OSError` or `EngineError`.
+        """
         url = self._root_url + path
         try:
             content = await fetch_body(url, _RENDER_TIMEOUT_S, body, _MAX_PROMPT_BYTES)
@@ -256,13 +265,16 @@ class TemplateAdapter(EngineAdapter):
     def _build_chat_call(
         self, request: JsonObject, needs_usage: bool
     ) -> tuple[JsonObject, StreamDecoder]:
-        """With `needs_usage`, `_get_usage` must work for each chunk."""
+        """Return a chat call's body and decoder.
+
+        With `needs_usage`, `_get_usage` must work for each chunk.
+        """
         raise NotImplementedError
 
     def _build_raw_call(
         self, request: JsonObject, prompt: RawPrompt, plan: AnswerPlan, needs_usage: bool
     ) -> PreparedCall:
-        """The decoder yields chat chunks whose content is the raw text."""
+        """Return a raw completion call, whose decoder yields the raw text as chat content."""
         raise NotImplementedError
 
     def _add_grammar(self, body: JsonObject, grammar: str, prefill: str) -> bool:
@@ -280,7 +292,10 @@ def list_media_parts(request: JsonObject) -> list[JsonObject]:
 
 
 def _move_calls_to_content(request: JsonObject) -> None:
-    """A template that ignores `tool_calls`, such as SmolLM3's, expects the model's own text."""
+    """Write each message's tool calls into its content.
+
+    A template that ignores `tool_calls`, such as SmolLM3's, expects the model's own text.
+    """
     for message in request["messages"]:
         if "tool_calls" in message and not isinstance(message["content"], list):
             texts = [message["content"]] if message["content"] else []

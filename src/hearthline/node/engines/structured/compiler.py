@@ -50,6 +50,8 @@ _MAX_PARALLEL_SCHEMA_COUNT = 128
 
 
 class AnswerCompiler:
+    """Compiles an `AnswerPlan` into one grammar for the reasoning, the calls and the text or JSON.
+    """
     def __init__(self, job: CompileJob) -> None:
         self._plan, self._marker_ids = job.plan, job.marker_ids
         self._grammar = LarkGrammar(job.marker_ids) if job.notation == "lark" else GbnfGrammar()
@@ -59,7 +61,7 @@ class AnswerCompiler:
         self._argument_types: ArgumentTypes = {}
 
     def compile_plan(self) -> CompiledPlan:
-        """May raise `SchemaError`."""
+        """Return the compiled plan, or raise `SchemaError`."""
         plan, grammar, answers = self._plan, self._grammar, []
         if plan.format:
             with _name_errors("`response_format`"):
@@ -171,7 +173,10 @@ class AnswerCompiler:
         return {key: self._grammar.add_rule(" | ".join(each)) for key, each in choices.items()}
 
     def _compile_arguments(self, name: str, schema: Schema, syntax: CallSyntax) -> str:
-        """A call that is neither strict nor forced may have any arguments, in any order."""
+        """Return the expression of a tool's arguments.
+
+        A call that is neither strict nor forced may have any arguments, in any order.
+        """
         root, is_validated = _check_schema(schema)
         if root.keys() <= {"type", "properties"} and not root.get("properties"):
             root["additionalProperties"] = False
@@ -217,7 +222,10 @@ class AnswerCompiler:
     def _compile_raw_value(
         self, schemas: list[Any], tags: ArgumentTags, any_value: str
     ) -> str | None:
-        """No pattern applies to a raw string, because it could match the tag that ends it."""
+        """Return the expression of an argument that stands between tags.
+
+        No pattern applies to a raw string, because it could match the tag that ends it.
+        """
         values, expressions, types = self._values, list[str](), set()
         for parts in values.list_alternatives(schemas):
             constants = list_constants(parts)
@@ -263,7 +271,10 @@ def _encode_raw_constant(value: Any) -> str:
 
 
 def _list_argument_types(root: JsonSchema) -> dict[str, list[str]]:
-    """Digits stand for a string if any string is allowed, and the argument has a type."""
+    """Return the JSON types that each argument's raw text may stand for.
+
+    Digits stand for a string if any string is allowed, and the argument has a type.
+    """
     allowed: dict[str, set[str]] = {}
     for parts in expand_schemas([root], root):
         properties, _, other_schemas = list_properties(parts)

@@ -41,7 +41,11 @@ def remove_prefix(text: str, prefix: str) -> str | None:
 
 
 def derive_framing(header: str, text_header: str, text_end: str) -> Framing:
-    """`header` ends the user's turn and starts the assistant's. The others enclose its text."""
+    """Return the framing of a turn.
+
+    `header` ends the user's turn and starts the assistant's. `text_header` and `text_end` enclose
+    the assistant's text.
+    """
     markers = list_markers(text_end)
     if not text_header.strip():
         return Framing(end_markers=tuple(markers[:1]))
@@ -61,7 +65,10 @@ def derive_tags(with_reasoning: str, call_text: str, text_header: str) -> Reason
 def derive_call_syntax(
     call_text: str, two_calls_text: str, check_text: str, framing: Framing
 ) -> CallSyntax | None:
-    """The first two texts have calls with `ARGUMENTS`, and `check_text` has `CHECK_ARGUMENTS`."""
+    """Return the syntax that the rendered calls show, if any.
+
+    The first two texts have calls with `ARGUMENTS`, and `check_text` has `CHECK_ARGUMENTS`.
+    """
     patterns = (_JSON_ARGUMENTS, _PYTHON_ARGUMENTS, _TAGGED_ARGUMENTS)
     match = next(filter(None, (pattern.search(call_text) for pattern in patterns)), None)
     if not match or FUNCTION_NAME not in call_text[: match.start()]:
@@ -104,7 +111,10 @@ def derive_call_syntax(
 def _derive_argument_tags(
     head: str, name_end: str, between: str, closer: str, check_text: str
 ) -> ArgumentTags | None:
-    """`head` precedes the first name, `between` the second, and `closer` follows the last value."""
+    """Return the tags around each argument, if the rendered call has any.
+
+    `head` precedes the first name, `between` the second, and `closer` follows the last value.
+    """
     ending = re.match(r"(\s*)(<[^<>]+>)", commonprefix([between, closer]))  # noqa: RUF071
     end = ending and re.match(r"\s*(<[^<>]+>)", closer[ending.end() :])
     if not (ending and end and head.endswith(name_start := between[ending.end() :].lstrip())):
@@ -139,7 +149,10 @@ def _remove_indentation(text: str) -> str:
 
 
 def _list_variants(text: str) -> tuple[str, ...]:
-    """A model may write less whitespace than its template, or other whitespace after a tag."""
+    """Return the spellings of `text` to accept.
+
+    A model may write less whitespace than its template, or other whitespace after a tag.
+    """
     compact = _remove_indentation(text)
     variants = [text, compact, re.sub(r'(?<=[":,]) (?=")', "", compact)]
     if (tag := MARKER_PATTERN.match(compact)) and (rest := compact[tag.end() :].lstrip()):

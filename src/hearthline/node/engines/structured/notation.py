@@ -14,7 +14,7 @@ MAX_REPEAT_COUNT = 1900
 """llama-server refuses a higher count."""
 
 Ranges: TypeAlias = list[tuple[int, int]]
-"""Of code points, with both ends included."""
+"""Ranges of code points, with both ends included."""
 
 _REPEAT_BYTES = 32
 """llama-server adds a rule for each repetition, which counts as this many bytes."""
@@ -58,7 +58,10 @@ class Grammar:
         return self._names[prefix, expression]
 
     def add_lexeme(self, expression: str) -> str:
-        """`expression` has only text and other lexemes. Lark matches as much of it as it can."""
+        """Add a lexeme for `expression`, which has only text and other lexemes.
+
+        Lark matches as much of it as it can.
+        """
         return self.add_rule(expression, "T")
 
     def format_repetition(self, name: str, min_count: int, max_count: int | None) -> str:
@@ -97,7 +100,10 @@ class GbnfGrammar(Grammar):
         return "[" + "".join(f"\\U{low:08x}-\\U{high:08x}" for low, high in ranges) + "]"
 
     def add_free_text(self, continuations: Mapping[str, str], *, may_end: bool) -> str:
-        """Each rule is a state of an Aho-Corasick automaton: the longest prefix of a key so far."""
+        """Add the rules for any text up to a key of `continuations`.
+
+        Each rule is a state of an Aho-Corasick automaton: the longest prefix of a key so far.
+        """
         next_characters: defaultdict[str, dict[str, None]] = defaultdict(dict)
         for key in continuations:
             for length, character in enumerate(key):
@@ -140,7 +146,10 @@ class LarkGrammar(Grammar):
         return " ".join(self._tokens.get(part) or quote_text(part) for part in parts) or '""'
 
     def add_free_text(self, continuations: Mapping[str, str], *, may_end: bool) -> str:
-        """The keys share their first special token, or else a prefix. That is their stem."""
+        """Add the rules for any text up to a key of `continuations`.
+
+        The keys share their first special token, or else a prefix. That is their stem.
+        """
         text, keys = self._any_text, list(continuations)
         marker = next(filter(None, map(self._marker_pattern.search, keys)), [""])[0]
         stem = marker or os.path.commonprefix(keys)  # noqa: RUF071

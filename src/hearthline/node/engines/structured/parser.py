@@ -59,6 +59,7 @@ class _Texts:
 
 
 class AnswerParser:
+    """Splits a model's raw text, as it streams, into reasoning, content and tool calls."""
     def __init__(self, plan: AnswerPlan, argument_types: ArgumentTypes, reasoning_key: str) -> None:
         self.call_count = 0
         self.is_complete = True
@@ -70,9 +71,9 @@ class AnswerParser:
         self._held_space = ""
         self._delta: JsonObject = {}
         self._plain_reader: tuple[frozenset[str], Callable[[str], None]] | None = None
-        """While `_read_until` waits: the characters that it must see, and its text's handler."""
+        """The characters that a waiting `_read_until` must see, and the handler of its text."""
         self._first_calls: dict[str, str | None] = {}
-        """By the text before its arguments, the name of a call. None if the name comes last."""
+        """The name of a call, by the text before its arguments. None if the name comes last."""
         self._next_calls: dict[str, str | None] = {}
         if plan.tools and (syntax := plan.call_syntax):
             heads: dict[str, str | None] = {
@@ -173,7 +174,10 @@ class AnswerParser:
             self._offset = len(self._text)  # A token limit has ended the closer.
 
     def _read_call_with_name_last(self, start: str) -> _Reader[None]:
-        """Without the name, which only a token limit prevents, the text is content."""
+        """Read a call whose name follows its arguments.
+
+        Without the name, which only a token limit prevents, the text is content.
+        """
         names = {format_last_name(name): name for name in self._plan.tools}
         parts: list[str] = []
         self.is_complete, space = False, (yield from self._read_space())
@@ -342,7 +346,7 @@ class AnswerParser:
         self._add_text("content", text)
 
     def _add_content(self, text: str) -> None:
-        """Trailing whitespace waits, because a call may follow it."""
+        """Add `text` to the content. Trailing whitespace waits, because a call may follow it."""
         text = self._held_space + text
         length = max(len(text.rstrip(_SPACE)), len(text) - _MAX_HELD_SPACE_LENGTH)
         self._held_space = text[length:]

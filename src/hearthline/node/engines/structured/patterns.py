@@ -68,7 +68,7 @@ FORMAT_PATTERNS = {
 
 
 class UnsupportedPatternError(Exception):
-    """Only the validator can apply the pattern."""
+    """The grammar cannot express the pattern, so only the validator can apply it."""
 
 
 def normalize_pattern(pattern: str) -> str:
@@ -165,12 +165,13 @@ class PatternCompiler:
         self.any_character = self._add_class(_invert_ranges([]))
 
     def compile_pattern(self, pattern: str) -> str:
-        """May raise `UnsupportedPatternError`."""
+        """Return the expression of `pattern`, or raise `UnsupportedPatternError`."""
         return self._compile_sequence(_parse_pattern(pattern), True, True, 1)
 
     def _compile_sequence(self, tree: Any, is_first: bool, is_last: bool, count: int) -> str:
-        """Any text may precede a sequence that `is_first` and has no anchor, or follow the last.
+        """Return the expression of a parsed sequence.
 
+        Any text may precede a sequence that `is_first` and has no anchor, or follow the last.
         `count` is the product of the enclosing repetitions.
         """
         items, parts, ending = list(tree), [], ""

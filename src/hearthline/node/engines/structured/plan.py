@@ -8,7 +8,7 @@ from hearthline.node.engines.structured.syntaxes import CallSyntax, Framing, Rea
 
 Notation: TypeAlias = Literal["lark", "gbnf"]
 ArgumentTypes: TypeAlias = dict[str, dict[str, list[str]]]
-"""By tool and argument, the JSON types other than `string` that its raw text may stand for."""
+"""The JSON types other than `string` that a raw text may stand for, by tool and argument."""
 
 
 class Schema(msgspec.Struct):

@@ -160,7 +160,10 @@ def _remove_malformed_keywords(schema: JsonSchema) -> JsonSchema:
 
 
 def _resolve_reference(reference: str, root: JsonSchema) -> Any:
-    """A reference that is no JSON pointer into `root` is left to the validator."""
+    """Return the target of a JSON pointer into `root`.
+
+    Any other reference is left to the validator.
+    """
     target: Any = root
     prefix, *names = unquote(reference).split("/")
     try:

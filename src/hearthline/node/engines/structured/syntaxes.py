@@ -54,7 +54,7 @@ class CallSyntax(msgspec.Struct, frozen=True):
     """Replaces a closer and the next opener, if the calls form one list."""
     argument_tags: ArgumentTags | None = None
     literals: Literals | None = None
-    """Without it and `argument_tags`, the arguments are one JSON object."""
+    """The notation of values. Without it and `argument_tags`, the arguments are one JSON object."""
     name_ends: tuple[str, ...] = ("",)
     """One of them follows `name_template`."""
     is_opener_text: bool = False
@@ -112,7 +112,7 @@ HERMES = CallSyntax(
     closers=tuple(f"}}{space}</tool_call>" for space in _SPACES),
     allows_name_last=True,
 )
-"""Also of Qwen2.5, Qwen3 and Granite 4."""
+"""The syntax of Hermes, Qwen2.5, Qwen3 and Granite 4."""
 QWEN_XML = CallSyntax(
     # Qwen3-Coder often omits the first tag.
     openers=(*(f"<tool_call>{space}<function=" for space in _SPACES), "<function="),
@@ -136,7 +136,7 @@ GLM = CallSyntax(
     end_markers=("<|observation|>", "<|user|>"),
     reasoning_prefix="\n",
 )
-"""Of GLM-4.5 and GLM-4.6, which write line breaks between the tags, and of later models."""
+"""The syntax of GLM-4.5 and GLM-4.6, which write line breaks between tags, and of later models."""
 MISTRAL_LIST = CallSyntax(
     openers=("[TOOL_CALLS][{", "[TOOL_CALLS] [{"),
     name_template=_JSON_NAME,
@@ -144,9 +144,9 @@ MISTRAL_LIST = CallSyntax(
     separator="}, {",
     allows_name_last=True,
 )
-"""Of Mistral 7B, NeMo and Ministral 8B."""
+"""The syntax of Mistral 7B, NeMo and Ministral 8B."""
 MISTRAL = CallSyntax(openers=("[TOOL_CALLS]",), name_template="NAME[ARGS]", closers=("",))
-"""Of Mistral Small 3.2 and later models."""
+"""The syntax of Mistral Small 3.2 and later models."""
 BARE_JSON = CallSyntax(
     openers=("{", '{"type": "function", '),
     name_template='"name": "NAME", "parameters":',
@@ -154,7 +154,7 @@ BARE_JSON = CallSyntax(
     separator="}; {",
     is_opener_text=True,
 )
-"""Of Llama 3.1 to 3.3. A forced call has it too if the model's own syntax is unknown."""
+"""The syntax of Llama 3.1 to 3.3, and of a forced call if the model's own syntax is unknown."""
 GEMMA = CallSyntax(
     openers=("<|tool_call>call:",),
     name_template="NAME",
@@ -162,7 +162,7 @@ GEMMA = CallSyntax(
     literals=Literals("{}", ":", ('<|"|>',), is_python=False),
     end_markers=("<|tool_response>",),
 )
-"""Of Gemma 4."""
+"""The syntax of Gemma 4."""
 FUNCTION_GEMMA = CallSyntax(
     openers=("<start_function_call>call:",),
     name_template="NAME",
@@ -171,7 +171,7 @@ FUNCTION_GEMMA = CallSyntax(
     end_markers=("<start_function_response>",),
 )
 FUNCTOOLS = CallSyntax(("functools[{",), _JSON_NAME, ("}]",), "}, {", allows_name_last=True)
-"""Of Phi-4-mini with vLLM's template, which asks for another syntax than it renders."""
+"""The syntax of Phi-4-mini with vLLM's template, which asks for another one than it renders."""
 LFM = CallSyntax(
     openers=("<|tool_call_start|>[",),
     name_template="NAME",
@@ -192,7 +192,7 @@ HARMONY = CallSyntax(
     ),
     closers=("",),
 )
-"""Of gpt-oss, whose template writes only one of the forms that the model does."""
+"""The syntax of gpt-oss, whose template writes only one of the forms that the model does."""
 HARMONY_TAGS = ReasoningTags("<|channel|>analysis<|message|>", "<|end|><|start|>assistant")
 HARMONY_FRAMING = Framing(
     text_headers=tuple(
@@ -205,7 +205,10 @@ HARMONY_FRAMING = Framing(
 
 CALL_SYNTAXES = (HERMES, QWEN_XML, GLM, MISTRAL_LIST, MISTRAL, BARE_JSON, GEMMA, FUNCTION_GEMMA)
 PROMPTED_SYNTAXES = (HERMES, LFM)
-"""For a template that renders no calls, if its prompt or tokenizer has their first marker."""
+"""The syntaxes for a template that renders no calls.
+
+One applies if the prompt or the tokenizer has its first marker.
+"""
 REASONING_TAGS = (
     ReasoningTags("<think>", "</think>"),
     ReasoningTags("[THINK]", "[/THINK]"),

@@ -60,7 +60,10 @@ async def inspect_template(
     marker_ids: dict[str, int],
     template_text: str = "",
 ) -> TemplateProfile:
-    """`render_prompt` raises `ValueError` if the template refuses a request."""
+    """Render sample requests, and return what they show of the template.
+
+    `render_prompt` raises `ValueError` if the template refuses a request.
+    """
 
     async def render(*messages: JsonObject, **fields: object) -> str:
         try:

@@ -192,7 +192,10 @@ class ValueCompiler:
         return None if content is None else self._enclose_content(brackets, content)
 
     def _enclose_content(self, brackets: str, content: str) -> str:
-        """Two adjacent spaces would make the grammar ambiguous."""
+        """Return the expression of `content` between `brackets`.
+
+        Two adjacent spaces would make the grammar ambiguous.
+        """
         body = f"({content.removesuffix('?')} {self.space}){'?' * content.endswith('?')}"
         opener, closer = map(quote_text, (brackets[:-1], brackets[-1]))
         return f"{opener} {self.space} {body if content else ''} {closer}"
@@ -290,7 +293,7 @@ class LiteralCompiler(ValueCompiler):
         super().__init__(grammar)
 
     def compile_arguments(self, schemas: list[Any]) -> str | None:
-        """The expression starts after the opening bracket."""
+        """Return the expression of a call's arguments, which starts after the opening bracket."""
         alternatives = self.list_alternatives(schemas)
         self.is_exact &= not any(map(list_constants, alternatives))
         closer = self._literals.brackets[1]

@@ -22,7 +22,7 @@ from hearthline.router.requests.interfaces import Submission
 
 _HEAD = RequestHead(b"POST / HTTP/1.1\r\n\r\n")
 _MAX_HELD_BYTES = 128 << 20
-"""Of the earlier responses that lines refer to."""
+"""The limit on the earlier responses that lines refer to."""
 _FIXED_MEMBERS = b'"store":false,"service_tier":"flex"'
 """The last of two equal keys applies."""
 _UNSET_VALUES = (msgspec.Raw(b"null"), msgspec.Raw(b"false"))

@@ -49,7 +49,7 @@ from hearthline.router.requests.interfaces import RequestService
 from hearthline.router.subsystems import Loop
 
 _SLICE_BYTES = 64 << 10
-"""Of one step of the form's parser, and of one write of a download."""
+"""The size of one step of the form's parser, and of one write of a download."""
 _DOWNLOAD_HELD_BYTES = 2 * PART_BYTES
 _PART_TIMEOUT_S = 30.0
 """A download that has begun waits this long for the end of an outage."""
@@ -96,6 +96,7 @@ class _BatchListQuery(msgspec.Struct):
 
 
 class BatchEndpoints:
+    """Uploads, lists, downloads and deletes files, and creates, lists and cancels batches."""
     def __init__(self, batches: BatchService, requests: RequestService) -> None:
         self._batches = batches
         self._requests = requests
@@ -156,7 +157,10 @@ class BatchEndpoints:
         return _encode_response({"id": request.path_parameter, "object": "file", "deleted": True})
 
     async def _download_file(self, request: Request) -> None:
-        """An error after the head resets the connection, so a cut file never looks complete."""
+        """Stream a file's content.
+
+        An error after the head resets the connection, so a cut file never looks complete.
+        """
         caller, (key, metro) = self._identify_caller(request), _locate_file(request.path_parameter)
         parts = (await self._batches.read_file(caller, metro, key)).parts
         if failure := request.call.hold_bytes(min(parts.size_bytes, _DOWNLOAD_HELD_BYTES)):
@@ -233,7 +237,10 @@ class BatchEndpoints:
         query: KeyQuery,
         describe: Callable[[Caller, Location], Awaitable[dict[str, Any]]],
     ) -> Response:
-        """`query.limit` includes the object that shows `has_more`."""
+        """Return a page of files or batches.
+
+        `query.limit` includes the one that shows `has_more`.
+        """
         caller = self._identify_caller(request)
 
         async def describe_if_present(location: Location) -> dict[str, Any] | None:

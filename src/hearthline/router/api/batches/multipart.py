@@ -8,7 +8,7 @@ from python_multipart.multipart import MultipartParser, parse_options_header
 from hearthline.protocol.validation import create_invalid_request_error
 
 _MAX_TEXT_BYTES = 8 << 10
-"""Of all headers and fields together, without the file's content."""
+"""The limit on all headers and fields together, without the file's content."""
 
 logging.getLogger("python_multipart").setLevel(logging.ERROR)  # It warns of each invalid form.
 
@@ -23,7 +23,7 @@ class UploadForm:
         self._fields: dict[str, bytes] = {}
         self._content: list[bytes] = []
         self._name = ""
-        """Of the current part."""
+        """The name of the current part."""
         self._header = b""
         self._text_bytes = 0
         self._is_complete = False
