@@ -20,6 +20,7 @@ LARGE_WORK_BYTES = 32 << 10
 
 
 class Mode(enum.IntEnum):
+    """How the client receives the result."""
     STREAMING = 0
     BLOCKING = 1
     """The client waits for the whole completion, and learns the ID only with it."""
@@ -49,23 +50,24 @@ class RequestInfo(Stored, frozen=True):
     is_stored: bool = True
     """False for `store: false`: the outcome's text is erased a minute after its delivery."""
     is_streamed_background: bool = False
-    """A background request with `stream: true`."""
+    """Whether the request is a background request with `stream: true`."""
     body_hash: bytes = b""
     key_retention_s: float = 0.0
-    """This and `body_hash` are those of the claim of its idempotency key."""
+    """How long the claim of the idempotency key is kept. That claim also has `body_hash`."""
     rates: Rates | None = None
-    """From the model's price, if it has one."""
+    """The rates of the model's price, if it has one."""
     project_id: str = ""
     batch_id: str = ""
     reserved_tokens: int = 0
-    """The output that it has reserved of a token or spend limit, or 0 without one."""
+    """The output tokens reserved against a token or spend limit, or 0 without a limit."""
 
 
 class Prompt(Stored, frozen=True):
+    """The engine's input, with what placement needs to know about it."""
     body: bytes
     """The Chat Completions request for the engine."""
     token_count: int
-    """Estimated."""
+    """The estimated size of the prompt."""
     prefixes: list[Prefix]
     features: PromptFeatures = PromptFeatures()
 
@@ -76,19 +78,20 @@ class Work(Stored, frozen=True):
     info: RequestInfo
     prompt: Prompt
     conversation_state: bytes = msgspec.field(default=b"", name="history")
-    """It becomes `Outcome.conversation_state` of a completion."""
+    """Becomes `Outcome.conversation_state` if the request completes."""
     context_tokens: int = 0
     """The model's largest context at admission. A smaller one's overflow does not fail it."""
 
 
 class AbandonedAttempt(Stored, frozen=True):
+    """An attempt that ended without a completion."""
     attempt: int
     node_id: str | None
     abandoned_at: float
     """Wall time."""
     cause: str
     token_count: int | None = None
-    """The tokens that it had generated, if that is known."""
+    """The tokens that the attempt had generated, if that is known."""
 
 
 class Record(Stored, frozen=True):
@@ -106,7 +109,7 @@ class Record(Stored, frozen=True):
     previous_node_id: str | None = None
     """While the request is moving, the node that may still run the previous attempt."""
     abandoned_attempts: tuple[AbandonedAttempt, ...] = ()
-    """For operators: the last `MAX_ABANDONED_ATTEMPTS`, oldest first."""
+    """The last `MAX_ABANDONED_ATTEMPTS` attempts that were abandoned, oldest first."""
     assigned_journal_s: float | None = None
     """When `node_id` was chosen, unless that was at the request's creation."""
     large_work_bytes: int = 0
@@ -119,9 +122,9 @@ class FirstTokenTiming(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The parts of the time until the owner could relay the first token."""
 
     socket_ms: int
-    """Before the router read the request."""
+    """The wait before the router read the request."""
     placement_ms: int
-    """Until the grant, with any forwarding and any earlier attempt that gave no token."""
+    """The time until the grant, with any forwarding and any earlier attempt without a token."""
     network_ms: int
     """The round-trip time of the home's link."""
     home_ms: int
@@ -139,7 +142,7 @@ class KeyStatus(enum.IntEnum):
     """What the owner of a finished request knew about the election of its idempotency key."""
 
     WON = 0
-    """Also for a request without a key."""
+    """The request won its key, or has none."""
     REFUSED = 1
     """No client can have seen the request."""
     UNKNOWN = 2
@@ -160,18 +163,18 @@ class Outcome(Stored, frozen=True):
     """A JSON object."""
     failure: Failure | None = None
     is_deleted: bool = False
-    """A tombstone: the text was erased."""
+    """Whether this is a tombstone, whose text was erased."""
     abandoned_attempts: tuple[AbandonedAttempt, ...] = ()
     conversation_state: bytes = msgspec.field(default=b"", name="history")
     """Opaque to the lifecycle: what the API needs to continue the conversation, up to 1 MiB."""
     prompt_tokens: int = 0
-    """Only for a failure, which has no `usage`: the estimated size of the prompt."""
+    """The estimated size of the prompt. Set only for a failure, which has no `usage`."""
     timing: FirstTokenTiming | None = None
     """None if there was no token, or if another router had accepted the request."""
     abandoned_outputs: tuple[AttemptOutput, ...] = ()
     """Output streamed before a move. With `conversation_state`, a later turn may refer to it."""
     retention_s: int = 0
-    """Only with `conversation_state`: how long it is kept at least. Its commit sets this."""
+    """The minimum retention of an outcome with `conversation_state`. Its commit sets this."""
     key_status: KeyStatus = KeyStatus.WON
 
 
@@ -184,14 +187,17 @@ class Receipt(Stored, frozen=True):
 
     attempt: int | None = None
     token_count: int = 0
-    """Of `attempt`, up to the end of a stream."""
+    """The tokens of `attempt` that were written, up to the end of a stream."""
     is_complete: bool = False
-    """The whole outcome was written."""
+    """Whether the whole outcome was written."""
     has_unstored_text: bool = False
-    """With `is_complete`: the request has `store: false`, so its text is now due for erasure."""
+    """Whether a complete delivery has made the text of `store: false` due for erasure."""
 
     def convert_to_delivery(self, wall_time: float) -> Delivery:
-        """A call that got a whole outcome without streaming any token has no token count."""
+        """Return the `Delivery` to bill.
+
+        It has no token count if no token of a whole outcome was streamed.
+        """
         has_count = self.token_count or not self.is_complete
         token_counts = {self.attempt or UNKNOWN_ATTEMPT: self.token_count} if has_count else {}
         return Delivery(token_counts, self.is_complete, wall_time)

@@ -27,14 +27,14 @@ class Catalogue:
 
     def __init__(self, fleet: Fleet) -> None:
         self.entries: dict[str, Model] = {}
-        """Without the removed models."""
+        """The catalogued models, without the removed ones."""
         self.aliases: dict[str, str] = {}
         """The name of each alias's model."""
         self.has_entries = False
         self.list_remote_models: Callable[[], set[str]] = set
         """Returns the claims of homes in the metros to which this router forwards."""
         self.is_complete: Callable[[], bool] = lambda: True
-        """While this is False, an unknown model may be a new one."""
+        """Returns False while an unknown model may be a new one."""
         self._fleet = fleet
 
     def set_entries(self, entries: Mapping[str, Model]) -> None:

@@ -27,14 +27,21 @@ from hearthline.runtime import Runtime
 from hearthline.store.interface import Store
 
 _KEEP_ALIVE_INTERVAL_S = LINK_TIMEOUT_S / 4
-"""While every tick is late. Homes close a silent link, and a handshake costs a hundred pings."""
+"""The ping interval while every tick is late.
+
+Homes close a silent link, and a handshake costs a hundred pings.
+"""
 _RECEIPT_WAIT_S = 1.0
 """How long a stop waits for the receipts of delivered answers, which are otherwise not billed."""
 _DRAIN_NOTICE_S = 7.0
-"""By default HAProxy needs 6 s to notice. A router without clients or recent requests skips it."""
+"""The time between reporting unready and refusing work.
+
+By default HAProxy needs 6 s to notice. A router without clients or recent requests skips it.
+"""
 
 
 class Router:
+    """Builds a router's subsystems, runs their loops and its tick, and drains and stops them."""
     def __init__(
         self,
         config: RouterConfig,

@@ -222,6 +222,9 @@ async def _serve_http(
 
 
 def _is_safe_to_log(record: logging.LogRecord) -> bool:
-    """An HTTP parser's error quotes the client's bytes, which may hold a key or a prompt."""
+    """Return whether `record` may be logged.
+
+    An HTTP parser's error quotes the client's bytes, which may hold a key or a prompt.
+    """
     error = record.exc_info[1] if record.exc_info else None
     return not isinstance(error, HttpProcessingError | web.RequestPayloadError)

@@ -37,7 +37,7 @@ _logger = logging.getLogger(__name__)
 
 
 class JournalMaintenance:
-    """Journal time decides what is deleted."""
+    """Runs the loops that advance journal time, and archive, expire and compact by that time."""
 
     def __init__(
         self,
@@ -64,10 +64,10 @@ class JournalMaintenance:
         self._totalled_number = 0
         """The log entries below it have their totals."""
         self._swept_cluster_id = 0
-        """Of the journal in which this router has looked for restored texts."""
+        """The cluster ID of the journal in which this router has looked for restored texts."""
 
     async def run(self) -> None:
-        """Each step has its own loop, because a compaction can take a minute."""
+        """Run each step in a loop of its own, because a compaction can take a minute."""
         steps = self._check_quota, self._expire_outcomes, self._finish_erasures, self._reclaim_space
         async with asyncio.TaskGroup() as group:
             group.create_task(self._repeat_step(self._advance_clock, self._get_clock_interval_s))
@@ -90,7 +90,10 @@ class JournalMaintenance:
         return _CLOCK_INTERVAL_S if self._should_free_space else _STANDBY_INTERVAL_S
 
     def _get_archive_interval_s(self) -> float:
-        """A new journal answers no lookup of an unknown request before its first pass."""
+        """Return the delay until the next pass.
+
+        A new journal answers no lookup of an unknown request before its first pass.
+        """
         is_due = self._archive_error is None or self._is_archive_behind
         return _STANDBY_INTERVAL_S if is_due else _ARCHIVE_INTERVAL_S
 
@@ -117,7 +120,10 @@ class JournalMaintenance:
         self._outcomes.space.update_limit(status, len(self._membership.members), lag_s)
 
     async def _archive_outcomes(self) -> None:
-        """Any router steps in if the first one alone cannot reach the object store."""
+        """Run one pass of the archiver on the first router.
+
+        Any router steps in if the first one alone cannot reach the object store.
+        """
         started_at, self._is_archive_behind = self._runtime.get_time(), False
         if not self._membership.is_first_member:
             if self._runtime.get_time() - self._position_seen[1] > _ARCHIVE_STALL_S:
@@ -184,8 +190,10 @@ class JournalMaintenance:
 
 @contextlib.contextmanager
 def contain_errors() -> Iterator[None]:
-    """An outage ends one pass. The data that causes any other error stays, so an exit would repeat
-    in every router.
+    """Log any error of a step but an outage, and continue.
+
+    An outage ends one pass. The data that causes any other error stays, so an exit would repeat in
+    every router.
     """
     try:
         yield

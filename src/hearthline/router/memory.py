@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 _INTERVAL_S = 4.0
 _MIN_OBJECT_COUNT = 200_000
-"""Also covers the links and a full prefix index."""
+"""The objects tolerated without requests. They cover the links and a full prefix index."""
 _OBJECTS_PER_REQUEST = 250
 """Twice the tracked objects of a streaming request and its connection."""
 

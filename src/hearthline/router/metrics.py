@@ -22,12 +22,12 @@ class StreamResult(enum.StrEnum):
 
     CLEAN = enum.auto()
     CANCELLED = enum.auto()
-    """Its client ended it before it had missed. It is outside the clean share."""
+    """The client ended the stream before it had missed. It is outside the clean share."""
     BUSY = enum.auto()
     UNAVAILABLE = enum.auto()
     TENANT_LIMIT = enum.auto()
     LONG_DEADLINE = enum.auto()
-    """Its first token missed the target, but met the request's own deadline."""
+    """The first token missed the target, but met the request's own deadline."""
     LATE_ROUTER = enum.auto()
     LATE_PLACEMENT = enum.auto()
     LATE_NETWORK = enum.auto()
@@ -46,7 +46,7 @@ class PlainCounter(Collector):
 
     def __init__(self, name: str, text: str, label: str = "", *, registry: CollectorRegistry):
         self.counts = collections.defaultdict[str, float](int, {} if label else {"": 0})
-        """By the value of `label`, or under the empty string if there is none."""
+        """The counts by the value of `label`, or under the empty string if there is none."""
         self._name, self._text, self._labels = name, text, [label] if label else []
         registry.register(self)
 

@@ -28,23 +28,29 @@ from hearthline.router.requests.retries import CRASH_CAUSES
 from hearthline.runtime import Runtime
 
 MAX_COPY_COUNT = 8
-"""Of one router at once. Each holds at most one request's body."""
+"""The limit on one router's concurrent copies. Each holds at most one request's body."""
 MAX_TENANT_COPY_COUNT = 2
 MIN_COPY_DURATION_S = 1.0
 """A copy that ends sooner still counts for this long, which bounds the rate of failing ones."""
 COPY_TIMEOUT_S = 15.0
 
 _MIN_HOLDER_OCCUPANCY = 0.75
-"""At 0.5, copies draw agent loops to slow GPUs, where their later turns are late."""
+"""The holders' occupancy at which copies start.
+
+At 0.5, copies draw agent loops to slow GPUs, where their later turns are late.
+"""
 _SAMPLED_HOLDER_COUNT = 8
 _MIN_PREFILL_S = TARGET_FIRST_TOKEN_S / 2
-"""On a GPU that needs less for the prefix, an ordinary request makes the copy in time."""
+"""The shortest prefill worth a copy. Below it, an ordinary request makes the copy in time."""
 _MIN_USE_COUNT = 3
 _USE_TIME_CONSTANT_S = 10.0
 _CRASH_WEIGHT = 0.25
 """Another request may have caused the crash, and no second try tells which."""
 _MAX_CRASH_COUNT = 0.05
-"""So a crash during a copy stops its tenant's copies for over ten minutes."""
+"""The crash count above which a tenant gets no copies.
+
+One crash stops them for over ten minutes.
+"""
 
 
 class _Replies:
@@ -69,7 +75,10 @@ class _Replies:
 
 
 class PrefixCopier:
-    """Observes completions, so it copies only text that an engine has already computed."""
+    """Starts copies of popular prefixes on idle GPUs.
+
+    Observes completions, so it copies only text that an engine has already computed.
+    """
 
     def __init__(self, metro: str, runtime: Runtime, fleet: Fleet, counters: MetroCounters) -> None:
         self._metro = metro
@@ -77,7 +86,7 @@ class PrefixCopier:
         self._fleet = fleet
         self._counters = counters
         self._use_counts = DecayingSums(_USE_TIME_CONSTANT_S)
-        """This router's recent completions, by the fingerprint of their common prefix."""
+        """The router's recent completions, by the fingerprint of their common prefix."""
         self._tenants_by_gpu: dict[Gpu, str] = {}
         """The copies in progress."""
 
@@ -181,6 +190,6 @@ class PrefixCopier:
 
 
 def _compute_occupancy(gpu: Gpu) -> float:
-    """A GPU without power counts as full."""
+    """Return the share of the allowed slots in use. A GPU without power counts as full."""
     used_slots, allowed_slots = gpu.state.used_slots, gpu.state.allowed_slots
     return used_slots / allowed_slots if used_slots < allowed_slots else 1.0

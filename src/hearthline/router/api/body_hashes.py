@@ -19,7 +19,7 @@ class BodyHashes(NamedTuple):
     literal: bytes = b""
     """Ignores key order and white space."""
     canonical: bytes = b""
-    """Also counts `1.0` as `1`. Empty if it equals `literal`."""
+    """The hash that also counts `1.0` as `1`. Empty if it equals `literal`."""
 
 
 def hash_body(path: str, fields: dict[str, Any]) -> BodyHashes:

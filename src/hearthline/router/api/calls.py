@@ -12,9 +12,9 @@ from hearthline.router.api.accounts import Accounts, CpuBudget
 from hearthline.router.api.messages import RequestHead
 
 MAX_READER_COUNT = 32
-"""Of one request, on one router."""
+"""The limit on one request's readers, on one router."""
 MAX_EXTRA_READER_COUNT = 512
-"""Of one tenant, on one router, beyond the first reader of each request."""
+"""The limit on one tenant's readers beyond the first of each request, on one router."""
 SMALL_BYTES = 64 << 10
 """An outcome up to this size costs no more than its call."""
 
@@ -49,7 +49,7 @@ _T = TypeVar("_T")
 
 
 class Call:
-    """It lasts from the request's headers until `release`, which frees all that it holds."""
+    """The resources of one HTTP request, from its headers until `release` frees them."""
 
     __slots__ = (
         "_accounts",

@@ -19,7 +19,7 @@ WRITE_TIMEOUT_S = 30.0
 """A client that does not accept one write within this time is disconnected."""
 WRITE_BUFFER_BYTES = 64 << 10
 MAX_UNACKNOWLEDGED_REPLY_COUNT = 16
-"""Of one connection. Only a client that pipelines its calls can have more than two."""
+"""The limit for one connection. Only a client that pipelines its calls can have more than two."""
 
 _POLL_DELAY_S = 0.04
 """Linux delays an acknowledgement by 40 ms, and signals none to the event loop."""
@@ -52,7 +52,10 @@ class _BorrowedSocket(socket.socket):
 
 
 class Channel(asyncio.Protocol, abc.ABC):
-    """A subclass supplies the application protocol."""
+    """Reads and writes one client's socket, and tracks which bytes its TCP has acknowledged.
+
+    A subclass supplies the application protocol.
+    """
 
     __slots__ = (
         "_final_offset",
@@ -70,7 +73,7 @@ class Channel(asyncio.Protocol, abc.ABC):
     def __init__(self, ssl_context: ssl.SSLContext | None) -> None:
         self.written_bytes = 0
         self.is_closing = False
-        """From then on, input and writes are discarded."""
+        """Once true, input and writes are discarded."""
         self.is_congested = False
         """Whether the unsent bytes in the router's memory exceed `WRITE_BUFFER_BYTES`."""
         self._tls = TlsSession(ssl_context) if ssl_context else None

@@ -93,7 +93,10 @@ class ChatRenderer:
         return b"event: error\ndata: %b\n\n" % _encode_json({"error": render_error(failure)})
 
     def _render_role_separately(self, first_chunk: bytes, attempt: int) -> bytes:
-        """The Node SDK duplicates the log probabilities of a stream's first chunk."""
+        """Render the role as a chunk of its own, before `first_chunk`.
+
+        The Node SDK duplicates the log probabilities of a stream's first chunk.
+        """
         fields = msgspec.json.decode(first_chunk)
         fields["choices"][0]["delta"].pop("role", None)
         members = _encode_json(fields)[1:-1]
@@ -107,7 +110,7 @@ class ChatRenderer:
 
 
 class _NodeHelperRenderer(ChatRenderer):
-    """For the stream helpers of the Node SDK, which keep only the last fragment of the reasoning.
+    """Renders for the Node SDK's stream helpers, which keep only the reasoning's last fragment.
 
     They take a choice's `message` for all that precedes its delta, so the last choice gets one.
     """

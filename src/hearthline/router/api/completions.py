@@ -55,7 +55,10 @@ def get_tool_call_fragments(delta: dict[str, Any]) -> Iterator[tuple[int, dict[s
 
 
 def extend_name(name: str, fragment: str) -> str:
-    """Some engines stream a function's name in fragments, and others repeat it in every delta."""
+    """Return a function's `name` with `fragment` added.
+
+    Some engines stream a function's name in fragments, and others repeat it in every delta.
+    """
     return name if fragment == name else name + fragment
 
 

@@ -30,14 +30,17 @@ from hearthline.router.api.upload import MAX_READ_BYTES, Upload
 from hearthline.router.requests.interfaces import RequestHandle
 
 MAX_HEAD_BYTES = 16 << 10
-"""Also the limit on pipelined input. Beyond it, the connection closes after the current call."""
+"""The limit on a call's head and on pipelined input.
+
+With more pipelined input, the connection closes after the current call.
+"""
 INPUT_TIMEOUT_S = 30.0
-"""For a new connection's handshake and headers, for a body, and for a query's wait in its queue."""
+"""The timeout of a new connection's handshake and headers, of a body, and of a queued query."""
 KEEP_ALIVE_TIMEOUT_S = 650.0
-"""Above the 600 s for which cloud load balancers reuse an idle connection."""
+"""The idle timeout. It exceeds the 600 s for which cloud load balancers reuse a connection."""
 
 _DRAIN_IDLE_S = 6.0
-"""Above the 4 to 5 s for which the official SDKs reuse an idle connection."""
+"""The idle timeout in a drain. It exceeds the 4 to 5 s for which the SDKs reuse a connection."""
 _MAX_CHUNKED_BYTES = 2 * MAX_BODY_BYTES
 _TOO_MANY_CONNECTIONS = Failure(
     429, "fleet_busy", "This tenant's open calls hold all of its share of the router's connections."
@@ -57,9 +60,9 @@ class Request(msgspec.Struct):
     path_parameter: str = ""
     query: bytes = b""
     handle_acceptance: Callable[[RequestHandle], Awaitable[None]] | None = None
-    """What the parser of a creation leaves to do before the acknowledgement, also of a repeat."""
+    """A callback that the parser sets. It runs before the acknowledgement, also of a repeat."""
     handle: RequestHandle | None = None
-    """Of a creation that has been accepted."""
+    """The handle of the request that this call has created, once that is accepted."""
     ending: Outcome | Failure | None = None
     """The outcome that the call reports, or the error that has ended its stream."""
     key: KeyProof | None = None
@@ -68,6 +71,7 @@ class Request(msgspec.Struct):
 
 
 class ClientConnection(Channel):
+    """Parses one connection's HTTP/1 calls, and starts a handler for each that the gate admits."""
     __slots__ = (
         "_buffer",
         "_chunked_decoder",
@@ -94,7 +98,7 @@ class ClientConnection(Channel):
     ) -> None:
         super().__init__(ssl_context)
         self.call: Call | None = None
-        """From its headers until its reply has been written."""
+        """The current call, from its headers until its reply has been written."""
         self.task: asyncio.Task[None] | None = None
         """The handler of `call`."""
         self.upload: Upload | None = None
@@ -106,7 +110,10 @@ class ClientConnection(Channel):
         self._serve_request = serve_request
         self._buffer = b""
         self._remaining_bytes = 0
-        """Of the latest body. They are discarded unless its call is waiting for them."""
+        """The unread bytes of the latest body.
+
+        They are discarded unless its call waits for them.
+        """
         self._chunked_decoder: ChunkedDecoder | None = None
         self._is_keep_alive = self._is_anonymous = True
 
@@ -145,7 +152,10 @@ class ClientConnection(Channel):
                 return
 
     def handle_input_end(self) -> None:
-        """The client has left. A cancelled stream first registers what it has written."""
+        """Cancel the call of a client that has left.
+
+        A stream first registers what it has written.
+        """
         self._is_keep_alive = False
         if self.task:
             self.task.add_done_callback(lambda _: self._close_after_replies())
@@ -175,7 +185,7 @@ class ClientConnection(Channel):
             self._refuse_call(self.call, QUERY_TIMED_OUT)
 
     def close_if_idle(self, now: float) -> bool:
-        """Return whether a call is in progress, or may still follow the previous one."""
+        """Close an idle connection. Return whether a call is in progress, or may still follow."""
         if self.call or self.has_unacknowledged_reply:
             return True
         if not (self.is_reused and self._is_keep_alive and self._has_served):
@@ -186,7 +196,7 @@ class ClientConnection(Channel):
         return False
 
     def finish_call(self, request: Request) -> None:
-        """The handler calls this after it has written its whole response."""
+        """Release the call, and read the next. The handler calls this after its whole response."""
         if self.call is request.call:
             self._is_keep_alive &= request.writer.is_keep_alive
             self._release_call()
@@ -210,6 +220,7 @@ class ClientConnection(Channel):
         self._close_after_replies()
 
     def _begin_call(self, head: RequestHead) -> None:
+        """Check `head`, and refuse the call, admit it, or wait for its body."""
         call = self.call = self._gate.check_head(head)
         self._is_anonymous = call.tenant == ANONYMOUS
         self.timeout_at = self._gate.get_time() + INPUT_TIMEOUT_S

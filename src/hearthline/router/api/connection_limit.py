@@ -27,16 +27,20 @@ class ConnectionLimit:
         reserve_count = max(1, max_count // _RESERVE_DIVISOR)
         self._max_working_count = max(1, max_count - reserve_count)
         self._contended_count = max(1, max_count - 2 * reserve_count)
-        """From this many working connections on, the tenant with the most gets no further one."""
+        """The number of working connections from which the tenant with the most gets no further
+        one.
+        """
         self._idle = OrderedDict[Connection, None]()
         """Least recently used first."""
         self._anonymous = OrderedDict[Connection, None]()
         """The idle connections that have presented no valid key, which `_idle` omits."""
         self._working: dict[str, dict[Connection, None]] = {}
-        """By tenant, oldest first."""
+        """Each tenant's working connections, oldest first."""
 
     def add_connection(self, connection: Connection) -> None:
-        """At the limit, close the least recently used of the larger group of idle connections.
+        """Register `connection`.
+
+        At the limit, close the least recently used of the larger group of idle connections.
 
         So a flood without a key leaves the tenants half of the idle connections, and the tenants'
         idle connections cannot displace a new one before it has sent its headers.

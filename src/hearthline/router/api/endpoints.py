@@ -47,7 +47,8 @@ from hearthline.standby.table import ResumeCall
 
 
 class Refusal(NamedTuple):
-    """It depends on the catalogue or on stored responses, so a repeat must not get it."""
+    """A refusal that depends on the catalogue or on stored responses, so a repeat must not get it.
+    """
 
     failure: Failure
     hashes: BodyHashes
@@ -68,16 +69,19 @@ BuildSubmission: TypeAlias = Callable[[dict[str, Any], ParsedRequest], ParseResu
 Handler: TypeAlias = Callable[[Request], Awaitable[Response | None]]
 """Returns None if it has written a stream."""
 Routes: TypeAlias = dict[str, dict[bytes, Handler]]
-"""By the path's regular expression, whose group is the `path_parameter`, and by method."""
+"""Handlers by the path's regular expression, whose group is `path_parameter`, and by method."""
 
 REQUEST_ID_PATTERN = "([A-Za-z0-9._~-]{1,200})"
 _REPLAY_HEADERS = (b"authorization", b"x-stainless-helper-method")
-"""Those on which a stream's frames depend."""
+"""The headers on which a stream's frames depend."""
 _EVENT_BYTES = 100
 """The memory and the rendering time of an event, as that of so many bytes of text."""
 _MAX_PROMPT_BYTES = 4 * inputs.MAX_BODY_BYTES
 _MAX_STORED_INPUT_BYTES = 3 * inputs.MAX_BODY_BYTES // 2
-"""With a prompt or an output, this must fit `MAX_FRAME_BYTES`, or a shared link would close."""
+"""The limit on stored input.
+
+With a prompt or an output, it must fit `MAX_FRAME_BYTES`, or a shared link would close.
+"""
 _ENCODING_TOO_LARGE = Failure(
     413,
     "request_too_large",
@@ -117,7 +121,7 @@ class _StreamDelivery:
 
 
 class Endpoints(abc.ABC):
-    """Create, retrieve, cancel and delete. A subclass supplies the wire format."""
+    """Creates, retrieves, cancels and deletes requests. A subclass supplies the wire format."""
 
     path: str
     deleted_object: str
@@ -171,7 +175,7 @@ class Endpoints(abc.ABC):
     async def _prepare_completion(  # noqa: B027
         self, request: Request, info: RequestInfo, *, is_replay: bool
     ) -> None:
-        """Called before a stream reports its completion. A `RequestError` replaces that."""
+        """Do what must precede a stream's completion. A `RequestError` replaces the completion."""
 
     async def parse_batch_line(self, request: Request) -> ParseResult:
         """Validate the body of a batch's line as that of a creation without headers."""
@@ -266,7 +270,10 @@ class Endpoints(abc.ABC):
     async def _wait_for_state(
         self, request: Request, tenant: str, wait_s: float | None
     ) -> RequestInfo | Outcome:
-        """A long poll first reads without waiting, so that it holds its query slot only briefly."""
+        """Return the request's state, after waiting up to `wait_s` for its outcome.
+
+        A long poll first reads without waiting, so that it holds its query slot only briefly.
+        """
         request_id = request.path_parameter
         wait_s = self.default_wait_s if wait_s is None else wait_s
         if wait_s:

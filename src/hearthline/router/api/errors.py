@@ -56,7 +56,10 @@ def attribute_failure(failure: Failure, request_id: str, attempt: int | None) ->
 
 
 def qualify_busy_reply(failure: Failure, headers: Mapping[bytes, bytes]) -> Failure:
-    """A 429 may be due before the key's lookup ends, so it cannot deny an earlier call."""
+    """Add to a keyed call's 429 that an earlier call may be running.
+
+    A 429 may be due before the key's lookup ends, so it cannot deny an earlier call.
+    """
     if failure.status != HTTPStatus.TOO_MANY_REQUESTS or b"idempotency-key" not in headers:
         return failure
     return msgspec.structs.replace(failure, message=f"{failure.message} {_REPEAT_NOTICE}")
@@ -80,7 +83,7 @@ def render_error(failure: Failure) -> dict[str, Any]:
 
 
 def build_error_headers(failure: Failure, *, may_retry: bool = True) -> dict[str, str]:
-    """With `may_retry` false the SDKs do not repeat the call, even if the cause is transient."""
+    """Return the retry headers. Without `may_retry`, the SDKs repeat not even a transient error."""
     should_retry = may_retry and failure.code in _TRANSIENT_CODES
     headers = {"x-should-retry": "true" if should_retry else "false"}
     if should_retry and failure.retry_after_ms is not None:

@@ -55,7 +55,7 @@ class TokenOffsets:
 
     def __init__(self) -> None:
         self.token_count = 0
-        """Of all writes."""
+        """The tokens in all writes."""
         self._offsets, self._token_counts = array("Q"), array("Q")
 
     def record_write(self, end_offset: int, token_count: int) -> None:
@@ -162,7 +162,7 @@ class EventStream:
     def _write_batch(
         self, attempt: int, sequence: int, events: Sequence[Event], token_count: int
     ) -> None:
-        """`token_count` is the attempt's total up to the end of `events`, or 0 if it is unknown."""
+        """Write `events`. `token_count` is the attempt's total up to their end, or 0 if unknown."""
         if self._channel.is_closing:
             return
         try:

@@ -37,7 +37,7 @@ _REFUSAL_COST_S = 50e-6
 _BUSY_REPLY_COST_S = _REFUSAL_COST_S / 2
 """Busy replies may take half of the core: in an overload, each late one adds a connection."""
 _MAX_REFUSAL_DELAY_S = 0.75
-"""Below the 800 ms within which a refusal is due."""
+"""The longest delay of a refusal. It is below the 800 ms within which one is due."""
 _RETRY_DELAY_MS = 800
 _UPLOAD_HELD_BYTES = 3 << 20
 _HEALTH_CHECKER = "/"
@@ -49,7 +49,10 @@ QUERY_TIMED_OUT = Failure(
 
 
 class Gate:
-    """Reads no body and no journal."""
+    """Authenticates and admits calls, and renders refusals.
+
+    It reads no journal, and parses no body.
+    """
 
     def __init__(self, service: RequestService, runtime: Runtime, accounts: Accounts) -> None:
         self.service = service

@@ -17,7 +17,10 @@ from hearthline.protocol.validation import (
 MAX_BODY_BYTES = 1 << 20
 """Applies before and after decompression."""
 MAX_NESTING_DEPTH = 128
-"""Of a body's arrays and objects. Far below the recursion limit, wherever it is decoded again."""
+"""The limit on a body's arrays and objects.
+
+It is far below the recursion limit, wherever the body is decoded again.
+"""
 MAX_DEADLINE_MS = 600_000
 MAX_WAIT_S = 600
 MAX_CLIENT_ID_BYTES = 512

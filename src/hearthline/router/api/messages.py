@@ -16,7 +16,10 @@ _find_used_headers = re.compile(
     rb"|x-stainless-helper-method|access-control-request-headers|traceparent|tracestate"
     rb"|x-client-request-id)):[ \t]*+([^\r]*+)"
 ).findall
-"""For a head that httptools has accepted. Its callback for every header costs twice as much."""
+"""Finds the headers in a head that httptools has accepted.
+
+Its callback for every header costs twice as much.
+"""
 
 
 def validate_head(data: bytes) -> httptools.HttpRequestParser:
@@ -61,7 +64,7 @@ class RequestHead:
         for name, value in _find_used_headers(data):
             headers[name.lower()] = value
         self.headers = headers
-        """By lower-case name."""
+        """The headers by lower-case name."""
         # The parser has forgotten the `Connection` header of a request without a body.
         should_close = b"close" in headers.get(b"connection", b"").lower()
         self.is_keep_alive = parser.should_keep_alive() and not should_close

@@ -80,7 +80,7 @@ class ModelEndpoints:
         }
 
     def _render_model(self, name: str) -> _Json:
-        """OpenRouter's flat format."""
+        """Render a model in OpenRouter's flat format."""
         model = self._catalogue.get_model(name)
         context_tokens = self._catalogue.get_context_tokens(name)
         prompt, cached, completion = _format_rates(model)
@@ -99,7 +99,9 @@ class ModelEndpoints:
         }
 
     def _render_document(self, name: str) -> _Json:
-        """OpenRouter's format for new providers. Its fields conflict with the flat format's."""
+        """Render a model in OpenRouter's format for new providers, which conflicts with the flat
+        one.
+        """
         model, parameters = self._catalogue.get_model(name), dict(_PARAMETERS)
         prompt, cached, completion = (
             {"type": kind, "unit": "token", "cost_usd": cost}

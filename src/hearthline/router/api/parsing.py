@@ -56,7 +56,7 @@ class ParsedRequest(msgspec.Struct, gc=False):
 
     options: RouterOptions
     chat_fields: dict[str, Any]
-    """In the Chat Completions format, for `build_engine_request`."""
+    """The request in the Chat Completions format, for `build_engine_request`."""
     is_background: bool = False
     include_usage: bool = False
     api_context: bytes = b""
@@ -64,7 +64,7 @@ class ParsedRequest(msgspec.Struct, gc=False):
     sent_messages: list[dict[str, Any]] | None = None
     """If `chat_fields` has merged them."""
     metro: str | None = None
-    """Of the response that this request continues."""
+    """The metro of the response that this request continues."""
 
     @property
     def mode(self) -> Mode:

@@ -23,7 +23,10 @@ def add_prompt_notes(request: _JsonObject, verbosity: Verbosity | None) -> None:
 
 
 def _describe_format(request: _JsonObject) -> str | None:
-    """A grammar enforces a schema's structure, but only the prompt can carry its descriptions."""
+    """Return the note that describes the response format, if one is needed.
+
+    A grammar enforces a schema's structure, but only the prompt can carry its descriptions.
+    """
     if not (settings := request.get("response_format", {}).get("json_schema")):
         return None
     schema, description = msgspec.json.encode(settings["schema"]), settings.get("description")

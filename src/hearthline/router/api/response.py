@@ -27,7 +27,7 @@ class Response(msgspec.Struct, gc=False):
     status: int = 200
     headers: dict[str, str] = {}
     delivery: tuple[RequestInfo, Receipt] | None = None
-    """To be reported once the client has acknowledged the whole response."""
+    """The receipt to report once the client has acknowledged the whole response."""
 
 
 def create_error_response(failure: Failure, *, may_retry: bool = True) -> Response:
@@ -36,7 +36,10 @@ def create_error_response(failure: Failure, *, may_retry: bool = True) -> Respon
 
 
 class ResponseWriter:
-    """Its methods raise `ConnectionError` if the client has left or does not read."""
+    """Writes one call's response, as a whole, a stream or a download.
+
+    Its methods raise `ConnectionError` if the client has left or does not read.
+    """
 
     __slots__ = ("_call", "_gate", "_has_head", "channel", "is_keep_alive")
 

@@ -37,7 +37,7 @@ class ApiServer:
         descriptor_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
         self._limit = ConnectionLimit(min(max_connection_count, descriptor_limit // 2))
         self.ssl_context: ssl.SSLContext | None = None
-        """It may be replaced, for the connections accepted from then on."""
+        """The TLS context. A replacement applies to the connections accepted from then on."""
         self.accounts = Accounts(runtime.get_time, max_held_bytes)
         self.gate = Gate(service, runtime, self.accounts)
         self.gate.standby = standby

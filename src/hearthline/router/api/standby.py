@@ -23,7 +23,10 @@ _logger = logging.getLogger(__name__)
 
 
 class StandbyClient:
-    """It never blocks. A standby that starts or catches up gets the streams that are open."""
+    """Registers this router's streams and their sockets with the standby.
+
+    It never blocks. A standby that starts or catches up gets the streams that are open.
+    """
 
     def __init__(self, socket_path: Path, api_address: str, max_connection_count: int) -> None:
         self._socket_path = socket_path
@@ -113,7 +116,10 @@ class StandbyClient:
 
 
 def _has_ended(connection: socket.socket) -> bool:
-    """The standby sends nothing, so any result of a read is the connection's end."""
+    """Return whether the standby has closed `connection`.
+
+    The standby sends nothing, so any result of a read is the connection's end.
+    """
     try:
         connection.recv(1)
     except ConnectionError:

@@ -23,7 +23,7 @@ _LATE_RESULTS = (
     StreamResult.LATE_HOME,
     StreamResult.LATE_JOURNAL,
 )
-"""In the order of the fields of `FirstTokenTiming`."""
+"""The causes of lateness, in the order of the fields of `FirstTokenTiming`."""
 
 
 class StreamProgress(msgspec.Struct, gc=False):

@@ -11,7 +11,10 @@ from hearthline.router.api.errors import BODY_TIMED_OUT, INVALID_FRAMING
 from hearthline.router.api.messages import ChunkedDecoder
 
 MAX_READ_BYTES = 1 << 30
-"""Of one body, with what is discarded. Most clients read a refusal only after the whole body."""
+"""The limit on one body, with what is discarded.
+
+Most clients read a refusal only after sending the whole body.
+"""
 IDLE_TIMEOUT_S = 30.0
 
 _PAUSE_BYTES = 1 << 20
@@ -23,7 +26,10 @@ _RECEIVE_BUFFER_BYTES = 256 << 10
 
 
 class Upload:
-    """While its reader is behind, it takes one read from the socket in each `_MAX_PAUSE_S`."""
+    """Buffers an upload's body for its handler.
+
+    While its reader is behind, it takes one read from the socket in each `_MAX_PAUSE_S`.
+    """
 
     def __init__(self, channel: Channel, *, is_chunked: bool) -> None:
         self.is_complete = False
@@ -40,7 +46,7 @@ class Upload:
         return self._decoder is not None and self._decoder.has_consumed_next_request
 
     def feed_data(self, data: bytes, *, is_last: bool) -> None:
-        """`is_last` says that the connection passes no further data."""
+        """Buffer `data`. `is_last` says that the connection passes no further data."""
         if not self._decoder:
             self._buffer += data
             self.is_complete = is_last

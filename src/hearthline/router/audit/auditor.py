@@ -44,7 +44,7 @@ _MAX_SAMPLE_BYTES = 64 << 10
 _MAX_CONCURRENT_SAMPLES = 4
 _SAMPLE_WINDOW = 8
 _ANOMALY_LIMIT = 6
-"""This many anomalies among the last `_SAMPLE_WINDOW` samples count as a failure."""
+"""The number of anomalies among the last `_SAMPLE_WINDOW` samples that counts as a failure."""
 _MAX_CONTROL_ANOMALY_SHARE = 1 / 8
 """A tenant with more anomalies on other homes provokes them, so its samples prove nothing."""
 _CONTROL_HOME_COUNT = 8
@@ -68,9 +68,9 @@ class _GpuAudit:
     is_routine: bool = False
     """Whether the next examination is left to the home's assigned router."""
     failure: str | None = None
-    """Of the latest conclusive examination."""
+    """The failure of the latest conclusive examination."""
     samples: tuple[tuple[str, bool], ...] = ()
-    """For each recent sample, its tenant and whether it had an anomaly."""
+    """Each recent sample's tenant, and whether it had an anomaly."""
     has_served: bool = False
     """Whether it has completed a request of this router since its latest examination."""
 
@@ -81,6 +81,7 @@ class _GpuAudit:
 
 
 class Auditor:
+    """Schedules each GPU's examinations, samples completions, and quarantines homes that fail."""
     def __init__(
         self,
         runtime: Runtime,
@@ -238,7 +239,10 @@ class Auditor:
             self._runtime.spawn_task(self._run_examination(audit, failure))
 
     async def _run_examination(self, audit: _GpuAudit, failure: str | None) -> None:
-        """With the `failure` of samples, only the control homes are examined."""
+        """Examine a GPU, and act on the result.
+
+        With the `failure` of samples, only the control homes are examined.
+        """
         started_at = self._runtime.get_time()
         try:
             # In an overload no slot is ever free, and a bad home would otherwise never be examined.
@@ -331,7 +335,10 @@ class Auditor:
             self._start_examination(audit, failure if is_conclusive else None)
 
     def _has_clean_controls(self, audit: _GpuAudit, tenant: str) -> bool:
-        """Canaries cannot show that a template or a sampling setting causes the anomalies."""
+        """Return whether other homes serve `tenant` without such anomalies.
+
+        Canaries cannot show that a template or a sampling setting causes the anomalies.
+        """
         results = [
             is_anomalous
             for other in self._audits.values()

@@ -42,7 +42,10 @@ class Answer(msgspec.Struct, frozen=True):
     text: str
     claimed_counts: TokenCounts
     duration_s: float
-    """From the grant to the end, at the router. Delays can only make a home look slower."""
+    """The time from the grant to the end, at the router.
+
+    Delays can only make a home look slower.
+    """
 
 
 def extract_text(events: Sequence[Event]) -> str:
@@ -90,7 +93,7 @@ def has_diverged(canary: Canary, partial_text: str) -> bool:
 
 
 def _remove_white_space(text: str) -> str:
-    """Engines differ in the white space that they keep around reasoning."""
+    """Remove all white space, because engines differ in what they keep around reasoning."""
     return "".join(text.split())
 
 

@@ -34,7 +34,7 @@ _MAX_CANARY_COUNT = 60
 """An examination that has reached neither score by then is inconclusive."""
 _SLOT_TIMEOUT_S = 30.0
 _MAX_WAITING_CANARIES = 4
-"""They share the placer's `MAX_REPEATED_SEARCH_COUNT` with moved requests."""
+"""The limit on waiting canaries, which share `MAX_REPEATED_SEARCH_COUNT` with moved requests."""
 _TOKEN_LIMITS = (evidence.CANARY_TOKENS, 40, 48, 50)
 _REFUSALS = (
     LossCause.INVALID_REQUEST,
@@ -54,7 +54,7 @@ class InconclusiveError(Exception):
 @dataclasses.dataclass(frozen=True, slots=True)
 class Timing:
     first_token_s: float
-    """From the reservation."""
+    """The time from the reservation to the first token."""
     token_s: float
     """The mean after the first token, or 0 if the answer was too short to tell."""
     other_stream_count: int
@@ -74,6 +74,7 @@ class _Listener:
 
 
 class Examiner:
+    """Sends canaries and probes to one GPU at a time, and evaluates their answers."""
     def __init__(self, metro: str, runtime: Runtime, placer: Placer) -> None:
         self.token_counter = TokenCounter()
         self.canary_counts = {"passed": 0, "failed": 0}
@@ -181,7 +182,10 @@ class Examiner:
         *,
         should_wait: bool,
     ) -> Reservation:
-        """A GPU that is too slow or busy for a stream's deadline gets a background request's."""
+        """Return an offer of `gpu`.
+
+        A GPU that is too slow or busy for a stream's deadline gets a background request's.
+        """
         for policy in policies:
             now = self._runtime.get_time()
             deadline_at = now + compute_deadline_s(None, prompt.token_count, policy)
@@ -251,7 +255,10 @@ class Examiner:
 
 
 async def recount_answer(counter: TokenCounter, path: str | None, answer: Answer) -> TokenCounts:
-    """Without a working tokenizer at `path`, return upper bounds: a token has at least one byte."""
+    """Return the router's own token counts for `answer`.
+
+    Without a working tokenizer at `path`, return upper bounds: a token has at least one byte.
+    """
     texts = [*(message["content"] for message in answer.request["messages"]), answer.text]
     counts = await counter.count_texts(path, texts, _RECOUNT_TIMEOUT_S) if path else None
     counts = counts or [len(text.encode()) for text in texts]

@@ -32,7 +32,7 @@ class Quarantines:
         self._registry = registry
         self._has_pending = asyncio.Event()
         self._pending: dict[str, Quarantine] = {}
-        """This router's decisions that the registry does not have yet."""
+        """The router's own decisions that the registry does not have yet."""
 
     def add_home(self, node_id: str, quarantine: Quarantine) -> None:
         if node_id not in self.by_home:

@@ -28,7 +28,10 @@ async def build_queue_entry(
 
 
 async def restore_key_proof(entry: QueueEntry, journal: Store, runtime: Runtime) -> KeyProof:
-    """If the journal has lost its secret, the result is valid only in this metro."""
+    """Return the proof of the batch's API key.
+
+    If the journal has lost its secret, the result is valid only in this metro.
+    """
     if not (encrypted := entry.encrypted_api_key):
         return entry.key
     cipher = await _load_cipher(journal, runtime)

@@ -11,7 +11,11 @@ from hearthline.router.maintenance import contain_errors
 
 _INTERVAL_S = 10.0
 _STANDBY_INTERVAL_S = 60.0
-"""In case the first router alone cannot reach the object store. Every step can be repeated."""
+"""The interval at which the other routers clean too, in case the first one cannot reach the object
+store.
+
+Every step can be repeated.
+"""
 _MAX_GROUPED_CHECK_COUNT = 1000
 
 
@@ -47,10 +51,11 @@ class BatchCleaner:
             await self._run_tenant_checks(tenant, tenant_checks)
 
     async def _run_tenant_checks(self, tenant: str, checks: list[Check]) -> None:
-        """A check of something that a queued batch uses stays for a later pass.
+        """Run one tenant's due checks.
 
-        A batch creates its result files before it leaves the queue, and enters the queue after
-        its input file was read. So the queue is listed both before and after the files.
+        A check of something that a queued batch uses stays for a later pass. A batch creates its
+        result files before it leaves the queue, and enters the queue after its input file was read.
+        So the queue is listed both before and after the files.
         """
         store, used_keys = self._store, await self._list_used_keys(tenant)
         file_keys = {ids.parse_data_key(key): key for key in await store.list_file_keys(tenant)}

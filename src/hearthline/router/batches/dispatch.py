@@ -19,7 +19,10 @@ from hearthline.router.rpc.methods import IncomingCall, PeerUnavailableError, St
 
 _AVOIDANCE_S = 5.0
 _RUN_REQUEST = StreamMethod[Submission, str, Outcome]("run_batch_line", Submission, str, Outcome)
-"""Its one item is the ID of the accepted request. If the caller dies, that is cancelled."""
+"""Runs a line's request at another router.
+
+Its one item is the ID of the accepted request, which is cancelled if the caller dies.
+"""
 
 
 class Dispatcher:
@@ -27,14 +30,17 @@ class Dispatcher:
         self._router = router
         self._pacer = pacer
         self._request_counts = Counter[str]()
-        """By the link address of a router."""
+        """The running requests, by the link address of their router."""
         self._avoided_until: dict[str, float] = {}
         router.peers.register_stream_handler(_RUN_REQUEST, self._serve_request)
 
     async def run_request(
         self, submission: Submission, handle_acceptance: Callable[[], None]
     ) -> Outcome:
-        """Raises `RequestError` for a refusal, and if the outcome cannot be read."""
+        """Return the request's outcome.
+
+        Raises `RequestError` for a refusal or an unreadable outcome.
+        """
         router, address = self._router, self._select_address()
         request_ids: list[str] = []
 

@@ -42,6 +42,9 @@ _WAKE = Method[str, None]("wake_feeder", str, None)
 
 
 class Feeder:
+    """Polls the metro's queue of batches, and starts a `BatchRun` for each that falls to this
+    router.
+    """
     def __init__(
         self,
         router: Router,
@@ -104,7 +107,10 @@ class Feeder:
         return has_store and not self._router.readiness.is_withdrawn
 
     async def _watch_drain(self) -> None:
-        """A drain would otherwise wait for whole batches, since the feeder is a client."""
+        """Stop every batch when the router begins to drain.
+
+        A drain would otherwise wait for whole batches, since the feeder is a client.
+        """
         while not self._router.readiness.is_withdrawn:
             await asyncio.sleep(_DRAIN_CHECK_INTERVAL_S)
         for run in self._runs.values():
@@ -130,7 +136,7 @@ class Feeder:
                 self._runtime.spawn_task(self._run_batch(queued))
 
     async def _run_batch(self, queued: QueuedBatch) -> None:
-        """After an error, a later poll claims the batch again."""
+        """Feed one batch. After an error, a later poll claims it again."""
         _logger.info("batch claimed", extra={"batch": queued.key, "tenant": queued.tenant})
         try:
             await self._runs[queued.key].run()
@@ -146,7 +152,7 @@ class Feeder:
         return sorted(addresses - {self._router.storage.link_address})
 
     async def _fetch_report(self, address: str) -> _Report:
-        """A silent router keeps its rank until its session ends."""
+        """Ask a router for its report. A silent router keeps its rank until its session ends."""
         try:
             return await self._router.peers.call(address, _GET_REPORT, None)
         except PeerUnavailableError:
@@ -163,5 +169,5 @@ class Feeder:
 
 
 def _select_address(batch_key: str, addresses: list[str]) -> str:
-    """Rendezvous hashing."""
+    """Return the router that feeds the batch, by rendezvous hashing."""
     return max(addresses, key=lambda each: hashlib.sha256(f"{batch_key} {each}".encode()).digest())

@@ -18,7 +18,7 @@ from hearthline.router.batches.records import PART_BYTES, BatchError, Block
 
 MAX_LINE_COUNT = 50_000
 MAX_LINE_BYTES = 2 << 20
-"""Above the limit of a body, so that a body which exceeds that fails only its own line."""
+"""The limit on a line. It exceeds a body's limit, so that a large body fails only its own line."""
 MAX_ERROR_COUNT = 100
 MAX_BLOCK_LINE_COUNT = 128
 
@@ -38,7 +38,10 @@ class LineRequest(msgspec.Struct):
     method: Literal["POST"]
     url: str
     body: msgspec.Raw
-    """Only the API's parser decodes it, within the tenant's budget of CPU time."""
+    """The encoded body.
+
+    Only the API's parser decodes it, within the tenant's budget of CPU time.
+    """
 
 
 class _Body(msgspec.Struct):
@@ -49,7 +52,7 @@ _decode_line = msgspec.json.Decoder(LineRequest).decode
 
 
 def parse_line(data: bytes) -> LineRequest:
-    """Raises `RequestError`."""
+    """Decode one line, or raise `RequestError`."""
     try:
         try:
             return _decode_line(data.decode())  # msgspec checks no UTF-8 that it skips.
@@ -81,11 +84,14 @@ class LineSplitter:
     def __init__(self, line_number: int = 1) -> None:
         self._line_number = line_number
         self._offset = 0
-        """Of `_remainder` in the file."""
+        """The offset of `_remainder` in the file."""
         self._remainder = b""
 
     def split_lines(self, data: bytes, *, is_last: bool) -> Iterator[Line]:
-        """A line above `MAX_LINE_BYTES` may be incomplete, so the caller must stop there."""
+        """Yield the lines that `data` completes.
+
+        A line above `MAX_LINE_BYTES` may be incomplete, so the caller must stop there.
+        """
         data, index = self._remainder + data, 0
         while True:
             space = _SPACE.match(data, index)
@@ -110,7 +116,7 @@ class InputValidator:
         """If all lines have the same."""
         self._endpoint = endpoint
         self._line_numbers: dict[bytes, int] = {}
-        """By the hash of a `custom_id`."""
+        """The line of each `custom_id`, by its hash."""
 
     def check_line(self, line: Line) -> bool:
         """Return whether later lines are worth checking."""

@@ -36,7 +36,7 @@ from hearthline.runtime import Runtime
 from hearthline.store.interface import Store
 
 MAX_OBJECT_COUNT = 20_000
-"""Of one tenant in one metro, for files and for batches. A listing reads all of their keys."""
+"""The limit on one tenant's files in one metro, and on its batches. A listing reads all keys."""
 
 FILE_NOT_FOUND = Failure(404, "file_not_found", "No file of this tenant has this ID.")
 BATCH_NOT_FOUND = Failure(404, "batch_not_found", "No batch of this tenant has this ID.")
@@ -78,12 +78,15 @@ class BatchRequest(msgspec.Struct, frozen=True):
     metadata: dict[str, str] | None
     output_retention_s: RetentionSeconds
     key: KeyProof
-    """For the calls that the input file's metro makes."""
+    """The proof of the API key, for the calls that the input file's metro makes."""
     idempotency_hash: KeyHash | None = None
 
 
 class Operations:
-    """Each method raises `RequestError`, or one of `OUTAGE_ERRORS`."""
+    """Reads, creates, cancels and deletes this metro's files and batches.
+
+    Each method raises `RequestError`, or one of `OUTAGE_ERRORS`.
+    """
 
     def __init__(
         self,
@@ -100,7 +103,10 @@ class Operations:
         self._announce_change = announce_change
 
     async def check_storage_limit(self, tenant: str, added_bytes: int) -> None:
-        """A deleted file counts while a batch reads it."""
+        """Refuse `added_bytes` that would exceed the tenant's storage limit.
+
+        A deleted file counts while a batch reads it.
+        """
         file_keys, queue = await asyncio.gather(
             self._store.list_file_keys(tenant), self._store.list_tenant_queue(tenant)
         )
@@ -127,7 +133,10 @@ class Operations:
             raise RequestError(FILE_NOT_FOUND) from None
 
     async def delete_file(self, tenant: str, key: str) -> None:
-        """The first check covers a crash after the deletion, and the second has no delay."""
+        """Delete a file, and schedule two checks that erase its data.
+
+        The first check covers a crash after the deletion, and the second has no delay.
+        """
         file = await self.read_file(tenant, key)
         data_key, time_s = ids.parse_data_key(key), await self._store.read_time_s()
         await self._store.create_check(tenant, data_key, time_s + _DELETION_TIMEOUT_S)
@@ -143,7 +152,10 @@ class Operations:
         return query.select_keys(keys)
 
     async def create_batch(self, tenant: str, request: BatchRequest) -> Batch:
-        """A repeat of an idempotency key completes the creation that the first call began."""
+        """Store and queue a new batch.
+
+        A repeat of an idempotency key completes the creation that the first call began.
+        """
         store, key_hash = self._store, request.idempotency_hash
         if not (batch := await store.read_claim(tenant, key_hash) if key_hash else None):
             batch = await self._prepare_batch(tenant, request)

@@ -16,7 +16,10 @@ from hearthline.objects.interface import (
 from hearthline.router.fleet.loop_lag import LoopLag
 
 BULK_DELAY_S = 0.001
-"""For work on a whole file. A loop that never sleeps keeps the GIL from the SQLite threads."""
+"""The pause in work on a whole file.
+
+A loop that never sleeps keeps the GIL from SQLite's threads.
+"""
 
 _SLICE_S = 0.001
 _MAX_IDLE_LAG_S = 0.003
@@ -26,7 +29,7 @@ _MAX_DELAY_S = 0.1
 _MAX_CALL_COUNT = 64
 _MAX_TENANT_CALL_COUNT = 32
 _CALL_TIMEOUT_S = 10.0
-"""With the wait for a slot."""
+"""The timeout of a call, with its wait for a slot."""
 
 
 class CpuPacer:
@@ -99,7 +102,10 @@ class PacedObjectStore(ObjectStore):
 
     @contextlib.asynccontextmanager
     async def _hold_slot(self, path: str) -> AsyncIterator[None]:
-        """The fourth segment of a path is its tenant, except below `checks/`."""
+        """Hold a slot of the tenant that `path` belongs to.
+
+        The fourth segment of a path is its tenant, except below `checks/`.
+        """
         tenant = "".join(path.split("/")[3:4])
         try:
             async with asyncio.timeout(_CALL_TIMEOUT_S), self._slots.hold_slot(tenant):

@@ -18,7 +18,7 @@ PART_BYTES = 1 << 20
 MAX_FILE_BYTES = 200 << 20
 COMPLETION_WINDOW_S = 86_400
 MAX_RETENTION_S = 30 * 86_400
-"""Also the default, and the retention of a batch's own record."""
+"""The longest and default retention of a file, and the retention of a batch's own record."""
 
 Endpoint: TypeAlias = Literal["/v1/chat/completions", "/v1/responses"]
 RetentionSeconds: TypeAlias = Annotated[int, msgspec.Meta(ge=3600, le=MAX_RETENTION_S)]
@@ -37,7 +37,7 @@ class Status(enum.StrEnum):
 
 class PartId(NamedTuple):
     epoch: int
-    """Of the feeder that wrote the part, so no two feeders write one path. 0 for an upload."""
+    """The epoch of the feeder that wrote the part, so no two write one path. 0 for an upload."""
     number: int
 
 
@@ -46,7 +46,7 @@ class Parts(Stored, frozen=True):
 
     size_bytes: int = 0
     counts: dict[int, int] = {}
-    """By epoch."""
+    """The number of parts, by epoch."""
 
     def iterate_ids(self) -> Iterator[PartId]:
         for epoch, count in sorted(self.counts.items()):
@@ -111,7 +111,10 @@ class Block(NamedTuple):
     end_offset: int
     first_line_number: int
     first_index: int
-    """Of its first request. Unlike a line number, an index skips empty lines and starts at 0."""
+    """The index of the block's first request.
+
+    Unlike a line number, an index skips empty lines and starts at 0.
+    """
     request_count: int
 
 
@@ -124,7 +127,10 @@ class Ending(Stored, frozen=True):
 
 
 class BatchState(Stored, frozen=True):
-    """It changes only by compare-and-swap. Only a cancel changes it without the latest `epoch`."""
+    """The progress of a batch.
+
+    It changes only by compare-and-swap. Only a cancel changes it without the latest `epoch`.
+    """
 
     batch: Batch
     epoch: int = 0
@@ -133,7 +139,7 @@ class BatchState(Stored, frozen=True):
     """Random, because two feeders could otherwise both take one write for their own claim."""
     blocks: tuple[Block, ...] = ()
     answered_bitmap: bytes = b""
-    """By index: the requests whose results are in `result_parts`."""
+    """One bit for each request whose result is in `result_parts`."""
     result_parts: dict[FileKind, Parts] = {}
     unbilled_ids: tuple[str, ...] = ()
     """The requests in `result_parts` whose receipts may not be committed yet."""
@@ -145,11 +151,11 @@ class BatchState(Stored, frozen=True):
 
 
 class QueueEntry(Stored, frozen=True):
-    """It exists until its batch is finished and billed."""
+    """A batch's entry in its metro's queue. It exists until the batch is finished and billed."""
 
     batch: Batch
-    """As it was created."""
+    """The batch as it was created."""
     key: KeyProof
-    """Of the creator's API key, for calls from the batch's metro. It has no `api_key`."""
+    """The proof of the creator's API key, for calls from the batch's metro. It has no `api_key`."""
     encrypted_api_key: bytes = b""
-    """Only if `key` has no signature."""
+    """Set only if `key` has no signature."""

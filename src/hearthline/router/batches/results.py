@@ -35,7 +35,10 @@ class ResultBuffer:
     def add_result(
         self, index: int, line_number: int, custom_id: str, result: LineResponse | BatchError
     ) -> int:
-        """Return its size. A `BatchError` says why the line has not run."""
+        """Add a line's result, and return its size.
+
+        A `BatchError` says why the line has not run.
+        """
         fields: dict[str, object] = {
             "id": f"batch_req_{self._batch_key}{index:05x}",
             "custom_id": custom_id,

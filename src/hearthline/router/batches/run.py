@@ -54,11 +54,11 @@ _MAX_COMMIT_INTERVAL_S = 30.0
 _COMMIT_INTERVAL_PER_PART_S = 0.01
 """The interval grows with the parts, so that a slow batch has a few thousand at most."""
 _REFRESH_INTERVAL_S = 10.0
-"""Without results to commit. A cancel also wakes the feeder."""
+"""How often the state is read without results to commit. A cancel also wakes the feeder."""
 _RETRY_INTERVAL_S = 1.0
 _RECEIPT_TIMEOUT_S = 3.0
 _MAX_WAITING_LINE_COUNT = 16
-"""Of one batch, ahead of its window."""
+"""The limit on one batch's lines that wait ahead of its window."""
 _EMPTY_FILE = BatchError("empty_file", "The input file has no requests.")
 _INPUT_DELETED = BatchError("input_file_deleted", "The input file was deleted.")
 _OUTPUT_TOO_LARGE = BatchError(
@@ -91,9 +91,10 @@ class RunContext:
 
 
 class BatchRun:
+    """Validates one batch, runs its unanswered lines, and commits and bills their results."""
     def __init__(self, context: RunContext, queued: QueuedBatch) -> None:
         self.unanswered_count = 0
-        """Of a validated input, as of the last commit."""
+        """The lines of a validated input that had no result at the last commit."""
         self._context = context
         self._store = context.store
         self._queued = queued
@@ -170,7 +171,10 @@ class BatchRun:
         return errors
 
     async def _validate_batch(self) -> list[BatchError]:
-        """Its return frees the validator, which has several MiB."""
+        """Validate the input, and return its errors.
+
+        The return frees the validator's several MiB.
+        """
         validator = InputValidator(self._source.endpoint)
         if not await self._supervise_work(self._validate_input(validator)):
             return []
@@ -201,7 +205,10 @@ class BatchRun:
         return not task.cancelled()
 
     async def _should_continue(self) -> bool:
-        """A validation always finishes, because even a cancelled line needs its result."""
+        """Return whether work on the batch goes on.
+
+        A validation always finishes, because even a cancelled line needs its result.
+        """
         if self._state.ending:
             return True
         if not self._state.blocks:
@@ -255,7 +262,10 @@ class BatchRun:
             raise MissingPartError from None
 
     async def _iterate_unanswered_lines(self) -> AsyncIterator[tuple[int, Line]]:
-        """Each line holds memory until it is passed to `_add_result`."""
+        """Yield each line without a result, with its index.
+
+        Each line holds memory until it is passed to `_add_result`.
+        """
         bitmap = self._state.answered_bitmap
         for block in self._state.blocks:
             indexes = range(block.first_index, block.first_index + block.request_count)
@@ -298,7 +308,7 @@ class BatchRun:
         self._context.memory.add_bytes(self._tenant, change)
 
     async def _commit_results(self) -> None:
-        """Also read the state again."""
+        """Store the buffered results, and read the state again."""
         results, self._results = self._results, ResultBuffer(self._queued.key)
         result_parts = dict(self._state.result_parts)
         for kind, lines in results.lines.items():
@@ -337,7 +347,10 @@ class BatchRun:
         return Parts(parts.size_bytes + len(data), {**parts.counts, epoch: first_number + count})
 
     async def _bill_results(self) -> None:
-        """A metro that is down delays only its own receipts."""
+        """Commit the receipts of the stored results.
+
+        A metro that is down delays only its own receipts.
+        """
         unbilled_ids = dict.fromkeys(self._unbilled_ids)
 
         async def commit_receipt(request_id: str) -> None:

@@ -29,9 +29,9 @@ from hearthline.router.requests.interfaces import Submission
 from hearthline.router.rpc.queries import Operation, Query
 
 _DEADLINE_MS = 120_000
-"""After this wait in one metro's queue, a line is placed again."""
+"""The wait in one metro's queue after which a line is placed again."""
 _MAX_FAILURE_COUNT = 3
-"""Of a line's requests that ran, and ended with a 5xx."""
+"""The limit on a line's requests that ran, and ended with a 5xx."""
 _MAX_INCAPABLE_METRO_COUNT = 3
 _METRO_POLL_S = 2.0
 """A router learns the models of other metros only after it has submitted a request."""
@@ -41,7 +41,7 @@ _RERUN_CODES = frozenset(
     each.code for each in (failures.NO_CAPACITY, failures.NEVER_ACKNOWLEDGED, failures.CANCELLED)
 )
 _METRO_CODES = (failures.UNSUPPORTED_CODE, "model_not_found", "context_length_exceeded")
-"""After these refusals, another metro's homes may serve the line."""
+"""The refusals after which another metro's homes may serve the line."""
 
 _logger = logging.getLogger(__name__)
 
@@ -69,6 +69,7 @@ class LineCodec(Protocol):
 
 
 class LineRunner:
+    """Parses, submits and retries a batch's lines, and bills their stored results."""
     def __init__(self, router: Router, codec: LineCodec, pacer: CpuPacer) -> None:
         self._router = router
         self._codec = codec
@@ -78,7 +79,7 @@ class LineRunner:
     async def run_line(
         self, source: LineSource, body: bytes, handle_start: Callable[[], None]
     ) -> LineResponse:
-        """`handle_start` is called whenever the line has found room in its window."""
+        """Run one line to its result. `handle_start` is called whenever it enters a window."""
         try:
             submission = await self._parse_body(source, body)
             outcome = await self._run_submission(source, submission, handle_start)

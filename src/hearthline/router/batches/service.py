@@ -65,6 +65,7 @@ RoutedCall: TypeAlias = Callable[[Caller, str, _A], Awaitable[_R]]
 
 
 class BatchService:
+    """Routes each of the `Operations` to its metro, and owns the feeder and the cleaner."""
     def __init__(self, router: Router, codec: LineCodec) -> None:
         self.metro = router.config.metro
         self.runtime = router.runtime
@@ -149,7 +150,10 @@ class BatchService:
         not_found: Failure,
         reply_lost: Failure | None = None,
     ) -> RoutedCall[_A, _R]:
-        """An operation with `reply_lost` is not repeated. `not_found` is for an unknown metro."""
+        """Return a call that runs `operation` in any metro.
+
+        An operation with `reply_lost` is not repeated. `not_found` is for an unknown metro.
+        """
         router, name = self._router, f"batches.{operation.__name__}"
         method = StreamMethod[_RemoteCall[_A], None, _R](
             name, _RemoteCall[argument_type], None, result_type, is_fleet_wide=True

@@ -59,12 +59,15 @@ class QueuedBatch(NamedTuple):
 class Check(NamedTuple):
     due_archive_s: int
     key: str
-    """Of a batch, of a deleted file or of data, or the hash of an idempotency key."""
+    """The key of a batch, of a deleted file or of data, or the hash of an idempotency key."""
     tenant: str
 
 
 class BatchStore:
-    """Each method may raise one of `OUTAGE_ERRORS`."""
+    """Reads and writes the objects of files and batches.
+
+    Each method may raise one of `OUTAGE_ERRORS`.
+    """
 
     def __init__(self, objects: ObjectStore, journal: Store, state: JournalState) -> None:
         self._objects = objects
@@ -73,7 +76,7 @@ class BatchStore:
         self._archive_name = ""
         """The metro's first name."""
         self._cluster_id: int | None = None
-        """Of the journal from which `_time_offset_s` was read."""
+        """The cluster ID of the journal from which `_time_offset_s` was read."""
         self._time_offset_s = 0.0
 
     async def read_time_s(self) -> float:

@@ -23,7 +23,10 @@ _TIMED_OUT = Failure(408, "request_body_timeout", f"The upload took over {UPLOAD
 
 
 class FileWriter:
-    """Its methods raise as those of `Operations` do. The caller must end with `close`."""
+    """Writes one uploaded file.
+
+    Its methods raise as those of `Operations` do. The caller must end with `close`.
+    """
 
     def __init__(
         self, tenant: str, store: BatchStore, operations: Operations, runtime: Runtime

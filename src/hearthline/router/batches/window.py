@@ -22,7 +22,7 @@ _POLL_INTERVAL_S = 0.25
 
 
 class LineMemory:
-    """Of the lines that have been read, and of the results that are not yet stored.
+    """Limits the memory of the lines that have been read, and of the results not yet stored.
 
     Lines can wait for hours. So a tenant that holds nothing may exceed the budget, up to its
     double.
@@ -34,7 +34,10 @@ class LineMemory:
         self.add_bytes = self._budget.add_amount
 
     async def acquire_bytes(self, tenant: str, byte_count: int) -> None:
-        """A tenant's batches take turns. `add_bytes` releases the bytes."""
+        """Wait for `byte_count` bytes, which `add_bytes` releases.
+
+        A tenant's batches take turns.
+        """
         budget = self._budget
         async with self._locks.setdefault(tenant, asyncio.Lock()):
             while not (
@@ -49,7 +52,7 @@ class LineMemory:
 class _MetroUse:
     line_count: int = 0
     starting_count: int = 0
-    """Of the submissions without an answer."""
+    """The submissions without an answer."""
     max_starting_count: int = 1
     """Slow start, so that a rate limit or an outage refuses few submissions."""
     paused_until: float = -math.inf
@@ -71,7 +74,7 @@ class Window:
         self._has_changed = asyncio.Event()
 
     def list_metros(self) -> list[str]:
-        """Return those that have the model. If none is known to, return all."""
+        """Return the metros that have the model, or all if none is known to."""
         if (now := self._get_time()) > self._counted_at + _POLL_INTERVAL_S:
             self._slot_counts, self._counted_at = self._count_slots(), now
         return [m for m, count in self._slot_counts.items() if count] or list(self._slot_counts)
@@ -90,7 +93,7 @@ class Window:
                     await asyncio.wait_for(self._has_changed.wait(), _POLL_INTERVAL_S)
 
     def start_line(self, metro: str) -> None:
-        """It must be followed by `finish_submission`, and then by `finish_line`."""
+        """Count a line in `metro`. `finish_submission` and then `finish_line` must follow."""
         use = self._uses[metro]
         use.line_count += 1
         use.starting_count += 1

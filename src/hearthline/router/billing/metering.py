@@ -58,7 +58,10 @@ _READ_COSTS = FirstRouterMethod[tuple[int, list[str]], list[int]](
 
 
 class Metering:
-    """A meter starts at its first use, so a fleet without queries and spend limits runs none."""
+    """Answers queries of a tenant's usage and costs across the fleet.
+
+    A meter starts at its first use, so a fleet without queries and spend limits runs none.
+    """
 
     def __init__(
         self,
@@ -81,7 +84,7 @@ class Metering:
         self._has_failed = False
         self._query_slots = asyncio.Semaphore(_MAX_RUNNING_QUERIES)
         self._tenant_locks = weakref.WeakValueDictionary[str, asyncio.Lock]()
-        """Only their holders wait for a slot, so the tenants take turns."""
+        """One lock for each tenant. Only its holder waits for a slot, so the tenants take turns."""
         first_routers.register_handler(_READ_USAGE, self._answer_usage)
         first_routers.register_handler(_READ_COSTS, self._answer_costs)
 

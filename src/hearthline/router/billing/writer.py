@@ -30,7 +30,7 @@ class DeliveryWriter:
 
     def __init__(self, journal: OutcomeStore, membership: Membership, runtime: Runtime) -> None:
         self.task: asyncio.Task[None] | None = None
-        """It runs while any receipt is pending."""
+        """The writing task, which runs while any receipt is pending."""
         self._journal = journal
         self._membership = membership
         self._runtime = runtime

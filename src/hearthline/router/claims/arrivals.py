@@ -14,7 +14,7 @@ from hearthline.router.rpc.peers import Peers
 from hearthline.runtime import Runtime
 
 _MEMORY_S = 3.0
-"""By then the first call has committed its claim, or has been refused."""
+"""The time by which the first call has committed its claim, or has been refused."""
 _MAX_KEY_COUNT = 20_000
 _MAX_QUIET_S = 0.15
 """A failed router stays a member for seconds, in which its keys would get no early grant."""

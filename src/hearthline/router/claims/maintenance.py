@@ -28,13 +28,16 @@ _CHECK_INTERVAL_S = 0.1
 _SYNC_INTERVAL_S = 2.0
 _CONFLICT_DELAY_S = 2.0
 _CHANGE_DURATION_S = 5.0
-"""For this long after a change of the table or the homes, a metro syncs at each check."""
+"""How long after a change of the table or the homes a metro syncs at each check."""
 
 _logger = logging.getLogger(__name__)
 
 
 class ClaimMaintenance:
-    """Every router reads the table's state. The first member of the metro does the rest."""
+    """Follows the key homes, rebuilds a recovered table of claims, and sweeps it.
+
+    Every router reads the table's state. The first member of the metro does the rest.
+    """
 
     def __init__(
         self,
@@ -77,7 +80,10 @@ class ClaimMaintenance:
             await asyncio.sleep(_CHECK_INTERVAL_S)
 
     async def sweep_claims(self) -> None:
-        """Journal time selects the slice, so that a new first member continues the sweep."""
+        """Sweep the slices in turn, until cancelled.
+
+        Journal time selects the slice, so that a new first member continues the sweep.
+        """
         step_s, next_step = SWEEP_DURATION_S / SLICE_COUNT, None
         while True:
             await asyncio.sleep(step_s)
@@ -135,7 +141,10 @@ class ClaimMaintenance:
             await self._write_state(updated, result)
 
     async def _remove_run_margin(self, state: TableState, time_s: float) -> TableState:
-        """Once the journal has no unfinished request, the earlier ones end with their retention."""
+        """Return `state` with an earlier settlement time, if that is safe.
+
+        Once the journal has no unfinished request, the earlier ones end with their retention.
+        """
         expiry_s = state.settled_journal_s or 0.0
         settled_s = max(
             expiry_s - RUN_MARGIN_S,
@@ -178,7 +187,10 @@ class ClaimMaintenance:
         await self._table.read_state()
 
     async def _rebuild_claims(self, read: Result, view: JournalView) -> None:
-        """The archiver's fence must exist, so that the log has all that earlier journals wrote."""
+        """Restore the claims of a recovered journal.
+
+        The archiver's fence must exist, so that the log has all that earlier journals wrote.
+        """
         position = view.require_position()
         if not self._rebuild or self._rebuild.cluster_id != view.cluster_id:
             _logger.warning("rebuilding the idempotency claims of a recovered journal")

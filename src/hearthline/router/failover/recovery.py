@@ -27,17 +27,17 @@ _RESWEEP_DELAY_S = 0.5
 _NO_FLEET_PASS_COUNT = 12
 """Passes that a router without homes leaves to others before it claims orphans itself."""
 _MAX_CLAIM_BYTES = 4 << 20
-"""Of the prompts that are being read: for started requests, and again for queued flex work."""
+"""The limit on the prompts being read, for started requests and again for queued flex work."""
 _UNCLAIMED_RETRY_DELAY_S = 0.5
 _PROBE_TIMEOUT_S = 0.5
-"""Beyond two round trips."""
+"""The time that a probe may take beyond two round trips."""
 _PROBE_POLL_INTERVAL_S = 0.05
 
 _logger = logging.getLogger(__name__)
 
 
 def _is_queued_flex(record: Record) -> bool:
-    """Only flex work is created without a node."""
+    """Return whether `record` is queued flex work. Only that is created without a node."""
     return record.node_id is None and record.attempt == 1
 
 
@@ -60,7 +60,7 @@ class Recovery:
         self._queued_claims = ByteLimiter(_MAX_CLAIM_BYTES)
         self._claiming_ids: set[str] = set()
         self._unclaimed_ids = defaultdict[str, set[str]](set)
-        """By node: the requests that it has reported, and that are being taken over."""
+        """The requests that each node has reported, and that are being taken over."""
         self._was_sweep_interrupted = False
 
     def request_sweep(self) -> None:
@@ -109,7 +109,10 @@ class Recovery:
         return is_taken
 
     async def probe_node(self, node_id: str) -> bool:
-        """The link to a dead home may not have timed out yet."""
+        """Return whether the node answers a ping.
+
+        The link to a dead home may not have timed out yet.
+        """
         if not (node := self._fleet.nodes.get(node_id)):
             return False
         sent_at = self._runtime.get_time()
@@ -173,7 +176,10 @@ class Recovery:
         return has_orphans
 
     def _is_orphan(self, current: VersionedRecord) -> bool:
-        """This is a guess from stale knowledge. The claim's conditions make it safe."""
+        """Return whether the record has no live owner.
+
+        This is a guess from stale knowledge. The claim's conditions make it safe.
+        """
         owner = current.record.owner
         if owner == self._membership.session_id:
             return current.request_id not in self._requests.by_id

@@ -22,14 +22,14 @@ from hearthline.store.interface import StoreUnavailableError
 _TRANSFER_PEER_COUNT = 4
 _OFFER_RETRY_DELAY_S = 0.3
 _REDIAL_TIMEOUT_S = UNCLAIMED_TIMEOUT_S - LINK_TIMEOUT_S - 1.0
-"""From the timeout of a link until a second before its home stops the attempts."""
+"""The time from a link's timeout until a second before its home stops the attempts."""
 _REDIAL_POLL_INTERVAL_S = 0.1
 _ISOLATION_TIMEOUT_S = 2.0
 _WAIT_CHECK_INTERVAL_S = 2.0
 """A request is offered once two consecutive checks have found it waiting."""
 _MAX_LISTED_GPU_COUNT = 4096
 _MAX_WAITING_OFFER_COUNT = 64
-"""For each check."""
+"""The limit on the waiting requests that one check offers."""
 
 _logger = logging.getLogger(__name__)
 
@@ -205,7 +205,10 @@ class Transfers:
             request.handle_event(events.OwnershipLost())
 
     async def _check_isolation(self) -> None:
-        """Without homes, keep the requests only if another router answers and has none either."""
+        """End the session of a router that alone has no home.
+
+        Without homes, keep the requests only if another router answers and has none either.
+        """
         answers = await self._ask_peers(self._sample_addresses(), _HAS_HOMES, None)
         is_unanswered = answers and answers.count(None) == len(answers)
         if (any(answers) or is_unanswered) and not self._fleet.nodes:

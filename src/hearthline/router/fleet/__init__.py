@@ -1,1 +1,1 @@
-"""This router's links to homes, and its estimates of them."""
+"""A router's links to homes, and its estimates of them."""

@@ -34,9 +34,9 @@ HEALED_LOG_MESSAGE = "link healed"
 _CHECKED_LINK_COUNT = 8
 _LINK_CHANGE_TIME_CONSTANT_S = 2.0
 _REDIAL_TIMEOUT_S = 30.0
-"""For this long after its link has closed, a node may be merely restarting."""
+"""How long after its link has closed a node may be merely restarting."""
 _ABSENCE_TIMEOUT_S = 3600.0
-"""For this long after that, its capabilities make a refusal temporary."""
+"""How long a node's capabilities then still make a refusal temporary."""
 
 _REPEAT_INTERVAL_S = LINK_TIMEOUT_S / 2
 """Such a link counts as idle here, but its node closes it after `LINK_TIMEOUT_S` of silence."""
@@ -63,7 +63,7 @@ class Fleet:
         self.unclaimed_listeners: list[Callable[[str, Sequence[str]], None]] = []
         """Called with a node's ID and its `Report.unclaimed_ids`."""
         self.withholding_reasons: dict[str, set[str]] = {}
-        """By the ID of each node that keeps its attempts and gets no new ones."""
+        """Why a node keeps its attempts and gets no new ones, by node ID."""
         self.prefixes = PrefixIndex()
         self.loop_lag = LoopLag()
         """The router's own delay, which no link must be blamed for."""
@@ -75,7 +75,7 @@ class Fleet:
         """Returns the unrevoked homes that have ever linked to a router of this metro."""
         self.observer: WorkObserver | None = None
         self.handle_call: Callable[[NodeLink, Call | Reply], None] | None = None
-        """This and `observer` apply to the links that open afterwards."""
+        """Like `observer`, it applies to the links that open after it is set."""
         self._started_at = runtime.get_time()
         self._metro = metro
         self._runtime = runtime
@@ -83,7 +83,7 @@ class Fleet:
         self._links: dict[NodeLink, None] = {}
         self.poller = LinkPoller(self._links, runtime.get_time)
         self._unlinked_nodes: dict[str, UnlinkedNode] = {}
-        """By node ID, oldest first."""
+        """The nodes whose links have closed, by node ID, oldest first."""
         self._reputations = defaultdict[str, Reputation](Reputation)
         self._kv_cache_bits: Mapping[str, int] = {}
         self._known_models: set[str] = set()
@@ -262,7 +262,7 @@ class SessionReports:
     def __init__(self, membership: Membership) -> None:
         self._membership = membership
         self._warned_nodes: dict[NodeLink, float] = {}
-        """With the `Membership.renewed_at` of each one's latest warning."""
+        """The `Membership.renewed_at` of each node's latest warning."""
         self._repeat_at = 0.0
 
     def publish_state(self, nodes: Iterable[NodeLink], now: float) -> None:

@@ -18,14 +18,14 @@ class HomeState(enum.StrEnum):
     """The first state that applies, in this order."""
 
     PENDING = "pending"
-    """It has a valid enrolment token, which it has not used."""
+    """The home has a valid enrolment token, which it has not used."""
     GONE = "gone"
-    """It is enrolled or has had a link, and now has none that answers."""
+    """The home is enrolled or has had a link, and now has none that answers."""
     QUARANTINED = "quarantined"
-    """It failed an audit."""
+    """The home failed an audit."""
     DRAINED = "drained"
     CAPPED = "capped"
-    """Its power lease, or a failed engine, allows fewer slots than it has."""
+    """The power lease, or a failed engine, allows fewer slots than the home has."""
     GRAY = "gray"
     BUSY = "busy"
     """At least one slot is in use."""
@@ -43,11 +43,13 @@ class Homes:
         self._metro = metro
         self.revoked_ids: Collection[str] = ()
         self.enrolled_ids: set[str] = set()
-        """Of this metro."""
+        """The enrolled homes of this metro."""
         self._registry = Registry()
         self.is_trust_revoked: Callable[[Identity], bool] = lambda home: False
         self._early_links: dict[str, Link] | None = {}
-        """By ID, until the registry is first verified. They get no work, and may yet be refused.
+        """The links opened before the registry is first verified, by ID.
+
+        They get no work, and may yet be refused.
 
         An earlier refusal could be wrong, and would make the home back off for minutes.
         """
@@ -55,7 +57,7 @@ class Homes:
         fleet.list_enrolled_ids = lambda: self.enrolled_ids
 
     def apply_registry(self, registry: Registry, changed_ids: Collection[str] | None) -> None:
-        """`changed_ids` are the homes whose entries have changed. None is all."""
+        """Apply the registry to the homes of `changed_ids`, or to all if that is None."""
         if changed_ids is None:
             changed_ids = [*registry.homes, *registry.drained_homes, *self.metros]
             changed_ids += sorted(self.enrolled_ids | self._drained_ids)
@@ -101,7 +103,10 @@ class Homes:
             self.metros[link.peer.name] = link.peer.metro
 
     def _check_open_link(self, node: NodeLink) -> None:
-        """A link outlasts renewals. It joins the fleet only with its `Hello`, which may be late."""
+        """Check a link again if its home is revoked or replaced.
+
+        A link outlasts renewals. It joins the fleet only with its `Hello`, which may be late.
+        """
         if node.node_id in self.revoked_ids or self._registry.is_replaced(node.link.peer):
             self.admit_link(node.link)
 

@@ -40,7 +40,7 @@ MAX_MESSAGES_PER_S = 10_000
 """Twice what two of the fastest GPUs send without coalescing. A dropped event counts too."""
 
 _UNSUPPORTED_RELEASE_PREFIX = "0.7."
-"""Its agents speak protocol 2, but omit token counts on which the routers rely."""
+"""Agents of this release speak protocol 2, but omit token counts on which the routers rely."""
 _MAX_MESSAGE_BURST = MAX_MESSAGES_PER_S * LINK_TIMEOUT_S
 _PING_INTERVAL_S = 1.0
 _PING_TICK_COUNT = round(_PING_INTERVAL_S / TICK_INTERVAL_S)
@@ -107,7 +107,7 @@ class GpuKind(NamedTuple):
     capabilities: frozenset[Capability] | None
     """None until its agent has identified the engine."""
     is_assumed: bool
-    """Its agent is of release 0.8.0, and has not reported `capabilities`."""
+    """Whether the agent is of release 0.8.0, and has not reported `capabilities`."""
 
     def can_serve(self, required: Sequence[Capability]) -> bool:
         return (self.capabilities or frozenset()).issuperset(required)
@@ -148,13 +148,16 @@ class Gpu:
             hashlib.sha256(f"{node.node_id}/{index}".encode()).digest()[:7]
         )
         self.is_withheld = False
-        """Then it gets no new work. Call `Fleet.update_node` after a change."""
+        """Whether the GPU gets no new work. Call `Fleet.update_node` after a change."""
         self.reserve_rank = 1.0
-        """Between 0 and 1. A tenant's reserve is the GPUs below its reserve fraction."""
+        """A rank between 0 and 1. A tenant's reserve is the GPUs below its reserve fraction."""
 
 
 class NodeLink:
-    """Passes each reply to the receiver of its handle. Replies for other handles are dropped."""
+    """One node's GPUs, health and reputation, and the handler of its link.
+
+    Passes each reply to the receiver of its handle. Replies for other handles are dropped.
+    """
 
     __slots__ = (
         "_counted_since",
@@ -211,7 +214,7 @@ class NodeLink:
         """Gets the messages of the calls in `protocol.home_calls`."""
         self.silent_tick_count = 0
         self.tick_at = 0.0
-        """Until then, `handle_tick` has nothing to do unless the link has receivers."""
+        """The time before which `handle_tick` has nothing to do, unless the link has receivers."""
         self._fleet = fleet
         self._get_time = get_time
         self._get_input_wait_s = get_input_wait_s
@@ -311,7 +314,10 @@ class NodeLink:
             receiver.handle_link_close(reason)
 
     def _check_message_rate(self) -> None:
-        """This cannot wait for a tick, because a flood may keep the ticks from running."""
+        """Raise `ProtocolError` if the node floods the link.
+
+        This cannot wait for a tick, because a flood may keep the ticks from running.
+        """
         now = self._get_time()
         if self._message_count > MAX_MESSAGES_PER_S * (now - self._counted_since):
             self.reputation.record_flood(now)

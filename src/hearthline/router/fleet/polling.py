@@ -10,7 +10,10 @@ from collections.abc import Callable, Collection
 from hearthline.router.fleet.node_link import TICK_INTERVAL_S, NodeLink
 
 STEP_S = 0.05
-"""At most `HEALTHY_RTT_S`, so that every reply of a slower link is timed exactly."""
+"""The interval of the polls.
+
+It is at most `HEALTHY_RTT_S`, so that every reply of a slower link is timed exactly.
+"""
 MIN_REQUEST_COUNT = 32
 """Polling starts with this many requests, and stops below half of them."""
 

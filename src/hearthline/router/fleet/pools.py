@@ -19,7 +19,10 @@ _FREE_SLOTS_LIFETIME_S = 0.2
 _BEST_RATE_QUANTILE = 0.98
 """Rates above this quantile count as that quantile, so a few false reports change nothing."""
 _FAST_RATE_RATIO = 1.25
-"""Of the mean prefill rate. It is beyond the variation among GPUs of one model."""
+"""The multiple of the mean prefill rate above which a GPU is fast.
+
+It is beyond the variation among GPUs of one model.
+"""
 _OUTPUT_SAMPLE_COUNT = 100
 _INEXACT_WHEN_ASSUMED = frozenset({Capability.TOOLS, Capability.STRUCTURED_OUTPUT})
 """An agent of release 0.8.0 can change such an answer without an error."""

@@ -70,7 +70,10 @@ class PrefixIndex:
 
     def __init__(self) -> None:
         self.holders: dict[int, Gpu | list[Gpu]] = {}
-        """By fingerprint. Most prefixes have one holder, and a list would double their memory."""
+        """The GPUs by fingerprint.
+
+        Most prefixes have one holder, and a list would double their memory.
+        """
         self.positions_by_gpu: dict[Gpu, dict[int, int]] = {}
         """The GPU's index among the holders of each of its fingerprints, oldest first."""
         self.follow_up_rates: dict[Gpu, DecayingSum] = {}

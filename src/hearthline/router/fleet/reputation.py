@@ -27,7 +27,7 @@ class Reputation:
         self.recent_cuts = DecayingSum(parameters.CUT_TIME_CONSTANT_S)
         """Power cuts, which are no fault but predict further ones."""
         self.expires_at = -math.inf
-        """After this time, the penalty and `recent_cuts` are negligible."""
+        """The time after which the penalty and `recent_cuts` are negligible."""
         self._penalty = DecayingSum(_PENALTY_HALF_LIFE_S / math.log(2))
         self._lost_at = -math.inf
         self._banned_until = -math.inf
@@ -36,7 +36,10 @@ class Reputation:
         return now < self._banned_until
 
     def get_penalty_s(self, now: float) -> float:
-        """One second costs as much as a first token that misses the target."""
+        """Return the home's penalty.
+
+        One second costs as much as a first token that misses the target.
+        """
         return self._penalty.get_value(now)
 
     def has_repeated_faults(self, now: float) -> bool:
@@ -64,7 +67,10 @@ class Reputation:
         self._lost_at = now
 
     def record_slow_output(self, now: float) -> None:
-        """Repeats do not add up, because one pause of an engine delays all of its streams."""
+        """Raise the penalty for slow output.
+
+        Repeats do not add up, because one pause of an engine delays all of its streams.
+        """
         self._add_penalty(max(0.0, _SLOW_OUTPUT_PENALTY_S - self.get_penalty_s(now)), now)
 
     def record_cut(self, now: float) -> None:

@@ -22,14 +22,14 @@ from hearthline.router.requests.interfaces import RequestHandle, Submission, get
 from hearthline.router.rpc.methods import PeerReplyLostError, PeerUnavailableError
 
 _ANSWER_TIMEOUT_S = TARGET_FIRST_TOKEN_S - 0.01
-"""From the arrival of an interactive request until another metro must have answered it."""
+"""The time from an interactive request's arrival until another metro must have answered it."""
 _CONFIRMATION_TIMEOUT_S = 1.0
-"""From a request's arrival."""
+"""The timeout of a confirmation, from the request's arrival."""
 _MIN_CONFIRMATION_TIMEOUT_S = 0.5
 _UNREADY_CODES = frozenset(
     each.code for each in (failures.DRAINING, failures.NOT_READY, failures.JOURNAL_UNAVAILABLE)
 )
-"""After these, a router is avoided until its next poll."""
+"""The refusals after which a router is avoided until its next poll."""
 
 
 class _MayBeRunningError(RequestError):
@@ -102,7 +102,10 @@ class Forwarder:
         return model in self._owner.load_meter.compute_load(self._runtime.get_time()).busy_models
 
     def select_turn_metro(self, tenant: str, model: str, parent_metro: str) -> str | None:
-        """A turn leaves its parent's metro if that lacks the model or has been drained."""
+        """Return the metro of a conversation's next turn, or None for any.
+
+        A turn leaves its parent's metro if that lacks the model or has been drained.
+        """
         if not (routing := self._get_routing()):
             return self._metro
         weighted_metros = (metro for metro, weight in routing.weights.items() if weight)

@@ -81,7 +81,10 @@ class Owner:
     async def _serve_submission(
         self, forwarded: ForwardedSubmission, call: IncomingCall[SubmissionItem]
     ) -> SubmissionResponse:
-        """A request without a key runs only once its forwarder has the answer, and so one ID."""
+        """Serve one forwarded submission.
+
+        A request without a key runs only once its forwarder has the answer, and so one ID.
+        """
         answer = await self._answer_submission(forwarded, call)
         if not (info := answer.info) or answer.is_repeat:
             return answer
@@ -111,7 +114,7 @@ class Owner:
     async def _answer_submission(
         self, forwarded: ForwardedSubmission, call: IncomingCall[SubmissionItem]
     ) -> SubmissionAnswer:
-        """A forwarded submission is never forwarded again."""
+        """Run a forwarded submission in this metro. It is never forwarded again."""
         submission = replace(forwarded.submission, needs_confirmation=True, is_forwarded=True)
         try:
             self._check_submission(submission, forwarded.clock_id, call.caller_metro)

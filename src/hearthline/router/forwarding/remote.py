@@ -39,7 +39,7 @@ class ForwardedCall:
         """What arrives before `read_outcome`, which the submitter calls without delay."""
 
     async def submit(self, submission: Submission, timeout_s: float | None) -> SubmissionAnswer:
-        """Raises `TimeoutError` or `PeerUnavailableError` without an answer."""
+        """Return the other metro's answer, or raise `TimeoutError` or `PeerUnavailableError`."""
         self._task = self._runtime.spawn_task(self._run_call(submission))
         try:
             async with asyncio.timeout(timeout_s) as self._timeout:

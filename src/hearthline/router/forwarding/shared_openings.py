@@ -18,7 +18,10 @@ _TIME_CONSTANT_S = 60.0
 _MIN_BRANCH_COUNT = 8
 """More than the edits and regenerations of one conversation."""
 _MIN_SHARE = 0.0025
-"""Of this router's requests. A rarer prefix keeps its one cache, as it cannot fill a metro."""
+"""The least share of this router's requests that is spread.
+
+A rarer prefix keeps its one cache, as it cannot fill a metro.
+"""
 _RELEASE_FACTOR = 0.25
 """A prefix stays shared down to this part of the thresholds, since each change loses caches."""
 
@@ -65,7 +68,10 @@ class SharedOpenings:
         return Route(route.digest + suffix)
 
     def _build_suffix(self, next_checksum: int | None, idempotency_key: str | None) -> bytes:
-        """A request that is shared as a whole has no cache of its own. Its repeat follows it."""
+        """Return the bytes that distinguish a request from those with the same opening.
+
+        A request that is shared as a whole has no cache of its own. Its repeat follows it.
+        """
         if next_checksum is not None:
             return next_checksum.to_bytes(4)
         if idempotency_key:

@@ -48,7 +48,10 @@ class AvailabilityMonitor:
         self._router = router
         self._recorder = recorder
         self._states: dict[GpuKey, _ProbeState] = {}
-        """They outlast a link, or a home could replace a failed probe by dialling again."""
+        """Each GPU's probe state.
+
+        It outlasts a link, or a home could undo a failure by redialling.
+        """
         self._sampled_at = router.runtime.get_time()
 
     async def run(self) -> None:
@@ -79,7 +82,10 @@ class AvailabilityMonitor:
                 router.runtime.spawn_task(self._probe_gpu(gpu, state))
 
     def _list_offering_gpus(self, now: float) -> list[Gpu]:
-        """A GPU that is full or runs flex work is available only through its attempts."""
+        """Return the GPUs that this router samples, and that offer a slot.
+
+        A GPU that is full or runs flex work is available only through its attempts.
+        """
         router, fleet = self._router, self._router.fleet
         router_ids = tuple(member.router_id for member in router.membership.members.values())
         return [
@@ -96,7 +102,10 @@ class AvailabilityMonitor:
         ]
 
     async def _probe_gpu(self, gpu: Gpu, state: _ProbeState) -> None:
-        """The prompt's size varies, so that a home cannot accept only small requests."""
+        """Send a probe to `gpu`, and record its result.
+
+        The prompt's size varies, so that a home cannot accept only small requests.
+        """
         runtime = self._router.runtime
         await asyncio.sleep(MAX_PROBE_DELAY_S * runtime.rng.random())
         words = runtime.rng.choices(_WORDS, k=runtime.rng.randint(10, _MAX_PROBE_WORDS))
@@ -109,7 +118,8 @@ class AvailabilityMonitor:
 
 @functools.lru_cache(maxsize=8192)
 def _select_router(node_id: str, router_ids: tuple[str, ...]) -> str:
-    """Rendezvous hashing: a router's start or end moves only its own homes."""
+    """Select a home's router by rendezvous hashing, so a start or an end moves only its own homes.
+    """
     return max(
         router_ids,
         key=lambda router_id: hashlib.sha256(f"{router_id}/{node_id}".encode()).digest(),

@@ -36,11 +36,11 @@ class HomeCalls:
         self._read_lock = asyncio.Lock()
         self._expires_at = -math.inf
         self._snapshot: tuple[dict[str, Month], Schedule, float] | None = None
-        """With its wall time. None after a failure."""
+        """The months and the pay schedule, with their wall time. None after a failure."""
         router.fleet.handle_call = self._handle_message
 
     async def read_logs(self, node: NodeLink, query: LogQuery) -> LogPage:
-        """The texts are the home's, and may contain control characters."""
+        """Fetch a page of the home's logs. Its texts may contain control characters."""
         key = node, node.allocate_handle()
         self._replies[key] = asyncio.Future()
         node.link.send(Call(key[1], READ_LOGS, msgspec.msgpack.encode(query)))

@@ -12,18 +12,18 @@ _BUCKET_S = 10.0
 
 
 class HomeFigures(msgspec.Struct, omit_defaults=True, gc=False):
-    """Of the attempts that have ended, with canaries and probes."""
+    """Counts of a home's attempts that have ended, with canaries and probes."""
 
     attempts: int = 0
     completed: int = 0
     late: int = 0
-    """Their first token missed the deadline of an interactive stream."""
+    """The attempts whose first token missed the deadline of an interactive stream."""
     missed: int = 0
     """Late, or lost for a cause other than the request itself, a preemption or a handover."""
     lost: dict[str, int] | None = None
-    """By `LossCause`."""
+    """The lost attempts, by `LossCause`."""
     started: int = 0
-    """Those with a first token, unless they were adopted, canaries or probes."""
+    """The attempts with a first token, unless they were adopted, canaries or probes."""
     first_token_ms: int = 0
     """The sum over `started`, from the grant."""
     decode_ms: int = 0
@@ -52,7 +52,7 @@ class HomeFigures(msgspec.Struct, omit_defaults=True, gc=False):
 class RecentFigures:
     def __init__(self) -> None:
         self._buckets: dict[float, defaultdict[str, HomeFigures]] = {}
-        """By their start, oldest first."""
+        """The buckets by their start, oldest first."""
         self._current = defaultdict[str, HomeFigures](HomeFigures)
         self._current_ends_at = 0.0
 
@@ -64,7 +64,7 @@ class RecentFigures:
         return self._current[node_id]
 
     async def sum_window(self, window_s: float, now: float) -> dict[str, HomeFigures]:
-        """The result can include up to `_BUCKET_S` before the window."""
+        """Return each home's sums for `window_s`. They can include up to `_BUCKET_S` before it."""
         sums = defaultdict[str, HomeFigures](HomeFigures)
         for started_at, bucket in list(self._buckets.items()):
             if started_at + _BUCKET_S > now - window_s:

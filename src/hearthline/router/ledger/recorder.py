@@ -44,7 +44,7 @@ class _EndedAttempt(msgspec.Struct, gc=False):
 
 
 class Recorder:
-    """The fleet's `WorkObserver`."""
+    """Records each GPU's attempts, tokens and availability, as the fleet's `WorkObserver`."""
 
     def __init__(self, metro: str, fleet: Fleet, runtime: Runtime) -> None:
         self._metro = metro
@@ -92,7 +92,7 @@ class Recorder:
         self._deltas[self._metro, int(self._runtime.get_wall_time() // HOUR_S)].streams = counts
 
     def sum_recent_figures(self, window_s: float) -> Awaitable[dict[str, HomeFigures]]:
-        """Return those of this metro's homes."""
+        """Return the recent figures of this metro's homes."""
         self._add_batch()
         return self._recent.sum_window(window_s, self._runtime.get_time())
 
@@ -162,5 +162,8 @@ class Recorder:
 
 
 def _get_gpu(attempt: Attempt) -> Gpu:
-    """An adopted attempt counts for its home's first GPU, because its own is unknown."""
+    """Return the GPU for which `attempt` counts.
+
+    An adopted attempt counts for its home's first GPU, because its own is unknown.
+    """
     return attempt.node.gpus[attempt.gpu_index or 0]

@@ -27,7 +27,7 @@ from hearthline.store.interface import StoreUnavailableError
 WRITE_INTERVAL_S = 30.0
 """A router's crash loses the observations of at most this long, while the store is available."""
 MAX_QUEUED_BYTES = 64 << 20
-"""For each metro. Beyond it, the oldest unwritten deltas are dropped."""
+"""The limit for each metro, beyond which the oldest unwritten deltas are dropped."""
 
 _MERGE_INTERVAL_S = 300.0
 _ROUTER_TIMEOUT_S = 1.5
@@ -48,12 +48,14 @@ class _EncodedDelta(msgspec.Struct, frozen=True):
 _WRITE_DELTA = StreamMethod[_EncodedDelta, None, bool](
     "write_delta", _EncodedDelta, None, bool, is_fleet_wide=True
 )
-"""It has no items. Only the handler of such a method learns the caller's metro."""
+"""A stream method without items, because only such a handler learns the caller's metro."""
 _FLUSH = Method[None, bool]("flush_ledger", None, bool)
 _SUM_RECENT = Method[float, dict[str, HomeFigures]]("sum_recent", float, dict[str, HomeFigures])
 
 
 class LedgerService:
+    """Queues and writes this router's deltas, merges the metro's, and opens the ledger for reads.
+    """
     def __init__(self, router: Router) -> None:
         self.recorder = router.fleet.observer = Recorder(
             router.config.metro, router.fleet, router.runtime
@@ -66,7 +68,7 @@ class LedgerService:
         self._router = router
         self._store: LedgerStore | None = None
         self._queues = defaultdict[str, deque[_EncodedDelta]](deque)
-        """By metro, oldest first."""
+        """Each metro's unwritten deltas, oldest first."""
         self._writes: dict[str, asyncio.Task[bool]] = {}
         self._recorded_streams: dict[str, float] = {}
         self._merge: asyncio.Task[ObjectStoreUnavailableError | None] | None = None
@@ -110,7 +112,7 @@ class LedgerService:
         return problems
 
     async def open_store(self) -> LedgerStore:
-        """The ledger has the archive's name, which a renamed metro keeps."""
+        """Return the ledger's store. It has the archive's name, which a renamed metro keeps."""
         router = self._router
         if not self._store:
             archive, _ = await open_archive(router.store, router.objects)
@@ -118,7 +120,7 @@ class LedgerService:
         return self._store
 
     async def open_current_store(self, max_age_s: float) -> LedgerStore:
-        """First merge what the metro's routers had observed `max_age_s` ago.
+        """Return the store, after merging what the metro's routers had observed `max_age_s` ago.
 
         The merge continues if the caller is cancelled, so a repeated call makes progress.
         """
@@ -191,7 +193,10 @@ class LedgerService:
                 self._writes[metro] = runtime.spawn_task(self._write_queue(queue))
 
     async def _write_queue(self, queue: deque[_EncodedDelta]) -> bool:
-        """After a failure, the next flush repeats the delta under the same name."""
+        """Write the deltas in `queue`, and return whether all were written.
+
+        After a failure, the next flush repeats the delta under the same name.
+        """
         while queue:
             try:
                 await self._write_delta(delta := queue[0])
@@ -202,7 +207,10 @@ class LedgerService:
         return True
 
     async def _write_delta(self, delta: _EncodedDelta) -> None:
-        """A router's credential for the object store covers only its own metro."""
+        """Write `delta` to this metro's ledger, or send it to a router of its own metro.
+
+        A router's credential for the object store covers only its own metro.
+        """
         router = self._router
         if delta.metro == router.config.metro:
             await (await self.open_store()).write_delta(delta.name, delta.data)
@@ -215,7 +223,10 @@ class LedgerService:
         raise PeerUnavailableError
 
     async def _accept_delta(self, delta: _EncodedDelta, call: IncomingCall[None]) -> bool:
-        """Only neighbours use this metro's homes, so no other metro may change their pay."""
+        """Write a neighbour's `delta`, and return whether it was stored.
+
+        Only neighbours use this metro's homes, so no other metro may change their pay.
+        """
         config = self._router.config
         is_neighbour = any(m.is_neighbour and m.name == call.caller_metro for m in config.metros)
         if is_neighbour and delta.metro == config.metro:

@@ -50,7 +50,7 @@ class Window:
         self._total = 0.0
 
     def add_amount(self, amount: float, limit: float, now: float) -> None:
-        """A negative `amount` reduces the latest ones."""
+        """Add `amount` to the window. A negative one reduces the latest amounts."""
         slots, expires_at = self._slots, math.ceil(now) + WINDOW_S
         self._total = max(0.0, self.get_used(limit, now) + amount)
         while slots and (amount < 0 or slots[-1][0] >= expires_at):
@@ -90,11 +90,11 @@ class MonthlySpend:
     def __init__(self, billed: int, now: float) -> None:
         self._created_at = now
         self.billed = billed
-        """At least this much is in the logs."""
+        """A lower bound on the costs in the logs."""
         self._first_hint = billed or math.inf
         """The costs at a reached limit. Unlike a poll's, they include nothing of `_recent`."""
         self._billed_costs: dict[str, int] = {}
-        """By metro."""
+        """The billed costs of each metro."""
         self._estimate = 0.0
         self._recent = Window()
 
@@ -106,7 +106,10 @@ class MonthlySpend:
         self._estimate = max(self._estimate, used)
 
     def record_bills(self, costs: dict[str, int], hint: int | None, now: float) -> None:
-        """`hint` is from the registry. It is None if `costs` has every metro, and so is exact."""
+        """Record the metros' billed `costs`.
+
+        `hint` is from the registry. It is None if `costs` has every metro, and so is exact.
+        """
         recent, was_unknown = self._recent.get_used(0, now), not self._billed_costs
         self._billed_costs |= costs
         self.billed = max(hint or 0, sum(self._billed_costs.values()))

@@ -14,9 +14,9 @@ HOLDER_TIMEOUT_S = 5.0
 IDLE_TIMEOUT_S = 120.0
 
 _FIRST_SPEND_SHARE = 0.1
-"""Of a spend limit, which all metros together may use without a lease."""
+"""The share of a spend limit that all metros together may use without a lease."""
 _FIRST_REPORTS_S = 0.5
-"""Until then, other metros may be using their first allowances without having reported."""
+"""The time in which other metros may be using their first allowances without having reported."""
 _BUCKET_SLACK_S = 1.5
 """Further refill that a ledger keeps, because reports come late and small shares go unused."""
 _DEMAND_TIME_CONSTANT_S = 3.0
@@ -33,19 +33,19 @@ class Report(msgspec.Struct, array_like=True, gc=False):
 
     quota: Quota
     used: float = 0.0
-    """With refunds and with the corrections of finished requests, so it can be negative."""
+    """The use, with refunds and the corrections of finished requests, so it can be negative."""
     offered: float = 0.0
-    """Also counts the refused requests."""
+    """The demand, which also counts the refused requests."""
     started_count: int = 0
     finished_count: int = 0
     output_tokens: int = 0
-    """Of the finished requests."""
+    """The output tokens of the finished requests."""
     needs_lease: bool = False
     month: int = 0
     known_used: float = 0.0
     """The fleet's use by the last lease, from which a new coordinator continues."""
     known_expiry_s: tuple[float, float] = (0.0, 0.0)
-    """Until the first and the last of `known_used` leave a window."""
+    """The times until the first and the last of `known_used` leave a window."""
 
 
 class Lease(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -58,11 +58,11 @@ class Lease(msgspec.Struct, frozen=True, array_like=True, gc=False):
     A random one rounds a share of less than a request, so that the shares add up to the limit.
     """
     used: float
-    """By the whole fleet."""
+    """The use by the whole fleet."""
     wait_s: float
-    """Until the fleet is below the limit."""
+    """The time until the fleet is below the limit."""
     expiry_s: tuple[float, float]
-    """Until the first and the last of `used` expire."""
+    """The times until the first and the last of `used` expire."""
     output_tokens: int
     """The mean of the finished requests, or 0 while too few have finished."""
     billed: int
@@ -110,7 +110,10 @@ class Holding:
         """Makes a limit on requests exact within a metro, whatever a coordinator says."""
 
     def is_active(self, now: float) -> bool:
-        """A bucket with a low rate may need longer than `IDLE_TIMEOUT_S` to refill."""
+        """Return whether the holding is still needed.
+
+        A bucket with a low rate may need longer than `IDLE_TIMEOUT_S` to refill.
+        """
         is_bucket = self.quota.unit is Unit.REQUESTS_PER_S
         return now < self.offered_at + IDLE_TIMEOUT_S or (is_bucket and self.get_used(now) > 0)
 
@@ -119,7 +122,10 @@ class Holding:
         return self.report.offered > 0 and 10 * self.report.offered > self._balance
 
     def prepare_offer(self, limit: float, metro_count: int, billed: int, now: float) -> None:
-        """Without a lease for `limit`, start from an allowance. `billed` is the registry's hint."""
+        """Prepare the holding for a request under `limit`.
+
+        Without a lease for `limit`, start from an allowance. `billed` is the registry's hint.
+        """
         self.offered_at, unit = now, self.quota.unit
         if limit != self._limit:
             self._limit, self._leased_at = limit, -math.inf
@@ -150,7 +156,7 @@ class Holding:
         return max(0.0, self._leased_at + lease.wait_s - now)
 
     def add_amount(self, amount: float, now: float) -> None:
-        """A negative `amount` is a refund."""
+        """Count `amount` as used. A negative one is a refund."""
         self.report.used += amount
         self.report.started_count += 1 if amount >= 0 else -1
         self._balance -= amount
@@ -200,7 +206,7 @@ class _Holder(msgspec.Struct, gc=False):
     amount: float = 0.0
     rate_per_s: float = 0.0
     predicted_use: float = 0.0
-    """Since its last report, as of the ledger's last prediction."""
+    """The use since the holder's last report, as of the ledger's last prediction."""
 
     def predict_use(self, now: float) -> float:
         age_s = now - self.reported_at

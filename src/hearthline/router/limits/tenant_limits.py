@@ -28,7 +28,7 @@ from hearthline.router.rpc.peers import Peers
 from hearthline.router.submission.repeats import Repeats
 
 _TIMEOUTS_S = (0.1, 0.04)
-"""For the holder and its standby. Together they are below `TARGET_BUSY_REPLY_S`."""
+"""The timeouts of the holder and its standby. Together they are below `TARGET_BUSY_REPLY_S`."""
 _MAX_BLOCK_S = 0.2
 _MAX_STATUS_COUNT = 20_000
 _DECIDE = Method[tuple[Charge, int, int], Decision](
@@ -46,6 +46,7 @@ class _Block(msgspec.Struct, gc=False):
 
 
 class TenantLimits:
+    """Asks a tenant's holder to admit each submission, and builds the `x-ratelimit` headers."""
     def __init__(
         self,
         link_address: str,
@@ -64,9 +65,10 @@ class TenantLimits:
         self._holder = holder
         self._repeats = repeats
         self._blocks: dict[str, _Block] = {}
-        """By tenant."""
+        """The current block of each tenant."""
         self._statuses = OrderedDict[str, tuple[dict[str, RateStatus], float]]()
-        """By the hash of an API key: those of its last request at this router, and their time."""
+        """The statuses of each API key's last request at this router, and their time, by key hash.
+        """
         peers.register_handler(_DECIDE, self._answer_decision)
         peers.register_handler(_REFUND, self._answer_refund)
         dependencies.usage_listeners.append(self._correct_request)

@@ -41,7 +41,7 @@ class RequestReader:
         self.query_accepting_router = resolver.query_accepting_router
         self.is_in_lost_metro = resolver.is_in_lost_metro
         self.answer_submitter = resolver.answer_peer
-        """As `answer_peer`, within a `SUBMIT` call whose key has been checked."""
+        """Acts as `answer_peer`, within a `SUBMIT` call whose key has been checked."""
         self._metro = metro
         self._runtime = dependencies.runtime
         self._membership = dependencies.membership
@@ -49,7 +49,10 @@ class RequestReader:
         self._resolver = resolver
 
     async def answer_peer(self, query: Query, sink: Sink, peer_metro: str) -> Answer:
-        """A router of another metro may be stolen, or its registry may lack a revocation."""
+        """Answer another router's query, after checking one from another metro.
+
+        A router of another metro may be stolen, or its registry may lack a revocation.
+        """
         if peer_metro == self._metro:
             return await self._resolver.answer_peer(query, sink, peer_metro)
         if parse_metro(query.request_id) != self._metro:
@@ -96,7 +99,7 @@ class RequestReader:
         return answer.outcome or answer.info
 
     async def describe_accepted(self, info: RequestInfo, key: KeyProof) -> RequestInfo | Outcome:
-        """As `describe`, for the call that has just submitted the request."""
+        """Act as `describe`, for the call that has just submitted the request."""
         query = build_continuation(Operation.DESCRIBE, info, key)
         answer = await self._resolver.resolve_query(query)
         return answer.outcome or answer.info
@@ -110,7 +113,7 @@ class RequestReader:
             raise failures.create_client_error(failures.OWNER_UNREACHABLE, self._runtime.add_jitter)
 
     async def check_claim(self, tenant: str, request_id: str) -> RequestInfo | Outcome:
-        """As `describe`, for a router that only got a proof. See `Operation.CHECK_CLAIM`."""
+        """Act as `describe`, for a router that only got a proof. See `Operation.CHECK_CLAIM`."""
         query = Query(Operation.CHECK_CLAIM, tenant, request_id)
         answer = await self._resolver.resolve_query(query)
         return answer.outcome or answer.info

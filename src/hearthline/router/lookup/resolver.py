@@ -41,12 +41,15 @@ from hearthline.store.interface import StoreUnavailableError
 _MIN_RETRY_DELAY_S = 0.15
 _MAX_RETRY_DELAY_S = 0.8
 _TARGET_RETRIES_PER_S = 400
-"""Of all queries together. Each retry reads the journal, which the adoption needs too."""
+"""The retry rate of all queries together.
+
+Each retry reads the journal, which the adoption needs too.
+"""
 _MAX_METRO_TRIES = 3
 """How many routers of another metro may fail in a row before the metro counts as unavailable."""
 _ESTABLISHED_CALL_S = 5.0
 _UNREADY_CODES = (failures.JOURNAL_UNAVAILABLE.code, failures.REGISTRY_STALE.code)
-"""After these, another router of the same metro may have the answer."""
+"""The errors after which another router of the same metro may have the answer."""
 _READ_OPERATIONS = (Operation.FOLLOW, Operation.FETCH)
 _PERSISTENT_OPERATIONS = (*_READ_OPERATIONS, Operation.RELEASE)
 """Without `wait_s`, these outlast a short outage of the journal."""
@@ -56,14 +59,21 @@ _TAKEOVER_DELAY_S = SESSION_TIMEOUT_S + 1.0
 _STALL_TIMEOUT_S = 12.0
 """How long a query may go on without reaching an owner."""
 _MAX_POLLED_BYTES = 512 << 10
-"""Of the prompts that polls read at once, or one larger prompt. Adoptions share their queue."""
+"""The most prompt bytes that concurrent polls read.
+
+A larger prompt is read alone. Adoptions share their queue.
+"""
 _MAX_OWNER_QUERIES = 256
-"""Those that outlast a poll. A later poll of any other request tries again."""
+"""The limit on queries that outlast a poll. A later poll of any other request tries again."""
 _OWNER_REPLY_TIMEOUT_S = 0.08
-"""Beyond a query's `wait_s`. The journal has already shown that the request was unfinished."""
+"""The wait for the owner beyond a query's `wait_s`.
+
+The journal has already shown that the request was unfinished.
+"""
 
 
 class Resolver:
+    """Answers queries by request ID, and repeats them while a request changes its owner."""
     def __init__(
         self,
         metro: str,
@@ -94,7 +104,10 @@ class Resolver:
     async def resolve_query(
         self, query: Query, sink: Sink | None = None, *, is_new_call: bool = True
     ) -> Answer:
-        """A new call needs a current registry, because its API key may have been revoked."""
+        """Return the answer to `query`, and write its events to `sink`.
+
+        A new call needs a current registry, because its API key may have been revoked.
+        """
         origin = parse_request_id(query.request_id, query.tenant)
         if not origin:
             raise RequestError(failures.NOT_FOUND)
@@ -150,7 +163,10 @@ class Resolver:
             self.active_count -= 1
 
     async def answer_peer(self, query: Query, sink: Sink, peer_metro: str) -> Answer:
-        """A router of this metro has read the journal already, and needs only the owner."""
+        """Answer another router's query.
+
+        A router of this metro has read the journal already, and needs only the owner.
+        """
         if peer_metro != self._metro and not query.is_from_submitter:
             try:
                 return await self.resolve_query(query, sink, is_new_call=False)
@@ -291,7 +307,10 @@ class Resolver:
         self._runtime.spawn_task(query_owner())
 
     async def _read_request(self, query: Query) -> VersionedRecord | Outcome:
-        """Memory is not enough: another router may have taken over, served or deleted it."""
+        """Read the request from the journal, or raise `EXPIRED`.
+
+        Memory is not enough: another router may have taken over, served or deleted it.
+        """
         if found := await self._journal.read_request(query.request_id, query.tenant):
             return found
         raise RequestError(failures.EXPIRED)  # A client learns an ID only after its commit.

@@ -33,7 +33,7 @@ class RouterReport(_Fields, frozen=True):
     clock_id: int
     """Random for each process."""
     sent_at: float
-    """On the monotonic clock that `clock_id` names."""
+    """The time of sending, on the monotonic clock that `clock_id` names."""
     load: RouterLoad
 
 
@@ -41,17 +41,17 @@ class RouterStatus(_Fields, frozen=True):
     report: RouterReport
     is_ready: bool
     models: list[str]
-    """Those with a linked GPU that is not withheld. Every metro has the whole catalogue."""
+    """The models with a linked GPU that is not withheld. Every metro has the whole catalogue."""
     link_addresses: list[str]
-    """Of every router of the metro that has a session."""
+    """The address of every router of the metro that has a session."""
     home_rtt_s: float
     slot_counts: dict[str, int] = {}
-    """By model."""
+    """The metro's slots, by model."""
 
 
 class ForwardedSubmission(_Fields, frozen=True):
     submission: Submission
-    """Its `received_at` is on the callee's clock, and earlier by the reply's travel time."""
+    """Here `received_at` is on the callee's clock, and earlier by the reply's travel time."""
     clock_id: int
 
 
@@ -59,14 +59,14 @@ class SubmissionAnswer(_Fields, frozen=True, tag=1):
     report: RouterReport
     failure: Failure | None = None
     info: RequestInfo | None = None
-    """Unless there is a `failure`."""
+    """The accepted request, unless there is a `failure`."""
     is_repeat: bool = False
     has_outcome: bool = False
     """The submission repeats a request that has ended."""
 
 
 class Confirmation(_Fields, frozen=True, tag=2):
-    """Only for a request without an idempotency key whose client gets an acknowledgement."""
+    """Sent only for a request without an idempotency key whose client gets an acknowledgement."""
 
 
 class RepeatNotice(_Fields, frozen=True, tag=4):

@@ -50,7 +50,7 @@ class FirstRouters:
         self._get_routing = get_routing
         self._handlers: dict[str, Callable[[Any, str], Awaitable[Any]]] = {}
         self._addresses: dict[str, str] = {}
-        """By metro: the router that has answered last."""
+        """The router of each metro that has answered last."""
 
     def list_metros(self) -> list[str]:
         """Return every metro that has not been given up, this one included."""
@@ -66,7 +66,9 @@ class FirstRouters:
         method: FirstRouterMethod[Request, Response],
         handler: Callable[[Request, str], Awaitable[Response]],
     ) -> None:
-        """`handler` also gets the caller's metro. It must not return None."""
+        """Serve `method` with `handler`, which also gets the caller's metro and must not return
+        None.
+        """
 
         async def answer_call(
             request: Request, call: IncomingCall[None]

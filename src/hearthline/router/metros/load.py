@@ -13,7 +13,7 @@ from hearthline.router.requests.interfaces import Submission
 _MAX_REFUSAL_COUNT = 2.0
 """A router is busy beyond this many recent busy replies for one model."""
 _REFUSALS_PER_ACCEPTANCE = 0.02
-"""These are not counted, because some prompts fit no GPU at any load."""
+"""The refusals that are not counted, because some prompts fit no GPU at any load."""
 _REFUSAL_TIME_CONSTANT_S = 1.0
 _ANSWER_TIME_CONSTANT_S = 3.0
 """Several poll intervals. All forwarding routers act on the same report, and must not oscillate."""
@@ -33,7 +33,7 @@ class RouterLoad(msgspec.Struct, frozen=True, array_like=True):
     answer_s: float = _BASE_ANSWER_S
     """The mean time from a submission to its acknowledgement."""
     busy_models: tuple[str, ...] = ()
-    """Those of which the router is refusing work. It then gets no second tries."""
+    """The models of which the router is refusing work. It then gets no second tries."""
 
     @property
     def weight(self) -> float:
@@ -44,7 +44,7 @@ class RouterLoad(msgspec.Struct, frozen=True, array_like=True):
 class LoadMeter:
     def __init__(self) -> None:
         self._refusal_counts = DecayingSums(_REFUSAL_TIME_CONSTANT_S)
-        """By model."""
+        """The recent refusals, by model."""
         self._answer_count = DecayingSum(_ANSWER_TIME_CONSTANT_S)
         self._total_answer_s = DecayingSum(_ANSWER_TIME_CONSTANT_S)
 
@@ -62,7 +62,10 @@ class LoadMeter:
             self._refusal_counts.add_amount(model, -min(count, _REFUSALS_PER_ACCEPTANCE), now)
 
     def record_refusal(self, model: str, failure: Failure, now: float) -> None:
-        """A refusal that the router itself caused, and not the homes, counts as a late answer."""
+        """Count a refusal.
+
+        A refusal that the router itself caused, and not the homes, counts as a late answer.
+        """
         if failure.code == failures.FLEET_BUSY.code:
             self._refusal_counts.add_amount(model, 1, now)
         if is_router_busy(failure) or failure.status == HTTPStatus.SERVICE_UNAVAILABLE:

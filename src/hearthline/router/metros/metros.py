@@ -39,7 +39,7 @@ _MAX_FIRST_POLL_COUNT = 64
 _IDLE_TIMEOUT_S = 600.0
 """A router with homes stops polling this long after it last forwarded. An entry always polls."""
 _DISCOVERY_INTERVAL_S = 60.0
-"""Without polls, a router asks each metro for its addresses this often."""
+"""How often a router that does not poll asks each metro for its addresses."""
 _DISCOVERY_RETRY_S = 5.0
 _MAX_CLOCK_DRIFT = 0.001
 """Limit on the relative rate of two monotonic clocks."""
@@ -58,15 +58,16 @@ class RemoteRouter:
     status: RouterStatus | None = None
     clock_id: int | None = None
     clock_offset_s: float = 0.0
-    """Its clock when it sends a quick reply, less this router's when that arrives."""
+    """The remote clock when it sends a quick reply, less this router's when that arrives."""
     clock_read_at: float = 0.0
     reply_delay_s: float = 0.0
     """How much longer the latest reply travelled than a quick one."""
     round_trip_s: float = 0.0
-    """Of the latest poll."""
+    """The round-trip time of the latest poll."""
     is_polled: bool = False
     is_spare: bool = False
-    """Outside this router's subset. It is not polled, and is called only if the others fail."""
+    """Whether it is outside this router's subset: not polled, and called only if the others fail.
+    """
     load: RouterLoad = field(default_factory=RouterLoad)
 
     @property
@@ -107,7 +108,7 @@ class RemoteMetros:
         self._configured_addresses: Mapping[str, Sequence[str]] = {}
         self._reported_addresses: dict[str, Sequence[str]] = {}
         self._routers: dict[str, dict[str, RemoteRouter]] = {}
-        """By metro and address."""
+        """The routers by metro and address."""
         self.submission_count = 0
         """The `SUBMIT` calls in progress."""
         self.used_at = -math.inf
@@ -117,7 +118,10 @@ class RemoteMetros:
 
     @property
     def has_ready_router(self) -> bool:
-        """Only a metro with a weight or a fixed tenant gets new conversations."""
+        """Whether a metro that takes new conversations has a ready router.
+
+        Only a metro with a weight or a fixed tenant gets new conversations.
+        """
         if not (routing := self._get_routing()):
             return False
         metros = routing.list_serving_metros()
@@ -158,7 +162,10 @@ class RemoteMetros:
         return routing is not None and not routing.is_serving(metro)
 
     def lacks_model(self, metro: str, model: str) -> bool:
-        """A metro without homes has no ready router, but reports its models."""
+        """Return whether `metro` reports no GPU of `model`.
+
+        A metro without homes has no ready router, but reports its models.
+        """
         routers = self._routers.get(metro, {}).values()
         statuses = [router.status for router in routers if router.status]
         return bool(statuses) and all(model not in status.models for status in statuses)
@@ -198,7 +205,7 @@ class RemoteMetros:
         return any(model in router.load.busy_models and not router.is_spare for router in routers)
 
     def select_less_busy_router(self, router: RemoteRouter, model: str) -> RemoteRouter | None:
-        """If `router` is busy, return one of the same metro that is not."""
+        """Return a router of the same metro that is not busy, if `router` is."""
         routers = self._routers.get(router.metro, {}).values()
         busy_routers = [each for each in routers if model in each.load.busy_models]
         return (
@@ -271,7 +278,10 @@ class RemoteMetros:
             await asyncio.sleep(_POLL_INTERVAL_S / 4)
 
     def _select_subsets(self) -> None:
-        """An unready router stays in its subset, beside a substitute, so it is still polled."""
+        """Select the routers of each metro that this router polls.
+
+        An unready router stays in its subset, beside a substitute, so it is still polled.
+        """
         members = self._membership.members
         if not (own := members.get(self._membership.session_id or "")):
             return
@@ -305,7 +315,10 @@ class RemoteMetros:
                 due_times[metro] = get_time() + _DISCOVERY_RETRY_S
 
     def _needs_discovery(self, metro: str) -> bool:
-        """A metro that is not polled may still store responses, or vote on idempotency keys."""
+        """Return whether `metro` must be asked for its addresses.
+
+        A metro that is not polled may still store responses, or vote on idempotency keys.
+        """
         return self.is_unused(metro) or not self._is_forwarding()
 
     async def _fetch_addresses(self, metro: str, address: str) -> bool:
@@ -325,7 +338,10 @@ class RemoteMetros:
         )
 
     def _should_poll(self, router: RemoteRouter) -> bool:
-        """A spare, or a router of an unused metro, is polled only after a failure."""
+        """Return whether to poll `router`.
+
+        A spare, or a router of an unused metro, is polled only after a failure.
+        """
         is_unneeded = router.is_spare or self.is_unused(router.metro)
         if is_unneeded and (router.is_ready or router.status):
             return False

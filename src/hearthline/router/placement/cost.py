@@ -33,7 +33,7 @@ _get_rank = operator.itemgetter(0)
 
 
 class CostModel:
-    """The prices of one request."""
+    """Computes one request's cost on each GPU, and chooses the GPUs that a round asks."""
 
     __slots__ = (
         "_asked_gpus",
@@ -114,7 +114,10 @@ class CostModel:
     def compute_cost(
         self, gpu: Gpu, granted_at: float, engine_s: float, new_tokens: int, used_slots: float
     ) -> float:
-        """`engine_s` is the time from the grant's arrival to the engine's first token."""
+        """Return the cost of a grant.
+
+        `engine_s` is the time from its arrival to the first token.
+        """
         state, node = gpu.state, gpu.node
         rtt_s, reputation = node.health.rtt_s, node.reputation
         slack_s = self.target_at - granted_at - rtt_s - engine_s

@@ -25,7 +25,7 @@ class Waiter:
         self.search_count = 0
         self.group: Hashable = None
         self.rank: tuple[bool, float, int] | None = None
-        """Its order among its tenant's requests, or None while it is not in `queue`."""
+        """The request's order among its tenant's, or None while it is not in `queue`."""
 
     def cancel(self) -> None:
         self.queue.remove_waiter(self)
@@ -52,7 +52,7 @@ class FairQueue:
         self._compute_service = compute_service
         self._get_group = get_group
         self._waiters: dict[str, dict[Hashable, list[Waiter]]] = {}
-        """By tenant and group, sorted by rank. No list is empty."""
+        """The waiters by tenant and group, sorted by rank. No list is empty."""
         self._turns: list[tuple[float, int, str]] = []
         """A heap with the virtual time of each tenant in `_waiters`."""
         self._sequence = itertools.count()
@@ -65,7 +65,10 @@ class FairQueue:
     def add_waiter(
         self, waiter: Waiter, *, is_urgent: bool = False, queued_at: float | None = None
     ) -> None:
-        """A tenant's urgent requests are first. Then `queued_at` or `started_at` decides."""
+        """Queue `waiter`.
+
+        A tenant's urgent requests are first. Then `queued_at` or `started_at` decides.
+        """
         tenant = waiter.demand.tenant
         if tenant not in self._waiters:
             self._waiters[tenant] = {}

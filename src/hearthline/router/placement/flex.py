@@ -35,7 +35,7 @@ class FlexQueue:
     ) -> None:
         self.waiters = FairQueue(self._compute_service, self._get_group)
         self._context_sizes: list[int] = []
-        """Of the GPUs that have pulled since the queue was last empty, sorted."""
+        """The sorted context sizes of the GPUs that have pulled since the queue was last empty."""
         self._environment = environment
         self._get_pool = get_pool
         self._get_weight = get_weight
@@ -122,7 +122,7 @@ class FlexQueue:
 
 
 def reserve_flex_slot(owner: ReservationOwner, gpu: Gpu, now: float, queue_ms: int) -> Reservation:
-    """`queue_ms` is how long the node may wait for `gpu` to have no interactive work."""
+    """Reserve a flex slot. The node may wait `queue_ms` for `gpu` to have no interactive work."""
     reservation = Reservation(owner, gpu, math.inf, now)
     hold_ms = int(1000 * (HOLD_S + 2 * gpu.node.health.rtt_s))
     gpu.node.link.send(
@@ -149,7 +149,10 @@ def estimate_gpu_s(pool: Pool, prompt_tokens: int) -> float:
 
 
 def accepts_flex(gpus: GpuSet, gpu: Gpu, now: float) -> bool:
-    """A home that fails its attempts, or pulls beyond its slots, must not drain the queue."""
+    """Return whether `gpu` may pull flex work.
+
+    A home that fails its attempts, or pulls beyond its slots, must not drain the queue.
+    """
     node = gpu.node
     return (
         gpu in gpus.slots_by_gpu

@@ -142,7 +142,10 @@ class Placer:
         return Search(self, costs, handle_result, queue_s)
 
     def _search_for_move(self, waiter: Waiter) -> None:
-        """Accepted work prefers a late start to none, so each search accepts slower GPUs."""
+        """Start a search for a moved request.
+
+        Accepted work prefers a late start to none, so each search accepts slower GPUs.
+        """
         demand, now = waiter.demand, self.get_time()
         pool = self._fleet.get_pool(demand.model)
         waiter.search_count += 1

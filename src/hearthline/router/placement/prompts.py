@@ -25,7 +25,7 @@ _CACHE_KEY_FIELDS = (
     *("model", "cache_salt", "lora", "mm_processor_kwargs"),
     *("chat_template_kwargs", "documents", "reasoning_effort"),
 )
-"""Beside the messages and tools, these change the engine's cache key or its rendered prompt."""
+"""The fields, besides messages and tools, that change the engine's cache key or its prompt."""
 _PLACEHOLDER_MESSAGE = {"role": "user", "content": "."}
 """Many chat templates refuse a prompt without a user message."""
 _TEXT_FIELDS = ("name", "tool_call_id", "reasoning", "reasoning_content", "refusal")

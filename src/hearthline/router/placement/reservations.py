@@ -7,7 +7,9 @@ from hearthline.protocol.messages import Decline, Pull, Release
 from hearthline.router.fleet.node_link import Gpu, NodeReply
 
 HOLD_S = 1.0
-"""Beyond two round trips: covers a whole search on a lagging router, or a commit before the grant.
+"""How long a pull holds its slot, beyond two round trips.
+
+It covers a whole search on a lagging router, or a commit before the grant.
 
 A grant that outlasts its hold may lose the slot, and its acknowledged request must then queue.
 """
@@ -17,7 +19,10 @@ class ReservationOwner(Protocol):
     def handle_pull(self, reservation: "Reservation", pull: Pull) -> None: ...
 
     def handle_decline(self, reservation: "Reservation", *, is_queued: bool) -> None:
-        """Unless `is_queued`, the reservation has ended. A closed link also ends a pulled one."""
+        """Handle a node's `Decline`.
+
+        Unless `is_queued`, the reservation has ended. A closed link also ends a pulled one.
+        """
 
 
 class Reservation:

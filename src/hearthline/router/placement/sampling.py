@@ -31,7 +31,7 @@ class GpuSampler:
     ) -> None:
         """`extra_difficulty` enlarges the first sample by that fraction of `SAMPLE_SIZE`."""
         self.cached_tokens: dict[Gpu, int] = {}
-        """Of the sampled GPUs that hold a prefix."""
+        """The cached tokens of each sampled GPU that holds a prefix."""
         self.rare_holders: Sequence[Gpu] = ()
         """The one or two GPUs that hold the request's conversation."""
         self.short_tokens = TARGET_FIRST_TOKEN_S * pool.reference.mean_prefill_rate

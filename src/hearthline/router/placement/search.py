@@ -43,7 +43,7 @@ class Environment(Protocol):
     def call_soon(self, callback: Callable[[], None]) -> None: ...
 
     def start_timer(self, delay_s: float, callback: Callable[[], None]) -> Cancellable:
-        """`callback` may still run after `cancel`, if the timer had already expired."""
+        """Start a timer. `callback` may still run after `cancel`, if it had already expired."""
 
 
 class Search:

@@ -23,7 +23,10 @@ _RISE_TIME_CONSTANT_S = 1.0
 _MAX_RISE_FRACTION = 0.3
 _REFUSAL_TIME_CONSTANT_S = 10.0
 _MARGIN_DEVIATIONS = 3.5
-"""With Poisson arrivals, the standard deviation of a tenant's slots is their square root."""
+"""A tenant's margin, in standard deviations.
+
+With Poisson arrivals, the standard deviation of its slots is their square root.
+"""
 _HALF_MARGIN_REFUSAL_COUNT = 8.0
 _MIN_LISTED_REFUSAL_COUNT = 4.0
 _MAX_REQUIRED_EXCESS_FRACTION = 0.8
@@ -41,14 +44,20 @@ def compute_slot_limit(slot_count: int) -> float:
 
 
 class SlotShares:
-    """No method's work grows with the number of tenants that hold a single slot."""
+    """Counts each tenant's slots of one model, and decides who is above the fair share.
+
+    No method's work grows with the number of tenants that hold a single slot.
+    """
 
     def __init__(self) -> None:
         self.local_total = 0
         self.local_moving_count = 0
         """The part of `local_total` that waits to move."""
         self.remote_scale = 1.0
-        """Above 1 if this router hears from only a sample of the others."""
+        """The factor on remote counts.
+
+        Above 1 if this router hears from only a sample of the others.
+        """
         self._local_counts: dict[str, int] = {}
         self._large_counts: dict[str, int] = {}
         """The part of `_local_counts` that is above 1."""
@@ -65,7 +74,10 @@ class SlotShares:
         self._withheld_fraction = DecayingSum(_WITHHOLDING_TIME_CONSTANT_S)
         self._refusal_counts = DecayingSums(_REFUSAL_TIME_CONSTANT_S)
         self._refused_tenants: dict[str, int] = {}
-        """Those whose margins give them a level, however few slots they hold. Values are 0."""
+        """The tenants whose margins give them a level, however few slots they hold.
+
+        Values are 0.
+        """
 
     def record_failed_search(self, slot_limit: float, now: float) -> None:
         """Lower the slot limit of a nearly full metro, whose free slots have proved unusable.

@@ -35,7 +35,10 @@ class AccountWriter:
         self._runtime = runtime
         self._lock = asyncio.Lock()
         self._tenant_locks = weakref.WeakValueDictionary[str, asyncio.Lock]()
-        """Only their holders wait for `_lock`, so the tenants take turns."""
+        """One lock for each tenant.
+
+        Only its holder waits for `_lock`, so the tenants take turns.
+        """
         first_routers.register_handler(_SYNCHRONIZE, self._synchronize_metro)
 
     async def apply_changes(

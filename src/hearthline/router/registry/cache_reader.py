@@ -19,7 +19,7 @@ from hearthline.runtime import Runtime
 from hearthline.store.interface import Result, StoreUnavailableError
 
 _STORE_WAIT_S = 1.0
-"""After a start or a restore, how long a silent object store keeps a router from serving."""
+"""How long a silent object store keeps a router from serving after a start or a restore."""
 _MAX_HEAD_AGE_S = 0.7
 """Each heartbeat reads the head sooner, so only a router without heartbeats polls it."""
 _RETRY_DELAY_S = 0.1
@@ -28,6 +28,7 @@ _logger = logging.getLogger(__name__)
 
 
 class CacheReader:
+    """Loads the registry from the journal's cache, and applies the cache's new entries."""
     def __init__(
         self,
         cache: RegistryCache,
@@ -44,7 +45,7 @@ class CacheReader:
         self.damage_seen_at: float | None = None
         """Set while the cache needs a repair."""
         self.snapshot_trust_hash: bytes | None = None
-        """Of the snapshot on which the copy is based, or None if it is from the log alone."""
+        """The trust hash of the copy's snapshot, or None if the copy is from the log alone."""
         self._cache = cache
         self._log = log
         self._notifier = notifier

@@ -8,7 +8,7 @@ from hearthline.registry.state import VALUE_TYPES
 from hearthline.registry.tables import Modification
 
 ChangedNames: TypeAlias = dict[str, list[str] | None]
-"""By kind, for those that have changed. None is every name."""
+"""The changed names of each kind that has any. None stands for every name."""
 
 
 class ChangeNotifier:
@@ -19,7 +19,7 @@ class ChangeNotifier:
         self._changed_names: ChangedNames = {}
 
     def record_modifications(self, modifications: list[Modification]) -> None:
-        """The listeners get those of one iteration of the event loop together."""
+        """Queue `modifications`. The listeners get those of one loop iteration together."""
         if not self.is_enabled:
             return
         if modifications and not self._changed_names:

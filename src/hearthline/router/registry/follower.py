@@ -37,6 +37,7 @@ _logger = logging.getLogger(__name__)
 
 
 class RegistryFollower:
+    """Keeps a router's registry current, appends its changes, and notifies its listeners."""
     def __init__(
         self,
         store: Store,
@@ -76,7 +77,10 @@ class RegistryFollower:
 
     @property
     def is_loaded(self) -> bool:
-        """Until then the copy may be from before a restore, so any key might be a revoked one."""
+        """Whether the copy is verified.
+
+        Until then it may be from before a restore, so any key might be a revoked one.
+        """
         return self._notifier.is_enabled
 
     @property
@@ -167,7 +171,10 @@ class RegistryFollower:
             await asyncio.sleep(self._runtime.add_jitter(POLL_INTERVAL_S))
 
     async def _write_segments(self) -> None:
-        """Only the latest segments are written, because other metros have had their turn."""
+        """Write the log's segments until cancelled.
+
+        Only the latest segments are written, because other metros have had their turn.
+        """
         next_index: int | None = None
         while True:
             await asyncio.sleep(self._runtime.add_jitter(_SEGMENT_CHECK_INTERVAL_S))
@@ -182,7 +189,10 @@ class RegistryFollower:
                     next_index += 1
 
     async def _rebuild_after_revocations(self) -> None:
-        """A snapshot has no signature, so a machine that was revoked since may have forged it."""
+        """Rebuild the copy from the log after each change of the trust list.
+
+        A snapshot has no signature, so a machine that was revoked since may have forged it.
+        """
         reader = self._reader
         while True:
             await asyncio.sleep(_REBUILD_CHECK_INTERVAL_S)

@@ -41,11 +41,11 @@ class Blame:
 
     def __init__(self, fleet: Fleet, admission: AdmissionControl) -> None:
         self.completion_observers: list[Callable[[Attempt, Work, Completed], None]] = []
-        """They get each completed attempt, with the counts that its node claimed."""
+        """Callbacks that get each completed attempt, with the counts that its node claimed."""
         self._fleet = fleet
         self._admission = admission
         self._counted_crashes: dict[tuple[str, str | None], float] = {}
-        """By tenant and node: the wall time of the last crash that a cancel has counted."""
+        """The wall time of the last crash that a cancel has counted, by tenant and node."""
         self._distrusted_node_ids: set[str] = set()
         """Each has refused a request that another completed, and has completed none since."""
 
@@ -102,8 +102,9 @@ class Blame:
     def record_cancelled_suspect(
         self, tenant: str, record: Record, token_count: int, router_count: int, now: float
     ) -> None:
-        """Otherwise a tenant could crash engines without limit, by cancelling before each retry.
+        """Charge the tenant for the crash of a suspect that it has cancelled.
 
+        Otherwise a tenant could crash engines without limit, by cancelling before each retry.
         `token_count` is that of the current attempt. However many streams a crash has cut, the
         `router_count` routers together count it at most once.
         """
@@ -226,7 +227,10 @@ class Blame:
     def _record_refusal(
         self, loss: AttemptLost, node: NodeLink, work: Work, demand: Demand, now: float
     ) -> AttemptLost:
-        """A trusted node loses no rank, or invalid requests could push the best nodes away."""
+        """Record a node's refusal, and add the evidence about it to `loss`.
+
+        A trusted node loses no rank, or invalid requests could push the best nodes away.
+        """
         is_random = loss.cause is LossCause.INVALID_OUTPUT
         if is_distrusted := not is_random and node.node_id in self._distrusted_node_ids:
             node.reputation.record_fault(now)
@@ -262,6 +266,9 @@ def _is_isolating(gpu: Gpu) -> bool:
 
 
 def _may_violate_schema(attempt: Attempt, work: Work) -> bool:
-    """Otherwise a node could refuse any request at no cost. A tool call may have no prior event."""
+    """Return whether the node's report of invalid output is plausible.
+
+    Otherwise a node could refuse any request at no cost. A tool call may have no prior event.
+    """
     features = work.prompt.features
     return features.has_tools or (features.has_response_format and bool(attempt.events))

@@ -82,7 +82,10 @@ class ChatTemplate:
         return text.rpartition(_PREFILL_END)[0] if is_prefill else text
 
     def _encode_json(self, value: object, ensure_ascii: bool = False, **options: Any) -> str:
-        """Jinja's own filter escapes HTML and sorts keys. An indent multiplies a nested value."""
+        """Implement the template's `tojson` filter.
+
+        Jinja's own filter escapes HTML and sorts keys. An indent multiplies a nested value.
+        """
         encoder = json.JSONEncoder(ensure_ascii=ensure_ascii, **options)
         if encoder.indent is None:
             return encoder.encode(value)

@@ -33,7 +33,10 @@ from hearthline.router.requests.state import RequestState
 _REPLAY_POLL_INTERVAL_S = 0.02
 _MAX_DEFERRED_CONFIRM_BYTES = 64 << 10
 _STREAMING_TICK_INTERVAL_S = 1.0
-"""Each timeout of a running attempt that has relayed an event is at least ten times as long."""
+"""The tick interval of an attempt that has relayed an event.
+
+Its timeouts are ten times as long or more.
+"""
 
 _logger = logging.getLogger(__name__)
 
@@ -56,9 +59,9 @@ class OwnedRequest:
         self.state = state
         self.readers = readers = Readers()
         self.answer: asyncio.Future[Failure | None] = asyncio.get_running_loop().create_future()
-        """The submitter's refusal, or None for the acknowledgement."""
+        """Resolves to the submitter's refusal, or to None for the acknowledgement."""
         self.is_submitter_expected = False
-        """The submitter has the acknowledgement of a foreground request, and is not reading yet."""
+        """Whether the submitter of an acknowledged foreground request has yet to start reading."""
         self.context = context = RequestContext(
             dependencies, work, state, permit, self._apply_effect
         )
@@ -291,4 +294,4 @@ _EFFECT_HANDLERS: dict[
     events.PublishOutcome: (None, OwnedRequest._publish_outcome),
     events.Close: (None, OwnedRequest._close_request),
 }
-"""By effect: the part of the request that runs it, or None for the request itself, and how."""
+"""Maps each effect to a getter of the part that runs it (None: the request), and its method."""

@@ -27,12 +27,12 @@ class LossCause(enum.StrEnum):
     ENGINE_CRASHED = enum.auto()
     SHARED_CRASH = enum.auto()
     INVALID_OUTPUT = enum.auto()
-    """This and the above are the node's `StopReason` of the same name."""
+    """The values up to here equal the node's `StopReason` of the same name."""
     LINK_CLOSED = enum.auto()
     STALLED = enum.auto()
     """The node sent no event within `STALL_TIMEOUT_S`."""
     SLOW = enum.auto()
-    """The router replaced it, because its first token was long overdue."""
+    """The router replaced the attempt, because its first token was long overdue."""
 
     @property
     def has_ended(self) -> bool:
@@ -41,11 +41,12 @@ class LossCause(enum.StrEnum):
 
 
 class _Value(msgspec.Struct, frozen=True, gc=False):
+    """Base class of the events and the effects."""
     pass
 
 
 class Submitted(_Value, frozen=True):
-    """Admission has let a new request in."""
+    """Admission has accepted a new request."""
 
 
 class Adopted(_Value, frozen=True):
@@ -57,10 +58,10 @@ class Offered(_Value, frozen=True):
 
     node_id: str
     send_by: float
-    """After this time a first grant would miss the deadline."""
+    """The last time at which a first grant meets the deadline."""
     journal_time_s: float | None = None
     grant_due_at: float = -math.inf
-    """Until this time the first grant of a keyed request waits for its commit."""
+    """The time until which the first grant of a keyed request waits for its commit."""
     refuse_at: float = -math.inf
     """When a refusal is due. A keyed request gets it unless its commit has succeeded."""
 
@@ -82,7 +83,7 @@ class FirstTokenOverdue(_Value, frozen=True):
 
 
 class GrantSent(_Value, frozen=True):
-    """The first grant has left. Its `now` shows whether the router stalled during the send."""
+    """The first grant was sent. The event's time shows whether the router stalled in the send."""
 
 
 class Completed(_Value, frozen=True):
@@ -101,24 +102,24 @@ class AttemptLost(_Value, frozen=True):
     """Whether this router has written one of its events to a client."""
     wall_time: float = 0.0
     is_node_distrusted: bool = False
-    """The node's last refusal was wrong, and it has completed nothing since."""
+    """Whether the node's last refusal was wrong, and it has completed nothing since."""
     has_other_node: bool = True
-    """After a refusal: whether a node that could serve the request has not refused it yet.
+    """Whether another node can serve the request.
 
-    After a crash: whether another node that could serve it is usable.
+    After a refusal, that node must not have refused it yet. After a crash, it must be usable.
     """
     larger_context_tokens: int = 0
-    """After a context overflow: the least context worth trying, if some node has it."""
+    """The least context size worth trying after a context overflow, if some node has it."""
     token_count: int = 0
-    """As in `Stopped`, or else as far as the router has received the output."""
+    """The tokens generated: `Stopped.token_count`, or else those that the router has received."""
     has_large_output: bool = False
-    """The router itself has received most of `MAX_OUTPUT_BYTES`."""
+    """Whether the router itself has received most of `MAX_OUTPUT_BYTES`."""
     is_tenant_blocked: bool = False
-    """After a crash: whether the tenant has used up its crash budget."""
+    """Whether the tenant has used up its crash budget. Set only after a crash."""
     is_known_empty: bool = False
-    """The node has shown that it sent no event, also to an earlier owner."""
+    """Whether the node has shown that it sent no event, also to an earlier owner."""
     has_tools: bool = False
-    """After a crash: `token_count` may omit the tokens of a call that the engine buffered."""
+    """Whether `token_count` may omit a tool call that the engine buffered. Set after a crash."""
 
 
 class AttemptStopped(_Value, frozen=True):
@@ -143,14 +144,15 @@ class EffectFailed(_Value, frozen=True):
 
 
 class Committed(_Value, frozen=True):
+    """The write in progress has committed at `revision`."""
     revision: int
 
 
 class KeyChecked(_Value, frozen=True):
-    """A keyed request gets this once, usually before its `Offered`."""
+    """The lookup of a keyed request's key has ended. This usually precedes its `Offered`."""
 
     may_grant_early: bool
-    """Whether it is so unlikely a repeat that its grant may precede its commit."""
+    """Whether the request is so unlikely a repeat that its grant may precede its commit."""
 
 
 class GrantDue(_Value, frozen=True):
@@ -207,9 +209,10 @@ class ClientLeft(_Value, frozen=True):
 
 
 class Tick(_Value, frozen=True):
+    """The periodic event on which timeouts are checked."""
     journal_time_s: float
     may_have_reader: bool
-    """A reader is attached, or none could find the owner because the journal is unreachable."""
+    """Whether a reader is attached, or none could find the owner because the journal is down."""
 
 
 RequestEvent: TypeAlias = (
@@ -243,25 +246,32 @@ RequestEvent: TypeAlias = (
 
 
 class StartSearch(_Value, frozen=True):
-    """Replaces any running search. Answered by `Offered` or `Failed`."""
+    """Search for a GPU, in place of any running search. Answered by `Offered` or `Failed`."""
 
     has_waited: bool = False
-    """An earlier search has avoided nodes, and found no other."""
+    """Whether an earlier search has avoided nodes, and found no other."""
 
 
 class CheckOtherNodes(_Value, frozen=True):
-    """Answered by `OtherNodeSeen`, if a usable node has not refused the request."""
+    """Look for a usable node that has not refused the request. Answered by `OtherNodeSeen`."""
 
 
 class CheckJournal(_Value, frozen=True):
-    """Answered by `Failed`, if the journal is unavailable or has no space for the tenant."""
+    """Check that the journal is available and has space for the tenant.
+
+    If not, `Failed` follows.
+    """
 
 
 class TakeHedge(_Value, frozen=True):
-    """Answered by `AttemptLost`, if another node exists and the router's budget allows."""
+    """Replace a slow attempt, if another node exists and the hedge budget allows.
+
+    Answered by `AttemptLost`.
+    """
 
 
 class SendGrant(_Value, frozen=True):
+    """Send the prompt to the node of the current offer."""
     has_deadline: bool
     """Whether the node must reject it if it is late. If so, `GrantSent` follows."""
 
@@ -279,7 +289,7 @@ class DropAttempt(_Value, frozen=True):
 
 
 class StopAttempt(_Value, frozen=True):
-    """Answered by `AttemptStopped`."""
+    """Make `node_id` stop `attempt`. Answered by `AttemptStopped`."""
 
     node_id: str
     attempt: int
@@ -290,7 +300,7 @@ class Transfer(_Value, frozen=True):
 
 
 class CreateRecord(_Value, frozen=True):
-    """Write `RequestState.record`. Like the next two, answered by `Committed`."""
+    """Write `RequestState.record` for the first time. Answered by `Committed`."""
 
     grant_due_at: float = math.inf
     commit_due_at: float = math.inf
@@ -298,17 +308,20 @@ class CreateRecord(_Value, frozen=True):
 
 
 class UpdateRecord(_Value, frozen=True):
+    """Write the changed `RequestState.record`. Answered by `Committed`."""
     is_move: bool = False
-    """The commit also stores what readers have seen of the abandoned attempts."""
+    """Whether the commit also stores what readers have seen of the abandoned attempts."""
 
 
 class CommitOutcome(_Value, frozen=True):
+    """Write the outcome and its bill. Answered by `Committed`."""
     result: Completed | Failure
 
 
 class AnswerSubmitter(_Value, frozen=True):
+    """Acknowledge or refuse the submission."""
     refusal: Failure | None
-    """None is the acknowledgement."""
+    """The refusal, or None for the acknowledgement."""
 
 
 class AnnounceRelease(_Value, frozen=True):
@@ -326,13 +339,14 @@ class FailReaders(_Value, frozen=True):
 
 
 class BlameTenant(_Value, frozen=True):
-    """Draw on the tenant's crash budget."""
+    """Charge a crash to the tenant's crash budget."""
 
     is_proven: bool
-    """Otherwise the request was cancelled as a suspect, before a retry could clear it."""
+    """False if the request was cancelled as a suspect, before a retry could clear it."""
 
 
 class PublishOutcome(_Value, frozen=True):
+    """Pass the committed outcome to the readers, and confirm a completion to its node."""
     pass
 
 

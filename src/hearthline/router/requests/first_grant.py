@@ -12,11 +12,11 @@ from hearthline.router.placement.demand import Demand
 from hearthline.router.placement.reservations import Reservation
 
 _TOLERATED_LATENESS_S = 0.15
-"""Only a stall of the router makes a search end this much too late."""
+"""How late a search may end. Only a stall of the router makes it later."""
 _NODE_MARGIN_S = 0.05
 """Keeps the node's limit later than the router's, so that a timely grant is not rejected."""
 _CLAIM_MARGIN_S = 0.15
-"""For the error of a prediction, and the hop to an entry."""
+"""The margin for the error of a prediction, and the hop to an entry."""
 _CLAIM_SLACK_SHARE = 1 / 3
 _MAX_CLAIM_WAIT_S = 0.15
 
@@ -51,7 +51,10 @@ def plan_early_grant(offer: Reservation, demand: Demand, now: float) -> float:
 
 
 def explain_missing_offer(demand: Demand, now: float) -> Failure:
-    """A search that ends too late for a busy reply was delayed, and says nothing of the load."""
+    """Return the refusal for a search without an offer.
+
+    A search that ends too late for a busy reply was delayed, and says nothing of the load.
+    """
     due_at = demand.started_at + TARGET_FIRST_TOKEN_S
     late_at = max(demand.deadline_at, due_at) + _TOLERATED_LATENESS_S - demand.backlog_wait_s
     has_stalled = now > min(due_at, late_at)

@@ -24,7 +24,7 @@ class FlushSchedule:
         self._min_interval_ms = min_interval_ms
         self._get_cpu_time = get_cpu_time
         self._started_at, self._started_cpu_s = -math.inf, 0.0
-        """Of the current group."""
+        """The start of the current group."""
         self._interval_ms = self._remaining_count = 0
 
     def assign_stream(self, rtt_s: float, now: float) -> tuple[int, int]:

@@ -27,7 +27,7 @@ class Submission(msgspec.Struct, frozen=True):
     prompt: Prompt
     mode: Mode
     received_at: float
-    """From `Runtime.get_time`. The deadline counts from here."""
+    """The arrival time, from `Runtime.get_time`. The deadline counts from here."""
     deadline_ms: int | None = None
     include_usage: bool = False
     api_context: bytes = b""
@@ -35,32 +35,36 @@ class Submission(msgspec.Struct, frozen=True):
     body_hash: bytes = b""
     """Identifies the client's request, if it has an `idempotency_key`."""
     waited_s: float = 0.0
-    """How long its last byte had been in the socket at `received_at`, as far as is known."""
+    """How long the request's last byte had been in the socket at `received_at`, if known."""
     key: KeyProof = NO_KEY
-    """Of the client's API key. A metro refuses a forwarded submission without it."""
+    """Proof of the client's API key. A metro refuses a forwarded submission without it."""
     is_flex: bool = False
     is_stored: bool = True
     """False after an explicit `store: false`."""
     is_forwarded: bool = False
-    """Another router has received it, and has applied the tenant's limits."""
+    """Whether another router has received the request, and has applied the tenant's limits."""
     needs_confirmation: bool = False
-    """Nothing is relayed until its handle is confirmed or read. Its submitter may reject it."""
+    """Whether the submitter may still reject the request.
+
+    Nothing is relayed until its handle is confirmed or read.
+    """
     route: Route = msgspec.field(default_factory=Route)
     conversation_state: bytes = b""
-    """For `Outcome.conversation_state`."""
+    """Stored as `Outcome.conversation_state`."""
     is_drain_exempt: bool = False
-    """It came on a connection that this router had offered to keep alive before its drain."""
+    """Whether the request came on a connection that was kept alive before the router's drain."""
     is_retry: bool = False
-    """The client has said that it sent the request before."""
+    """Whether the client has marked the request as a retry."""
     canonical_hash: bytes = b""
     """`body_hash` with `1.0` written as `1`, if that differs."""
     is_streamed_background: bool = False
     reply_delay_s: float = 0.0
-    """If it was forwarded: how much longer a reply now travels than `received_at` allows for."""
+    """The extra travel time of a forwarded request's reply, beyond what `received_at` allows for.
+    """
     batch_id: str = ""
-    """Of the batch whose line it is. Its usage record has it."""
+    """The batch that has this request as a line. The usage record names it."""
     reserved_tokens: int = 0
-    """For `RequestInfo`."""
+    """Stored as `RequestInfo.reserved_tokens`."""
     is_held: bool = False
     """It cannot complete before `RequestService.release_request`. Not for a keyed request."""
 
@@ -80,7 +84,7 @@ class Cursor(msgspec.Struct):
     attempt: int | None = None
     next_sequence: int = 0
     is_fresh: bool = False
-    """The client is known to hold no event of any attempt, as after a POST."""
+    """Whether the client is known to hold no event of any attempt, as after a POST."""
     token_count: int = 0
     """The attempt's tokens before `next_sequence`, if a running attempt has advanced it."""
 
@@ -90,7 +94,7 @@ class PartialOutput(msgspec.Struct, frozen=True):
 
     info: RequestInfo
     attempt: int
-    """0 if the answer did not come from the owner, and so has no events."""
+    """The attempt of `events`, or 0 if the answer did not come from the owner and has none."""
     events: list[Event]
     abandoned_outputs: tuple[AttemptOutput, ...] = ()
 
@@ -100,6 +104,7 @@ def get_info(state: RequestInfo | Outcome) -> RequestInfo:
 
 
 class Sink(Protocol):
+    """The receiver of a stream's events, such as a client's connection."""
     def write_events(self, attempt: int, sequence: int, events: Sequence[Event]) -> None:
         """Deliver validated events, of which the first has the number `sequence`.
 
@@ -135,6 +140,7 @@ class RequestHandle(Protocol):
 
 
 class RequestService(Protocol):
+    """Everything that the HTTP handlers may ask of a router. `RouterService` implements it."""
     @property
     def is_ready(self) -> bool:
         """Whether the router has a journal session and a node, and is not draining."""

@@ -49,7 +49,7 @@ class Progress(msgspec.Struct, frozen=True, gc=False):
 
     @property
     def shared_gpu_ms(self) -> int:
-        """Return its part of the GPU's busy time, which concurrent attempts divide equally."""
+        """The attempt's part of the GPU's busy time, which concurrent attempts divide equally."""
         return math.ceil(self.gpu_ms * self.gpu_share)
 
 
@@ -66,7 +66,10 @@ def was_refused(outcome: Outcome) -> bool:
 def measure_first_token(
     demand: Demand, first_event: tuple[float, float, float] | None, acknowledged_at: float | None
 ) -> FirstTokenTiming | None:
-    """`first_event` has the times of the grant and of its arrival, and the round-trip time."""
+    """Split the time until the first token into its parts.
+
+    `first_event` has the times of the grant and of its arrival, and the round-trip time.
+    """
     if not first_event or acknowledged_at is None:
         return None
     granted_at, arrived_at, rtt_s = first_event

@@ -23,7 +23,7 @@ from hearthline.router.requests.token_estimates import (
 RECOUNT_TIMEOUT_S = 0.25
 """The longest that an outcome waits for the tokenizer, before the estimate applies."""
 PRICED_RECOUNT_TIMEOUT_S = 3.0
-"""For a request with a price, whose estimate is low. It includes the worker's start."""
+"""The timeout for a request with a price, whose estimate is low. It includes the worker's start."""
 
 # Tokens without text in the request or the reply, which only the chat template knows.
 _PROMPT_TOKENS = 48
@@ -43,9 +43,12 @@ class _Output(msgspec.Struct):
 
 class Recount(msgspec.Struct, frozen=True, gc=False):
     texts: TokenCounts
-    """Of the texts alone, for the home's pay. Without a tokenizer, the output's count errs low."""
+    """The counts of the texts alone, for the home's pay.
+
+    Without a tokenizer, the output's errs low.
+    """
     limits: TokenCounts
-    """With the allowances for the chat template and for an estimate's error."""
+    """The counts with the allowances for the chat template and for an estimate's error."""
 
 
 class Recounter:
@@ -83,7 +86,10 @@ class Recounter:
 
 
 def estimate_tokens(prompt: Prompt, events: Sequence[Event], is_priced: bool = False) -> Recount:
-    """With `is_priced` the estimate errs low, so that no claim of a home can raise a cost."""
+    """Estimate a request's tokens without a tokenizer.
+
+    With `is_priced` the estimate errs low, so that no claim of a home can raise a cost.
+    """
     output = _extract_output(events)
     word_count = estimate_output_tokens([output.text])
     if is_priced:
@@ -129,7 +135,7 @@ def count_marker_tokens(prompt: Prompt) -> int:
 
 
 def _list_prompt_texts(request: dict[str, Any]) -> Iterator[str]:
-    """Templates write JSON with spaces."""
+    """Yield the texts of a prompt. JSON has spaces, as templates write it."""
     values = [request.get("tools")]
     for message in request["messages"]:
         content = message.get("content") or ""
@@ -142,7 +148,10 @@ def _list_prompt_texts(request: dict[str, Any]) -> Iterator[str]:
 
 
 def _extract_output(events: Sequence[Event]) -> _Output:
-    """Only text counts. The number of events, their IDs and their other fields are the home's."""
+    """Return the generated text in `events`.
+
+    Only text counts. The number of events, their IDs and their other fields are the home's.
+    """
     texts, call_count, has_reasoning = [], 0, False
     for event in events:
         if isinstance(event, str):

@@ -41,7 +41,7 @@ def is_refusal(loss: AttemptLost) -> bool:
 
 
 def list_crashes(record: Record) -> list[AbandonedAttempt]:
-    """Return those that did not happen during another request's prefill."""
+    """Return the attempts lost to a crash that was not during another request's prefill."""
     return [lost for lost in record.abandoned_attempts if lost.cause == LossCause.ENGINE_CRASHED]
 
 
@@ -105,7 +105,10 @@ class RetryHistory:
         self._reclaimed_node_ids: set[str | None] = set()
 
     def get_crash_history(self) -> CrashHistory | None:
-        """Any request preempts isolated flex work, which must not go on until its timeout."""
+        """Return the crashes by which a node isolates the request.
+
+        Any request preempts isolated flex work, so after a few preemptions its isolation ends.
+        """
         if self._isolated_preemption_count >= _MAX_ISOLATED_PREEMPTIONS:
             return _UNISOLATED_SUSPECT
         count = self.crash_count

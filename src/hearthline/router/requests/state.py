@@ -37,18 +37,24 @@ from hearthline.router.requests.events import Effect, LossCause, RequestEvent
 from hearthline.router.requests.retries import RetryHistory, has_run
 
 REQUEST_TIMEOUT_S = 3600.0
-"""In journal time. For flex work it counts from the deadline."""
+"""The limit on a request's life, in journal time. For flex work it counts from the deadline."""
 READER_TIMEOUT_S = 30.0
 """How long a request outlives its client, and how long a client waits for a stalled commit."""
 REFUSAL_CONFIRMATION_TIMEOUT_S = 30.0
-"""A refusal stands if no other node is usable for this long."""
+"""A node's refusal becomes final if no other node is usable for this long."""
 
 _CREATION_TIMEOUT_S = 1.5
-"""From a request's arrival. The next tick refuses it, since its write may need two timeouts."""
+"""The limit on the first commit, from the arrival.
+
+A tick enforces it, because the write itself may need two timeouts to fail.
+"""
 _EARLY_GRANT_TIMEOUT_S = 2.0
-"""From its arrival, a refused keyed request runs for its repeat this long without a commit."""
+"""How long after its arrival a refused keyed request runs for its repeat without a commit."""
 _ADOPTION_LINK_TIMEOUT_S = 2.0
-"""A router that has just started or woken may claim a request before its home redials."""
+"""How long an adopter waits for the home's link.
+
+A router that has just started or resumed may claim a request before the home redials.
+"""
 _AVOIDANCE_TIMEOUT_S = 10.0
 """A search that avoids nodes starts again after this time, since the others may stay full."""
 _REJECTION_TIMEOUT_S = 0.5
@@ -58,13 +64,14 @@ Effects: TypeAlias = Sequence[Effect]
 
 
 class Phase(enum.IntEnum):
+    """The stages of a request at its owner. Comparisons rely on their order."""
     PLACING = enum.auto()
     """Searching for the first node. Nothing is stored."""
     GRANTING = enum.auto()
     """Making sure that the first grant was in time."""
     CREATING = enum.auto()
     CONFIRMING = enum.auto()
-    """Acknowledged to a submitter that may yet reject it, such as a forwarder that gave up."""
+    """Acknowledged to a submitter that may yet reject it, such as a forwarder that timed out."""
     RELEASING = enum.auto()
     """Committing the end of `Record.is_held`."""
     RUNNING = enum.auto()
@@ -80,7 +87,7 @@ class Phase(enum.IntEnum):
     """Committing that node."""
     FINALIZING = enum.auto()
     DONE = enum.auto()
-    """Refused, final or disowned."""
+    """The request is refused or final, or has another owner."""
 
 
 class RequestState:
@@ -131,9 +138,9 @@ class RequestState:
         self.needs_reader = policy.needs_reader
         self.needs_confirmation = needs_confirmation
         self.may_grant_early: bool | None = None
-        """None until `KeyChecked`, except for a marked retry."""
+        """Whether the grant may precede the commit. None until `KeyChecked`, except in a retry."""
         self.held_offer: events.Offered | None = None
-        """One that has arrived before `KeyChecked`."""
+        """An offer that has arrived before `KeyChecked`."""
         self.is_answered = bool(revision)
         """Whether the submitter has its acknowledgement or refusal."""
         self.is_granted = False
@@ -143,15 +150,15 @@ class RequestState:
         self.failure: Failure | None = None
         """The outcome, if it was decided while a write was in progress."""
         self.early_result: events.Completed | events.AttemptLost | None = None
-        """The attempt's end, while the phase cannot act on it."""
+        """The attempt's result, kept until a phase can act on it."""
         self.retries: RetryHistory | None = None
         self.timeout_at = math.inf
-        """Of the first grant, or else of the phase."""
+        """When the first grant is late, or else when the current phase times out."""
         self.reader_seen_at = math.inf
         self.search_timeout_at = math.inf
         """When a search that avoids nodes starts again."""
         self.is_link_missing = False
-        """The adoption of the record's attempt waits for its node, until `link_timeout_at`."""
+        """Whether the adoption waits for a link to the attempt's node, until `link_timeout_at`."""
         self.link_timeout_at = math.inf
 
     @property
@@ -160,7 +167,10 @@ class RequestState:
 
     @property
     def accepts_clients(self) -> bool:
-        """False while the request can still be refused, and so lose its idempotency key."""
+        """Whether clients may attach.
+
+        They may not while the request can still be refused, and so lose its idempotency key.
+        """
         return self.phase >= Phase.CONFIRMING and self.failure is not failures.NEVER_ACKNOWLEDGED
 
     @property
@@ -185,7 +195,10 @@ class RequestState:
         return None if cursor_attempt in (None, self.record.attempt) else self.record.attempt - 1
 
     def handle_event(self, event: RequestEvent, now: float) -> Effects:
-        """An event that `TRANSITIONS` does not list for the phase is obsolete."""
+        """Apply `event`, and return its effects.
+
+        An event that the phase does not list is obsolete.
+        """
         transition = TRANSITIONS[self.phase].get(type(event))
         return transition(self, event, now) if transition else ()
 
@@ -198,7 +211,10 @@ def _start_request(state: RequestState, event: events.Submitted, now: float) -> 
 
 
 def _check_commit_turn(state: RequestState, tick: events.Tick, now: float) -> Effects:
-    """Queued work waits for a commit turn, which no write ends in an outage or a full journal."""
+    """Check the journal for queued work whose commit turn is overdue.
+
+    In an outage or a full journal, no write ends that wait.
+    """
     is_queued = state.policy.commit_order is CommitOrder.BEFORE_SEARCH
     is_overdue = now - state.submitted_at > _CREATION_TIMEOUT_S
     return [events.CheckJournal()] if is_queued and is_overdue else ()
@@ -231,6 +247,7 @@ def _wait_for_link(state: RequestState, event: events.LinkMissing, now: float) -
 
 
 def _accept_offer(state: RequestState, offer: events.Offered, now: float) -> Effects:
+    """Grant the first offer, or commit the record first if the request has an idempotency key."""
     is_commit_first = state.policy.commit_order is CommitOrder.BEFORE_GRANT
     if is_commit_first and state.may_grant_early is None:
         state.held_offer = offer
@@ -257,7 +274,10 @@ def _record_key_check(state: RequestState, check: events.KeyChecked, now: float)
 
 
 def _check_grant(state: RequestState, event: events.GrantSent, now: float) -> Effects:
-    """A stall can begin between any check and the send, so only the node knows what was late."""
+    """Accept a grant that was sent in time. After a late send, wait for the node's rejection.
+
+    A stall can begin between any check and the send, so only the node knows what was late.
+    """
     if now <= state.timeout_at:
         return _accept_grant(state, now)
     state.timeout_at = now + _REJECTION_TIMEOUT_S
@@ -304,9 +324,10 @@ def _check_creation(state: RequestState, tick: events.Tick, now: float) -> Effec
 
 
 def _refuse_stalled_creation(state: RequestState, event: RequestEvent, now: float) -> Effects:
-    """The write is still settled. A request that waits for it then runs for its repeat.
+    """Refuse a request whose creation is overdue, while its write continues.
 
-    One that is already running is stopped, because its repeat could start elsewhere meanwhile.
+    A keyed request that has no grant yet then runs for its repeat. One that is already running is
+    stopped, because its repeat could start elsewhere meanwhile.
     """
     if state.is_answered:
         return _stop_early_grant(state)
@@ -316,7 +337,7 @@ def _refuse_stalled_creation(state: RequestState, event: RequestEvent, now: floa
 
 
 def _stop_early_grant(state: RequestState) -> Effects:
-    """For a request that has been refused already."""
+    """Stop the uncommitted attempt of a keyed request that has already been refused."""
     node_id = state.record.node_id
     if state.failure or not (node_id and state.policy.is_keyed and state.has_uncommitted_grant):
         return ()
@@ -325,7 +346,7 @@ def _stop_early_grant(state: RequestState) -> Effects:
 
 
 def _handle_due_grant(state: RequestState, event: events.GrantDue, now: float) -> Effects:
-    """After a stall, the commit would probably be overdue."""
+    """Send the grant before the commit. After a stall, do not: the commit would be overdue."""
     if state.failure or state.is_answered or event.has_stalled or now > state.timeout_at:
         return ()
     state.is_granted = True
@@ -333,7 +354,10 @@ def _handle_due_grant(state: RequestState, event: events.GrantDue, now: float) -
 
 
 def _refuse_overdue_commit(state: RequestState, event: events.CommitOverdue, now: float) -> Effects:
-    """Unless the router has stalled before the grant, the request still runs for its repeat."""
+    """Refuse the submitter.
+
+    The request still runs for its repeat, unless the router has stalled before the grant.
+    """
     if state.is_answered:
         return ()
     if state.failure or (event.has_stalled and not state.is_granted):
@@ -374,7 +398,7 @@ def _refuse_request(state: RequestState, failure: Failure) -> Effects:
 
 
 def _withdraw_request(state: RequestState, failure: Failure) -> Effects:
-    """Refuse a request that has no write in progress, and settle its record if it has one."""
+    """Refuse a request that has no write in progress, and finalize its record if it has one."""
     refusal = _stop_early_grant(state) if state.is_answered else _refuse_request(state, failure)
     if state.revision:
         return [*refusal, *_finalize_request(state, state.failure or failures.NEVER_ACKNOWLEDGED)]
@@ -408,7 +432,10 @@ def _finish_release(state: RequestState, commit: events.Committed, now: float) -
 
 
 def _apply_key_decision(state: RequestState, decision: events.KeyDecided, now: float) -> Effects:
-    """A request that a repeat has already confirmed has won, whatever its own election says."""
+    """Continue or fail the request, according to the election of its idempotency key.
+
+    A request that a repeat has already confirmed has won, whatever its own election says.
+    """
     if state.phase > Phase.CONFIRMING:
         return ()
     if not decision.has_won:
@@ -437,7 +464,11 @@ def _check_running_request(state: RequestState, tick: events.Tick, now: float) -
 
 
 def _decide_hedge(state: RequestState, event: events.FirstTokenOverdue, now: float) -> Effects:
-    """Flex work may wait at its node, and an engine may buffer a tool call."""
+    """Replace a slow attempt, at most once.
+
+    Flex work is exempt, because it may wait at its node, and so are requests with tools, whose
+    calls an engine may buffer.
+    """
     was_hedged = any(lost.cause == LossCause.SLOW for lost in state.record.abandoned_attempts)
     return () if was_hedged or state.policy.is_flex or event.has_tools else [events.TakeHedge()]
 
@@ -573,6 +604,7 @@ def _record_client(state: RequestState, event: events.ClientSeen, now: float) ->
 
 
 def _check_timeouts(state: RequestState, tick: events.Tick, now: float) -> Effects:
+    """Finalize a request that has expired, has lost its reader or was never confirmed."""
     record, time_left_s = state.record, state.expires_at_journal_s - tick.journal_time_s
     if tick.may_have_reader:
         state.reader_seen_at = now

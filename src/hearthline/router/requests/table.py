@@ -27,7 +27,7 @@ class RequestTable:
 
     def __init__(self, metro: str, dependencies: Dependencies) -> None:
         self.by_id: dict[str, OwnedRequest] = {}
-        """Each request adds and removes itself."""
+        """The requests by ID. Each `OwnedRequest` adds and removes itself."""
         self._metro = metro
         self._dependencies = dependencies
 
@@ -160,7 +160,7 @@ class RequestTable:
         OwnedRequest(dependencies, self.by_id, work, state, permit).resume(current)
 
     def release_all_requests(self) -> None:
-        """Call this when the session has ended."""
+        """Give up the ownership of every request. Call this when the session has ended."""
         for request in list(self.by_id.values()):
             request.handle_event(events.OwnershipLost())
 
@@ -174,13 +174,19 @@ class RequestTable:
                 request.handle_tick(now, with_reader if request.readers.waiters else without_reader)
 
     def _report_key(self, request: OwnedRequest, is_probably_new: bool) -> None:
-        """A stalled journal causes retries, which not every client marks."""
+        """Tell `request` whether its grant may precede its commit.
+
+        That is unsafe while the journal lags, which causes retries that not every client marks.
+        """
         lag_s = self._dependencies.commit_lag.get_lag_s(self._dependencies.runtime.get_time())
         may_be_repeat = not is_probably_new or lag_s >= TARGET_FIRST_TOKEN_S
         request.handle_event(events.KeyChecked(may_grant_early=not may_be_repeat))
 
     def _estimate_age_s(self, info: RequestInfo) -> float:
-        """Wall time is precise enough to order requests, and is used if journal time agrees."""
+        """Return the request's age by wall time, if journal time agrees.
+
+        Wall time is precise enough to order requests.
+        """
         if info.created_journal_s is None:
             return 0.0
         journal_age_s = self._dependencies.journal.state.time_s - info.created_journal_s
@@ -189,7 +195,9 @@ class RequestTable:
         return max(0.0, wall_age_s if is_plausible else journal_age_s)
 
     def _start_queued_request(self, request: OwnedRequest) -> None:
-        """The requests that waited ahead of it may have used up the share that admitted it."""
+        """Start a request whose commit turn has come, unless the tenant's journal share is now
+        full.
+        """
         if self._dependencies.journal.space.has_space(request.info.tenant):
             request.start()
         else:

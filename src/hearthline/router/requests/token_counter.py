@@ -12,9 +12,9 @@ from typing import cast
 import msgspec
 
 MAX_QUEUED_BYTES = 16 << 20
-"""Of the texts that the worker has not counted yet."""
+"""The limit on the texts that the worker has not counted yet."""
 RETRY_INTERVAL_S = 5.0
-"""Between the tries of a tokenizer that has failed."""
+"""The interval between the tries of a tokenizer that has failed."""
 
 _MAX_REPLY_BYTES = 1 << 20
 _WORKER_MODULE = "hearthline.router.requests.tokenizer_worker"
@@ -37,14 +37,17 @@ class TokenCounter:
         self.failed_paths: dict[str, float] = {}
         """The tokenizers whose last job failed, each with the loop's time of its last try."""
         self._jobs = collections.deque[_Job]()
-        """In the order of the worker's replies."""
+        """The jobs in the order of the worker's replies."""
         self._queued_bytes = 0
         self._worker_task: asyncio.Task[None] | None = None
         self._worker_input: asyncio.StreamWriter | None = None
         self._prompt_lock = asyncio.Lock()
         """Held while the worker has a prompt, even if its caller has left."""
         self._tenant_locks = weakref.WeakValueDictionary[str, asyncio.Lock]()
-        """Only their holders wait for `_prompt_lock`, so the tenants take turns."""
+        """One lock for each tenant.
+
+        Only its holder waits for `_prompt_lock`, so tenants take turns.
+        """
 
     async def count_texts(
         self, tokenizer_path: str, texts: Sequence[str], timeout_s: float

@@ -27,7 +27,7 @@ _PIECE_PATTERN = re.compile(
 _MAX_MATCHED_CHARACTERS = 32 << 10
 """The pattern takes up to 2 ms of the event loop for these. Beyond them, only words are counted."""
 _SYMBOL_LEAD_BYTES = b"\xc2\xe2\xe3"
-"""In UTF-8, these also start the spaces outside ASCII, so they start no word."""
+"""Bytes that also start the spaces outside ASCII in UTF-8, so they start no word."""
 _BYTE_CLASSES = b"".join(
     b" " if byte <= ord(" ") else b"-" if byte in _SYMBOL_LEAD_BYTES else b"x"
     for byte in range(256)

@@ -39,7 +39,7 @@ from hearthline.router.requests.outcomes import was_refused
 from hearthline.runtime import Runtime
 
 WRITE_TIMEOUT_S = 20.0
-"""For a change, with its wait behind other writers of the same conversation."""
+"""The timeout of a change, with its wait behind other writers of the same conversation."""
 APPEND_TIMEOUT_S = 10.0
 """How long a completion waits for its items to be added to its conversation."""
 
@@ -91,7 +91,7 @@ class Conversations:
 
 
 class ConversationAccess:
-    """Each method raises `RequestError`."""
+    """Reads and changes one conversation for one call. Each method raises `RequestError`."""
 
     def __init__(
         self,
@@ -150,7 +150,7 @@ class ConversationAccess:
             raise RequestError(failure)
 
     async def read_for_addition(self) -> Document:
-        """As `read_document`, but refuse a conversation that may not grow."""
+        """Act as `read_document`, but refuse a conversation that may not grow."""
         document = await self.read_document()
         if self._is_full:
             raise create_size_error()
@@ -200,7 +200,10 @@ class ConversationAccess:
                 raise
 
     async def delete_conversation(self) -> None:
-        """The items go first. A repeat after an error finds the responses that remain."""
+        """Delete the items, and then the responses.
+
+        A repeat after an error finds those that remain.
+        """
         document = await self.update_document(Document.mark_deleted, allows_deleted=True)
         await map_concurrently(self.delete_response, document.pending_ids)
         await self._call_store(Action.DELETE)

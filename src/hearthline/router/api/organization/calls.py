@@ -82,7 +82,10 @@ class AccountCall:
         return validate_fields(decode_body(bytes(self.request.call.body) or b"{}"), body_type)
 
     def parse_query(self, query_type: type[_T], list_names: Collection[str] = ()) -> _T:
-        """The SDKs repeat `name[]` for a list, and other clients repeat `name`."""
+        """Validate the query string as a `query_type`.
+
+        The SDKs repeat `name[]` for a list, and other clients repeat `name`.
+        """
         fields: JsonObject = {}
         for key, value in parse_qsl(self.request.query.decode("latin-1")):
             if (name := key.removesuffix("[]")) in list_names:
@@ -119,7 +122,7 @@ def create_handler(
 
 
 def render_page(items: Iterable[JsonObject], query: PageQuery) -> JsonObject:
-    """IDs give the order, so a cursor stays valid when its object is deleted."""
+    """Render one page of `items` in the order of their IDs, so a cursor survives a deletion."""
     remaining = sorted((e for e in items if e["id"] > (query.after or "")), key=lambda e: e["id"])
     page = remaining[: query.limit]
     return {

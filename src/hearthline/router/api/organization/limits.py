@@ -91,7 +91,7 @@ async def update_rate_limit(call: AccountCall) -> JsonObject:
 
 
 def _render_rate_limit(call: AccountCall, project_id: str, model: str) -> JsonObject:
-    """Each rate is the lower of the project's and the operator's."""
+    """Render a project's rate limit. Each rate is the lower of the project's and the operator's."""
     own = _get_limits(call).rates.get(f"{project_id}/{model}", RateLimit())
     limits = own, call.registry.get_tenant(call.tenant).compute_rate_limit()
     return {

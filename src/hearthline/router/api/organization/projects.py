@@ -187,7 +187,7 @@ async def _create_key(
     body: _NewKeyBody | _NewAccountBody,
     *earlier_changes: changes.AccountChange,
 ) -> JsonObject:
-    """The reply is the only place that ever has the key itself."""
+    """Create an API key. The reply is the only place that ever has the key itself."""
     key_hash = hash_secret(api_key := generate_api_key())
     key_fields = key_hash, derive_public_key(api_key), api_key[-4:]
     limits = body.expires_in_seconds, _get_cents(body.spend_limit)
@@ -248,6 +248,6 @@ def _get_cents(limit: SpendLimitBody | None) -> int | None:
 
 
 def _generate_id(call: AccountCall, prefix: str) -> str:
-    """IDs sort by their creation, and after that of the default project."""
+    """Return an ID that sorts by its creation time, and after that of the default project."""
     runtime = call.router.runtime
     return f"{prefix}_x{int(1000 * runtime.get_wall_time()):011x}{runtime.generate_secret(6).hex()}"

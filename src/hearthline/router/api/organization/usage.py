@@ -84,7 +84,7 @@ async def list_usage(call: AccountCall) -> JsonObject:
 
 
 async def list_costs(call: AccountCall) -> JsonObject:
-    """A line item and a model family are both a model's name."""
+    """Return the tenant's costs. A line item and a model family are both a model's name."""
     query, filters = call.parse_query(_CostQuery, _LIST_NAMES), dict[str, frozenset[str | int]]()
     for names in filter(None, (query.line_items, query.model_families)):
         filters["model"] = filters.get("model", frozenset(names)).intersection(names)
@@ -107,7 +107,10 @@ async def _render_buckets(
     filters: dict[str, frozenset[str | int]],
     render_result: Callable[[Group, Counts], JsonObject],
 ) -> JsonObject:
-    """Buckets end at whole multiples of their width in UTC. The first and the last may be short."""
+    """Read the usage, and render one page of buckets.
+
+    Buckets end at whole multiples of their width in UTC. The first and the last may be short.
+    """
     width, default_limit, _ = _BUCKETS[query.bucket_width]
     if (limit := query.limit or default_limit) > max_limit:
         raise create_invalid_request_error(
@@ -166,7 +169,7 @@ async def _read_usage(
 
 
 def _build_filters(call: AccountCall, query: _Query) -> dict[str, frozenset[str | int]]:
-    """Raises `NotFoundError` for an ID that the tenant has never had."""
+    """Return the query's filters, or raise `NotFoundError` for an ID that the tenant never had."""
     filters: dict[str, frozenset[str | int]] = {}
     if query.project_ids:
         filters["project_id"] = frozenset(map(call.resolve_project, query.project_ids))

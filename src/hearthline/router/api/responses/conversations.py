@@ -31,7 +31,7 @@ from hearthline.router.api.responses.tools import JsonObject
 from hearthline.router.requests.interfaces import PartialOutput
 
 MAX_READ_BYTES = 4 * MAX_BODY_BYTES
-"""Of the turns that one request needs, with the items of theirs that it does not refer to."""
+"""The limit on the turns that one request reads, with the items that it does not refer to."""
 _SOURCE_BASE = 8
 """A turn names the ancestors whose distance has one digit other than 0 in this base."""
 _SOURCE_DISTANCES = [
@@ -66,13 +66,13 @@ class _Turn(msgspec.Struct, omit_defaults=True):
     output: list[msgspec.Raw] | None = None
     """None if the response is missing."""
     abandoned_items: list[msgspec.Raw] = []
-    """Of attempts before a move. Only a reference gives them."""
+    """The items of attempts before a move. Only a reference gives them."""
     stored: StoredTurn | None = None
     """None if the response cannot be continued, or was read only for its output."""
     cause: str = ""
     """Why the response cannot be continued."""
     expires_at: float = 0.0
-    """From this wall time on, only the outcome can tell whether the turn still exists."""
+    """The wall time from which only the outcome can tell whether the turn still exists."""
 
     @property
     def size_bytes(self) -> int:
@@ -112,7 +112,7 @@ class Conversation:
         self._latest_ids = [parent_id] if parent_id else list(source_ids)[:2]
         """If the latest response is unfinished, the one before it names the root."""
         self.metro = parse_metro(self._latest_ids[0]) if self._latest_ids else None
-        """Of the latest response that the request refers to."""
+        """The metro of the latest response that the request refers to."""
         self.root_id = ""
         """Known after `resolve_items`. Empty if the request starts a conversation."""
         self._parent_id = parent_id
@@ -122,7 +122,7 @@ class Conversation:
         self._ancestor_ids: list[str] = []
         """The parent first."""
         self._copies: dict[str | None, dict[str, _Turn]] = {}
-        """By metro."""
+        """The turns in each metro's copy."""
         self._read_bytes = 0
 
     async def resolve_items(self, earlier_items: Sequence[bytes] = ()) -> list[JsonObject]:
@@ -137,7 +137,10 @@ class Conversation:
         return await self._resolve_references(items)
 
     def refuse_references(self, param: str) -> None:
-        """A stored conversation outlasts the source, and a delete of that would miss a copy."""
+        """Raise a 400 if the items have a reference.
+
+        A stored conversation outlasts the source, and a delete of that would miss a copy.
+        """
         if self.has_references:
             message = "A conversation cannot store an `item_reference`. Send the item itself."
             raise create_invalid_request_error(message, param)
@@ -291,7 +294,10 @@ def _is_reference(item: JsonObject) -> bool:
 
 
 def _normalize_item(item: JsonObject, index: int) -> JsonObject:
-    """A reference may omit its type. Another item loses its `id`, since it may have been edited."""
+    """Return `item` in its stored form.
+
+    A reference may omit its type. Another item loses its `id`, since it may have been edited.
+    """
     if _is_reference(item) or ("id" in item and "role" not in item and not item.get("type")):
         reference = validate_fields(item, _Reference, path=f"input[{index}]")
         return {"type": "item_reference", "id": reference.item_id or reference.id}

@@ -81,7 +81,8 @@ class CallTurnReader:
         self._get_time = runtime.get_time
         self._started_at = runtime.get_time()
         self._own_slots = asyncio.Semaphore(MAX_CONCURRENT_READS)
-        """With these, only other requests' reads can get this request refused."""
+        """The request's own read slots, with which only other requests' reads can get it refused.
+        """
 
     @contextlib.asynccontextmanager
     async def hold_read_slot(self) -> AsyncIterator[None]:
@@ -133,6 +134,7 @@ class _Input:
 
 
 class ResponsesEndpoints(Endpoints):
+    """Parses and renders `/v1/responses`, and resolves the turns that a request refers to."""
     path = "/v1/responses"
     deleted_object = "response.deleted"
 
@@ -256,7 +258,10 @@ class ResponsesEndpoints(Endpoints):
     async def _prepare_completion(
         self, request: Request, info: RequestInfo, *, is_replay: bool
     ) -> None:
-        """A turn completes only once its conversation has it. A fetch must not depend on that."""
+        """Append the turn to its conversation.
+
+        A turn completes only once its conversation has it. A fetch must not depend on that.
+        """
         if conversation_id := find_conversation_id(info):
             access = self._conversations.open_conversation(request, conversation_id)
             await access.append_turn(info.request_id, is_required=not is_replay)
@@ -304,7 +309,10 @@ class ResponsesEndpoints(Endpoints):
     async def _fetch_state(
         self, tenant: str, request_id: str, wait_s: float, key: KeyProof
     ) -> RequestInfo | Outcome:
-        """Clients poll this until `status` is final, so it answers 200 in every state."""
+        """Return the request's outcome or its current state.
+
+        Clients poll this until `status` is final, so it answers 200 in every state.
+        """
         try:
             return await self._service.fetch(tenant, request_id, wait_s, key)
         except RequestError as error:

@@ -32,7 +32,10 @@ def render_input_page(outcome: Outcome, query: ListQuery) -> JsonObject:
 def assign_input_ids(
     response_id: str, items: Sequence[msgspec.Raw], *, keeps_ids: bool
 ) -> dict[str, bytes]:
-    """Only a reference has an ID. A repeated one needs another, because `after` names items."""
+    """Return `items` by unique IDs.
+
+    Only a reference has an ID. A repeated one needs another, because `after` names items.
+    """
     items_by_id: dict[str, bytes] = {}
     for index, item in enumerate(items):
         item_id = msgspec.json.decode(item, type=_ItemId).id if keeps_ids else ""

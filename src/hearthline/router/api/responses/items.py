@@ -141,7 +141,10 @@ class _CallItem(_Item):
     _item_type, _text_key = "function_call", "arguments"
 
     def open(self) -> list[StreamEvent]:
-        """A custom call must be complete, because its input is a string inside the arguments."""
+        """Return the events that open the call.
+
+        A custom call must be complete, because its input is a string inside the arguments.
+        """
         if self.tool.is_custom:
             self.event_prefix = "response.custom_tool_call_input"
             self._item_type, self._text_key = "custom_tool_call", "input"
@@ -179,10 +182,10 @@ class OutputBuilder:
         self._tool_aliases = context.tool_aliases or {}
         self._awaits_continuation = context.is_continuation
         self._is_prewarm = context.is_prewarm
-        """Then an empty answer has no item. Otherwise it is an empty message."""
+        """Whether an empty answer has no item. Otherwise it is an empty message."""
         self._items: list[_Item] = []
         self._text_items: dict[type[_TextItem], _TextItem] = {}
-        """Those that are not closed."""
+        """The text items that are not closed."""
         self._calls: dict[int, _CallItem] = {}
 
     def add_events(self, events: Iterable[Event]) -> list[StreamEvent]:
@@ -222,7 +225,10 @@ class OutputBuilder:
     def _add_call_fragment(
         self, call: _CallItem, fragment: dict[str, Any], output: list[StreamEvent]
     ) -> None:
-        """A call is opened with its first arguments, because until then its name may grow."""
+        """Add one delta to a tool call.
+
+        A call is opened with its first arguments, because until then its name may grow.
+        """
         function = fragment.get("function")
         call.call_id = call.call_id or _get_string(fragment, "id")
         name = call.function_name = extend_name(call.function_name, _get_string(function, "name"))
@@ -265,7 +271,10 @@ def parse_item_id(item_id: str) -> str | None:
 
 
 def _extract_custom_input(arguments: str) -> str:
-    """A model that ignores the function's schema has most likely written the input itself."""
+    """Return the input in a custom tool's `arguments`, or else `arguments` itself.
+
+    A model that ignores the function's schema has most likely written the input itself.
+    """
     try:
         return msgspec.json.decode(arguments, type=CustomArguments).input
     except (msgspec.DecodeError, RecursionError):

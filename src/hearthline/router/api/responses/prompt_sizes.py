@@ -21,16 +21,16 @@ from hearthline.router.requests.recount import count_marker_tokens
 from hearthline.router.requests.token_counter import TokenCounter
 
 COUNT_TIMEOUT_S = 5.0
-"""It includes the start of the counter's process, and the loading of a tokenizer."""
+"""The timeout of a count, with the start of the counter's process and the tokenizer's load."""
 
 _TOKENIZER_BYTE_COST_S = 100e-9
 _STEP_COUNT = 4
 """A truncation removes multiples of this fraction of the prompt's limit."""
 _ANSWER_SHARE = 1 / 8
-"""Of the context, left for the answer to a request without `max_output_tokens`."""
+"""The share of the context left for the answer to a request without `max_output_tokens`."""
 _MAX_ANSWER_SHARE = 1 / 2
 _MIN_ESTIMATE_RATIO, _MAX_ESTIMATE_RATIO = 0.7, 3.0
-"""Of the estimate to the true count, for most text. See journal/prompt-estimates.md."""
+"""The range of the estimate over the true count, for most text. See journal/prompt-estimates.md."""
 
 
 class PromptSizes:
@@ -76,7 +76,10 @@ class PromptSizes:
         fields["messages"] = select_messages(messages, starts[low])
 
     async def _check_fit(self, call: Call, model: Model, fields: JsonObject, limit: int) -> bool:
-        """Without an exact count, assume the highest that the estimate allows."""
+        """Return whether the prompt has at most `limit` tokens.
+
+        Without an exact count, assume the highest that the estimate allows.
+        """
         request = call.run_parser(lambda: build_engine_request(fields, model))
         prompt = call.run_parser(lambda: build_prompt("", request, msgspec.json.encode(request)))
         marker_tokens = count_marker_tokens(prompt)

@@ -60,7 +60,10 @@ class ResponsesRenderer:
         return add_timing(frames, outcome.timing) if frames else _END_COMMENT
 
     def render_failure(self, failure: Failure, *, is_final: bool) -> bytes:
-        """No replay has an error that is not final, so it repeats the last event's number."""
+        """Render the events that report `failure`.
+
+        No replay has an error that is not final, so it repeats the last event's number.
+        """
         self._next_number = max(self._next_number, self._starting_after + 1)
         # The SDKs ignore the standard flat fields, and raise only for the nested object.
         flat_fields = {"code": failure.code, "message": failure.message, "param": failure.param}

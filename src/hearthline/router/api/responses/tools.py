@@ -61,9 +61,9 @@ class ToolList:
 
     def __init__(self, tools: list[JsonObject]) -> None:
         self.functions: list[JsonObject] = []
-        """In the Chat Completions format."""
+        """The tools in the Chat Completions format."""
         self.aliases: dict[str, ToolAlias] = {}
-        """By function name, for the custom tools and those in a namespace."""
+        """The custom tools and those in a namespace, by function name."""
         self.namespace_notes: list[str] = []
         """The descriptions of the namespaces, as instructions."""
         self._function_names: set[str] = set()

@@ -22,12 +22,12 @@ from hearthline.router.config import RouterConfig
 from hearthline.runtime import get_release
 
 MAX_QUEUED_SPANS = 2048
-"""While the collector is down. Beyond it, the oldest are dropped."""
+"""The limit on the spans kept while the collector is down. Beyond it, the oldest are dropped."""
 
 _MAX_BATCH_SPANS = 64
 """The exporter's thread holds the GIL while it encodes a batch."""
 _EXPORT_TIMEOUT_S = 2.0
-"""With its retries. A router's exit waits as long for the last export."""
+"""The timeout of an export with its retries. A router's exit waits as long for the last one."""
 _PROPAGATOR = TraceContextTextMapPropagator()
 
 
@@ -95,7 +95,10 @@ class SpanExporter:
     def _add_phases(
         self, parent: Span, timing: FirstTokenTiming, start_ns: int, end_ns: int
     ) -> None:
-        """The phases are durations on the owner's clock, placed one after the other."""
+        """Add a span for each phase of the first token.
+
+        The phases are durations on the owner's clock, placed one after the other.
+        """
         context = set_span_in_context(parent)
         for name, duration_ms in zip(PHASE_NAMES, msgspec.structs.astuple(timing), strict=True):
             if duration_ms:
