@@ -41,7 +41,10 @@ class _ErrorBody(msgspec.Struct):
 
 
 class Resumption:
-    """It sends nothing unless the replay begins with exactly the frames that the client has."""
+    """Continues one client's stream from a replay.
+
+    It sends nothing unless the replay begins with exactly the frames that the client has.
+    """
 
     def __init__(
         self,
@@ -81,7 +84,10 @@ class Resumption:
             _logger.warning("stream not resumed", extra=fields)
 
     async def _relay_stream(self, writer: asyncio.StreamWriter) -> None:
-        """The socket of the replay is held too, so this one outlasts a second router's death."""
+        """Relay the replay to the client.
+
+        The socket of the replay is held too, so this one outlasts a second router's death.
+        """
         async with contextlib.AsyncExitStack() as stack:
             async with asyncio.timeout(RESUME_TIMEOUT_S):
                 response, pending = await self._open_replay(stack)

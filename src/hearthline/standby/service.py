@@ -21,7 +21,7 @@ from hearthline.standby.table import SLOT_BYTES, SLOT_INDEX, decode_slot, open_s
 
 _MAX_PACKET_BYTES = 512
 _BYTES_ACKED = struct.Struct("120xQ")
-"""In Linux's `struct tcp_info`."""
+"""The position of `tcpi_bytes_acked` in Linux's `struct tcp_info`."""
 _QUEUE_BYTES = struct.Struct("i")
 _NO_RESET_ON_CLOSE = struct.pack("ii", 0, 0)
 
@@ -34,11 +34,14 @@ class _Router:
     api_address: str = ""
     table_descriptor: int = -1
     clients: dict[int, int] = field(default_factory=dict)
-    """Their sockets' descriptors, by slot."""
+    """The descriptors of the clients' sockets, by slot."""
 
 
 class Standby:
-    """Its memory and descriptors are bounded by its routers' `api_connection_limit`."""
+    """Holds the client sockets of a machine's routers, and resumes their streams after an exit.
+
+    Its memory and descriptors are bounded by its routers' `api_connection_limit`.
+    """
 
     def __init__(self, session: aiohttp.ClientSession) -> None:
         self.resumptions: set[asyncio.Task[None]] = set()
@@ -74,7 +77,10 @@ class Standby:
                     os.close(router.clients.pop(index))
 
     def _resume_streams(self, router: _Router) -> None:
-        """A router closes its connection only by exiting, so it writes to no socket any more."""
+        """Start a `Resumption` for each open stream of `router`.
+
+        A router closes its connection only by exiting, so it writes to no socket any more.
+        """
         earlier_count = len(self.resumptions)
         while router.clients:
             index, descriptor = router.clients.popitem()

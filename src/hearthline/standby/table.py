@@ -41,9 +41,9 @@ class ResumeCall(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 class Checkpoint(NamedTuple):
     socket_offset: int
-    """Of all bytes that the router had written to the socket, at the end of an HTTP chunk."""
+    """The bytes that the router had written to the socket, at the end of an HTTP chunk."""
     frame_bytes: int
-    """Of the stream's SSE frames up to there, without comments."""
+    """The bytes of the stream's SSE frames up to `socket_offset`, without comments."""
     frame_crc: int
     attempt: int
     """0 until a frame has output."""
@@ -60,7 +60,10 @@ class SlotWriter:
         self._frame_bytes = self._frame_crc = self._write_count = 0
 
     def start_stream(self, call: ResumeCall) -> None:
-        """A call that exceeds the slot is truncated, and so is never resumed."""
+        """Store `call` in the slot.
+
+        A call that exceeds the slot is truncated, and so is never resumed.
+        """
         self.clear()
         self._frame_bytes = self._frame_crc = 0
         encoded = msgspec.json.encode(call)

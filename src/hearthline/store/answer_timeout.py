@@ -12,7 +12,10 @@ _LATENCY_MARGIN = 3
 
 
 class AnswerTimeout:
-    """Only a heartbeat waits longer after a timeout, so other calls fail quickly in an outage."""
+    """Computes the timeout of a store's calls.
+
+    Only a heartbeat waits longer after a timeout, so other calls fail quickly in an outage.
+    """
 
     def __init__(self) -> None:
         self._timeout_s = self._heartbeat_timeout_s = TRANSACTION_TIMEOUT_S

@@ -28,7 +28,7 @@ def has_checksum(key: bytes, stored: bytes) -> bool:
 
 
 def compute_key_checksum(key: bytes) -> bytes:
-    """For a deletion, which has no value. See `keys.REVISION`."""
+    """Return the checksum of a deletion, which has no value. See `keys.REVISION`."""
     return _compute_checksum(key, b"")
 
 

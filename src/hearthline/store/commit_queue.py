@@ -23,10 +23,10 @@ MAX_BATCH_TRANSACTIONS = 128
 MAX_BATCH_BYTES = 1 << 20
 """A larger transaction is a batch by itself."""
 MIN_PIPELINE_INTERVAL_S = 0.015
-"""Between the starts of overlapping batches. A healthy journal commits sooner."""
+"""The least time between the starts of overlapping batches. A healthy journal commits sooner."""
 _MAX_PIPELINE_INTERVAL_S = 0.1
 _MAX_ATTACHMENT_DELAY_S = 0.1
-"""Until the expected result of the batch to which a transaction is attached."""
+"""The longest wait for the expected result of the batch to which a transaction is attached."""
 _MAX_ATTACHMENT_BATCH_BYTES = 128 << 10
 
 BatchResult = Result | Exception | asyncio.Future[Result | Exception]
@@ -83,14 +83,14 @@ class CommitQueue:
         self._attachment: _Submission | None = None
         self._tasks: set[asyncio.Task[None]] = set()
         self._current_task: asyncio.Task[None] | None = None
-        """Of the latest batch, until that has its result."""
+        """The task of the latest batch, until that has its result."""
         self._commit_duration_s = 0.0
         self._started_at = -math.inf
         self._delay_s = math.inf
         """The least `max_delay_s` in the queue."""
         self._start_timer: asyncio.TimerHandle | None = None
         self._due_at = math.inf
-        """Of `_start_timer`."""
+        """When `_start_timer` fires."""
         self._is_closed = False
 
     def submit(self, transaction: Transaction) -> asyncio.Future[Result]:

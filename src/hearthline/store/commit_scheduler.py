@@ -35,6 +35,7 @@ _MAX_TENANT_BULK_TRANSACTIONS = 16
 
 
 class CommitScheduler:
+    """Owns a store's commit queues, and submits each transaction to the one for its kind."""
     def __init__(
         self,
         commit_batch: CommitBatch,
@@ -109,7 +110,10 @@ class CommitScheduler:
         return self._tenant_queues[tenant]
 
     def _attach_heartbeat(self, transaction: Transaction) -> asyncio.Future[Result] | None:
-        """Only the urgent queue has the longer timeout that a slow journal needs."""
+        """Attach a heartbeat to the shared queue's next batch, if the journal is fast.
+
+        Only the urgent queue has the longer timeout that a slow journal needs.
+        """
         if transaction.max_delay_s and self.get_timeout_s(is_urgent=True) == TRANSACTION_TIMEOUT_S:
             return self._shared_queue.attach_transaction(transaction)
         return None
@@ -128,7 +132,10 @@ class CommitScheduler:
             return await self._commit_batch(batch)
 
     async def _commit_tenant_batch(self, batch: list[Transaction]) -> Sequence[BatchResult]:
-        """The semaphore is first in, first out, so the tenants' queues are served round-robin."""
+        """Commit a tenant's batch in one of the slots for those.
+
+        The semaphore is first in, first out, so the tenants' queues are served round-robin.
+        """
         try:
             async with asyncio.timeout(timeout_s := self.get_timeout_s()):
                 await self._tenant_batch_slots.acquire()

@@ -15,7 +15,7 @@ MAX_TRANSACTION_OPERATIONS = 2048
 MAX_TRANSACTION_BYTES = 8 << 20
 
 TARGET_JOURNAL_BYTES = 250_000_000
-"""Above this size, space is freed sooner, because a restart takes time in proportion to it."""
+"""The size above which space is freed sooner, because a restart takes time in proportion to it."""
 
 LOOKUP_DELAY_S = 0.01
 """The `max_delay_s` of a read that a client waits for. It bounds the rate of a router's batches."""
@@ -27,10 +27,10 @@ BACKGROUND_DELAY_S = 0.1
 """The `max_delay_s` of a transaction that no client waits for. Under load it starts no batch."""
 
 ABSENT = 0
-"""As a condition's revision: the key does not exist."""
+"""The revision in a condition that the key does not exist."""
 
 PRESENT = -1
-"""As a condition's revision: the key exists, at any revision."""
+"""The revision in a condition that the key exists, at any revision."""
 
 
 class StoreUnavailableError(Exception):
@@ -92,9 +92,9 @@ class Transaction(msgspec.Struct, frozen=True):
     this, because their conditions fail only for a repeated write or a router that was fenced.
     """
     as_of: "Result | None" = None
-    """Only for a bulk read: it may return any state from this result's on, which saves a commit."""
+    """Lets a bulk read return any state from this result's on, which saves a commit."""
     may_be_stale: bool = False
-    """Only with `reads` alone: one replica answers, without waiting for a disk.
+    """Lets one replica answer a transaction with only `reads`, without waiting for a disk.
 
     It has the latest commit that this client has seen. No write and no answer may depend on it.
     """
@@ -140,7 +140,7 @@ class StoreStatus(msgspec.Struct, frozen=True):
     """Space that cannot be reused, including history that awaits compaction."""
     quota_bytes: int
     supervisor_formats: Mapping[str, int] = {}
-    """By URL: the `journal_format` of each replica's supervisor that answers."""
+    """The `journal_format` of each replica's supervisor that answers, by URL."""
 
 
 class Store(Protocol):

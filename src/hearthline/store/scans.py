@@ -51,7 +51,10 @@ def select_after(page: KeyRange, key: bytes) -> KeyRange:
 
 
 async def has_any_request(store: Store) -> bool:
-    """For a store that is nearly empty, because each of these reads spans a whole prefix."""
+    """Return whether the store has a record or an outcome.
+
+    Each read spans a whole prefix, so use this only on a nearly empty store.
+    """
     reads = [select_prefix(prefix, 1) for prefix in (keys.RECORD, keys.OUTCOME)]
     return bool((await store.transact(Transaction(reads=reads, is_bulk=True))).entries)
 

@@ -16,7 +16,10 @@ _VERSION = 1
 """Migrated values that were moved unchanged can have 2, with the same encoding."""
 _COMPRESSED_FLAG = 0x80
 _MIN_COMPRESSED_BYTES = 512
-"""Without compression, one router's serial batches fall behind below 300 requests/s."""
+"""The size from which values are compressed.
+
+Without compression, one router's serial batches fall behind below 300 requests/s.
+"""
 _compressor = zstandard.ZstdCompressor(level=1, write_checksum=True)
 _MAX_SMALL_BYTES = 32 << 10
 _small_compressor = zstandard.ZstdCompressor(
@@ -24,7 +27,7 @@ _small_compressor = zstandard.ZstdCompressor(
         compression_level=1, write_checksum=1, hash_log=11
     )
 )
-"""Its hash table has 8 KiB instead of up to 128, for about 2% larger values."""
+"""A compressor whose hash table has 8 KiB instead of up to 128, for about 2% larger values."""
 _decompressor = zstandard.ZstdDecompressor()
 _T = TypeVar("_T")
 

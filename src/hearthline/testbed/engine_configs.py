@@ -18,7 +18,7 @@ from hearthline.testbed.scenario import GpuClass, Scenario
 
 FAKE_PRICE = Price(input=2.0, cached_input=1.0, output=8.0, batch_multiplier=0.5)
 FAKE_TOKENIZER_PATH = Path(__file__).with_name("fake_engine") / "tokenizer" / "tokenizer.json"
-"""It counts a token for each four bytes, as the fake engine does."""
+"""A tokenizer that counts a token for each four bytes, as the fake engine does."""
 
 
 def build_catalogue(scenario: Scenario, *, has_price: bool = False) -> dict[str, ModelConfig]:

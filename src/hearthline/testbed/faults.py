@@ -62,7 +62,10 @@ class FaultInjector(Protocol):
 
 
 class FaultRunner:
-    """`records` grows while `run` runs, and stays valid if `run` is cancelled."""
+    """Applies and undoes each fault of a plan at its time.
+
+    `records` grows while `run` runs, and stays valid if `run` is cancelled.
+    """
 
     def __init__(
         self,

@@ -9,7 +9,10 @@ _Key = TypeVar("_Key")
 
 
 def group_by(items: Iterable[_T], get_key: Callable[[_T], _Key]) -> defaultdict[_Key, list[_T]]:
-    """Unlike `itertools.groupby`, this needs no sorted input. Each group keeps its order."""
+    """Return `items` grouped by `get_key`.
+
+    Unlike `itertools.groupby`, this needs no sorted input. Each group keeps its order.
+    """
     groups: defaultdict[_Key, list[_T]] = defaultdict(list)
     for item in items:
         groups[get_key(item)].append(item)

@@ -89,11 +89,11 @@ class RequestRecord(Record):
     acknowledged_at: float | None = None
     deadline_ms: int | None = None
     calls: list[Call] = []
-    """In order. A `check` is a fetch after the client had an outcome, or had given up."""
+    """The calls in order. A `check` is a fetch after the client had an outcome, or had given up."""
     previous_prompt_tokens: int = 0
-    """Of the conversation's previous turn, whose prompt is a prefix of this one."""
+    """The size of the conversation's previous prompt, which is a prefix of this one."""
     prefix_tokens: int = 0
-    """Of the system message that the request shares with others."""
+    """The size of the system message that the request shares with others."""
     has_idempotency_key: bool = False
     is_flex: bool = False
     requested_deadline_ms: int | None = None
@@ -176,9 +176,12 @@ class History(msgspec.Struct):
     """CPU time of all router processes from the end of the warm-up to the end of the load."""
     stalls: list[Stall] = []
     is_simulated: bool = False
-    """Its times are exact, because no process waits for a core."""
+    """Whether the run was simulated.
+
+    Its times are then exact, because no process waits for a core.
+    """
     server_cpu_s: dict[str, float] = {}
-    """As `router_cpu_s`, for each kind of server process."""
+    """Like `router_cpu_s`, for each kind of server process."""
 
 
 def format_submission_label(record: RequestRecord, call_index: int) -> str:

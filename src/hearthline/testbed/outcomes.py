@@ -34,12 +34,12 @@ def get_deadline_ms(record: RequestRecord) -> float:
 
 
 def reports_loss(call: Call) -> bool:
-    """Whether a router said that it does not have the request."""
+    """Return whether a router said that it does not have the request."""
     return call.kind != "submit" and call.http_status in (HTTPStatus.NOT_FOUND, HTTPStatus.GONE)
 
 
 def reports_failure(call: Call) -> bool:
-    """Whether a router said that the request's final outcome is a failure."""
+    """Return whether a router said that the request's final outcome is a failure."""
     if call.result != "error" or reports_loss(call):
         return False
     if call.error_code in _FAILURE_CODES:

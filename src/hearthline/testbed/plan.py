@@ -51,7 +51,7 @@ class MetroPlan:
     server_sites: dict[str, int]
     """The index of each router's and replica's site."""
     standby_ids: dict[int, str]
-    """By the index of their site."""
+    """The standbys by the index of their site."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -8,9 +8,10 @@ DELAY_LINE_PRIORITY = 2
 
 
 def set_realtime_priority(pid: int, priority: int) -> None:
-    """Without the privilege, do nothing. The report shows the resulting delay.
+    """Give `pid` a real-time priority.
 
-    A nice value is not enough: see journal/link-emulation.md.
+    Without the privilege, do nothing. The report shows the resulting delay. A nice value is not
+    enough: see journal/link-emulation.md.
     """
     with contextlib.suppress(PermissionError):
         os.sched_setscheduler(pid, os.SCHED_FIFO, os.sched_param(priority))

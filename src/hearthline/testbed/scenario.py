@@ -71,7 +71,7 @@ class GpuClass(Config, frozen=True):
     kv_cache_tokens: Annotated[int, msgspec.Meta(ge=0, lt=1 << 31)] = 0
     """The agent's key of that name. The fake engine has no such limit."""
     cache_tokens: Count = 0
-    """Above 0, it replaces that of `Scenario.engines`."""
+    """The size of the prefix cache. Above 0, it replaces that of `Scenario.engines`."""
 
     def compute_draw_watts(self, active_slots: int) -> float:
         working_watts = max(self.active_watts, active_slots * self.watts_per_slot)
@@ -88,13 +88,13 @@ class Metro(Config, frozen=True):
     routers: PositiveInt = 1
     journal_replicas: Annotated[int, msgspec.Meta(ge=1, le=7)] = 3
     traffic_share: Share = 0.0
-    """Of the generated requests, those that enter here. If all are 0, `nodes` decides."""
+    """The share of the generated requests that enter here. If all are 0, `nodes` decides."""
     backbone_rtt_ms: NonNegative | None = None
     """The RTT between two metros is the sum of theirs. None is half of `inter_metro_rtt_ms`."""
     sites: Annotated[int, msgspec.Meta(ge=1, le=7)] = 1
     """Router or replica N is in site N modulo this. The homes and clients are near site 0."""
     site_rtt_ms: NonNegative = 0.0
-    """Between any two sites."""
+    """The round-trip time between any two sites."""
 
     def __post_init__(self) -> None:
         replica_sites = [str(index % self.sites) for index in range(self.journal_replicas)]
@@ -146,7 +146,7 @@ class Event(Config, frozen=True):
     role: EventRole = "node"
     share: Share | None = None
     count: Count | None = None
-    """With neither `share` nor `count`, the event has one target."""
+    """The number of targets. With neither `share` nor `count`, the event has one."""
     same_targets: bool = False
     """Choose among the targets of the previous event, and by default all of them."""
     over_s: NonNegative = 0.0
@@ -154,7 +154,7 @@ class Event(Config, frozen=True):
     for_s: NonNegative | None = None
     """None is never undone."""
     budget_fraction: Share | None = None
-    """Of the home's draw with every slot active, which is its first budget. None is 0."""
+    """The new budget, as a fraction of the home's draw with every slot active. None is 0."""
     rtt_ms: NonNegative | None = None
     loss: Share | None = None
     restart_disk: RestartDisk | None = None
@@ -213,7 +213,7 @@ class Workload(Config, frozen=True):
     """Parameters of a generated trace."""
 
     requests_per_s: NonNegative
-    """Over all metros, which share it by `traffic_share`."""
+    """The rate over all metros, which share it by `traffic_share`."""
     metro_load_factors: dict[str, NonNegative] = msgspec.field(default_factory=dict)
     """Multiplies the rate of the named metros."""
     tenants: Annotated[int, msgspec.Meta(ge=1, le=10_000)] = 20
@@ -247,7 +247,10 @@ class Tenant(Config, frozen=True):
     background: bool = False
     """Submits background responses and fetches their outcomes. They never stream."""
     requests_per_s: NonNegative = 0.0
-    """Between `start_s` and `end_s`, with every turn counted. First turns are Poisson arrivals."""
+    """The rate between `start_s` and `end_s`, counting every turn.
+
+    First turns are Poisson arrivals.
+    """
     start_s: NonNegative = 0.0
     end_s: NonNegative = 1e9
     prompt_tokens: PromptTokens | Annotated[tuple[PromptTokens, ...], _PAIR] | None = None
@@ -257,7 +260,7 @@ class Tenant(Config, frozen=True):
     prefix_tokens: Annotated[int, msgspec.Meta(ge=0, le=MAX_PROMPT_TOKENS)] = 0
     """A system message that precedes `prompt_tokens` in all of this load."""
     turns: TurnCount | Annotated[tuple[TurnCount, ...], _PAIR] = 1
-    """Of each conversation. It ends earlier if a turn would exceed the engines' context."""
+    """The turns of each conversation. It ends earlier if one would exceed the engines' context."""
     added_tokens: PromptTokens | Annotated[tuple[PromptTokens, ...], _PAIR] = 80
     """What a later turn adds to the previous prompt and its answer."""
     think_time_s: Positive = 10.0
@@ -279,6 +282,7 @@ class Clients(Config, frozen=True):
 
 
 class Scenario(Config, frozen=True, kw_only=True):
+    """The whole content of a scenario file."""
     extends: Path | None = None
     """A scenario file that supplies each top-level key that this one lacks."""
     name: str = "unnamed"
@@ -305,7 +309,7 @@ class Scenario(Config, frozen=True, kw_only=True):
     forwarding: bool = False
     """Routers get a table that weighs each metro by its capacity."""
     load_balancer: bool = False
-    """In a benchmark, clients reach each metro over TLS through the generated HAProxy."""
+    """Whether a benchmark's clients reach each metro over TLS through the generated HAProxy."""
     standby: bool | None = None
     """Each site at which requests enter has a standby. None follows `load_balancer`."""
     preload_journal: bool = False

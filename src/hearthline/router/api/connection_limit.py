@@ -27,9 +27,7 @@ class ConnectionLimit:
         reserve_count = max(1, max_count // _RESERVE_DIVISOR)
         self._max_working_count = max(1, max_count - reserve_count)
         self._contended_count = max(1, max_count - 2 * reserve_count)
-        """The number of working connections from which the tenant with the most gets no further
-        one.
-        """
+        """From this number of working connections on, the tenant with the most gets no more."""
         self._idle = OrderedDict[Connection, None]()
         """Least recently used first."""
         self._anonymous = OrderedDict[Connection, None]()

@@ -99,8 +99,9 @@ class ModelEndpoints:
         }
 
     def _render_document(self, name: str) -> _Json:
-        """Render a model in OpenRouter's format for new providers, which conflicts with the flat
-        one.
+        """Render a model in OpenRouter's format for new providers.
+
+        Its fields conflict with the flat one.
         """
         model, parameters = self._catalogue.get_model(name), dict(_PARAMETERS)
         prompt, cached, completion = (

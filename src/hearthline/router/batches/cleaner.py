@@ -11,8 +11,7 @@ from hearthline.router.maintenance import contain_errors
 
 _INTERVAL_S = 10.0
 _STANDBY_INTERVAL_S = 60.0
-"""The interval at which the other routers clean too, in case the first one cannot reach the object
-store.
+"""How often the other routers clean too, in case the first cannot reach the object store.
 
 Every step can be repeated.
 """

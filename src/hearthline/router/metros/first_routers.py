@@ -66,8 +66,9 @@ class FirstRouters:
         method: FirstRouterMethod[Request, Response],
         handler: Callable[[Request, str], Awaitable[Response]],
     ) -> None:
-        """Serve `method` with `handler`, which also gets the caller's metro and must not return
-        None.
+        """Serve `method` with `handler`, which also gets the caller's metro.
+
+        It must not return None.
         """
 
         async def answer_call(

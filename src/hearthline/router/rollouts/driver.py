@@ -40,7 +40,7 @@ _STATE_INTERVAL_S = 1.0
 _COUNTS_INTERVAL_S = 10.0
 _COUNTS_WINDOW_LIMITS_S = (20.0, 900.0)
 _OFFLINE_TIMEOUT_S = 15.0
-"""After a home's last check-in has ended. It outlasts a restart of the updater."""
+"""How long a home counts as online after its last check-in. It outlasts an updater's restart."""
 _PROBE_INTERVAL_S = 0.2
 _MAX_ROUND_COUNT_WHILE_WAITING = 5
 _POWER_CAUSES = (LossCause.RECLAIMED, LossCause.REJECTED)
@@ -61,6 +61,9 @@ class _Home:
 
 
 class RolloutDriver:
+    """Keeps the homes' reports, runs the `Coordinator` if this router leads, and stores its
+    progress.
+    """
     def __init__(
         self,
         router: Router,
@@ -283,7 +286,7 @@ class RolloutDriver:
 
 
 def verify_signed_plan(signed: SignedPlan, trust: TrustStore) -> Plan:
-    """Raises `ValueError`."""
+    """Return the plan in `signed` if the roots have signed it, or raise `ValueError`."""
     from hearthline.release.signing import verify_plan  # Most routers never need `tuf`.
 
     return verify_plan(signed, trust.authority_pem)

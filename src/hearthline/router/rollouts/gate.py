@@ -27,7 +27,7 @@ class Measurement:
     round_count: int = 0
     answered_count: int = 0
     speeds: dict[int, Speed] = field(default_factory=dict)
-    """By GPU index: the best of each time."""
+    """The best of each time, by GPU index."""
 
     def add_round(self, speeds: Mapping[int, Speed]) -> None:
         self.round_count += 1

@@ -22,13 +22,19 @@ from hearthline.router.rollouts.records import (
 )
 
 TOLERATED_FAILURE_SHARE = 0.05
-"""Of a phase's homes, rounded down. So one failure stops a phase of under 20."""
+"""The share of a phase's homes that may fail, rounded down.
+
+One failure stops a phase of under 20.
+"""
 
 _MAX_BASELINE_ROUND_COUNT = 5
 _MIN_PASSED_SHARE = 0.5
-"""Of a phase's homes. The others may be unavailable, and switch when they return."""
+"""The share of a phase's homes that must pass.
+
+The others may be unavailable, and switch when they return.
+"""
 _SPARE_SHARE = 0.1
-"""So many more homes download than a phase needs, and the last phase ends without so many.
+"""The share of extra homes that download for a phase, and that the last phase may end without.
 
 Otherwise the slowest link would set each phase's length (journal/rollouts.md).
 """
@@ -56,12 +62,13 @@ class HomeView:
 
 
 class Coordinator:
+    """Advances one metro through a rollout's phases, and decides each home's `Directive`."""
     def __init__(self, progress: Progress) -> None:
         self.progress = progress
         self.directives: dict[str, Directive] = {}
-        """They may be sent once `progress` is stored."""
+        """Each home's directive, which may be sent once `progress` is stored."""
         self.measurements: dict[str, gate.Measurement] = {}
-        """Of the homes that the driver should probe."""
+        """The measurements of the homes that the driver should probe."""
         self.stop_reason: str | None = None
         self.soak_ends_at = math.inf
         self.counts_read_at = -math.inf
@@ -73,7 +80,7 @@ class Coordinator:
     def update(
         self, plan: Plan, state: FleetState, homes: Mapping[str, HomeView], now: float
     ) -> None:
-        """`plan` must have a rollout."""
+        """Update the progress and the directives from `homes`. `plan` must have a rollout."""
         self._plan, self._rollout, self._homes, self._now = plan, plan.rollouts[-1], homes, now
         self._apply_commands(state)
         progress = self.progress

@@ -40,7 +40,7 @@ class Counts(NamedTuple):
 
 
 class Speed(NamedTuple):
-    """Of a GPU, as its router sees a probe."""
+    """A GPU's speed, as its router sees it in a probe."""
 
     first_token_s: float
     token_s: float
@@ -50,12 +50,12 @@ class Speed(NamedTuple):
 
 
 class HomeResult(msgspec.Struct, omit_defaults=True):
-    """Of a home that the newest rollout has reached."""
+    """The result of a home that the newest rollout has reached."""
 
     state: Literal["pending", "passed", "failed", "skipped"] = "pending"
     """A skipped home has failed or vanished in a way that shows nothing about the profile."""
     baseline: dict[int, Speed] = {}
-    """By GPU index, before the switch. Empty if the home did not serve then."""
+    """Each GPU's speed before the switch, by index. Empty if the home did not serve then."""
     earlier_counts: Counts = Counts()
     reason: str = ""
 
@@ -75,7 +75,7 @@ class Progress(msgspec.Struct):
     """The homes that may be unavailable. One is stored here before it is told."""
     stage_counts: dict[Stage, int] = {}
     notes: dict[str, str] = {}
-    """For operators, by home."""
+    """A note for operators about each home."""
 
 
 class MetroStatus(msgspec.Struct, frozen=True):
@@ -88,7 +88,7 @@ class MetroStatus(msgspec.Struct, frozen=True):
 class PlanUpdate(msgspec.Struct, frozen=True):
     plan: SignedPlan
     replaced_metadata: bytes
-    """Of the plan that the command had read, or empty."""
+    """The metadata of the plan that the command had read, or empty."""
 
 
 class PauseRequest(msgspec.Struct, frozen=True):

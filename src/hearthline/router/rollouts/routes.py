@@ -19,7 +19,7 @@ from hearthline.router.rollouts.driver import RolloutDriver, verify_signed_plan
 from hearthline.router.rollouts.records import FleetState, Progress
 
 MAX_RELAY_BYTES_PER_S = 50_000_000
-"""For all downloads together, and again for uploads. It leaves most of the core to streams."""
+"""The rate limit of all downloads, and again of uploads. It leaves most of the core to streams."""
 
 _MAX_CALLS_PER_HOME = 6
 _MAX_RELAY_COUNT = 200
@@ -163,7 +163,7 @@ class OperatorRoutes:
         return _create_response(await records.change_state(self._objects, set_pause))
 
     async def _store_chunk(self, request: web.Request) -> web.Response:
-        """A repeat repairs a chunk that the store has damaged."""
+        """Store an uploaded chunk. A repeat repairs one that the store has damaged."""
         await self._pacer.wait_for_turn()
         data = await request.read()
         path = records.get_chunk_path(digest := await asyncio.to_thread(hash_chunk, data))

@@ -45,7 +45,10 @@ CallHandler: TypeAlias = Callable[[bytes, IncomingCall[Any]], Awaitable[object]]
 encode_payload = msgspec.msgpack.Encoder().encode
 _SMALL_PAYLOAD_BYTES = 16 << 10
 _MAX_UNSENT_BYTES = 1 << 20
-"""With one more frame, this is far below the size at which a link is closed."""
+"""The unsent bytes above which large payloads wait.
+
+With one more frame, this is far below the size at which a link is closed.
+"""
 _POLL_INTERVAL_S = 0.005
 
 
@@ -118,7 +121,7 @@ class CallerLink:
         self._silent_tick_count = 0
         self.idle_tick_count = 0
         self._unsent_tick_count = 0
-        """Since the last call or ping."""
+        """The ticks since the last call or ping."""
         self.awaited_since: float | None = None
         """When the first call began that no message has followed."""
         self.has_answered = asyncio.Event()
@@ -243,7 +246,10 @@ class CalleeLink:
             raise ProtocolError(f"unexpected {name} from a router, which may run another release")
 
     def handle_close(self, reason: str) -> None:
-        """The caller's clients stop counting as readers, and have the usual time to resume."""
+        """Cancel the link's calls.
+
+        The caller's clients stop counting as readers, and have the usual time to resume.
+        """
         self.is_open = False
         while self._tasks:
             self._tasks.popitem()[1].cancel()

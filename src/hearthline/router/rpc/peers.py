@@ -50,7 +50,7 @@ class Peers:
     def __init__(self, metro: str, network: Network, runtime: Runtime) -> None:
         self._batcher = WriteBatcher()
         self._handlers: dict[str, CallHandler] = {}
-        """By `Method.name`."""
+        """The handlers by `Method.name`."""
         self._fleet_wide_handlers: dict[str, CallHandler] = {}
         self._metro = metro
         self._network = network
@@ -61,7 +61,7 @@ class Peers:
         self._timed_out_at: dict[str, float] = {}
         self._refused_at: dict[str, float] = {}
         self._waiting_counters: dict[str, Counters] = {}
-        """By address, until its dial ends."""
+        """The counters for each address whose dial has not ended."""
         self._links: list[CallerLink | CalleeLink] = []
 
     def register_handler(

@@ -22,9 +22,9 @@ class Operation(enum.IntEnum):
     DESCRIBE = enum.auto()
     """Answered at once, with the outcome if there is one."""
     POLL = enum.auto()
-    """As `DESCRIBE`, but from the journal unless the owner replies at once."""
+    """Like `DESCRIBE`, but from the journal unless the owner replies at once."""
     READ_OUTPUT = enum.auto()
-    """As `DESCRIBE`, with `Answer.output` if the request is unfinished."""
+    """Like `DESCRIBE`, with `Answer.output` if the request is unfinished."""
     RECORD_RECEIPT = enum.auto()
     READ_CONVERSATION = enum.auto()
     WRITE_CONVERSATION = enum.auto()
@@ -36,9 +36,9 @@ class Operation(enum.IntEnum):
     ABANDON = enum.auto()
     """The client left without learning the ID."""
     CHECK_CLAIM = enum.auto()
-    """As `DESCRIBE` without a `key`. Another metro learns only whether the request has ended."""
+    """Like `DESCRIBE` without a `key`. Another metro learns only whether the request has ended."""
     CALL_CONVERSATION = enum.auto()
-    """On an object of `/v1/conversations`, whose ID is `request_id` with another prefix."""
+    """A call on an object of `/v1/conversations`, whose ID is `request_id` with another prefix."""
     RELEASE = enum.auto()
     """Answered once the record's hold has ended, or with the outcome."""
 
@@ -49,17 +49,20 @@ class Query(msgspec.Struct):
     request_id: str
     cursor: Cursor | None = None
     wait_s: float | None = None
-    """For `FETCH`: the time left before the answer is `request_pending`."""
+    """The time left before the answer to a `FETCH` is `request_pending`."""
     is_from_submitter: bool = False
-    """From the router that forwarded the request. The callee answers from memory or not at all."""
+    """Whether the caller has forwarded the request.
+
+    The callee answers from memory or not at all.
+    """
     unreachable_addresses: tuple[str, ...] = ()
     """The routers of the callee's metro to which the caller has lost its links."""
     key: KeyProof = NO_KEY
-    """Only between metros. The one that holds the request checks it."""
+    """The proof of the API key, sent only between metros. The request's metro checks it."""
     is_continuation: bool = False
     """Part of a call that was accepted earlier, so `key` may have been revoked since."""
     receipt: Receipt | None = None
-    """For `RECORD_RECEIPT`. The answer then has no outcome."""
+    """The receipt of a `RECORD_RECEIPT`, whose answer has no outcome."""
     conversation: ConversationCopy | None = None
     object_call: ObjectCall | None = None
 

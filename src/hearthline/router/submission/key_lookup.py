@@ -16,27 +16,30 @@ from hearthline.runtime import Runtime
 from hearthline.store.interface import StoreUnavailableError
 
 MAX_LOOKUPS_PER_S = 50
-"""For requests that admission refuses. Beyond it, a flood of refusals would load the journal."""
+"""The limit on lookups for requests that admission refuses.
+
+Without it, a flood of refusals would load the journal.
+"""
 
 _LOOKUP_BURST = 200
 _FLOOD_RATE_PER_S = 5 * MAX_LOOKUPS_PER_S
 """A tenant with more keyed refusals would find few of its repeats, and leave others no lookup."""
 _MAX_READ_BYTES_PER_S = 1 << 20
-"""Of the bodies of keyed requests that their headers alone would have refused."""
+"""The limit on reading the bodies of keyed requests that their headers alone would have refused."""
 _LEAD_S = 0.3
 """A lookup starts this long before a busy reply is due, even if the search is still running."""
 _MIN_TIMEOUT_S = 0.1
-"""Only a stall of the router leaves a lookup less time than this."""
+"""The least time that a lookup normally has. Only a stall of the router leaves less."""
 _OVERLOAD_RATE_PER_S = 5
-"""With more refusals of keyed requests, few of those not marked as retries can be repeats."""
+"""The rate of refused keyed requests above which few unmarked ones can be repeats."""
 _OVERLOAD_TIMEOUT_S = TARGET_BUSY_REPLY_S - 0.02
-"""From a request's arrival. The remainder is for the reply."""
+"""The lookup's timeout in an overload, from the arrival. The remainder is for the reply."""
 _ROUTER_FAILURES = (
     failures.NOT_READY,
     failures.DRAINING,
     failures.JOURNAL_SLOW,
 )
-"""They send the client to another router, so they are due as soon as a busy reply."""
+"""Refusals that send the client to another router, and so are due as soon as a busy reply."""
 
 
 class LookupBudget:

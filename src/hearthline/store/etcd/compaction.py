@@ -24,7 +24,10 @@ from hearthline.store.interface import (
 
 MIN_INTERVAL_S = 30.0
 MIN_INTERVAL_ABOVE_TARGET_S = 8.0
-"""Above `TARGET_JOURNAL_BYTES`. History of 30 s takes 80 MB at 300 stored responses/s."""
+"""The least interval above `TARGET_JOURNAL_BYTES`.
+
+History of 30 s takes 80 MB at 300 stored responses/s.
+"""
 MAX_INTERVAL_S = 120.0
 
 _INTERVAL_FACTOR = 4
@@ -43,12 +46,15 @@ class Compactor:
         self._compacted_at = self._loop.time()
         self._duration_s = 0.0
         self._min_used_bytes = math.inf
-        """Since this client's last compaction."""
+        """The smallest size since this client's last compaction."""
         self._own_turn = b""
         """The value of `COMPACTION_DUE_TIME` after this client's last compaction."""
 
     def _compute_interval_s(self, used_bytes: int = 0) -> float:
-        """Far above its target the store has a backlog, and mostly live keys until it has grown."""
+        """Return the interval between compactions.
+
+        Far above its target the store has a backlog, and mostly live keys until it has grown.
+        """
         min_interval_s = MIN_INTERVAL_S
         if used_bytes > _BACKLOG_FACTOR * TARGET_JOURNAL_BYTES:
             has_grown = used_bytes >= _GROWTH_FACTOR * self._min_used_bytes
@@ -60,7 +66,10 @@ class Compactor:
     async def compact_if_due(
         self, endpoint: Endpoint, status: MemberStatus, *, is_slow: bool = False
     ) -> None:
-        """While commits are slow, wait for `MAX_INTERVAL_S`: a compaction's fsyncs block them."""
+        """Compact etcd's history if that is due.
+
+        While commits are slow, wait for `MAX_INTERVAL_S`: a compaction's fsyncs block them.
+        """
         used_share = status.db_size_in_use / self._quota_bytes
         idle_s = self._loop.time() - self._compacted_at
         revision = status.header.revision

@@ -26,7 +26,7 @@ from hearthline.store.interface import (
 _MIN_POLL_DELAY_S = 0.004
 _POLL_BACKOFF_FACTOR = 1.5
 _RACE_INTERVAL_S = 2.0
-"""This often, all members are asked at once, so that the nearest becomes the preferred one."""
+"""How often all members are asked at once, so that the nearest becomes the preferred one."""
 
 
 def needs_confirmation(transaction: Transaction, result: Result) -> bool:
@@ -47,7 +47,7 @@ class BatchCheck:
     ) -> None:
         """Only values that fail their checksums, the `damaged_entries`, are compared."""
         self.member_id = member_id
-        """Of the member that gave `results`."""
+        """The member that gave `results`."""
         self._batch, self._results, self._damaged_entries = batch, results, damaged_entries
         self._is_bulk = batch[0].is_bulk
         self._revision = results[0].revision - any(each.has_writes for each in batch)
@@ -134,7 +134,7 @@ class Confirmer:
         self, endpoints: Sequence[Endpoint], create_endpoint: Callable[[str], Endpoint]
     ) -> None:
         self._endpoints = list(endpoints)
-        """In order of preference."""
+        """The endpoints in order of preference."""
         self._configured_urls = {endpoint.url for endpoint in endpoints}
         self._create_endpoint = create_endpoint
         self._had_sole_voter = False

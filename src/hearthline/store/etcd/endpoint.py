@@ -26,7 +26,7 @@ class Endpoint:
         """`ssl_context` is from `create_grpc_context`."""
         self.url = url
         self.member_id = 0
-        """Of the member that has last answered a batch here."""
+        """The member that has last answered a batch at this endpoint."""
         self._ssl_context = ssl_context
         self._check_revocation = trust.is_revoked if trust else None
         self._dialer = self._create_dialer(GrpcConnection)
@@ -64,7 +64,10 @@ class Endpoint:
         return Dialer(self.url, self._ssl_context, create_connection)
 
     async def _call_in_time(self, send: Callable[[], Awaitable[bytes]], timeout_s: float) -> bytes:
-        """A failed future in this frame would be in a reference cycle with its traceback."""
+        """Return the result of `send`, or raise `StoreUnavailableError` after `timeout_s`.
+
+        A failed future in this frame would be in a reference cycle with its traceback.
+        """
         try:
             async with asyncio.timeout(timeout_s):
                 return await send()

@@ -26,7 +26,7 @@ _MAX_FRAME_BYTES = 16_384
 _MAX_STREAM_ID = (1 << 31) - 1
 _DEFAULT_WINDOW_BYTES = 65_535
 _RECEIVE_WINDOW_BYTES = 1 << 30
-"""Above `MAX_RESPONSE_BYTES`, so that no stream needs a window update."""
+"""The window exceeds `MAX_RESPONSE_BYTES`, so that no stream needs an update."""
 _FRAME_HEADER = struct.Struct(">IBI")
 """The length and the type; the flags; the stream ID."""
 _MESSAGE_HEADER = struct.Struct(">BI")
@@ -59,12 +59,13 @@ class _Call(msgspec.Struct):
 
 
 class GrpcConnection(Connection):
+    """An HTTP/2 client connection that sends each call on a stream of its own."""
     _stream_window_bytes = _RECEIVE_WINDOW_BYTES
 
     def __init__(self, url: str, check_revocation: RevocationCheck) -> None:
         super().__init__(url, check_revocation)
         self._calls: dict[int, _Call] = {}
-        """By stream ID."""
+        """The open calls by stream ID."""
         self._stream_id = -1
         self._input = b""
         self._output: list[bytes] = []
@@ -93,7 +94,7 @@ class GrpcConnection(Connection):
         return response
 
     def cancel_call(self, stream_id: int) -> None:
-        """Also find out whether the server or the path to it has died."""
+        """Reset the call's stream, and find out whether the server or the path to it has died."""
         if self._remove_call(stream_id):
             self._add_frame(_RESET, 0, stream_id, _CANCEL_CODE)
             if not self._probe_timer:
@@ -225,7 +226,7 @@ class GrpcConnection(Connection):
         return call
 
     def _retire(self) -> None:
-        """The open calls continue, because the server may only be slow."""
+        """Take no new calls. The open ones continue, because the server may only be slow."""
         self.is_retired = True
         if not self._calls:
             self.abort()

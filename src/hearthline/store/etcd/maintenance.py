@@ -65,7 +65,7 @@ async def call_method(
     response_type: type[_T],
     timeout_s: float = CALL_TIMEOUT_S,
 ) -> _T:
-    """`parameters` and `response_type` have the field names of `schema`."""
+    """Call `method`. `parameters` and `response_type` have the field names of `schema`."""
     request = method.request_type(**parameters).SerializeToString()
     message = await endpoint.call(method.path, request, timeout_s)
     try:
@@ -125,7 +125,7 @@ async def clear_space_alarms(endpoints: Sequence[Endpoint]) -> None:
 
 
 async def disarm_space_alarms(endpoint: Endpoint) -> None:
-    """etcd raises the alarm again at the next put that exceeds its quota."""
+    """Clear the space alarms. etcd raises one again at the next put that exceeds its quota."""
     response = await call_method(endpoint, Method.ALARM, {}, _Alarms)
     for alarm in response.alarms:
         if alarm.get("alarm") == SPACE_ALARM:

@@ -42,9 +42,9 @@ _FIELDS = {
 }
 
 GREATER = 1
-"""As `Condition.operator`, whose default is equality."""
+"""A value of `Condition.operator`, whose default is equality."""
 REVISION_TARGET = 2
-"""As `Condition.target`: the revision of the key's last put."""
+"""The `Condition.target` that compares the revision of the key's last put."""
 SPACE_ALARM = 1
 DISARM_ACTION = 2
 

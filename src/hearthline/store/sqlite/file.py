@@ -20,7 +20,7 @@ BY_REVISION_INDEX = "entries INDEXED BY revisions"
 
 _MAX_RESERVED_BYTES = 64 << 20
 _UPDATE_PAGE_COUNT = 32
-"""Of the reserved space, for small updates. A queued request needs one to free its prompt."""
+"""The reserved pages that small updates may use. A queued request needs one to free its prompt."""
 _SETUP_TIMEOUT_S = 10.0
 _SETUP_SCRIPT = f"""
 PRAGMA journal_mode = WAL;
@@ -162,7 +162,7 @@ def _list_files(path: Path) -> list[Path]:
 
 
 def _remove_files(path: Path) -> None:
-    """SQLite would apply a remaining log to the next database of this name."""
+    """Remove a database and its log, which SQLite would apply to the next one of this name."""
     for each in _list_files(path):
         each.unlink(missing_ok=True)
     sync_directory(path.parent)
@@ -178,7 +178,7 @@ def _read_inode(path: Path) -> tuple[int, int] | None:
 
 @contextlib.contextmanager
 def _lock_setup(path: Path) -> Iterator[None]:
-    """Switching to WAL mode ignores the busy timeout, so processes take turns to set up."""
+    """Hold the setup lock, because switching to WAL mode ignores the busy timeout."""
     descriptor = os.open(path.with_name(f"{path.name}-setup"), os.O_RDONLY | os.O_CREAT, 0o644)
     try:
         fcntl.flock(descriptor, fcntl.LOCK_EX)

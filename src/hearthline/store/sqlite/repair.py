@@ -39,7 +39,10 @@ def is_damage(error: Exception) -> bool:
 
 
 def rebuild_entries(file: SqliteFile) -> None:
-    """Raises `sqlite3.Error` without a change if the table and both indexes are unreadable."""
+    """Rebuild the table from what is still readable.
+
+    Raises `sqlite3.Error` without a change if the table and both indexes are unreadable.
+    """
     connection = file.connection
     connection.execute(f"PRAGMA max_page_count = {file.compute_max_pages()}")
     # A transaction that has read a damaged page cannot write, so another connection reads.

@@ -48,6 +48,7 @@ _logger = logging.getLogger(__name__)
 
 
 class SqliteStore:
+    """A `Store` that commits batches of transactions to an SQLite file, in a thread."""
     def __init__(self, file: SqliteFile, quota_bytes: int) -> None:
         self._file = file
         self._rebuilt_at = self._truncated_at = -math.inf
@@ -71,7 +72,10 @@ class SqliteStore:
         return await self._run_in_thread(self._read_status)
 
     async def reclaim_space(self) -> None:
-        """SQLite zeroes and reuses the pages of deleted rows at once, so only its log remains."""
+        """Truncate the log if that is due.
+
+        SQLite zeroes and reuses the pages of deleted rows at once.
+        """
         if time.monotonic() - self._truncated_at >= LOG_TRUNCATION_INTERVAL_S:
             await self._run_in_thread(lambda: self._file.truncate_log())
             self._truncated_at = time.monotonic()
@@ -83,7 +87,10 @@ class SqliteStore:
         await asyncio.to_thread(self._file.connection.close)
 
     async def _send_batch(self, batch: list[Transaction]) -> list[Result | Exception]:
-        """There is no other copy, so a damaged value is returned as an undecodable one."""
+        """Commit `batch` with checksums, and verify what it reads.
+
+        There is no other copy, so a damaged value is returned as an undecodable one.
+        """
         stored = [
             replace(each, puts=[(key, add_checksum(key, value)) for key, value in each.puts])
             for each in batch
@@ -123,7 +130,10 @@ class SqliteStore:
         return result
 
     def _commit_or_split(self, batch: list[Transaction]) -> list[Result | Exception]:
-        """A full disk or a damaged page fails only the transactions that need the space or page."""
+        """Commit `batch`, or after an error each of its transactions alone.
+
+        A full disk or a damaged page fails only the transactions that need the space or page.
+        """
         try:
             return self._commit_batch(batch)
         except sqlite3.DatabaseError as error:
@@ -138,7 +148,10 @@ class SqliteStore:
         return [self._commit_alone(transaction) for transaction in batch]
 
     def _commit_alone(self, transaction: Transaction) -> Result | Exception:
-        """Zeroing a deleted value takes its size in the log, so a full disk goes without that."""
+        """Commit one transaction.
+
+        Zeroing a deleted value takes its size in the log, so a full disk goes without that.
+        """
         try:
             try:
                 return self._commit_batch([transaction])[0]
@@ -217,7 +230,7 @@ class SqliteStore:
         ]
 
     def _read_confirmed_rows(self, query: str, read: bytes | KeyRange) -> list[Any]:
-        """Raises `IndexMismatchError` unless the second index lists the same rows."""
+        """Return the rows, or raise `IndexMismatchError` unless the second index lists the same."""
         key_range = read if isinstance(read, KeyRange) else KeyRange(read, read + b"\0", 1)
         execute, parameters = self._file.connection.execute, astuple(key_range)
         rows = execute(query, parameters).fetchall()

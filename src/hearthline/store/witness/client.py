@@ -54,7 +54,10 @@ class _WitnessState(msgspec.Struct):
 
 
 class Witness:
-    """Without `state_path`, or while that cannot be written, the state is only in memory."""
+    """Exchanges histories with the replicas' supervisors, and checks commits for a rollback.
+
+    Without `state_path`, or while that cannot be written, the state is only in memory.
+    """
 
     def __init__(
         self,
@@ -68,7 +71,7 @@ class Witness:
         self.trust = trust
         self._is_router = is_router
         self.statuses: dict[str, SupervisorStatus] = {}
-        """By URL, of each supervisor that answered its latest request."""
+        """The status of each supervisor that answered its latest request, by URL."""
         self.is_durable = False
         self.refusal = ""
         """Why the router must commit nothing, if it must not."""
@@ -98,7 +101,8 @@ class Witness:
 
     @property
     def regression(self) -> str:
-        """This router's own, or else one that keeps a replica from serving."""
+        """The regression that this router has found, or else one that keeps a replica from serving.
+        """
         regressions = (status.regression for status in self.statuses.values())
         return self._state.regression or max(regressions, default="")
 
@@ -150,7 +154,10 @@ class Witness:
                 endpoint.close()
 
     async def _poll_supervisors(self) -> None:
-        """Each supervisor relays all histories, so those that answer are asked in turn."""
+        """Poll the supervisors until cancelled.
+
+        Each supervisor relays all histories, so those that answer are asked in turn.
+        """
         exchanges: dict[str, asyncio.Task[None]] = {}
         """The latest for each URL, oldest first."""
         while True:
@@ -252,7 +259,10 @@ async def _follow_trust_file(trust: TrustStore) -> None:
 
 
 def _read_state(file: StateFile[_WitnessState]) -> _WitnessState | None:
-    """A router starts even without its state. The first write reports a lasting failure."""
+    """Return the stored state, or None if it is unusable.
+
+    A router starts even without its state. The first write reports a lasting failure.
+    """
     with contextlib.suppress(OSError):
         try:
             state = file.read_value()

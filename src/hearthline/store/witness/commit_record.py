@@ -44,7 +44,7 @@ class CommitRecord:
         self._write(self._boot_id)
 
     def close(self) -> None:
-        """Blocks. No commit may follow."""
+        """Mark the record as closed, and sync it. Blocks. No commit may follow."""
         if self._descriptor is not None:
             if self.is_current:
                 self._write(_CLOSED)

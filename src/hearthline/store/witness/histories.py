@@ -53,7 +53,10 @@ class History(msgspec.Struct, frozen=True, array_like=True):
         return replace(self, incarnations=(*earlier, Incarnation(unique_id, tick_count + 1)))
 
     def is_prefix_of(self, other: "History") -> bool:
-        """An ID has only one past, so the last incarnation decides."""
+        """Return whether `other` equals or extends this history.
+
+        An ID has only one past, so the last incarnation decides.
+        """
         if self.member != other.member or self.incarnation_count > other.incarnation_count:
             return False
         if (index := self.incarnation_count - 1 - other.dropped_count) < 0:
@@ -62,7 +65,7 @@ class History(msgspec.Struct, frozen=True, array_like=True):
         return last.unique_id == counterpart.unique_id and last.tick_count <= counterpart.tick_count
 
     def has_run_after(self, other: "History") -> bool:
-        """Of two forks, return whether this is the branch on which etcd ran last."""
+        """Return whether this is the one of two forks on which etcd ran last."""
         last_id = other.incarnations[-1].unique_id
         return any(item.tick_count and item.unique_id > last_id for item in self.incarnations)
 
@@ -76,7 +79,10 @@ def get_generation(histories: Iterable[History]) -> int:
 
 
 def merge_histories(stored: Iterable[History], received: Iterable[History]) -> Histories:
-    """Only an extension replaces a history, so `stored` wins where the two have forked."""
+    """Return the longest history of each member.
+
+    Only an extension replaces a history, so `stored` wins where the two have forked.
+    """
     merged = {history.member: history for history in stored}
     for history in received:
         if merged.get(history.member, history).is_prefix_of(history):

@@ -58,7 +58,7 @@ class WitnessRequest(msgspec.Struct, frozen=True):
     has_forgotten: bool = False
     """Whether `histories` may end before a commit that this router has acknowledged."""
     trust_version: int | None = None
-    """Of the router's trust list. None if it takes no list from a supervisor."""
+    """The version of the router's trust list. None if it takes no list from a supervisor."""
     last_commit: tuple[int, int] = (0, 0)
     """The cluster ID and revision of the latest commit that this router has seen."""
     has_lost_power: bool = False

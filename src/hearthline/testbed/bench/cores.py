@@ -20,9 +20,15 @@ _HOME_CORE_SHARE = 0.6
 _PACKED_HOME_CORE_SHARE = 0.47
 """Homes that share processes need less, and in an overload etcd needs the difference."""
 _MIN_SERVER_CORES_PER_ROUTER = 2
-"""With fewer, the routers need the homes' idle time more than they need isolation."""
+"""The least cores per router for isolation.
+
+With fewer, routers gain more from the homes' idle time.
+"""
 _JOURNAL_CORE_COUNT = 6
-"""With more routers than cores. The heartbeats and polls of 150 routers take about half of it."""
+"""The journal's own cores, if there are more routers than cores.
+
+The heartbeats and polls of 150 routers take about half of them.
+"""
 _MIN_SHARED_CORE_COUNT = 18
 
 
@@ -53,7 +59,10 @@ def isolate_cores(cluster: Cluster, load_worker_pids: Iterable[int]) -> int:
 
 
 def _isolate_journal(table: ProcessTable, cores: Sequence[int]) -> None:
-    """The kernel gives all threads of a replica the CPU weight of one router, too little for it."""
+    """Pin the journal's processes to cores of their own.
+
+    The kernel gives all threads of a replica the CPU weight of one router, too little for it.
+    """
     shared_cores, journal_cores = cores[:-_JOURNAL_CORE_COUNT], cores[-_JOURNAL_CORE_COUNT:]
     _pin_descendants(
         table, lambda spec: journal_cores if spec.role == "journal" else shared_cores, shared_cores

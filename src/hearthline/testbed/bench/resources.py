@@ -53,7 +53,8 @@ class ResourceUsage:
     machine_stolen_cores: float = 0.0
     """The part of `machine_busy_cores` in which a hypervisor withheld a runnable core."""
     server_cpu_s: dict[str, float] = field(default_factory=dict)
-    """Of Hearthline's servers, by part: `router`, `entry`, `standby`, `etcd` and `supervisor`."""
+    """The CPU time of each kind of server: `router`, `entry`, `standby`, `etcd` and `supervisor`.
+    """
     machine_state_cores: dict[str, float] = field(default_factory=dict)
     """The machine's cores by the kernel's state. `softirq` is mostly the network."""
 

@@ -32,7 +32,10 @@ from hearthline.testbed.workload.schedule import build_requests, get_tenant_weig
 HISTORY_FILE = "history.msgpack"
 
 _MEMORY_DIRECTORY = "/dev/shm"
-"""For the homes' files. When a router starts, their fsyncs would stall the journal's disk."""
+"""Where the homes' files are kept.
+
+When a router starts, their fsyncs would stall the journal's disk.
+"""
 
 
 @dataclass(frozen=True, slots=True)

@@ -54,7 +54,10 @@ def _watch_disk() -> None:
 
 
 def _watch_load(cores: set[int]) -> None:
-    """A core that is shared in short slices delays no timer for long, but slows every process."""
+    """Record when `cores` are stolen or overloaded.
+
+    A core that is shared in short slices delays no timer for long, but slows every process.
+    """
     before, started_at = psutil.cpu_times(percpu=True), time.time()
     idle_at = started_at
     while True:

@@ -19,7 +19,10 @@ _RECOVERY_S = 1.0
 _STALL_CODE = "router_stalled"
 """A 503 that takes the place of a busy reply, and is timed like one."""
 _MIN_UNANSWERED_S = 3.0
-"""Beyond the deadline. A journal election may delay an acknowledgement, but not by this much."""
+"""The time beyond the deadline after which a call counts as unanswered.
+
+A journal election may delay an acknowledgement, but not by this much.
+"""
 
 
 def check_admission(
@@ -72,9 +75,10 @@ def check_admission(
 
 
 def _is_late(call: Call, limit_s: float, outages: Outages, tolerances: Tolerances) -> bool:
-    """`limit_s` counts from the router's read, which a pause postpones to the resume.
+    """Return whether `call` took longer than `limit_s`.
 
-    After another fault, such as one of the client's link, the time of that read is unknown.
+    `limit_s` counts from the router's read, which a pause postpones to the resume. After another
+    fault, such as one of the client's link, the time of that read is unknown.
     """
     read_at = call.started_at
     for outage in outages.list_overlapping(call.router_id, read_at - _RECOVERY_S, call.ended_at):

@@ -20,7 +20,7 @@ class _Outage:
     start: float
     end: float = math.inf
     is_disk_lost: bool = False
-    """It ended with a restart on an empty or old disk."""
+    """Whether the outage ended with a restart on an empty or old disk."""
 
 
 class Outages:
@@ -35,20 +35,26 @@ class Outages:
             self._add_metro(metro)
 
     def is_disturbed(self, target_id: str, start: float, end: float) -> bool:
-        """Whether a fault affected the target's processes or link at any time in the range."""
+        """Return whether a fault affected the target's processes or link at any time in the range.
+        """
         return bool(self.list_overlapping(target_id, start, end))
 
     def list_overlapping(self, target_id: str, start: float, end: float) -> list[_Outage]:
-        """A drain is omitted, because it is no excuse for anything that the router does."""
+        """Return the target's outages in the range.
+
+        A drain is omitted, because it excuses nothing.
+        """
         outages = (o for o in self._by_target.get(target_id, ()) if o.cause.action != "drain")
         return [outage for outage in outages if outage.start <= end and start <= outage.end]
 
     def is_unavailable(self, metro: str, start: float, end: float) -> bool:
-        """Whether the metro lacked a journal majority, or a router, at any time in the range."""
+        """Return whether the metro lacked a journal majority, or a router, at any time in the
+        range.
+        """
         return any(since <= end and start <= until for since, until in self._unavailable[metro])
 
     def has_lost_disks(self, metro: str, wall_time: float) -> bool:
-        """Whether a majority of the metro's replicas had lost their disks by `wall_time`."""
+        """Return whether a majority of the metro's replicas had lost their disks by `wall_time`."""
         return self._data_lost_at.get(metro, math.inf) <= wall_time
 
     def list_freezes(self, node_id: str) -> list[tuple[float, float]]:
@@ -96,7 +102,7 @@ class Outages:
 
 
 def _is_superseded(cause: FaultRecord, fault: FaultRecord) -> bool:
-    """Whether `fault` ends the outage that `cause` began on the same target."""
+    """Return whether `fault` ends the outage that `cause` began on the same target."""
     if cause.action in _LINK_ACTIONS or fault.action in _LINK_ACTIONS:
         return cause.action in _LINK_ACTIONS and fault.action in _LINK_ACTIONS
     if (cause.role, fault.role) == ("agent", "node"):

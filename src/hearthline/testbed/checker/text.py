@@ -18,7 +18,10 @@ _MAX_DESCRIBED_SPANS = 4
 def check_text(
     record: RequestRecord, runs: Sequence[EngineRun], logged_tags: Container[str]
 ) -> Iterator[Violation]:
-    """`runs` are this request's, and `logged_tags` has the runs of all requests."""
+    """Yield the violations of P2 by one request.
+
+    `runs` are this request's, and `logged_tags` has the runs of all requests.
+    """
     streamed: list[TextSpan] = []
     completed_run: str | None = None
     abandoned_runs: list[str] = []

@@ -3,19 +3,19 @@
 from dataclasses import dataclass
 
 SLACK_S = 0.25
-"""For the time that the client's and the engine's own processes add."""
+"""The time that the client's and the engine's own processes may add."""
 
 
 @dataclass(frozen=True, slots=True)
 class Tolerances:
     reply_s: float
-    """For a call's way to the router and back."""
+    """The tolerance for a call's way to the router and back."""
     backlog_s: float
-    """From a router's resume until it has read the calls that waited."""
+    """The time from a router's resume until it has read the calls that waited."""
     late_start_s: float
     late_start_round_trips: int
     overlap_s: float
-    """For an engine that logs a stop late."""
+    """The tolerance for an engine that logs a stop late."""
 
 
 REAL_TOLERANCES = Tolerances(

@@ -43,6 +43,7 @@ from hearthline.testbed.peers.proxies import prepare_proxy
 
 
 class Deployment:
+    """Prepares the files of a layout's members, and returns the processes that run them."""
     def __init__(self, configs: ConfigBuilder) -> None:
         self._configs = configs
         self._state = configs.state
@@ -201,7 +202,7 @@ class Deployment:
 
 
 def _remove_nulls(value: Any) -> Any:
-    """TOML has no null: an optional key is left out instead."""
+    """Leave out each key whose value is None, because TOML has no null."""
     if isinstance(value, dict):
         return {key: _remove_nulls(item) for key, item in value.items() if item is not None}
     if isinstance(value, list | tuple):

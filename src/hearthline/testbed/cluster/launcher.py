@@ -55,7 +55,7 @@ class Cluster:
         self.specs = specs
         self.table = table
         self.load_balancers: dict[str, ProcessSpec] = {}
-        """By metro."""
+        """Each metro's load balancer."""
 
     def build_journal_config(self, metro_name: str) -> SupervisorConfig:
         """Return a configuration with which to reach all replicas of a metro."""

@@ -18,12 +18,17 @@ from hearthline.testbed.peers.haproxy import find_program
 from hearthline.testbed.priorities import LOAD_WORKER_PRIORITY, set_realtime_priority
 
 _CORES_PER_THREAD = 4
-"""By default it starts a thread for each core, which the whole cluster shares. Two threads cannot
-keep up with the TLS handshakes of a spike at full size."""
+"""The cores for each of HAProxy's threads.
+
+By default it starts a thread for each core, which the whole cluster shares.
+"""
 
 
 def prepare_load_balancer(state: StateDirectory, metro: MetroLayout, port: int) -> ProcessSpec:
-    """It runs beside the clients. Its certificate has `ROUTER_HOSTNAME`, as a router's does."""
+    """Write HAProxy's files, and return its process.
+
+    It runs beside the clients. Its certificate has `ROUTER_HOSTNAME`, as a router's does.
+    """
     member_id, address = f"{metro.plan.name}-haproxy", f"{LOOPBACK_HOST}:{port}"
     directory, key = state.path / member_id, generate_key()
     directory.mkdir(mode=0o700, exist_ok=True)
@@ -40,6 +45,6 @@ def prepare_load_balancer(state: StateDirectory, metro: MetroLayout, port: int) 
 
 
 def _run_haproxy(arguments: Sequence[str]) -> None:
-    """Every token passes through it, so it must not wait for a core behind the homes."""
+    """Run HAProxy at real-time priority, so that no token waits for a core behind the homes."""
     set_realtime_priority(0, LOAD_WORKER_PRIORITY)
     execute_program(arguments)

@@ -59,7 +59,7 @@ def resize_scenario(
 async def run_local_cluster(
     scenario: Scenario, state_directory: Path, settings: ClusterSettings, port: int | None
 ) -> AsyncIterator[tuple[Cluster, description.ClusterDescription]]:
-    """`port` is as in `create_loopback_allocator`."""
+    """Run a cluster on loopback during the block. `port` is as in `create_loopback_allocator`."""
     plan = build_plan(scenario)
     with (
         open_state_directory(state_directory) as state,

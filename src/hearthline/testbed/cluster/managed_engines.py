@@ -22,7 +22,7 @@ from hearthline.router.config import ModelConfig, RouterConfig
 
 _POLL_INTERVAL_S = 0.05
 _CPU_BATCH_ARGUMENTS = ("--batch-size", "128", "--ubatch-size", "128")
-"""Without a GPU, a larger batch outlasts the notice of a power cut."""
+"""The batch sizes without a GPU, where a larger batch outlasts the notice of a power cut."""
 
 
 def build_model_engine(kind: EngineKind, model_path: Path, argument_text: str) -> EngineConfig:
@@ -46,7 +46,7 @@ def build_model_engine(kind: EngineKind, model_path: Path, argument_text: str) -
 
 
 def substitute_engine(engine: EngineConfig, member_id: str, config: Any) -> Any:
-    """An `adjust_config` that puts `engine` on each GPU, with the GPU's address and power."""
+    """Put `engine` on each GPU, with the GPU's address and power. Use it as an `adjust_config`."""
     if isinstance(config, RouterConfig):
         return replace(config, models={engine.model: ModelConfig()})
     if not isinstance(config, NodeConfig):

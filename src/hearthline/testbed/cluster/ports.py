@@ -8,7 +8,8 @@ from hearthline.config import ConfigError
 
 LOOPBACK_HOST = "127.0.0.1"
 PORT_RANGE = range(10_000, 32_768)
-"""Below the ephemeral range, so that no outgoing connection takes a port between two runs."""
+"""The ports below the ephemeral range, so that no outgoing connection takes one between two runs.
+"""
 
 _MAX_ATTEMPT_COUNT = 1000
 

@@ -18,13 +18,16 @@ class ClusterSettings:
     policy: str = "hearthline"
     tenant_count: int = 2
     homes_per_process: int = 1
-    """Above 1, this many agents share a process, and so do their engines. That saves memory and
-    context switches in a large run. It is off by default because a shared process cannot be
-    signalled for one home, so those homes have no watchdog. See journal/testbed-launcher.md."""
+    """How many agents share a process, as their engines then do.
+
+    A value above 1 saves memory and context switches in a large run. It is off by default because a
+    shared process cannot be signalled for one home, so those homes have no watchdog. See
+    journal/testbed-launcher.md.
+    """
     adjust_config: Callable[[str, Any], Any] = lambda member_id, config: config
     """Receives a member's ID and each of its configurations, and returns the one to use."""
     tenant_weights: Mapping[int, float] = field(default_factory=dict)
-    """By the tenant's number, which counts from 1. The default weight is 1."""
+    """The weights by the tenant's number, which counts from 1. The default weight is 1."""
     forks_servers: bool = False
     """Routers and replicas share the fork server's imports, which saves each 0.5 s of CPU time. It
     is off by default because their measured memory and restart times are then not their own. Turn

@@ -33,15 +33,15 @@ class SavedState(msgspec.Struct):
     tenant_admin_keys: list[str] = []
     admin_token: str = msgspec.field(default_factory=generate_admin_token)
     replica_counts: dict[str, int] = {}
-    """By metro, from its first start on. 0 is SQLite."""
+    """Each metro's replica count, from its first start on. 0 is SQLite."""
     replica_ports: dict[str, int] = {}
     """etcd stores its members' addresses, so they must be the same in every run."""
     bootstrapping_replica_ids: list[str] = []
     """Replicas of journals that have never been ready, and so hold no request."""
     file_models: dict[str, Model] = {}
-    """Those in the routers' files of the last run."""
+    """The models in the routers' files of the last run."""
     forwarding_metros: list[str] = []
-    """Those of the first forwarding table in the routers' files."""
+    """The metros of the first forwarding table in the routers' files."""
 
 
 @dataclass(slots=True)

@@ -21,7 +21,7 @@ class Case(Config, frozen=True):
     """Cases with the same title share a table, which has the first one's `columns`."""
     scenario: Path
     load_factors: dict[str, tuple[Positive, ...]]
-    """By policy."""
+    """The load factors of each policy."""
     columns: str
     """The name of one of the suite's `columns`."""
     description: str = ""

@@ -68,9 +68,9 @@ class ChatRequest(msgspec.Struct):
     fake_output_tokens: PositiveInt = 64
     fake_label: str | None = None
     user: str | None = None
-    """After decoding, the run's label: `fake_label`, or else `user` in `metadata` or the body."""
+    """The run's label, after decoding: `fake_label`, or else `user` in `metadata` or the body."""
     cache_salt: str | None = None
-    """As in vLLM: requests with different salts share no cached prefix."""
+    """Requests with different salts share no cached prefix, as in vLLM."""
     metadata: _Metadata | None = None
     tools: list[_Tool] | None = None
     tool_choice: str | _Tool | None = None

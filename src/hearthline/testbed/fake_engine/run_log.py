@@ -112,6 +112,9 @@ def collect_runs(records: Iterable[LogRecord]) -> list[LoggedRun]:
 
 
 def _is_cancel_on_resume(stop: Stop, since_s: float, resumed_s: float) -> bool:
-    """A resumed process needs a moment to read the disconnects that arrived meanwhile."""
+    """Return whether `stop` is a cancel that arrived during a pause.
+
+    A resumed process needs a moment to read the disconnects that arrived meanwhile.
+    """
     is_immediate = stop.time_s - resumed_s < TICK_INTERVAL_S / 2
     return stop.reason == "cancelled" and since_s == resumed_s and is_immediate

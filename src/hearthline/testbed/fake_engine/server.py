@@ -29,7 +29,7 @@ class SlotLimit(Config, frozen=True):
     """
 
     slots: Annotated[int, msgspec.Meta(ge=0)]
-    """With 0, `/health` and new requests get 503."""
+    """The new limit. With 0, `/health` and new requests get 503."""
     grace_s: Annotated[float, msgspec.Meta(ge=0, le=3600)] = 0.0
     """Runs beyond the limit are aborted after this time."""
 

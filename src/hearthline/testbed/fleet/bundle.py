@@ -26,7 +26,7 @@ _CREDENTIALS_DIRECTORY = "credentials"
 class Manifest(msgspec.Struct, frozen=True):
     bundle_id: str
     scenario: Scenario
-    """Without its load, which is in the request files."""
+    """The scenario without its load, which is in the request files."""
     load_factor: float
     tenants: list[str]
     request_count: int

@@ -24,7 +24,10 @@ class DeclaredFault(Config, frozen=True):
     machines: Annotated[tuple[str, ...], msgspec.Meta(min_length=1)]
     at_s: NonNegative
     for_s: NonNegative | None = None
-    """Until the machines' processes ran again, or the partition ended. None is for good."""
+    """The time until the processes ran again, or the partition ended.
+
+    None if that never happened.
+    """
 
 
 class FaultsFile(Config, frozen=True):

@@ -36,9 +36,11 @@ class Assignment:
     request_slice: slice
     """Selects this machine's requests from those of its metro."""
     has_first_replica: bool
-    """This machine creates the metro's journal, and records when the metro is ready."""
+    """Whether the machine creates the metro's journal, and records when the metro is ready."""
     target_router_ids: Sequence[str]
-    """Its own routers if all of the metro's machines with either role have routers and load."""
+    """The routers that get the machine's load: its own, if all of the metro's machines with either
+    role have routers and load.
+    """
     has_object_store: bool
 
     @property

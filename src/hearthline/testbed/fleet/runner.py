@@ -91,6 +91,7 @@ def _prepare_directories(run: MachineRun, launch: records.Launch) -> None:
 
 
 class _Machine:
+    """Runs one machine's processes, load and faults, and writes its records."""
     def __init__(
         self,
         run: MachineRun,
@@ -147,7 +148,10 @@ class _Machine:
                 yield from deployment.prepare_home_group(group)
 
     async def _bootstrap(self, cluster: Cluster) -> None:
-        """The first replica's machine creates the journal, but never once load may have come."""
+        """Create the metro's journal, if that is this machine's job.
+
+        The first replica's machine creates the journal, but never once load may have come.
+        """
         if self._own.has_first_replica and self._get_elapsed_s() < 0:
             await readiness.wait_for_journal(cluster.build_journal_config(self._metro.plan.name))
             await readiness.wait_for_routers(self._metro, cluster.configs.state)

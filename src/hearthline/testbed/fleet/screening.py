@@ -18,7 +18,7 @@ class Screening:
     work_ms: float
     """Mean wall time of a fixed computation. It includes time that a hypervisor withheld."""
     lateness_p99_ms: float
-    """By how much a sleep ended late."""
+    """The 99th percentile of how late a sleep ended."""
 
 
 def screen_machine(duration_s: float) -> Screening:

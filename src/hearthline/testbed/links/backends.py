@@ -52,7 +52,7 @@ def open_machine_links(
     metro_hosts: Collection[str],
     inter_metro_rtt_ms: float,
 ) -> Iterator[Links]:
-    """Like `open_links`, for homes that dial real machines from this one's `machine_host`.
+    """Act as `open_links`, for homes that dial real machines from this one's `machine_host`.
 
     `metro_hosts` are the addresses that they reach without the delay between metros.
     """

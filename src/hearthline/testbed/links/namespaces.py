@@ -137,7 +137,10 @@ def open_process_descriptor(pid: int) -> int:
 
 
 def call_libc(function_name: str, *arguments: int | bytes) -> int:
-    """`os` lacks `setns` before Python 3.12, and `memfd_create` in portable builds like conda's."""
+    """Call a function of the C library, and raise `OSError` if it fails.
+
+    `os` lacks `setns` before Python 3.12, and `memfd_create` in portable builds like conda's.
+    """
     result: int = getattr(_libc, function_name)(*arguments)
     if result < 0:
         error_number = ctypes.get_errno()

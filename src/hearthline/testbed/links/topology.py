@@ -29,7 +29,10 @@ CONGESTION_CONTROL = "cubic"
 _HOMES_PER_SHARD = 50
 _MAX_SHARD_COUNT = 8
 _MAX_UNBATCHED_CONNECTION_COUNT = 20_000
-"""Beyond this, a wake-up for each ping takes several cores; see journal/herding.md."""
+"""The connections beyond which a wake-up for each ping takes several cores.
+
+See journal/herding.md.
+"""
 _BATCH_INTERVAL_US = 2000
 _MAX_METRO_COUNT = 255
 _MAX_SERVER_COUNT = 1000
@@ -52,7 +55,7 @@ class Topology:
         self.control = self._add_namespace(f"address add {self._control_host}/32 dev lo")
         self.endpoints: dict[str, Endpoint] = {}
         self.gateways: dict[str, Namespace] = {}
-        """By the name of a home or server."""
+        """The gateway of each home or server, by its name."""
         self.shaped_links: dict[str, tuple[Shaper, int]] = {}
         """The shaper and the link index, by the name of a home or shaped server."""
         self.shapers: dict[DevicePair, Shaper] = {}

@@ -71,7 +71,10 @@ class _RouterChooser:
 
 
 class RetryingClient:
-    """With `has_request_ids` false, as for a plain proxy, a broken response is a failure."""
+    """Submits requests on schedule, and retries and resumes each until it has an outcome.
+
+    With `has_request_ids` false, as for a plain proxy, a broken response is a failure.
+    """
 
     def __init__(
         self,

@@ -23,8 +23,11 @@ _CONNECT_TIMEOUT_S = 1.5
 _MAX_IDLE_S = 10.0
 _MAX_BUFFER_BYTES = 16 << 20
 _KEY_EXCHANGE_GROUP = "prime256v1"
-"""It costs about as much as X25519, which stock clients offer. A host that prefers P-384 would make
-each handshake five times as expensive, for the balancer too. See journal/peak-faults.md."""
+"""The clients' key exchange.
+
+It costs about as much as X25519, which stock clients offer. A host that prefers P-384 would make
+each handshake five times as expensive, for the balancer too. See journal/peak-faults.md.
+"""
 
 
 class Target(msgspec.Struct, frozen=True):
@@ -32,7 +35,7 @@ class Target(msgspec.Struct, frozen=True):
 
     model: str
     api_keys: dict[str, str]
-    """By the trace's tenant name."""
+    """The API keys by the trace's tenant name."""
     routers: dict[str, dict[str, str]]
     """The URL of each router or load balancer, by metro and ID."""
     has_request_ids: bool = True
@@ -206,7 +209,8 @@ class _Connection(asyncio.Protocol):
 
 
 class HttpTransport:
-    """Keeps idle connections for reuse, as the SDKs do."""
+    """Makes the client's calls over HTTP/1.1, and keeps idle connections for reuse, as the SDKs do.
+    """
 
     def __init__(self, target: Target) -> None:
         self._target = target

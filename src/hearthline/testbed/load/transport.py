@@ -57,7 +57,7 @@ class CallRecorder:
     def record_headers(
         self, http_status: int, request_id: str | None = None, deadline_ms: int | None = None
     ) -> None:
-        """A submission's `request_id` is its acknowledgement."""
+        """Record a response's head. A submission's `request_id` is its acknowledgement."""
         self.last_activity_at = self._get_wall_time()
         self._call.http_status = http_status
         if request_id is None:

@@ -21,7 +21,7 @@ class EngineWork(msgspec.Struct, gc=False):
     is_moved: bool = False
     """One submission had more than one attempt."""
     cached_tokens: int = 0
-    """At the start of the last attempt, so without that attempt's own earlier chunks."""
+    """The tokens cached at the start of the last attempt, so without its own earlier chunks."""
     duplicate_count: int = 0
     reachable_duplicate_count: int = 0
     # The fields below count only the part of each run that lies within the scored time.
@@ -30,7 +30,7 @@ class EngineWork(msgspec.Struct, gc=False):
     useful_gpu_s: float = 0.0
     """The part of `gpu_s` whose result is in the completion."""
     output_tokens: float = 0.0
-    """Of the completion."""
+    """The tokens of the completion."""
 
 
 def collect_engine_work(plan: Plan, history: History) -> dict[str, EngineWork]:

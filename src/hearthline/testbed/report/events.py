@@ -25,7 +25,7 @@ WINDOW_S = 10.0
 
 _CLOCK_TOLERANCE_S = 0.01
 _FAILOVER_S = 2.0
-"""After this, a request without an idempotency key should avoid a failed metro."""
+"""The time after which a request without an idempotency key should avoid a failed metro."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -62,7 +62,10 @@ def measure_events(plan: Plan, history: History, samples: Sequence[Sample]) -> l
 def _count_cuts(
     plan: Plan, event: Event, samples: Sequence[Sample], end_s: float
 ) -> dict[str, Any]:
-    """A cut belongs to the latest event before it, whenever its stream arrived."""
+    """Count the streams that `event` has cut.
+
+    A cut belongs to the latest event before it, whenever its stream arrived.
+    """
     later_times_s = [
         other.at_s
         for other in plan.scenario.events
@@ -79,6 +82,7 @@ def _count_cuts(
 
 
 class _Observer:
+    """Finds a fault in a run's history, and measures how clients and engines saw the response."""
     def __init__(self, plan: Plan, history: History) -> None:
         self._plan = plan
         self._history = history

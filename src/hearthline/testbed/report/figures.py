@@ -32,7 +32,7 @@ Report: TypeAlias = dict[str, Any]
 
 MAX_LAG_P99_MS = 50.0
 MAX_LISTED_VIOLATIONS = 25
-"""For each kind. `violation_counts` has the totals."""
+"""The limit for each kind. `violation_counts` has the totals."""
 
 _DISTRIBUTION_BOUNDS_MS = (*range(0, 2000, 20), *range(2000, 10_001, 200))
 

@@ -18,10 +18,13 @@ from hearthline.testbed.scenario import Event
 _LEAD_S = 1.0
 """A fault also affects the requests that arrived this long before it."""
 _RECOVERY_S = 20.0
-"""After the undo. A restarted replica can take most of it to vote again."""
+"""The time allowed after a fault is undone.
+
+A restarted replica can take most of it to vote again.
+"""
 _INTERVAL_S = 10
 _OUTLIER_DEVIATIONS = 3
-"""Of a Poisson count."""
+"""The standard deviations of a Poisson count beyond which a second is an outlier."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -67,7 +70,10 @@ def measure_lost_traffic(plan: Plan, history: History) -> list[dict[str, Any]]:
 
 
 def _measure_baseline(streams: Sequence[_Stream]) -> float:
-    """Return their unclean share. Seconds of a spike or a stall would hide an event's cost."""
+    """Return the usual unclean share of `streams`.
+
+    Seconds of a spike or a stall are left out, because they would hide an event's cost.
+    """
     seconds = group_by(streams, lambda stream: int(stream.affected_s)).values()
     counts = [(sum(bool(stream.defect) for stream in each), len(each)) for each in seconds]
     median = statistics.median([unclean for unclean, _ in counts] or [0])
@@ -77,7 +83,10 @@ def _measure_baseline(streams: Sequence[_Stream]) -> float:
 
 
 def _find_period(plan: Plan, event: Event) -> _Period:
-    """The recovery from an event ends early if another event starts."""
+    """Return the period that `event` affects.
+
+    The recovery from an event ends early if another event starts.
+    """
     faults = (fault for fault in plan.faults if fault.event is event)
     undone_s = max((math.inf if f.end_s is None else f.end_s for f in faults), default=event.at_s)
     later_starts_s = (e.at_s - _LEAD_S for e in plan.scenario.events if e.at_s >= undone_s)

@@ -24,18 +24,18 @@ class Phases(NamedTuple):
 
     ttft_ms: float
     placement_ms: float
-    """Until the engine has the prompt: forwarding, the search, the grant and earlier attempts."""
+    """The time until the engine has the prompt: forwarding, search, grant and earlier attempts."""
     own_prefill_ms: float
     gpu_wait_ms: float
     """Other requests' prefills and decode steps, and loading a cached prefix."""
     commit_wait_ms: float
     """How long the first token waited at the router for the acknowledgement."""
     return_ms: float
-    """From the engine to the client."""
+    """The time from the engine to the client."""
     decode_ms: float
-    """From the first token to the last."""
+    """The time from the first token to the last."""
     finish_ms: float
-    """From the last token to the stream's end, which waits for the outcome's commit."""
+    """The time from the last token to the stream's end, which waits for the outcome's commit."""
     home_rtt_ms: float
     ttft_limit_ms: float
     """`home_rtt_ms` and the prefill on an idle GPU of the same class, with the same cache."""

@@ -49,11 +49,11 @@ class Sample(msgspec.Struct, gc=False):
     has_sdk_error: bool
     """No submission was accepted, or the first accepted response was cut."""
     chunk_gaps_ms: Sequence[int]
-    """Of that response."""
+    """The gaps between the chunks of the same response."""
     is_accepted: bool
     is_on_time: bool
     meets_own_deadline: bool
-    """As `is_on_time`, but by the deadline that the router gave at admission."""
+    """Like `is_on_time`, but by the deadline that the router gave at admission."""
     is_restarted: bool
     is_resumed: bool
     is_verified: bool

@@ -20,7 +20,7 @@ _MARGIN_S = 1.0
 
 
 class Stalls:
-    """Those from the start of the warm-up to the end of the load."""
+    """The stalls from the start of the warm-up to the end of the load."""
 
     def __init__(self, history: History, duration_s: float) -> None:
         self._started_at, self._duration_s = history.started_at, duration_s

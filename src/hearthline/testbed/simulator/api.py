@@ -112,7 +112,7 @@ class _Handler:
         )
 
     async def cancel(self, tenant: str, request_id: str) -> None:
-        """As in Responses, the reply has a completion's text."""
+        """Cancel the request. As in Responses, the reply has a completion's text."""
         outcome = await self._service.cancel(tenant, request_id, self._prove_key(tenant))
         if outcome.failure:
             self.write_error(outcome.failure, may_retry=False)
@@ -210,7 +210,7 @@ def _record_failure(recorder: CallRecorder, failure: Failure, is_retry_forbidden
 
 
 class RouterTransport:
-    """It implements `load.transport.Transport`, and the calls that the retrying client lacks."""
+    """A `load.transport.Transport` to simulated routers, which can also cancel and delete."""
 
     def __init__(self, fabric: Fabric, routers: Mapping[str, SimulatedRouter]) -> None:
         self._fabric = fabric
@@ -259,7 +259,7 @@ class RouterTransport:
     async def cancel(
         self, router_id: str, tenant: str, request_id: str, recorder: CallRecorder
     ) -> None:
-        """The response is recorded like that of a fetch."""
+        """Cancel a request, and record the response like that of a fetch."""
         await self._call_router(router_id, recorder, _Handler.cancel, tenant, request_id)
 
     async def delete(

@@ -37,7 +37,10 @@ from hearthline.testbed.simulator.usage import predict_usage
 
 _REFUSAL_STATUSES = (HTTPStatus.TOO_MANY_REQUESTS, HTTPStatus.SERVICE_UNAVAILABLE)
 RECEIPT_DELAY_S = 0.5
-"""Without a fault, a reply is billed within this time. A run must outlast its replies by it."""
+"""The time within which a reply is billed, without a fault.
+
+A run must outlast its replies by it.
+"""
 
 
 @dataclass(slots=True)
@@ -52,7 +55,8 @@ class RequestTrace:
 
 
 class Audit:
-    """Observes `cluster` from its creation on."""
+    """Observes a cluster's transactions and messages from its creation on, and records violations.
+    """
 
     def __init__(self, cluster: SimulatedCluster) -> None:
         self.traces: dict[str, RequestTrace] = {}
@@ -138,7 +142,10 @@ class Audit:
         self.violations.append(Violation(promise, kind, evidence, now))
 
     def _is_bill_missing(self, call: Call, request_id: str) -> bool:
-        """The bill follows the reply, so it is lost if the router ends with the receipt pending."""
+        """Return whether a delivered request lacks its bill without an excuse.
+
+        The bill follows the reply, so it is lost if the router ends with the receipt pending.
+        """
         is_lost = (call.router_id, request_id) in self._lost_receipts
         return not (is_lost or self.is_billed_in_full(request_id))
 
@@ -162,7 +169,10 @@ class Audit:
             yield create_violation("P1", "billed_refusal", record, call, finding)
 
     def _observe_key(self, router_id: str, key: str, request_id: str) -> None:
-        """With forwarding, several metros may create a request, but clients learn only one."""
+        """Check that clients get only one request for `key`.
+
+        With forwarding, several metros may create a request, but clients learn only one.
+        """
         metro = self._cluster.hosts[router_id].metro
         scope = "" if self._cluster.plan.scenario.forwarding else metro
         if (first_id := self._ids_by_key.setdefault((scope, key), request_id)) != request_id:
@@ -197,7 +207,10 @@ class Audit:
                 trace.summary = decode_value(value, StoredBill).bill.summary
 
     def _observe_work(self, metro: str, work: Work, result: Result) -> None:
-        """After a stale read, an archived key's repeat is created, and refused for its filter."""
+        """Check the creation of a request against earlier ones.
+
+        After a stale read, an archived key's repeat is created, and refused for its filter.
+        """
         has_filter = any(each.key.startswith(keys.CLAIM_FILTER) for each in result.entries)
         request_id, claim = work.info.request_id, (metro, work.info.idempotency_hash)
         if not work.info.idempotency_hash:

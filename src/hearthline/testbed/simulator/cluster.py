@@ -36,7 +36,7 @@ _logger = logging.getLogger(__name__)
 
 
 class SimulatedCluster:
-    """It implements `faults.FaultInjector`."""
+    """Runs a plan's members in virtual time, and injects faults as a `faults.FaultInjector`."""
 
     def __init__(
         self, plan: Plan, settings: SimulationSettings, tenant_names: Collection[str] = ()
@@ -140,7 +140,7 @@ class SimulatedCluster:
             program.resume()
 
     async def save_disk(self, role: TargetRole, target_id: str) -> None:
-        """The journal model treats an old disk like an empty one."""
+        """Do nothing, because the journal model treats an old disk like an empty one."""
 
     def _set_service_state(self, role: TargetRole, target_id: str, state: ProcessState) -> None:
         """Apply a fault to a member that is a model, and so has no program."""

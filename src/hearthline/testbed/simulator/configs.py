@@ -76,7 +76,10 @@ def build_node_config(plan: Plan, home: Home, settings: SimulationSettings) -> N
 
 
 def _build_tenants(plan: Plan, extra_names: Collection[str]) -> tuple[TenantConfig, ...]:
-    """A tenant's API key is its name. Only a forwarded request needs its tenant registered."""
+    """Return the routers' tenants.
+
+    A tenant's API key is its name. Only a forwarded request needs its tenant registered.
+    """
     names = [*extra_names]
     if workload := plan.scenario.workload:
         names += list_workload_tenants(workload)

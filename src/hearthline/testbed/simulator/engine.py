@@ -70,10 +70,10 @@ class EngineConnection:
         self._send_request(0, self._engine.cancel_run, self)
 
     def pause_output(self) -> None:
-        """Tokens arrive in batches anyway."""
+        """Do nothing, because tokens arrive in batches anyway."""
 
     def resume_output(self) -> None:
-        """Nothing was withheld."""
+        """Do nothing, because `pause_output` withholds nothing."""
 
     def refuse(self, reason: StopReason, message: str) -> None:
         self.send_response(0, self.listener.handle_failure, reason, message)
@@ -283,7 +283,7 @@ class EngineClient:
         return self._engine.capabilities
 
     def defer_until_checked(self, callback: Callable[[], None]) -> bool:
-        """A running engine answers in no time."""
+        """Defer `callback` and return True, unless the engine runs and so answers at once."""
         if self._engine.process.state is ProcessState.RUNNING:
             return False
         self._check_callbacks.append(callback)

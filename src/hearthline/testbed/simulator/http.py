@@ -41,7 +41,10 @@ class Exchange:
         return self._scheduler.now > self._closed_at + _UNREAD_CLOSE_DELAY_S
 
     async def run(self, handler: Handler) -> None:
-        """In the client: run `handler` in the server, and wait for the end of its response."""
+        """Run `handler` in the server, and wait for the end of its response.
+
+        The client calls this.
+        """
         if self._server.has_exited:
             await asyncio.sleep(_REFUSAL_DELAY_S)
             raise UnreachableError(f"{self._server.name} refused the connection")
@@ -59,7 +62,7 @@ class Exchange:
             raise ConnectionResetError(f"{self._server.name} cut the response")
 
     def write(self, record: Callable[..., None], *args: Any) -> None:
-        """In the server: have the client call `record(recorder, *args)`."""
+        """Have the client call `record(recorder, *args)`. The server calls this."""
         self._response_channel.transmit(0, self._receive, record, args)
 
     def abort(self) -> None:

@@ -36,7 +36,7 @@ _ATTEMPT_TIMEOUTS_S = (0.1, 0.1, 0.15, 0.25, 0.4)
 _LATE_ATTEMPT_TIMEOUT_S = 0.5
 _MAX_COMMIT_DELAY_S = 8.0
 _HELD_PROPOSAL_SHARE = 0.2
-"""Of the proposals made without a leader, the share that the next leader commits."""
+"""The share of the proposals made without a leader that the next leader commits."""
 
 _T = TypeVar("_T")
 
@@ -147,7 +147,10 @@ class SimulatedJournal:
                 replica.is_voter = replica.has_intact_disk = True
 
     def _can_start(self, replica: Replica, now: float) -> bool:
-        """A stale disk needs a leader. Another needs a majority, and waits a while for the rest."""
+        """Return whether `replica` may start.
+
+        A stale disk needs a leader. Another needs a majority, and waits a while for the rest.
+        """
         if not replica.has_intact_disk:
             return self.leader is not None
         if replica.restarted_at is None:
@@ -195,10 +198,10 @@ class SimulatedStore:
         await self.get_status()
 
     async def close(self) -> None:
-        """There is no connection to close."""
+        """Do nothing, because there is no connection to close."""
 
     async def _read_stale_entries(self, transaction: Transaction) -> Result:
-        """The nearest replica answers."""
+        """Read from the nearest replica alone."""
         await asyncio.sleep(_MEDIAN_LATENCY_S / 2 + self._host.rtt_s)
         if self._host.is_partitioned or not self._journal.list_voters():
             raise StoreUnavailableError("no replica answered a stale read")

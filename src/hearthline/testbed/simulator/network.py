@@ -39,11 +39,11 @@ class Host:
     uplink_bytes_per_s: float = math.inf
     is_partitioned: bool = False
     unreachable_hosts: list["Host"] = field(default_factory=list)
-    """Its packets to these hosts are dropped."""
+    """The hosts to which this one's packets are dropped."""
     uplink_free_at: float = 0.0
     site: int = 0
     site_rtt_s: float = 0.0
-    """To site 0 of its metro, where the homes and the backbone are."""
+    """The round-trip time to site 0 of the metro, where the homes and the backbone are."""
 
     def get_site_rtt_s(self, other: "Host") -> float:
         """Return the part of the RTT to `other` that lies between sites."""
@@ -107,7 +107,10 @@ class Channel:
             self._receiver.deliver_at(self._last_arrival_at, self._receive, callback, args)
 
     def _draw_recovery_delay_s(self, size_bytes: int, loss: float, rtt_s: float) -> float:
-        """Later segments reveal a loss within one RTT. Loss of the last one needs a timeout."""
+        """Return a random delay from packet loss.
+
+        Later segments reveal a loss within one RTT. Loss of the last one needs a timeout.
+        """
         draw = self._rng.random
         delay_s = rtt_s if draw() > (1 - min(loss, 1)) ** (size_bytes // _SEGMENT_BYTES) else 0.0
         timeout_s = rtt_s + _MIN_RETRANSMISSION_TIMEOUT_S

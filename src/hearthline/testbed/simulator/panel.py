@@ -55,10 +55,10 @@ class SimulatedPanel:
 
 
 class PanelClient:
-    """It implements `node.interfaces.Panel`.
+    """Polls a simulated panel, as a `node.interfaces.Panel`.
 
-    To save time it may poll at an `interval_s` above `POLL_INTERVAL_S`. It then adds the polls
-    just before and after each change, so that leases end when they would at the real rate.
+    To save time it may poll at an `interval_s` above `POLL_INTERVAL_S`. It then adds the polls just
+    before and after each change, so that leases end when they would at the real rate.
     """
 
     def __init__(self, panel: SimulatedPanel, process: Process, interval_s: float) -> None:

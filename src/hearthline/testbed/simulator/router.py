@@ -40,7 +40,7 @@ class SimulatedRouter(Program):
         self._identity = Identity(Role.ROUTER, config.router_id, config.metro)
         self.credentials = create_credentials(self._identity)
         self.clock_offset_s = clock_skew_s
-        """Of the machine's wall clock. It may change at any time."""
+        """The offset of the machine's wall clock. It may change at any time."""
         self.start()
 
     def start(self) -> None:

@@ -16,7 +16,7 @@ from hearthline.testbed.workload.schedule import build_requests, list_tenants
 
 _HOMES_PER_CHECKER = 50
 _MAX_CHECK_COUNT = 40_000
-"""Of the requests that needed only one call, at most about this many are fetched again."""
+"""The approximate limit on how many requests that needed only one call are fetched again."""
 
 
 def simulate_scenario(
@@ -25,7 +25,10 @@ def simulate_scenario(
     load_factor: float = 1.0,
     handle_progress: Callable[[], None] = lambda: None,
 ) -> Report:
-    """Raises `SimulationError` if simulated code fails. `handle_progress` runs each second."""
+    """Simulate `scenario`, and return its report.
+
+    Raises `SimulationError` if simulated code fails. `handle_progress` runs each second.
+    """
     started_cpu_s = time.process_time()
     plan = build_plan(scenario)
     requests = build_requests(scenario, load_factor)

@@ -110,7 +110,7 @@ class Process:
         heapq.heappush(scheduler.timers, (due_at, next(scheduler.sequence), handle))
 
     def deliver(self, callback: Callable[..., object], *args: Any) -> None:
-        """Like `deliver_at` for the current time, and several times cheaper."""
+        """Act as `deliver_at` for the current time, at a fraction of its cost."""
         self.scheduler.ready.append(_Delivery(self, 0.0, callback, args, None))
 
     def start_task(self, coroutine: Coroutine[Any, Any, _T]) -> asyncio.Task[_T]:
@@ -199,7 +199,7 @@ class Process:
     def run_in_executor(
         self, executor: None, function: Callable[..., _T], *args: Any
     ) -> asyncio.Future[_T]:
-        """Work for a thread takes no virtual time."""
+        """Run `function` at once, because work for a thread takes no virtual time."""
         future: asyncio.Future[_T] = self.create_future()
         future.set_result(function(*args))
         return future

@@ -34,10 +34,10 @@ class EngineProbe:
         return False
 
     def start_process(self) -> None:
-        """No simulated engine is managed."""
+        """Do nothing, because no simulated engine is managed."""
 
     def set_stop_deadline(self, stop_at: float) -> None:
-        """A simulated watchdog fails only together with its engines."""
+        """Do nothing, because a simulated watchdog fails only together with its engines."""
 
     def is_stopped(self) -> bool:
         return self._engine.process.state is ProcessState.PAUSED

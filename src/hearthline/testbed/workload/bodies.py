@@ -35,7 +35,7 @@ class Request(msgspec.Struct, array_like=True, frozen=True, gc=False):
     is_background: bool = False
     max_retries: int = 0
     retry_count: int = 0
-    """Of this submission. OpenAI's SDKs send it as `x-stainless-retry-count`."""
+    """The retries of this submission so far. OpenAI's SDKs send it as `x-stainless-retry-count`."""
     is_stock_sdk: bool = False
 
 

@@ -117,7 +117,10 @@ def _add_system_prompt(row: TraceRow) -> TraceRow:
 
 @functools.cache
 def _draw_system_prompt_tokens(tenant: str) -> int:
-    """The size does not depend on the seed, because the largest tenants' sizes set the capacity."""
+    """Return the size of the tenant's system prompt.
+
+    The size does not depend on the seed, because the largest tenants' sizes set the capacity.
+    """
     return random.Random(f"{tenant}/0").randint(*_SYSTEM_PROMPT_TOKENS)
 
 

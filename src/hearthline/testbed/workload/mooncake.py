@@ -26,9 +26,9 @@ class _Group(NamedTuple):
     first_prompt_tokens: Sequence[int]
     output_tokens: Sequence[int]
     added_tokens: Sequence[int] = ()
-    """By which a prompt exceeds the previous one."""
+    """The tokens by which a prompt exceeds the previous one."""
     interval_s: Sequence[int] = ()
-    """Between the arrivals of two turns."""
+    """The times between the arrivals of two turns."""
 
 
 _LEVELS = (0, 0.02, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9, 0.98, 1)

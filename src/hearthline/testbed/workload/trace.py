@@ -42,7 +42,7 @@ COLUMNS = (
     "stream",
 )
 PREFIX_COLUMNS = ("prefix", "prefix_tokens")
-"""They are optional, and are written only if a row has a prefix."""
+"""Optional columns, which are written only if a row has a prefix."""
 
 _STREAM_VALUES = {"1": True, "0": False, "1.0": True, "0.0": False, "true": True, "false": False}
 _T = TypeVar("_T")

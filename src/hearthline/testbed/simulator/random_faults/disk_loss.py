@@ -16,7 +16,7 @@ from hearthline.testbed.simulator.random_faults.clients import RequestActivity
 from hearthline.testbed.simulator.usage import list_written_usage
 
 _ARCHIVE_DELAY_S = 5.0
-"""Without a fault, an outcome is archived within this time."""
+"""The time within which an outcome is archived, without a fault."""
 _RECOVERY_TIMEOUT_S = 60.0
 _POLL_INTERVAL_S = 0.5
 
@@ -24,10 +24,11 @@ _POLL_INTERVAL_S = 0.5
 async def check_archive_after_disk_loss(
     cluster: SimulatedCluster, audit: Audit, activities: Iterable[RequestActivity]
 ) -> None:
-    """Each fetch must give the same answer as before, and nothing may be billed again.
+    """Erase every journal's disks, and check the archive.
 
-    A router dies during the recovery, and calls to the object store fail. Only a delete that got no
-    confirmation may take effect meanwhile.
+    Each fetch must give the same answer as before, and nothing may be billed again. A router dies
+    during the recovery, and calls to the object store fail. Only a delete that got no confirmation
+    may take effect meanwhile.
     """
     deletable_ids = {r.request_id for a in activities if a.has_sent_delete for r in a.records}
     outcomes = [trace.outcome for trace in audit.traces.values() if trace.outcome]

@@ -30,7 +30,10 @@ _logger = logging.getLogger(__name__)
 
 
 class InternalFaults:
-    """Each fault ends by itself. `records` holds those that the history checker knows."""
+    """Injects random faults into a simulated cluster.
+
+    Each fault ends by itself. `records` holds those that the history checker knows.
+    """
 
     def __init__(self, cluster: SimulatedCluster) -> None:
         self.records: list[FaultRecord] = []

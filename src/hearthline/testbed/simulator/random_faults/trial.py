@@ -80,6 +80,7 @@ def run_trial(
 
 
 class _Trial:
+    """Runs one seed's cluster, clients and faults, and checks the result."""
     def __init__(self, cluster: SimulatedCluster) -> None:
         self.activities: list[RequestActivity] = []
         self._cluster = cluster
@@ -186,7 +187,7 @@ class _Trial:
             yield from self._check_cancellation(record)
 
     def _check_cancellation(self, record: RequestRecord) -> Iterator[Violation]:
-        """For a request that its client neither cancelled nor abandoned."""
+        """Yield a violation if a request was cancelled although its client stayed."""
         trace = self._audit.traces.get(record.request_id or "")
         failure = trace.outcome.failure if trace and trace.outcome else None
         if failure and failure.code in ("request_cancelled", "request_not_acknowledged"):
