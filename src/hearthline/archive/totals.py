@@ -63,6 +63,7 @@ class LogRange(NamedTuple):
 
 class Totals:
     """Sums ranges of one metro's log into totals and Parquet files, and reads them back."""
+
     def __init__(self, archive: Archive) -> None:
         self._objects = archive.objects
         self._log = archive.log

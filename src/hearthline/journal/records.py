@@ -21,6 +21,7 @@ LARGE_WORK_BYTES = 32 << 10
 
 class Mode(enum.IntEnum):
     """How the client receives the result."""
+
     STREAMING = 0
     BLOCKING = 1
     """The client waits for the whole completion, and learns the ID only with it."""
@@ -64,6 +65,7 @@ class RequestInfo(Stored, frozen=True):
 
 class Prompt(Stored, frozen=True):
     """The engine's input, with what placement needs to know about it."""
+
     body: bytes
     """The Chat Completions request for the engine."""
     token_count: int
@@ -85,6 +87,7 @@ class Work(Stored, frozen=True):
 
 class AbandonedAttempt(Stored, frozen=True):
     """An attempt that ended without a completion."""
+
     attempt: int
     node_id: str | None
     abandoned_at: float

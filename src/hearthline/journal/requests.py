@@ -97,6 +97,7 @@ class VersionedRecord(msgspec.Struct, frozen=True):
 
 class RequestJournal(OutcomeStore):
     """Creates, updates, claims and finalizes the records of requests, and reads them."""
+
     def create_request(
         self,
         work: Work,

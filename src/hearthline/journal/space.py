@@ -89,6 +89,7 @@ class _Ledger:
 
 class JournalSpace:
     """Estimates each tenant's bytes in the journal, and decides whether it may add more."""
+
     def __init__(self, state: JournalState) -> None:
         self.outcomes = _Ledger(_RECENT_LIFETIME_S)
         """Each tenant's outcome bytes. They do not decay while the archiver is behind."""

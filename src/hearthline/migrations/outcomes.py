@@ -122,6 +122,7 @@ def _list_usage_keys(name: bytes) -> list[bytes]:
 @dataclass(frozen=True, slots=True)
 class OutcomeConverter:
     """Converts the outcomes of an old journal, in pages or one at a time on demand."""
+
     migration: Migration
     info_converter: InfoConverter
     time_s: float

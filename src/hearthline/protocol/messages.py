@@ -56,6 +56,7 @@ _RequestId = Annotated[str, msgspec.Meta(max_length=200)]
 
 class Fields(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """Base class of the messages and their parts, which are encoded as arrays."""
+
     pass
 
 

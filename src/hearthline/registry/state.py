@@ -183,6 +183,7 @@ class MetroImport(Stored, frozen=True):
 
 class Registry:
     """The tables of tenants, keys, models, homes and trust, with their indexes and checks."""
+
     tenants: Table[Tenant]
     deleted_tenants: Table[bool]
     """A name is never reused, because request IDs and idempotency keys derive from it."""

@@ -38,6 +38,7 @@ class Verdict(enum.Enum):
 
 class DataCheck:
     """Scans and hashes this replica's database, and decides whether it is damaged."""
+
     def __init__(
         self,
         config: SupervisorConfig,

@@ -29,6 +29,7 @@ _WRITE_SAMPLE_COUNT = 3
 
 class StateExchange:
     """Owns a replica's `ReplicaState`, and merges into it what supervisors and routers report."""
+
     def __init__(
         self,
         config: SupervisorConfig,

@@ -72,6 +72,7 @@ _START_CHECK_INTERVAL_S = 1.0
 
 class MemberRunner:
     """Starts one etcd process, promotes it to a voter, and runs the checks that can stop it."""
+
     def __init__(self, replica: Replica, has_command: Callable[[], bool]) -> None:
         self._replica = replica
         self._exchange = replica.exchange

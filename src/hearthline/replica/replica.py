@@ -32,6 +32,7 @@ _MAX_WRITE_TIMEOUT_S = 30.0
 
 class Replica:
     """The state that the parts of one supervisor share: its phase, disk, group and reports."""
+
     def __init__(self, config: SupervisorConfig, disk: ReplicaDisk, group: Group) -> None:
         """Blocks while it reads the state from `disk`."""
         self.config = config

@@ -93,6 +93,7 @@ class ReplicaState(msgspec.Struct, frozen=True):
 
     Each transition returns a new value.
     """
+
     name: str
     history: History | None = None
     """None for an empty disk."""
@@ -182,8 +183,7 @@ class ReplicaState(msgspec.Struct, frozen=True):
         )
 
     def receive_report(self, report: PeerReport, is_verified: bool) -> Self:
-        """Merge `report`, and enter the sender's epoch if that is later and no history has forked.
-        """
+        """Merge `report`, and enter the sender's epoch if that is later and no history has forked."""
         state = self.receive_histories(report.histories, is_verified)
         if report.regression and get_generation(report.histories) == state.generation:
             state = state.mark_regressed(report.regression)

@@ -42,6 +42,7 @@ By default HAProxy needs 6 s to notice. A router without clients or recent reque
 
 class Router:
     """Builds a router's subsystems, runs their loops and its tick, and drains and stops them."""
+
     def __init__(
         self,
         config: RouterConfig,

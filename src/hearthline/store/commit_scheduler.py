@@ -36,6 +36,7 @@ _MAX_TENANT_BULK_TRANSACTIONS = 16
 
 class CommitScheduler:
     """Owns a store's commit queues, and submits each transaction to the one for its kind."""
+
     def __init__(
         self,
         commit_batch: CommitBatch,

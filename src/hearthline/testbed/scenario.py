@@ -283,6 +283,7 @@ class Clients(Config, frozen=True):
 
 class Scenario(Config, frozen=True, kw_only=True):
     """The whole content of a scenario file."""
+
     extends: Path | None = None
     """A scenario file that supplies each top-level key that this one lacks."""
     name: str = "unnamed"

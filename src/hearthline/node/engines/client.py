@@ -305,6 +305,7 @@ class _Call:
 
 class HttpEngine:
     """An `Engine` that is reached over HTTP, through the adapter of its kind."""
+
     def __init__(self, config: EngineConfig, record: EngineRecord, runtime: Runtime) -> None:
         self.health = HealthMonitor(config, record, runtime)
         self._config = config

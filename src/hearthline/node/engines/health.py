@@ -24,6 +24,7 @@ _logger = logging.getLogger(__name__)
 
 class HealthMonitor:
     """Polls one engine's health, and inspects its kind and limits before it is offered."""
+
     def __init__(self, config: EngineConfig, record: EngineRecord, runtime: Runtime) -> None:
         self.adapter = create_adapter(config)
         self.capabilities: frozenset[Capability] | None = None

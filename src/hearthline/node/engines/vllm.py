@@ -154,6 +154,7 @@ class _EndTokenFilter(ChunkFilter):
 
 class VllmAdapter(TemplateAdapter):
     """Starts and recognizes vLLM, reads its limits, and translates requests and answers for it."""
+
     default_capabilities = frozenset(Capability) - {Capability.TYPICAL_P}
     default_metric = "vllm:num_requests_running"
     hides_prefills = True  # It updates the gauge only after a step.

@@ -90,6 +90,7 @@ async def serve_updater(load_config: Callable[[], NodeConfig]) -> None:
 
 class Updater:
     """Polls the routers for directives, installs the home's profile, and reverts a failed trial."""
+
     def __init__(self, config: NodeConfig, directory: Path, runtime: Runtime) -> None:
         self._config = config
         self._directory = directory

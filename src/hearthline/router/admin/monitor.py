@@ -52,6 +52,7 @@ _TRAFFIC_METRICS = (
 
 class Monitor(Collector):
     """Describes one router, its homes and its journal, for the admin port and Prometheus."""
+
     def __init__(self, router: Router) -> None:
         self._router = router
         self._journal_usage: JournalUsage | None = None

@@ -58,6 +58,7 @@ def hash_admin_token(router: Router, token: str) -> str:
 
 class RegistryRoutes:
     """The handlers that list the registry's entries, and append operators' signed changes."""
+
     def __init__(self, router: Router) -> None:
         self._router = router
         self._follower = router.registry

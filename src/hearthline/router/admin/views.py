@@ -108,6 +108,7 @@ _FIND_REQUEST = Method[_FindRequest, list[RequestHistory]](
 
 class Views:
     """Asks the routers of this and other metros for their state, and combines the answers."""
+
     def __init__(self, router: Router) -> None:
         config = router.config
         self.monitor = Monitor(router)

@@ -72,6 +72,7 @@ class Request(msgspec.Struct):
 
 class ClientConnection(Channel):
     """Parses one connection's HTTP/1 calls, and starts a handler for each that the gate admits."""
+
     __slots__ = (
         "_buffer",
         "_chunked_decoder",

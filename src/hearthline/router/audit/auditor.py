@@ -82,6 +82,7 @@ class _GpuAudit:
 
 class Auditor:
     """Schedules each GPU's examinations, samples completions, and quarantines homes that fail."""
+
     def __init__(
         self,
         runtime: Runtime,

@@ -75,6 +75,7 @@ class _Listener:
 
 class Examiner:
     """Sends canaries and probes to one GPU at a time, and evaluates their answers."""
+
     def __init__(self, metro: str, runtime: Runtime, placer: Placer) -> None:
         self.token_counter = TokenCounter()
         self.canary_counts = {"passed": 0, "failed": 0}

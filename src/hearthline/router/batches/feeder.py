@@ -43,6 +43,7 @@ _WAKE = Method[str, None]("wake_feeder", str, None)
 
 class Feeder:
     """Polls the metro's queue, and starts a `BatchRun` for each batch that this router feeds."""
+
     def __init__(
         self,
         router: Router,

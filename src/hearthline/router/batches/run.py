@@ -92,6 +92,7 @@ class RunContext:
 
 class BatchRun:
     """Validates one batch, runs its unanswered lines, and commits and bills their results."""
+
     def __init__(self, context: RunContext, queued: QueuedBatch) -> None:
         self.unanswered_count = 0
         """The lines of a validated input that had no result at the last commit."""

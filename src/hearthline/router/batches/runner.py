@@ -70,6 +70,7 @@ class LineCodec(Protocol):
 
 class LineRunner:
     """Parses, submits and retries a batch's lines, and bills their stored results."""
+
     def __init__(self, router: Router, codec: LineCodec, pacer: CpuPacer) -> None:
         self._router = router
         self._codec = codec

@@ -66,6 +66,7 @@ RoutedCall: TypeAlias = Callable[[Caller, str, _A], Awaitable[_R]]
 
 class BatchService:
     """Routes each of the `Operations` to its metro, and owns the feeder and the cleaner."""
+
     def __init__(self, router: Router, codec: LineCodec) -> None:
         self.metro = router.config.metro
         self.runtime = router.runtime

@@ -47,6 +47,7 @@ class _Block(msgspec.Struct, gc=False):
 
 class TenantLimits:
     """Asks a tenant's holder to admit each submission, and builds the `x-ratelimit` headers."""
+
     def __init__(
         self,
         link_address: str,

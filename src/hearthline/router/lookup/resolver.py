@@ -74,6 +74,7 @@ The journal has already shown that the request was unfinished.
 
 class Resolver:
     """Answers queries by request ID, and repeats them while a request changes its owner."""
+
     def __init__(
         self,
         metro: str,

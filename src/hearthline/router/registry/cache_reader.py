@@ -29,6 +29,7 @@ _logger = logging.getLogger(__name__)
 
 class CacheReader:
     """Loads the registry from the journal's cache, and applies the cache's new entries."""
+
     def __init__(
         self,
         cache: RegistryCache,

@@ -38,6 +38,7 @@ _logger = logging.getLogger(__name__)
 
 class RegistryFollower:
     """Keeps a router's registry current, appends its changes, and notifies its listeners."""
+
     def __init__(
         self,
         store: Store,

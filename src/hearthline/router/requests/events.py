@@ -42,6 +42,7 @@ class LossCause(enum.StrEnum):
 
 class _Value(msgspec.Struct, frozen=True, gc=False):
     """Base class of the events and the effects."""
+
     pass
 
 
@@ -145,6 +146,7 @@ class EffectFailed(_Value, frozen=True):
 
 class Committed(_Value, frozen=True):
     """The write in progress has committed at `revision`."""
+
     revision: int
 
 
@@ -210,6 +212,7 @@ class ClientLeft(_Value, frozen=True):
 
 class Tick(_Value, frozen=True):
     """The periodic event on which timeouts are checked."""
+
     journal_time_s: float
     may_have_reader: bool
     """Whether a reader is attached, or none could find the owner because the journal is down."""
@@ -272,6 +275,7 @@ class TakeHedge(_Value, frozen=True):
 
 class SendGrant(_Value, frozen=True):
     """Send the prompt to the node of the current offer."""
+
     has_deadline: bool
     """Whether the node must reject it if it is late. If so, `GrantSent` follows."""
 
@@ -309,17 +313,20 @@ class CreateRecord(_Value, frozen=True):
 
 class UpdateRecord(_Value, frozen=True):
     """Write the changed `RequestState.record`. Answered by `Committed`."""
+
     is_move: bool = False
     """Whether the commit also stores what readers have seen of the abandoned attempts."""
 
 
 class CommitOutcome(_Value, frozen=True):
     """Write the outcome and its bill. Answered by `Committed`."""
+
     result: Completed | Failure
 
 
 class AnswerSubmitter(_Value, frozen=True):
     """Acknowledge or refuse the submission."""
+
     refusal: Failure | None
     """The refusal, or None for the acknowledgement."""
 
@@ -347,6 +354,7 @@ class BlameTenant(_Value, frozen=True):
 
 class PublishOutcome(_Value, frozen=True):
     """Pass the committed outcome to the readers, and confirm a completion to its node."""
+
     pass
 
 

@@ -105,6 +105,7 @@ def get_info(state: RequestInfo | Outcome) -> RequestInfo:
 
 class Sink(Protocol):
     """The receiver of a stream's events, such as a client's connection."""
+
     def write_events(self, attempt: int, sequence: int, events: Sequence[Event]) -> None:
         """Deliver validated events, of which the first has the number `sequence`.
 
@@ -141,6 +142,7 @@ class RequestHandle(Protocol):
 
 class RequestService(Protocol):
     """Everything that the HTTP handlers may ask of a router. `RouterService` implements it."""
+
     @property
     def is_ready(self) -> bool:
         """Whether the router has a journal session and a node, and is not draining."""

@@ -65,6 +65,7 @@ Effects: TypeAlias = Sequence[Effect]
 
 class Phase(enum.IntEnum):
     """The stages of a request at its owner. Comparisons rely on their order."""
+
     PLACING = enum.auto()
     """Searching for the first node. Nothing is stored."""
     GRANTING = enum.auto()

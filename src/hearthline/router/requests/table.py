@@ -195,9 +195,7 @@ class RequestTable:
         return max(0.0, wall_age_s if is_plausible else journal_age_s)
 
     def _start_queued_request(self, request: OwnedRequest) -> None:
-        """Start a request whose commit turn has come, unless the tenant's journal share is now
-        full.
-        """
+        """Start a request whose commit turn has come, unless its tenant's share is now full."""
         if self._dependencies.journal.space.has_space(request.info.tenant):
             request.start()
         else:

@@ -61,9 +61,8 @@ class _Home:
 
 
 class RolloutDriver:
-    """Keeps the homes' reports, runs the `Coordinator` if this router leads, and stores its
-    progress.
-    """
+    """Keeps the homes' reports, runs the `Coordinator` if this router leads, and stores progress."""
+
     def __init__(
         self,
         router: Router,

@@ -63,6 +63,7 @@ class HomeView:
 
 class Coordinator:
     """Advances one metro through a rollout's phases, and decides each home's `Directive`."""
+
     def __init__(self, progress: Progress) -> None:
         self.progress = progress
         self.directives: dict[str, Directive] = {}

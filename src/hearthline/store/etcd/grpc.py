@@ -60,6 +60,7 @@ class _Call(msgspec.Struct):
 
 class GrpcConnection(Connection):
     """An HTTP/2 client connection that sends each call on a stream of its own."""
+
     _stream_window_bytes = _RECEIVE_WINDOW_BYTES
 
     def __init__(self, url: str, check_revocation: RevocationCheck) -> None:

@@ -49,6 +49,7 @@ _logger = logging.getLogger(__name__)
 
 class SqliteStore:
     """A `Store` that commits batches of transactions to an SQLite file, in a thread."""
+
     def __init__(self, file: SqliteFile, quota_bytes: int) -> None:
         self._file = file
         self._rebuilt_at = self._truncated_at = -math.inf

@@ -19,8 +19,7 @@ from hearthline.testbed.workload.bodies import Request
 _PREFIX = keys.PREFIX + b"testbed-filler/"
 _OUTCOME_AGE_S = 150
 _OUTCOME_BYTES = 4000
-"""An outcome's size with the history of its record and prompt. docs/storage.md has the size at
-300/s.
+"""An outcome's size with its record's and prompt's history. docs/storage.md has the total at 300/s.
 """
 _CLAIM_AGE_S = 330
 _CLAIM_BYTES = 100

@@ -35,8 +35,7 @@ class Outages:
             self._add_metro(metro)
 
     def is_disturbed(self, target_id: str, start: float, end: float) -> bool:
-        """Return whether a fault affected the target's processes or link at any time in the range.
-        """
+        """Return whether a fault affected the target's processes or link at any time in the range."""
         return bool(self.list_overlapping(target_id, start, end))
 
     def list_overlapping(self, target_id: str, start: float, end: float) -> list[_Outage]:
@@ -48,9 +47,7 @@ class Outages:
         return [outage for outage in outages if outage.start <= end and start <= outage.end]
 
     def is_unavailable(self, metro: str, start: float, end: float) -> bool:
-        """Return whether the metro lacked a journal majority, or a router, at any time in the
-        range.
-        """
+        """Return whether the metro lacked a journal majority or a router within the range."""
         return any(since <= end and start <= until for since, until in self._unavailable[metro])
 
     def has_lost_disks(self, metro: str, wall_time: float) -> bool:

@@ -40,6 +40,7 @@ _T = TypeVar("_T")
 @dataclass(frozen=True, slots=True)
 class ConfigBuilder:
     """Builds the configuration of each router, replica, home, engine, panel and proxy."""
+
     layout: Layout
     state: StateDirectory
     settings: ClusterSettings

@@ -44,6 +44,7 @@ from hearthline.testbed.peers.proxies import prepare_proxy
 
 class Deployment:
     """Prepares the files of a layout's members, and returns the processes that run them."""
+
     def __init__(self, configs: ConfigBuilder) -> None:
         self._configs = configs
         self._state = configs.state

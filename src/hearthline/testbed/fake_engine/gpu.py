@@ -79,6 +79,7 @@ def compute_prefill_work(end_tokens: int, start_tokens: int, slowdown_per_1k: fl
 
 class Gpu:
     """Computes when each run's prefill and tokens finish, given the runs that share the GPU."""
+
     def __init__(self, config: FakeEngineConfig, now_s: float) -> None:
         self._config = config
         self._rng = random.Random(config.seed)

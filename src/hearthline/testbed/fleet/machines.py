@@ -38,8 +38,9 @@ class Assignment:
     has_first_replica: bool
     """Whether the machine creates the metro's journal, and records when the metro is ready."""
     target_router_ids: Sequence[str]
-    """The routers that get the machine's load: its own, if all of the metro's machines with either
-    role have routers and load.
+    """The routers that get the machine's load.
+
+    These are its own if all of the metro's machines with either role have routers and load.
     """
     has_object_store: bool
 

@@ -92,6 +92,7 @@ def _prepare_directories(run: MachineRun, launch: records.Launch) -> None:
 
 class _Machine:
     """Runs one machine's processes, load and faults, and writes its records."""
+
     def __init__(
         self,
         run: MachineRun,

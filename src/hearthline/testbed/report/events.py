@@ -83,6 +83,7 @@ def _count_cuts(
 
 class _Observer:
     """Finds a fault in a run's history, and measures how clients and engines saw the response."""
+
     def __init__(self, plan: Plan, history: History) -> None:
         self._plan = plan
         self._history = history

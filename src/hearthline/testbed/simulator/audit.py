@@ -55,8 +55,7 @@ class RequestTrace:
 
 
 class Audit:
-    """Observes a cluster's transactions and messages from its creation on, and records violations.
-    """
+    """Observes a cluster's transactions and messages from its creation on, and records violations."""
 
     def __init__(self, cluster: SimulatedCluster) -> None:
         self.traces: dict[str, RequestTrace] = {}

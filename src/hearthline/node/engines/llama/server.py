@@ -78,6 +78,7 @@ class _Decoder(OpenAiStreamDecoder):
 
 class LlamaServerAdapter(TemplateAdapter):
     """Starts and recognizes `llama-server`, and translates requests and answers for it."""
+
     default_capabilities = frozenset(Capability) - {Capability.MIN_TOKENS}
     default_metric = "llamacpp:requests_processing"
     step_metric = "llamacpp:n_decode_total"

@@ -92,6 +92,7 @@ class _LoadedModels(msgspec.Struct):
 
 class OllamaAdapter(EngineAdapter):
     """Starts and recognizes Ollama, loads its model, and translates requests to its native API."""
+
     default_capabilities = frozenset({Capability.STOP})
     chat_path = "/api/chat"
     hides_prefills = True

@@ -60,6 +60,7 @@ class _Texts:
 
 class AnswerParser:
     """Splits a model's raw text, as it streams, into reasoning, content and tool calls."""
+
     def __init__(self, plan: AnswerPlan, argument_types: ArgumentTypes, reasoning_key: str) -> None:
         self.call_count = 0
         self.is_complete = True

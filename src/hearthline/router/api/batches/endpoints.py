@@ -97,6 +97,7 @@ class _BatchListQuery(msgspec.Struct):
 
 class BatchEndpoints:
     """Uploads, lists, downloads and deletes files, and creates, lists and cancels batches."""
+
     def __init__(self, batches: BatchService, requests: RequestService) -> None:
         self._batches = batches
         self._requests = requests

@@ -14,7 +14,7 @@ from hearthline.protocol.validation import create_invalid_request_error
 from hearthline.router import failures
 
 MAX_ITEM_BYTES = 4 << 20
-"""With the IDs. A document then fits a link's frame even if it is incompressible."""
+"""The limit on the items with their IDs. A document then fits a link's frame uncompressed."""
 MAX_ITEM_COUNT = 8192
 
 MAX_RUNNING_TURNS = 16
@@ -33,7 +33,7 @@ class Item(msgspec.Struct, frozen=True, array_like=True, gc=False):
     item_id: str
     json: bytes
     response_id: str = ""
-    """Of the turn that has added it. That response has a copy."""
+    """The response whose turn has added the item, and which has a copy of it."""
 
 
 class Document(msgspec.Struct, frozen=True):
@@ -99,7 +99,10 @@ class Document(msgspec.Struct, frozen=True):
         return replace(self, pending_ids=(*self.pending_ids, response_id))
 
     def append_turn(self, response_id: str, items: Sequence[Item]) -> "Document":
-        """A turn whose `items` do not fit stays pending."""
+        """Return the document with the turn's `items`.
+
+        A turn whose `items` do not fit stays pending.
+        """
         if not (response_id in self.pending_ids and self.has_capacity(items)):
             return self
         return replace(self.remove_turn(response_id), items=(*self.items, *items))

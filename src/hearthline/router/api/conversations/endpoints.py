@@ -63,6 +63,8 @@ class _Addition(msgspec.Struct, forbid_unknown_fields=True):
 
 
 class ConversationEndpoints:
+    """Creates, reads, updates and deletes conversations and their items."""
+
     def __init__(
         self, service: RequestService, runtime: Runtime, conversations: Conversations
     ) -> None:
@@ -143,7 +145,10 @@ class ConversationEndpoints:
         return Response(msgspec.json.encode(render_page(items, query, access.conversation_id)))
 
     async def _add_items(self, request: Request) -> Response:
-        """With an `Idempotency-Key`, a repeat gives its items the same IDs, and adds none."""
+        """Append the body's items to the conversation.
+
+        With an `Idempotency-Key`, a repeat gives its items the same IDs, and adds none.
+        """
         access = self._open_conversation(request)
         key = parse_create_headers(request.call.head.headers).idempotency_key
         seed = key.encode() if key else self._runtime.generate_secret(_ITEM_ID_BYTES)

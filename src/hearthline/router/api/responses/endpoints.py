@@ -135,6 +135,7 @@ class _Input:
 
 class ResponsesEndpoints(Endpoints):
     """Parses and renders `/v1/responses`, and resolves the turns that a request refers to."""
+
     path = "/v1/responses"
     deleted_object = "response.deleted"
 

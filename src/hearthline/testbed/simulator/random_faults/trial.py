@@ -81,6 +81,7 @@ def run_trial(
 
 class _Trial:
     """Runs one seed's cluster, clients and faults, and checks the result."""
+
     def __init__(self, cluster: SimulatedCluster) -> None:
         self.activities: list[RequestActivity] = []
         self._cluster = cluster
