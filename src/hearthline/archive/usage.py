@@ -74,7 +74,7 @@ class UsageExport:
             raise ObjectStoreUnavailableError("another exporter has acknowledged at the same time")
 
     async def measure_backlog(self, end_number: int, time_s: float) -> UsageBacklog:
-        """Return the unacknowledged usage before entry `end_number`, at the archive time `time_s`."""
+        """Return the unacknowledged usage before entry `end_number`, at archive time `time_s`."""
         start_number = await read_acknowledged_number(self._archive)
         if not (numbers := await self._archive.log.list_numbers(start_number, limit=1)):
             return UsageBacklog(0, 0.0)

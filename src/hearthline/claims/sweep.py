@@ -27,7 +27,7 @@ _SLICES_PER_CHECKPOINT = 256
 
 
 class ClaimSweeper:
-    """Expires and archives the claims of one slice at a time, and maintains the journal's filter."""
+    """Expires and archives the claims of one slice at a time, and updates the journal's filter."""
 
     def __init__(
         self,

@@ -253,7 +253,7 @@ class OutcomeStore:
     async def _read_archived_outcome(
         self, unknown_info: RequestInfo, restored: Outcome | None, read: Result
     ) -> Outcome | None:
-        """Read an outcome from the archive, which overrides `restored`, a recovered journal's copy."""
+        """Read an archived outcome, which overrides `restored`, a recovered journal's copy."""
         view = decode_journal_view(read)
         request_id, position = unknown_info.request_id, view.require_position()
         archive = Archive(self._objects, position.archive_name)

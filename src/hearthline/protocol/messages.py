@@ -57,8 +57,6 @@ _RequestId = Annotated[str, msgspec.Meta(max_length=200)]
 class Fields(msgspec.Struct, array_like=True, frozen=True, gc=False):
     """Base class of the messages and their parts, which are encoded as arrays."""
 
-    pass
-
 
 class GpuInfo(Fields, frozen=True):
     """The properties of a GPU that do not change while the agent runs."""

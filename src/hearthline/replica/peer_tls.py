@@ -70,7 +70,7 @@ def _sign_certificate(
     extension: x509.ExtensionType,
     authority_key: ec.EllipticCurvePrivateKey,
 ) -> bytes:
-    """Return a certificate that is valid at any time, so a wrong clock cannot prevent a recovery."""
+    """Return a certificate that is always valid, so a wrong clock cannot prevent a recovery."""
     builder = x509.CertificateBuilder(
         issuer_name=_AUTHORITY_NAME,
         subject_name=subject,

@@ -183,7 +183,7 @@ class ReplicaState(msgspec.Struct, frozen=True):
         )
 
     def receive_report(self, report: PeerReport, is_verified: bool) -> Self:
-        """Merge `report`, and enter the sender's epoch if that is later and no history has forked."""
+        """Merge `report`, and enter the sender's epoch if it is later and no history has forked."""
         state = self.receive_histories(report.histories, is_verified)
         if report.regression and get_generation(report.histories) == state.generation:
             state = state.mark_regressed(report.regression)

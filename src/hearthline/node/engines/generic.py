@@ -192,7 +192,7 @@ class EngineAdapter:
         return False
 
     async def prepare_call(self, request: JsonObject) -> PreparedCall:
-        """Act as `adapt_request`, but wait if needed for a worker, or the engine without its GPU."""
+        """Act as `adapt_request`, but it may wait for a worker, or the engine without its GPU."""
         raise NotImplementedError
 
     def encode_request(self, body: JsonObject) -> bytes:

@@ -76,7 +76,7 @@ class MqttPanel:
         return read_secret(path, "password_path") if path else None
 
     def _create_client(self) -> aiomqtt.Client:
-        """Return a client without an identifier or a session, for which the broker queues nothing."""
+        """Return a client without an ID or a session, for which the broker queues nothing."""
         properties = Properties(PacketTypes.CONNECT)  # type: ignore[no-untyped-call]
         properties.MaximumPacketSize = MAX_PACKET_BYTES
         return aiomqtt.Client(

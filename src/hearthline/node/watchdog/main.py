@@ -123,7 +123,7 @@ async def _watch_home(
     latest_config = config
 
     def reload_config() -> NodeConfig:
-        """Reload the file, so that a change of `quiet_hours` applies without an engine's restart."""
+        """Reload the file, so a change of `quiet_hours` applies without an engine's restart."""
         nonlocal latest_config
         return (latest_config := load_config())
 

@@ -127,7 +127,7 @@ class _Issuer:
         return self._router.registry.current
 
     def _check_issuer(self) -> None:
-        """Raise a 503 if this router's issuer is revoked, so that the home tries its next address."""
+        """Raise a 503 if this router's issuer is revoked, so the home tries its next address."""
         if self._authority.certificate.serial_number in self._trust.revoked_serial_numbers:
             raise web.HTTPServiceUnavailable(text="this router's issuer is revoked")
 

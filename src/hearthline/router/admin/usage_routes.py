@@ -45,7 +45,7 @@ def list_usage_routes(
     store: Store, objects: ObjectStore, metro: str, runtime: Runtime
 ) -> list[web.RouteDef]:
     async def wait_for_archive() -> None:
-        """Wait until a new or migrated journal has opened its archive, which can follow readiness."""
+        """Wait until a new or migrated journal has opened its archive. Readiness comes earlier."""
         timeout_at = runtime.get_time() + _ARCHIVE_TIMEOUT_S
         while not (await read_journal_view(store)).is_current and runtime.get_time() < timeout_at:
             await asyncio.sleep(_POLL_INTERVAL_S)

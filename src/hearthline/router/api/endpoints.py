@@ -47,7 +47,7 @@ from hearthline.standby.table import ResumeCall
 
 
 class Refusal(NamedTuple):
-    """A refusal that depends on the catalogue or on stored responses, so a repeat must not get it."""
+    """A refusal that depends on the catalogue or stored responses, so a repeat must not get it."""
 
     failure: Failure
     hashes: BodyHashes

@@ -118,7 +118,7 @@ class AvailabilityMonitor:
 
 @functools.lru_cache(maxsize=8192)
 def _select_router(node_id: str, router_ids: tuple[str, ...]) -> str:
-    """Select a home's router by rendezvous hashing, so a start or an end moves only its own homes."""
+    """Select a home's router by rendezvous hashing, so a router's start or end moves few homes."""
     return max(
         router_ids,
         key=lambda router_id: hashlib.sha256(f"{router_id}/{node_id}".encode()).digest(),

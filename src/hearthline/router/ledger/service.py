@@ -54,7 +54,7 @@ _SUM_RECENT = Method[float, dict[str, HomeFigures]]("sum_recent", float, dict[st
 
 
 class LedgerService:
-    """Queues and writes this router's deltas, merges the metro's, and opens the ledger for reads."""
+    """Queues and writes this router's deltas, merges the metro's, and opens the ledger."""
 
     def __init__(self, router: Router) -> None:
         self.recorder = router.fleet.observer = Recorder(

@@ -311,7 +311,7 @@ class Search:
         )
 
     def _price_offer(self, offer: Reservation, granted_at: float) -> float:
-        """Return the cost of a grant of `offer` at `granted_at`, or infinity if it would be late."""
+        """Return the cost of a grant of `offer` at `granted_at`, or infinity if it is late."""
         gpu, pull, demand = offer.gpu, offer.pull, self._demand
         if not pull or offer.predict_first_token(granted_at) > demand.deadline_at:
             return math.inf

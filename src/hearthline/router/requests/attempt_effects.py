@@ -122,7 +122,7 @@ class AttemptEffects:
         self.dropped, self.current = attempt, None
 
     def stop_attempt(self, effect: events.StopAttempt, now: float) -> None:
-        """Send `Cancel` to the attempt's node, again on each new link, and report `AttemptStopped`."""
+        """Send `Cancel` to the node, again on each new link, and report `AttemptStopped`."""
         context, dropped, self.dropped = self.context, self.dropped, None
         losses = context.state.record.abandoned_attempts
         is_unclaimed = losses and losses[-1].cause == LossCause.LINK_CLOSED

@@ -43,8 +43,6 @@ class LossCause(enum.StrEnum):
 class _Value(msgspec.Struct, frozen=True, gc=False):
     """Base class of the events and the effects."""
 
-    pass
-
 
 class Submitted(_Value, frozen=True):
     """Admission has accepted a new request."""
@@ -354,8 +352,6 @@ class BlameTenant(_Value, frozen=True):
 
 class PublishOutcome(_Value, frozen=True):
     """Pass the committed outcome to the readers, and confirm a completion to its node."""
-
-    pass
 
 
 class Close(_Value, frozen=True):

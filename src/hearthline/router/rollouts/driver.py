@@ -61,7 +61,7 @@ class _Home:
 
 
 class RolloutDriver:
-    """Keeps the homes' reports, runs the `Coordinator` if this router leads, and stores progress."""
+    """Keeps homes' reports, runs the `Coordinator` if this router leads, and stores progress."""
 
     def __init__(
         self,

@@ -101,7 +101,7 @@ class Witness:
 
     @property
     def regression(self) -> str:
-        """The regression that this router has found, or else one that keeps a replica from serving."""
+        """The regression that this router has found, or one that keeps a replica from serving."""
         regressions = (status.regression for status in self.statuses.values())
         return self._state.regression or max(regressions, default="")
 

@@ -35,7 +35,7 @@ class Outages:
             self._add_metro(metro)
 
     def is_disturbed(self, target_id: str, start: float, end: float) -> bool:
-        """Return whether a fault affected the target's processes or link at any time in the range."""
+        """Return whether a fault affected the target's processes or link within the range."""
         return bool(self.list_overlapping(target_id, start, end))
 
     def list_overlapping(self, target_id: str, start: float, end: float) -> list[_Outage]:

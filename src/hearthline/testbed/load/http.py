@@ -209,7 +209,7 @@ class _Connection(asyncio.Protocol):
 
 
 class HttpTransport:
-    """Makes the client's calls over HTTP/1.1, and keeps idle connections for reuse, as the SDKs do."""
+    """Makes the client's calls over HTTP/1.1, and reuses idle connections, as the SDKs do."""
 
     def __init__(self, target: Target) -> None:
         self._target = target

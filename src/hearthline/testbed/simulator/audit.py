@@ -55,7 +55,7 @@ class RequestTrace:
 
 
 class Audit:
-    """Observes a cluster's transactions and messages from its creation on, and records violations."""
+    """Observes each transaction and message of a cluster, and records violations."""
 
     def __init__(self, cluster: SimulatedCluster) -> None:
         self.traces: dict[str, RequestTrace] = {}

@@ -43,7 +43,7 @@ class SlotAssignment:
             slot.cache_salt = None
 
     def record_start(self) -> None:
-        """Record that the engine has begun this prompt, and so has dropped the slot's previous one."""
+        """Record that the engine has begun this prompt, and dropped the slot's previous one."""
         if self._slot.call_count == 1:
             self._slot.cache_salt = self._cache_salt
 

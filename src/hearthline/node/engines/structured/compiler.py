@@ -50,7 +50,7 @@ _MAX_PARALLEL_SCHEMA_COUNT = 128
 
 
 class AnswerCompiler:
-    """Compiles an `AnswerPlan` into one grammar for the reasoning, the calls and the text or JSON."""
+    """Compiles an `AnswerPlan` into one grammar for reasoning, calls, and text or JSON."""
 
     def __init__(self, job: CompileJob) -> None:
         self._plan, self._marker_ids = job.plan, job.marker_ids
