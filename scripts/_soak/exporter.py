@@ -1,4 +1,4 @@
-"""Exports usage as an operator's timer would, and counts the exported records."""
+"""Exports usage as an operator's timer would, and reads the exported records."""
 
 import asyncio
 import functools
@@ -24,6 +24,8 @@ class UsageExporter:
         (directory / "admin-token").write_text(cluster.state.saved.admin_token)
         addresses = {"name": metro.plan.name, "admin_urls": [r.admin_url for r in metro.routers]}
         config = {"token_path": "admin-token", "metros": [addresses]}
+        if metro.routers[0].has_admin_tls:
+            config["trust_directory"] = f"{metro.routers[0].router_id}/credentials"
         (directory / "admin.toml").write_text(tomli_w.dumps(config))
 
     async def export_usage(self):
@@ -38,9 +40,8 @@ class UsageExporter:
         while True:
             await asyncio.gather(self.export_usage(), asyncio.sleep(EXPORT_INTERVAL_S))
 
-    def count_records(self, finished_after):
-        """Return the number of exported records, and the number of distinct requests."""
+    def read_records(self):
+        """Return the exported records, without adjustments."""
         decode = msgspec.json.Decoder(UsageRecord).decode
         with (self._directory / "usage.jsonl").open("rb") as file:
-            ids = [r.request_id for r in map(decode, file) if r.finished_at > finished_after]
-        return len(ids), len(set(ids))
+            return [record for record in map(decode, file) if not record.is_adjustment]

@@ -58,6 +58,16 @@ async def test_sdk_streams_one_event_for_each_token(start_engine, log_path):
     assert await get_stats(url) == {"active": 0, "peak_active": 1, "started": 1, "tokens": 64}
 
 
+async def test_stream_interval_sends_all_tokens_in_few_writes(start_engine):
+    url = await start_engine(stream_interval_s=0.1)
+    body = build_chat_body(stream=True, fake_output_tokens=300)
+    async with aiohttp.request("POST", url + CHAT_PATH, json=body) as response:
+        chunks = [chunk async for chunk, _ in response.content.iter_chunks()]
+    indexes = re.findall(rb'"[0-9a-f]{12}\.(\d+) "', b"".join(chunks))
+    assert list(map(int, indexes)) == list(range(300))
+    assert len(chunks) < 15
+
+
 @pytest.mark.parametrize(
     ("fields", "token_count", "finish_reason"),
     [

@@ -2,6 +2,7 @@
 
 It keeps one bucket in an embedded store, so its writes are atomic and survive a power loss. It
 compares a request's key ID, which only TLS keeps secret, and ignores the signature.
+Every ten seconds it prints a line of JSON with the calls and bytes by method, prefix and status.
 """
 
 import asyncio
@@ -9,9 +10,12 @@ import contextlib
 import datetime
 import email.utils
 import hmac
+import json
 import random
 import re
 import ssl
+import time
+from collections import Counter
 from dataclasses import dataclass
 from http import HTTPStatus
 from pathlib import Path
@@ -29,6 +33,8 @@ from hearthline.protocol.addresses import split_address
 
 BUCKET = "hearthline"
 TYPICAL_DELAY_RANGE_S = (0.02, 0.15)
+
+_COUNT_INTERVAL_S = 10
 
 
 @dataclass(frozen=True, slots=True)
@@ -49,22 +55,39 @@ async def serve_fake_s3(config: FakeS3Config) -> None:
         store = SqliteObjectStore(config.sqlite_path)
         stack.push_async_callback(store.close)
         application = web.Application(client_max_size=MAX_OBJECT_BYTES + 1)
-        application.router.add_route(
-            "*", f"/{BUCKET}{{path:.*}}", _Bucket(config, store).handle_request
-        )
+        bucket = _Bucket(config, store)
+        application.router.add_route("*", f"/{BUCKET}{{path:.*}}", bucket.handle_request)
         runner = web.AppRunner(application, access_log=None, shutdown_timeout=1)
         await runner.setup()
         stack.push_async_callback(runner.cleanup)
         await web.TCPSite(runner, *split_address(config.address), ssl_context=context).start()
-        await asyncio.Event().wait()
+        while True:
+            await asyncio.sleep(_COUNT_INTERVAL_S)
+            bucket.print_counts()
 
 
 class _Bucket:
     def __init__(self, config: FakeS3Config, store: ObjectStore) -> None:
         self._config = config
         self._store = store
+        self._call_counts, self._byte_counts = Counter[str](), Counter[str]()
+
+    def print_counts(self) -> None:
+        """Print and reset the counts."""
+        row = {"at": time.time(), "calls": self._call_counts, "bytes": self._byte_counts}
+        print(json.dumps(row), flush=True)
+        self._call_counts.clear()
+        self._byte_counts.clear()
 
     async def handle_request(self, request: web.Request) -> web.Response:
+        response, path = await self._build_response(request), request.match_info["path"].lstrip("/")
+        prefix = "/".join((path or request.query.get("prefix", "")).split("/")[:2])
+        key = f"{request.method if path else 'LIST'} {prefix} {response.status}"
+        self._call_counts[key] += 1
+        self._byte_counts[key] += (request.content_length or 0) + (response.content_length or 0)
+        return response
+
+    async def _build_response(self, request: web.Request) -> web.Response:
         match = re.search(r"Credential=(\w*)", request.headers.get("Authorization", ""), re.ASCII)
         if not (match and hmac.compare_digest(match[1], self._config.key_id)):
             return _create_error(HTTPStatus.FORBIDDEN, "InvalidAccessKeyId")

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 import click
@@ -20,7 +20,7 @@ from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.faults import FaultRunner
 from hearthline.testbed.history import History
 from hearthline.testbed.links import Links, LinkStatistics
-from hearthline.testbed.load.generator import LoadGenerator
+from hearthline.testbed.load.generator import LoadGenerator, Progress
 from hearthline.testbed.load.http import Target
 from hearthline.testbed.report.terminal import print_progress
 from hearthline.testbed.workload.bodies import Request
@@ -39,8 +39,14 @@ class Observations:
 
 
 async def replay_scenario(
-    cluster: Cluster, links: Links, requests: Sequence[Request]
+    cluster: Cluster,
+    links: Links,
+    requests: Sequence[Request],
+    on_progress: Callable[[Progress], object] = print_progress,
+    fetch_every: int = 1,
 ) -> Observations:
+    """The final fetches read one request in `fetch_every`."""
+    target = build_target(cluster, list_tenants(requests))
     plan, unexpected_exits = cluster.layout.plan, []
     faults = FaultRunner(plan, ClusterInjector(cluster, links), time.time)
 
@@ -50,7 +56,7 @@ async def replay_scenario(
             click.echo(message, err=True)
 
     async with (
-        LoadGenerator(requests, build_target(cluster, list_tenants(requests))) as load,
+        LoadGenerator(requests, target, fetch_every=fetch_every) as load,
         asyncio.TaskGroup() as group,
     ):
         home_core_count = isolate_cores(cluster, load.list_worker_pids())
@@ -60,7 +66,7 @@ async def replay_scenario(
             group.create_task(faults.run(started_at)),
             group.create_task(report_exits()),
         ]
-        replay = group.create_task(load.replay(started_at, print_progress))
+        replay = group.create_task(load.replay(started_at, on_progress))
         with record_stalls(cluster.state):  # `isolate_cores` would move the ticker's threads.
             resources = await measure_resources(
                 cluster.table,

@@ -13,7 +13,7 @@ Fraction = Annotated[float, msgspec.Meta(ge=0, lt=1)]
 
 
 class EngineModel(Config, frozen=True):
-    """The keys that an engine's file shares with a scenario. docs/testbed.md has the formulas."""
+    """The keys that an engine's file shares with a scenario. gpu.py has the formulas."""
 
     speed_factor: Annotated[float, msgspec.Meta(gt=0, le=1e9)] = 1.0
     """Multiplies both rates: 0.7 is an engine 30% slower than its agent expects."""
@@ -32,6 +32,10 @@ class EngineModel(Config, frozen=True):
     """Above 0, slots keep their last prompts and both copies pause the GPU, as in llama-server."""
     keeps_slot_prompts: bool = False
     """Slots keep their last prompts. With `cache_tokens` 0, that is a home's llama-server."""
+    stream_interval_s: Annotated[float, msgspec.Meta(ge=0, le=0.1)] = 0.0
+    """Tokens between a run's first and last are sent together at this interval. That saves a large
+    testbed CPU time, and is off by default because real engines send each token. Turn it on if the
+    homes do not fit the machine. The simulator ignores it. See journal/target.md."""
 
 
 class FakeEngineConfig(EngineModel, frozen=True):

@@ -171,7 +171,8 @@ class Engine:
         if not self._outputs:
             self._timer_due_s = math.inf
             return
-        self._timer_due_s = min(self._gpu.get_next_token_time(), self._tick_due_s)
+        token_due_s = max(self._gpu.get_next_token_time(), now_s + self._config.stream_interval_s)
+        self._timer_due_s = min(token_due_s, self._gpu.get_next_change_time(), self._tick_due_s)
         # uvloop rounds to milliseconds, and a timer that fires early would find nothing to do.
         delay_s = self._timer_due_s - now_s + _TIMER_RESOLUTION_S
         self._timer = self._loop.call_later(delay_s, self._handle_timer)
