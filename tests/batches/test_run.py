@@ -13,7 +13,7 @@ from hearthline.router.batches import ids
 from hearthline.router.batches.cleaner import BatchCleaner
 from hearthline.router.batches.ids import FileKind
 from hearthline.router.batches.operations import BatchRequest, Operations, PartQuery
-from hearthline.router.batches.pacing import CpuPacer, TenantSlots
+from hearthline.router.batches.pacing import CpuPacer
 from hearthline.router.batches.records import COMPLETION_WINDOW_S, MAX_RETENTION_S, Status
 from hearthline.router.batches.results import LineResponse
 from hearthline.router.batches.run import BatchRun, RunContext
@@ -22,6 +22,7 @@ from hearthline.router.batches.uploads import FileWriter
 from hearthline.router.batches.window import LineMemory
 from hearthline.router.config import BatchLimits
 from hearthline.router.fleet.loop_lag import LoopLag
+from hearthline.router.tenant_slots import TenantSlots
 from hearthline.testbed.simulator.network import Host
 from hearthline.testbed.simulator.objects import (
     MemoryObjectStore,

@@ -1,1 +1,1 @@
-"""What outlasts a metro's journal, in the object store."""
+"""The archive in the object store: a metro's outcomes and usage, which outlast its journal."""

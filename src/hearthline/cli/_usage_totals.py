@@ -30,16 +30,13 @@ class UsageRow(UsageRecord, frozen=True):
     metro: str = ""
 
 
-def read_rows(path: Path, end_offset: int | None = None) -> Iterator[UsageRow]:
-    """Yield the rows that end at or before `end_offset`, by default all."""
-    decode_row, line_number, offset = msgspec.json.Decoder(UsageRow).decode, 0, 0
+def read_rows(path: Path) -> Iterator[UsageRow]:
+    """Yield the rows of an exported file, or raise `ConfigError`."""
+    decode_row, line_number = msgspec.json.Decoder(UsageRow).decode, 0
     try:
         with path.open("rb") as file:
             for line in file:
                 line_number += 1
-                offset += len(line)
-                if end_offset is not None and offset > end_offset:
-                    return
                 if not line.isspace():
                     yield decode_row(line.removeprefix(codecs.BOM_UTF8))
     except OSError as error:

@@ -1,1 +1,1 @@
-"""The request journal: records, the store interface, its stores and their supervisor."""
+"""The request journal: records, outcomes and sessions in a metro's store, and their archiver."""

@@ -6,20 +6,21 @@ that disagree only repeat work, because `BatchRun` fences the earlier claim.
 
 import asyncio
 import contextlib
-import hashlib
 import logging
 
 import msgspec
 from prometheus_client import Gauge
 
-from hearthline.router.batches.pacing import CpuPacer, TenantSlots
+from hearthline.router.batches.pacing import CpuPacer
 from hearthline.router.batches.run import BatchRun, RunContext
 from hearthline.router.batches.runner import LineCodec, LineRunner
 from hearthline.router.batches.store import OUTAGE_ERRORS, BatchStore, QueuedBatch
 from hearthline.router.batches.window import LineMemory
 from hearthline.router.core import Router
 from hearthline.router.maintenance import contain_errors
+from hearthline.router.rendezvous import rank_by_hash
 from hearthline.router.rpc.methods import Method, PeerUnavailableError
+from hearthline.router.tenant_slots import TenantSlots
 
 _POLL_INTERVAL_S = 5.0
 _MIN_POLL_INTERVAL_S = 0.1
@@ -128,9 +129,8 @@ class Feeder:
         taken_keys = {key for report in fit_reports.values() for key in report.batch_keys}
         own_address = self._router.storage.link_address
         for queued in candidates if self._is_fit else ():
-            if queued.key not in taken_keys and own_address == _select_address(
-                queued.key, [own_address, *fit_reports]
-            ):
+            feeder_address = rank_by_hash(queued.key, [own_address, *fit_reports])[0]
+            if queued.key not in taken_keys and own_address == feeder_address:
                 self._runs[queued.key] = BatchRun(self._context, queued)
                 self._runtime.spawn_task(self._run_batch(queued))
 
@@ -165,8 +165,3 @@ class Feeder:
             run.wake()
         else:
             self._wakeup.set()
-
-
-def _select_address(batch_key: str, addresses: list[str]) -> str:
-    """Return the router that feeds the batch, by rendezvous hashing."""
-    return max(addresses, key=lambda each: hashlib.sha256(f"{batch_key} {each}".encode()).digest())

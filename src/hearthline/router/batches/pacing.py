@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import math
-import weakref
 from collections.abc import AsyncIterator, Callable
 
 from hearthline.objects.interface import (
@@ -14,6 +13,7 @@ from hearthline.objects.interface import (
     StoredObject,
 )
 from hearthline.router.fleet.loop_lag import LoopLag
+from hearthline.router.tenant_slots import TenantSlots
 
 BULK_DELAY_S = 0.001
 """The pause in work on a whole file.
@@ -53,21 +53,6 @@ class CpuPacer:
             delay_s = min(_MAX_DELAY_S, _DELAY_PER_LAG * excess_lag_s)
             await asyncio.sleep(max(self._min_delay_s, delay_s))
             self._slice_ends_at = self._get_time() + _SLICE_S
-
-
-class TenantSlots:
-    """A semaphore of which one tenant gets only a part, so that it cannot fill the FIFO queue."""
-
-    def __init__(self, tenant_count: int, total_count: int) -> None:
-        self._tenant_count = tenant_count
-        self._tenant_slots = weakref.WeakValueDictionary[str, asyncio.Semaphore]()
-        self._slots = asyncio.Semaphore(total_count)
-
-    @contextlib.asynccontextmanager
-    async def hold_slot(self, tenant: str) -> AsyncIterator[None]:
-        own_slots = self._tenant_slots.setdefault(tenant, asyncio.Semaphore(self._tenant_count))
-        async with own_slots, self._slots:
-            yield
 
 
 class PacedObjectStore(ObjectStore):

@@ -21,7 +21,7 @@ from hearthline.router.batches import ids
 from hearthline.router.batches.api_keys import restore_key_proof
 from hearthline.router.batches.ids import FileKind
 from hearthline.router.batches.lines import InputValidator, Line, LineSplitter, parse_line
-from hearthline.router.batches.pacing import CpuPacer, TenantSlots
+from hearthline.router.batches.pacing import CpuPacer
 from hearthline.router.batches.records import (
     PART_BYTES,
     BatchError,
@@ -43,6 +43,7 @@ from hearthline.router.batches.store import (
     read_ahead,
 )
 from hearthline.router.batches.window import MIN_LINE_BYTES, LineMemory
+from hearthline.router.tenant_slots import TenantSlots
 from hearthline.runtime import Runtime
 from hearthline.store.interface import Store
 

@@ -1,1 +1,1 @@
-"""Reports what each client has received."""
+"""A router's part in billing: receipts for what clients have received, and usage queries."""

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import math
-import weakref
 
 import msgspec
 
@@ -26,6 +25,7 @@ from hearthline.router import failures
 from hearthline.router.admission.tenants import Tenants
 from hearthline.router.metros.first_routers import FirstRouterMethod, FirstRouters
 from hearthline.router.rpc.methods import PeerUnavailableError
+from hearthline.router.tenant_slots import TenantSlots
 from hearthline.runtime import Runtime
 from hearthline.store.interface import Store, StoreUnavailableError
 
@@ -82,9 +82,7 @@ class Metering:
         self._task: asyncio.Task[None] | None = None
         self._used_at = self._refreshed_at = -math.inf
         self._has_failed = False
-        self._query_slots = asyncio.Semaphore(_MAX_RUNNING_QUERIES)
-        self._tenant_locks = weakref.WeakValueDictionary[str, asyncio.Lock]()
-        """One lock for each tenant. Only its holder waits for a slot, so the tenants take turns."""
+        self._query_slots = TenantSlots(1, _MAX_RUNNING_QUERIES)
         first_routers.register_handler(_READ_USAGE, self._answer_usage)
         first_routers.register_handler(_READ_COSTS, self._answer_costs)
 
@@ -124,8 +122,7 @@ class Metering:
         self._tenants.check_key_proof(call.key, call.tenant, caller_metro, is_admin=True)
         meter = await self._wait_for_meter()
         try:
-            lock = self._tenant_locks.setdefault(call.tenant, asyncio.Lock())
-            async with lock, self._query_slots:
+            async with self._query_slots.hold_slot(call.tenant):
                 return await meter.read_usage(call.tenant, call.query)
         except ObjectStoreUnavailableError:
             raise RequestError(failures.ARCHIVE_UNAVAILABLE) from None

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import weakref
 from collections.abc import Sequence
 
 from hearthline.objects.interface import ObjectStoreUnavailableError
@@ -14,6 +13,7 @@ from hearthline.registry.entries import derive_account_key
 from hearthline.router.metros.first_routers import FirstRouterMethod, FirstRouters
 from hearthline.router.registry.follower import RegistryFollower
 from hearthline.router.rpc.methods import PeerUnavailableError
+from hearthline.router.tenant_slots import TenantSlots
 from hearthline.runtime import Runtime
 from hearthline.store.interface import StoreUnavailableError
 
@@ -33,12 +33,7 @@ class AccountWriter:
         self._follower = follower
         self._first_routers = first_routers
         self._runtime = runtime
-        self._lock = asyncio.Lock()
-        self._tenant_locks = weakref.WeakValueDictionary[str, asyncio.Lock]()
-        """One lock for each tenant.
-
-        Only its holder waits for `_lock`, so the tenants take turns.
-        """
+        self._slots = TenantSlots(1, 1)
         first_routers.register_handler(_SYNCHRONIZE, self._synchronize_metro)
 
     async def apply_changes(
@@ -48,9 +43,9 @@ class AccountWriter:
 
         Raises `RegistryError`, or `ObjectStoreUnavailableError`, after which they may still apply.
         """
-        log, tenant_lock = self._follower.log, self._tenant_locks.setdefault(tenant, asyncio.Lock())
+        log = self._follower.log
         try:
-            async with asyncio.timeout(_APPEND_TIMEOUT_S), tenant_lock, self._lock:
+            async with asyncio.timeout(_APPEND_TIMEOUT_S), self._slots.hold_slot(tenant):
                 idle_s = self._runtime.get_time() - log.advanced_at
                 await asyncio.sleep(max(0.0, _MIN_ENTRY_INTERVAL_S - idle_s))
                 await log.append_changes(derive_account_key(admin_key), lambda _: changes)

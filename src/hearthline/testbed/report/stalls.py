@@ -23,7 +23,7 @@ class Stalls:
     """The stalls from the start of the warm-up to the end of the load."""
 
     def __init__(self, history: History, duration_s: float) -> None:
-        self._started_at, self._duration_s = history.started_at, duration_s
+        self._started_at = history.started_at
         late_sends = (
             Stall("load_generator", each.scheduled_at, round(each.sent_at - each.scheduled_at, 3))
             for each in history.requests
