@@ -35,7 +35,7 @@ So no start was removed. Saving the third would need a proxy in front of etcd.
 
 Raft lets any majority elect, so of three present replicas, the two without the writes can overwrite the third. Only the most advanced majority therefore starts.
 Release 0.8.0 ranked the replicas by a commit index that was up to 0.4 s old, which is longer than the lost writes. The supervisor now reads the last term and index from the log's file
-(`replica/log_file.py`), and a replica that has not read its own yet ranks first. After 15 s without an election, the others start in any case.
+(`replica/log_progress.py`), and a replica that has not read its own yet ranks first. After 15 s without an election, the others start in any case.
 
 ## What no design can close
 

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 
 class DynamicThreshold(NamedTuple):
-    """A tenant may hold `multiple` times what remains free (Choudhury and Hahne).
+    """Limits each tenant to `multiple` times what remains free (Choudhury and Hahne).
 
     With a `multiple` of 1, n large tenants leave 1 / (n + 1) free, so a newcomer always finds room.
     """

@@ -30,7 +30,10 @@ _MAX_CACHED_LOOKUPS = 256
 
 
 class TableState(Stored, frozen=True):
-    """Every write of a claim is conditional on this value's revision."""
+    """The state of a metro's table of claims.
+
+    Every write of a claim is conditional on this value's revision.
+    """
 
     homes: KeyHomes
     cluster_id: int = 0

@@ -39,7 +39,7 @@ class _Checkpoint(msgspec.Struct):
 
 
 class UsageFile:
-    """Each metro may have its own thread."""
+    """An exported usage file with its checkpoint. Each metro may append from its own thread."""
 
     def __init__(self, file: BinaryIO, path: Path) -> None:
         self._file = file

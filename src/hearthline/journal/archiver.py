@@ -65,7 +65,7 @@ class FencedError(StoreUnavailableError):
 
 
 class JournalUpdate(Stored, frozen=True):
-    """`LogEntry.journal_update`."""
+    """The journal writes that a log entry implies. It is stored in `LogEntry.journal_update`."""
 
     bills: BillUpdate = BillUpdate()
     time_s: float = 0.0

@@ -15,7 +15,7 @@ from hearthline.store.interface import (
 
 
 class CheckedStore:
-    """Raises `ForeignJournalError` in place of each result from another metro's journal.
+    """A `Store` that raises `ForeignJournalError` for each result from another metro's journal.
 
     The transaction has run by then, so a caller's writes must follow from its reads.
     """

@@ -57,7 +57,7 @@ class Terms(msgspec.Struct):
 
 
 class TermsChange(msgspec.Struct, forbid_unknown_fields=True):
-    """None keeps a value."""
+    """A change of the pay terms from `month` on. None keeps a value."""
 
     month: MonthName | None = None
     """The first to which it applies. The default is the current one."""

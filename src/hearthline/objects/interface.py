@@ -32,7 +32,10 @@ class ObjectInfo(NamedTuple):
 
 
 class ObjectStore(abc.ABC):
-    """Each method but `close` may raise `ObjectStoreUnavailableError`."""
+    """A store of named byte strings, with conditional writes.
+
+    Each method but `close` may raise `ObjectStoreUnavailableError`.
+    """
 
     async def create_object(self, path: str, data: bytes) -> bool:
         """Write `path` unless it exists. Return whether it holds `data` afterwards.

@@ -239,7 +239,7 @@ class SetSpendLimit(_AccountChange, frozen=True):
 
 
 class SetRateLimit(_AccountChange, frozen=True):
-    """None keeps a rate."""
+    """Sets a project's rate limit for one model. None keeps a rate."""
 
     model: ModelName
     requests_per_minute: Rate | None = None

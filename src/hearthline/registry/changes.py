@@ -63,7 +63,10 @@ class BaseChange(msgspec.Struct, frozen=True, tag=True, forbid_unknown_fields=Tr
 
 
 class _TenantChange(BaseChange, frozen=True):
-    """Each further field is a field of `Tenant`. None keeps its default or its current value."""
+    """Base class of the changes that create or update a tenant.
+
+    Each further field is a field of `Tenant`. None keeps its default or its current value.
+    """
 
     required_scope = "tenants"
     name: Name

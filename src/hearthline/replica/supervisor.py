@@ -32,7 +32,7 @@ from hearthline.replica.etcd_process import (
     format_membership_flags,
     format_peer_url,
 )
-from hearthline.replica.log_file import read_log_end
+from hearthline.replica.log_progress import read_log_end
 from hearthline.replica.member import MemberRunner
 from hearthline.replica.replica import Replica
 from hearthline.replica.state import (

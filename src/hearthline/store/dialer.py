@@ -20,7 +20,10 @@ RevocationCheck: TypeAlias = Callable[[Identity], bool] | None
 
 
 class Connection(asyncio.Protocol):
-    """A revoked server gets no request, and its responses are discarded."""
+    """Base class of the connections to a journal's server.
+
+    A revoked server gets no request, and its responses are discarded.
+    """
 
     def __init__(self, url: str, check_revocation: RevocationCheck) -> None:
         self.url = url

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from hearthline.replica import operations
 from hearthline.replica.disk import ReplicaDisk
-from hearthline.replica.log_file import read_log_end
+from hearthline.replica.log_progress import read_log_end
 from hearthline.store.interface import StoreUnavailableError, Transaction
 from hearthline.store.witness.messages import Phase
 from hearthline.store.witness.state_file import StateFile

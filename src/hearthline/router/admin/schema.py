@@ -219,7 +219,10 @@ class MetroView(msgspec.Struct):
 
 
 class FleetView(msgspec.Struct):
-    """`metros` has every metro. The other fields cover the selected metro, or else all."""
+    """The state of the fleet.
+
+    `metros` has every metro. The other fields cover the selected metro, or else all.
+    """
 
     metros: list[MetroView]
     homes: HomeTotals

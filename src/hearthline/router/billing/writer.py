@@ -26,7 +26,10 @@ class _Batch:
 
 
 class DeliveryWriter:
-    """One write is in progress at a time, and is repeated until it commits."""
+    """Batches receipts into writes to the journal's queue.
+
+    One write is in progress at a time, and is repeated until it commits.
+    """
 
     def __init__(self, journal: OutcomeStore, membership: Membership, runtime: Runtime) -> None:
         self.task: asyncio.Task[None] | None = None

@@ -8,7 +8,10 @@ GRAY_RTT_S = 0.15
 
 
 class LinkHealth:
-    """A probe is a ping or a reservation. One is timed at a time."""
+    """Measures one link's round-trip time, and whether it is gray.
+
+    A probe is a ping or a reservation. One is timed at a time.
+    """
 
     __slots__ = (
         "is_gray",

@@ -63,9 +63,10 @@ class PrefixMatch:
 
 
 class PrefixIndex:
-    """Each GPU's entries are evicted only by its own later ones, as in its engine's cache.
+    """Maps prefix fingerprints to the GPUs that hold them.
 
-    Adding, removing and drawing a holder take constant time, whatever the number of holders.
+    Each GPU's entries are evicted only by its own later ones, as in its engine's cache. Adding,
+    removing and drawing a holder take constant time, whatever the number of holders.
     """
 
     def __init__(self) -> None:

@@ -35,7 +35,10 @@ class _Prefix:
 
 
 class SharedOpenings:
-    """Each router learns alone. They agree because a load balancer gives them the same mix."""
+    """Learns which opening messages are common, and routes such requests by their next message.
+
+    Each router learns alone. They agree because a load balancer gives them the same mix.
+    """
 
     def __init__(self, runtime: Runtime) -> None:
         self._runtime = runtime

@@ -7,13 +7,13 @@ average, for that share. journal/ledger.md has the alternatives.
 
 import asyncio
 import functools
-import hashlib
 from dataclasses import dataclass
 
 from hearthline.ledger.records import GpuKey
 from hearthline.router.core import Router
 from hearthline.router.fleet.node_link import Gpu
 from hearthline.router.ledger.recorder import Recorder
+from hearthline.router.rendezvous import rank_by_hash
 
 SAMPLE_INTERVAL_S = 5.0
 PROBE_INTERVAL_S = 300.0
@@ -40,7 +40,10 @@ class _ProbeState:
 
 
 class AvailabilityMonitor:
-    """Each home of the metro is sampled by one of its routers."""
+    """Records which GPUs offer a slot, and probes them.
+
+    Each home of the metro is sampled by one of its routers.
+    """
 
     def __init__(self, router: Router, recorder: Recorder) -> None:
         self.is_probing = False
@@ -119,8 +122,4 @@ class AvailabilityMonitor:
 @functools.lru_cache(maxsize=8192)
 def _select_router(node_id: str, router_ids: tuple[str, ...]) -> str:
     """Select a home's router by rendezvous hashing, so a router's start or end moves few homes."""
-    return max(
-        router_ids,
-        key=lambda router_id: hashlib.sha256(f"{router_id}/{node_id}".encode()).digest(),
-        default="",
-    )
+    return next(iter(rank_by_hash(node_id, router_ids)), "")

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import functools
-import hashlib
 from collections.abc import Iterable
 
 from hearthline.archive.months import get_month
@@ -17,6 +16,7 @@ from hearthline.router.limits.quotas import Quota, Quotas, Unit
 from hearthline.router.metros.first_routers import FirstRouterMethod, FirstRouters
 from hearthline.router.registry.changes import ChangedNames
 from hearthline.router.registry.follower import RegistryFollower
+from hearthline.router.rendezvous import rank_by_hash
 from hearthline.runtime import Runtime
 
 Renewal = tuple[str, list[Report]]
@@ -40,7 +40,7 @@ _MAX_UNKNOWN_S = 30.0
 @functools.lru_cache(maxsize=1 << 16)
 def select_coordinator(tenant: str, metros: tuple[str, ...]) -> str:
     """Return one of `metros`, by rendezvous hashing."""
-    return max(metros, key=lambda metro: hashlib.sha256(f"{tenant} {metro}".encode()).digest())
+    return rank_by_hash(tenant, metros)[0]
 
 
 class Coordinator:

@@ -83,7 +83,10 @@ class Window:
 
 
 class MonthlySpend:
-    """The metros' logs have a cost seconds after its request, so reservations run ahead of them."""
+    """Estimates a month's costs under one spend limit.
+
+    The metros' logs have a cost seconds after its request, so reservations run ahead of them.
+    """
 
     __slots__ = ("_billed_costs", "_created_at", "_estimate", "_first_hint", "_recent", "billed")
 

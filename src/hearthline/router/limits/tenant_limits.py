@@ -6,7 +6,6 @@ this one becomes a holder itself.
 
 import asyncio
 import contextlib
-import hashlib
 import math
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable
@@ -21,6 +20,7 @@ from hearthline.registry.state import KEY_ID_LENGTH
 from hearthline.router import failures
 from hearthline.router.limits.holder import Decision, LeaseHolder, RateStatus, build_status
 from hearthline.router.limits.quotas import Charge, Quota, Quotas, Unit
+from hearthline.router.rendezvous import rank_by_hash
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.interfaces import RequestHandle, Submission
 from hearthline.router.rpc.methods import Method, PeerUnavailableError
@@ -208,5 +208,4 @@ class TenantLimits:
             for member in self._dependencies.membership.members.values()
             if not self._peers.is_unreachable(member.link_address)
         }
-        digests = {each: hashlib.sha256(f"{tenant} {each}".encode()).digest() for each in addresses}
-        return sorted(addresses, key=digests.__getitem__, reverse=True)
+        return rank_by_hash(tenant, addresses)

@@ -70,7 +70,10 @@ class Confirmation(_Fields, frozen=True, tag=2):
 
 
 class RepeatNotice(_Fields, frozen=True, tag=4):
-    """A repeat has no deadline, and an old one needs up to five reads of the object store."""
+    """Tells the forwarder that its submission may be a repeat, whose answer can take longer.
+
+    A repeat has no deadline, and an old one needs up to five reads of the object store.
+    """
 
 
 class SubmissionEnd(_Fields, frozen=True, tag=3):

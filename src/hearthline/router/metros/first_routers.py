@@ -20,7 +20,10 @@ _MAX_TRIED_ADDRESSES = 3
 
 
 class FirstRouterMethod(Generic[Request, Response]):
-    """Any router of the fleet may call it. Another router replies with the first one's address."""
+    """A method that only a metro's first router serves.
+
+    Any router of the fleet may call it. Another router replies with the first one's address.
+    """
 
     def __init__(
         self, name: str, request_type: Any, response_type: Any, *, is_stateless: bool = False

@@ -234,7 +234,10 @@ class GrpcConnection(Connection):
 
 
 class FirstMessageConnection(GrpcConnection):
-    """A streaming call returns its first message. Flow control then blocks the server's handler."""
+    """A gRPC connection for streaming calls of which only the first message is needed.
+
+    A streaming call returns its first message. Flow control then blocks the server's handler.
+    """
 
     _stream_window_bytes = _DEFAULT_WINDOW_BYTES
 

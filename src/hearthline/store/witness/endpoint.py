@@ -72,7 +72,7 @@ class _HttpConnection(Connection):
 
 
 class SupervisorEndpoint:
-    """Every failure is a `StoreUnavailableError`."""
+    """Posts JSON to one supervisor. Every failure is a `StoreUnavailableError`."""
 
     def __init__(
         self,

@@ -24,9 +24,10 @@ class CorruptStateError(OSError):
 
 
 class StateFile(Generic[_T]):
-    """Every method blocks, and raises `OSError` on failure.
+    """Stores one value in an SQLite file.
 
-    Unlike replacing a file, a commit to SQLite's log takes one fsync and reuses its disk blocks.
+    Every method blocks, and raises `OSError` on failure. Unlike replacing a file, a commit to
+    SQLite's log takes one fsync and reuses its disk blocks.
     """
 
     def __init__(self, path: Path, value_type: type[_T]) -> None:

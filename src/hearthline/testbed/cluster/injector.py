@@ -34,7 +34,7 @@ _PROCESS_ROLES: dict[TargetRole, tuple[ProcessRole, ...]] = {
 
 
 class ClusterInjector:
-    """Implements `faults.FaultInjector`."""
+    """The `faults.FaultInjector` of a cluster of real processes."""
 
     def __init__(self, cluster: Cluster, links: Links) -> None:
         self._cluster = cluster

@@ -15,10 +15,11 @@ class UnreachableError(ConnectionError):
 
 
 class Transport(Protocol):
-    """Each method makes one call, reports the response to `recorder` and returns at its end.
+    """Makes a client's calls to routers.
 
-    It raises `UnreachableError`, or `ConnectionError` if the response is cut. The client
-    cancels the task to disconnect.
+    Each method makes one call, reports the response to `recorder` and returns at its end. It raises
+    `UnreachableError`, or `ConnectionError` if the response is cut. The client cancels the task to
+    disconnect.
     """
 
     async def submit(

@@ -41,7 +41,10 @@ class JobLimitError(EngineError):
 
 
 class _Worker(threading.local):
-    """Each thread of the executor has its own process, from its first job on."""
+    """One thread's connection to its worker process.
+
+    Each thread of the executor has its own process, from its first job on.
+    """
 
     _process: subprocess.Popen[bytes] | None = None
 

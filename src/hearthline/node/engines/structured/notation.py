@@ -94,7 +94,7 @@ class Grammar:
 
 
 class GbnfGrammar(Grammar):
-    """llama-server matches a special token by its text."""
+    """A grammar in GBNF. llama-server matches a special token by its text."""
 
     def format_class(self, ranges: Ranges) -> str:
         return "[" + "".join(f"\\U{low:08x}-\\U{high:08x}" for low, high in ranges) + "]"
@@ -130,7 +130,7 @@ class GbnfGrammar(Grammar):
 
 
 class LarkGrammar(Grammar):
-    """llguidance matches a special token only by its ID."""
+    """A grammar in Lark. llguidance matches a special token only by its ID."""
 
     def __init__(self, marker_ids: Mapping[str, int]) -> None:
         super().__init__()

@@ -44,7 +44,7 @@ class Literals(msgspec.Struct, frozen=True):
 
 
 class CallSyntax(msgspec.Struct, frozen=True):
-    """A call is an opener, `name_template`, the arguments and a closer."""
+    """How a model writes a call: an opener, `name_template`, the arguments and a closer."""
 
     openers: tuple[str, ...]
     name_template: str

@@ -34,7 +34,10 @@ _MIN_ESTIMATE_RATIO, _MAX_ESTIMATE_RATIO = 0.7, 3.0
 
 
 class PromptSizes:
-    """Each feature has its own process, so that a large count delays no stream and no bill."""
+    """Counts a prompt's tokens, and truncates it to the context.
+
+    Each feature has its own process, so that a large count delays no stream and no bill.
+    """
 
     def __init__(self, catalogue: Catalogue) -> None:
         self._catalogue = catalogue
