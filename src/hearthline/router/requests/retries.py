@@ -111,7 +111,8 @@ class RetryHistory:
         """
         if self._isolated_preemption_count >= _MAX_ISOLATED_PREEMPTIONS:
             return _UNISOLATED_SUSPECT
-        return CrashHistory(2, 0) if self.crash_count else None  # A node isolates such a request.
+        count = self.crash_count
+        return CrashHistory(count, self._crash_token_count or 0) if count else None
 
     def decide_retry(
         self, record: Record, loss: AttemptLost, *, is_adopted: bool
@@ -119,7 +120,7 @@ class RetryHistory:
         """Return the record of the next attempt, which has no node yet, or the outcome."""
         if _disproves_refusals(loss.cause, loss.token_count):
             self._has_generated, self.refusal = True, None
-        if loss.cause is LossCause.PREEMPTED and self.crash_count:
+        if loss.cause is LossCause.PREEMPTED and self.crash_count > 1:
             self._isolated_preemption_count += 1
         is_repeated = is_refusal(loss) and record.node_id in self.refusing_node_ids
         if failure := self._find_request_fault(record, loss):
@@ -158,8 +159,17 @@ class RetryHistory:
 
     def _record_crash(self, node_id: str | None, loss: AttemptLost) -> bool:
         """Return whether the request is to blame."""
-        is_reproduced = self.crash_count > 0 and node_id != self._crash_node_id
-        self.crash_count, self._crash_node_id = self.crash_count + 1, node_id
+        count, previous = loss.token_count, self._crash_token_count
+        is_shared = loss.cause != LossCause.ENGINE_CRASHED
+        has_other_cause = is_shared or self._is_crash_shared
+        is_reproduced = previous is not None and (
+            (count == previous and not has_other_cause and not loss.has_tools)
+            or max(count, previous) <= CRASH_START_TOKENS
+        )
+        if node_id == self._crash_node_id and loss.has_other_node:
+            is_reproduced = False  # The engine may be broken, and another can show that.
+        self._crash_node_id, self._is_crash_shared = node_id, is_shared
+        self.crash_count, self._crash_token_count = self.crash_count + 1, loss.token_count
         is_presumed = loss.is_tenant_blocked and loss.cause == LossCause.ENGINE_CRASHED
         return is_reproduced or self.crash_count >= MAX_CRASH_COUNT or is_presumed
 
