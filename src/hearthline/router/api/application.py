@@ -9,9 +9,9 @@ from hearthline.router.api.connection import Request
 from hearthline.router.api.conversations.access import Conversations
 from hearthline.router.api.conversations.endpoints import ConversationEndpoints
 from hearthline.router.api.cors import build_preflight_headers
-from hearthline.router.api.endpoints import REQUEST_ID_PATTERN, Handler, Routes
 from hearthline.router.api.errors import INTERNAL_ERROR, qualify_busy_reply
 from hearthline.router.api.gate import Gate
+from hearthline.router.api.handlers import REQUEST_ID_PATTERN, Handler, Routes
 from hearthline.router.api.messages import parse_target
 from hearthline.router.api.models import ModelEndpoints
 from hearthline.router.api.response import Response, create_error_response

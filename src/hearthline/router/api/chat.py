@@ -13,16 +13,12 @@ from hearthline.protocol.validation import validate_fields
 from hearthline.registry.key_proofs import KeyProof
 from hearthline.router.api.completions import CompletionBuilder, encode_completion
 from hearthline.router.api.connection import Request
-from hearthline.router.api.endpoints import (
-    BuildSubmission,
-    Endpoints,
-    ParseResult,
-    get_failure_status,
-)
+from hearthline.router.api.endpoints import Endpoints, get_failure_status
 from hearthline.router.api.errors import render_error
 from hearthline.router.api.inputs import RetrieveQuery, decode_body
 from hearthline.router.api.parsing import ParsedRequest, RouterOptions
 from hearthline.router.api.response import Response
+from hearthline.router.api.submissions import BuildSubmission, ParseResult
 from hearthline.router.api.timing import add_timing
 from hearthline.router.requests.interfaces import Cursor
 

@@ -4,29 +4,34 @@ import abc
 import dataclasses
 import functools
 import logging
-from collections.abc import Awaitable, Callable
-from typing import Any, NamedTuple, NotRequired, TypeAlias, TypedDict
 
 import msgspec
-from msgspec.structs import replace
 
 from hearthline.journal.records import Mode, Outcome, Prompt, Receipt, RequestInfo
 from hearthline.protocol.errors import Failure, RequestError
-from hearthline.protocol.events import get_event_size
 from hearthline.registry.key_proofs import KeyProof
-from hearthline.registry.routing import Route, build_route
 from hearthline.router import failures
-from hearthline.router.admission.control import check_context
 from hearthline.router.api import inputs
-from hearthline.router.api.body_hashes import BodyHashes, hash_body
 from hearthline.router.api.connection import Request
 from hearthline.router.api.errors import INTERNAL_ERROR, attribute_failure
 from hearthline.router.api.event_stream import EventStream, Renderer, TokenOffsets
-from hearthline.router.api.parsing import ParsedRequest, build_engine_request, limit_to_prefill
+from hearthline.router.api.handlers import (
+    REQUEST_ID_PATTERN,
+    Routes,
+    authenticate,
+    hold_state,
+    prove_key,
+)
 from hearthline.router.api.response import Response, create_error_response
+from hearthline.router.api.submissions import (
+    BuildSubmission,
+    ParseResult,
+    Refusal,
+    SubmissionBuilder,
+    check_framing,
+)
 from hearthline.router.api.timing import format_server_timing
 from hearthline.router.catalogue import Catalogue
-from hearthline.router.placement.prompts import build_prompt
 from hearthline.router.requests.deliveries import (
     build_receipt,
     build_stream_receipt,
@@ -34,7 +39,6 @@ from hearthline.router.requests.deliveries import (
 )
 from hearthline.router.requests.interfaces import (
     Cursor,
-    PartialOutput,
     RequestHandle,
     RequestService,
     Submission,
@@ -45,55 +49,8 @@ from hearthline.router.requests.token_estimates import estimate_output_tokens
 from hearthline.runtime import Runtime
 from hearthline.standby.table import ResumeCall
 
-
-class Refusal(NamedTuple):
-    """A refusal that depends on the catalogue or stored responses, so a repeat must not get it."""
-
-    failure: Failure
-    hashes: BodyHashes
-    route: Route
-    is_streaming: bool
-
-
-class _Message(TypedDict):
-    """What `build_route` reads."""
-
-    role: str
-    content: NotRequired[str | list[dict[str, Any]] | None]
-
-
-ParseResult: TypeAlias = tuple[Submission, bool] | Refusal
-"""The submission, and whether the client asked for a stream."""
-BuildSubmission: TypeAlias = Callable[[dict[str, Any], ParsedRequest], ParseResult]
-Handler: TypeAlias = Callable[[Request], Awaitable[Response | None]]
-"""Returns None if it has written a stream."""
-Routes: TypeAlias = dict[str, dict[bytes, Handler]]
-"""Handlers by the path's regular expression, whose group is `path_parameter`, and by method."""
-
-REQUEST_ID_PATTERN = "([A-Za-z0-9._~-]{1,200})"
 _REPLAY_HEADERS = (b"authorization", b"x-stainless-helper-method")
 """The headers on which a stream's frames depend."""
-_EVENT_BYTES = 100
-"""The memory and the rendering time of an event, as that of so many bytes of text."""
-_MAX_PROMPT_BYTES = 4 * inputs.MAX_BODY_BYTES
-_MAX_STORED_INPUT_BYTES = 3 * inputs.MAX_BODY_BYTES // 2
-"""The limit on stored input.
-
-With a prompt or an output, it must fit `MAX_FRAME_BYTES`, or a shared link would close.
-"""
-_ENCODING_TOO_LARGE = Failure(
-    413,
-    "request_too_large",
-    f"After it is encoded again, the request exceeds {_MAX_PROMPT_BYTES} bytes for the engine "
-    f"or {_MAX_STORED_INPUT_BYTES} bytes of stored input.",
-)
-_UNFRAMED_STREAM = Failure(
-    400,
-    "unsupported_parameter",
-    "A stream needs HTTP/1.1: over HTTP/1.0 a broken one would look complete. "
-    "Check the HTTP version of any proxy.",
-    "stream",
-)
 _logger = logging.getLogger(__name__)
 
 
@@ -132,6 +89,7 @@ class Endpoints(abc.ABC):
         self._catalogue = catalogue
         self._service = service
         self._runtime = runtime
+        self._builder = SubmissionBuilder(self.path, service, catalogue)
 
     def get_routes(self) -> Routes:
         item_path = f"{self.path}/{REQUEST_ID_PATTERN}"
@@ -180,19 +138,22 @@ class Endpoints(abc.ABC):
         """Validate the body of a batch's line as that of a creation without headers."""
         tenant, now = request.call.tenant, self._runtime.get_time()
         headers = inputs.CreateHeaders()
-        build = functools.partial(self._build_submission, request, tenant, headers, now, 0.0)
+        build = functools.partial(
+            self._builder.build_submission, request, tenant, headers, now, 0.0
+        )
         return await self._parse_request(request, tenant, build)
 
     async def encode_batch_result(self, outcome: Outcome) -> bytes:
         return await self._encode_completion(outcome)
 
     async def _handle_create(self, request: Request) -> Response | None:
+        """Submit the request, and reply with a stream, an acknowledgement or its outcome."""
         tenant = request.call.tenant or authenticate(self._service, request)
         headers = inputs.parse_create_headers(request.call.head.headers)
         waited_s = request.connection.measure_input_wait_s()
         received_at = self._runtime.get_time()
         build = functools.partial(
-            self._build_submission, request, tenant, headers, received_at, waited_s
+            self._builder.build_submission, request, tenant, headers, received_at, waited_s
         )
         try:
             parsed = await self._parse_request(request, tenant, build)
@@ -231,7 +192,7 @@ class Endpoints(abc.ABC):
         """Attach to the equal request that holds `idempotency_key`, or else raise `refusal`."""
         if idempotency_key is not None:
             if refusal.is_streaming:
-                _check_framing(request)
+                check_framing(request)
             repeat = Submission(
                 tenant=tenant,
                 model="",
@@ -257,7 +218,7 @@ class Endpoints(abc.ABC):
             state = await self._wait_for_state(request, tenant, query.wait)
             hold_state(request, state)
             return await self._create_fetch_response(state)
-        _check_framing(request)
+        check_framing(request)
         cursor = self._create_cursor(query)
         state = await self._service.describe(
             tenant, request_id, cursor, prove_key(self._service, request)
@@ -306,68 +267,6 @@ class Endpoints(abc.ABC):
         fields = {"id": request_id, "object": self.deleted_object, "deleted": True}
         return Response(msgspec.json.encode(fields))
 
-    def _build_submission(
-        self,
-        request: Request,
-        tenant: str,
-        headers: inputs.CreateHeaders,
-        received_at: float,
-        waited_s: float,
-        fields: dict[str, Any],
-        parsed: ParsedRequest,
-    ) -> ParseResult:
-        if is_streaming := bool(parsed.options.stream):
-            _check_framing(request)
-        try:
-            prompt = self._build_prompt(tenant, parsed)
-        except RequestError as error:
-            if not (headers.idempotency_key and _has_hashable_messages(parsed)):
-                raise
-            route = _compute_route(tenant, parsed)
-            return Refusal(error.failure, hash_body(self.path, fields), route, is_streaming)
-        hashes = hash_body(self.path, fields) if headers.idempotency_key else BodyHashes()
-        needs_digest = headers.idempotency_key or self._service.is_forwarding
-        submission = Submission(
-            tenant=tenant,
-            model=parsed.options.model,
-            prompt=prompt,
-            mode=parsed.mode,
-            received_at=received_at,
-            waited_s=waited_s,
-            deadline_ms=headers.deadline_ms,
-            include_usage=parsed.include_usage,
-            api_context=parsed.api_context,
-            idempotency_key=headers.idempotency_key,
-            body_hash=hashes.literal,
-            canonical_hash=hashes.canonical,
-            key=prove_key(self._service, request),
-            route=_compute_route(tenant, parsed) if needs_digest else Route(metro=parsed.metro),
-            conversation_state=parsed.conversation_state,
-            is_drain_exempt=request.connection.is_reused,
-            is_retry=request.call.head.is_retry,
-            is_flex=parsed.options.service_tier == "flex",
-            is_stored=parsed.options.store is not False,
-            is_streamed_background=is_streaming and parsed.mode is Mode.BACKGROUND,
-        )
-        return submission, is_streaming
-
-    def _build_prompt(self, tenant: str, parsed: ParsedRequest) -> Prompt:
-        parsed.options.model = name = self._catalogue.resolve_alias(parsed.options.model)
-        model = self._catalogue.get_model(name)
-        engine_request = build_engine_request(parsed.chat_fields, model)
-        engine_request["model"] = name
-        if is_prewarm := parsed.options.is_prewarm:
-            limit_to_prefill(engine_request)
-        prompt = build_prompt(tenant, engine_request, msgspec.json.encode(engine_request))
-        if is_prewarm:
-            prompt = replace(prompt, features=replace(prompt.features, is_prewarm=True))
-        stored_bytes = len(parsed.conversation_state) + len(parsed.api_context)
-        if len(prompt.body) > _MAX_PROMPT_BYTES or stored_bytes > _MAX_STORED_INPUT_BYTES:
-            raise RequestError(_ENCODING_TOO_LARGE)
-        if model.context_tokens and (failure := check_context(prompt, model.context_tokens)):
-            raise RequestError(failure)
-        return prompt
-
     async def _wait_for_outcome(self, request: Request, handle: RequestHandle) -> Response:
         info = handle.info
         try:
@@ -387,6 +286,7 @@ class Endpoints(abc.ABC):
         starting_after: int,
         handle: RequestHandle | None = None,
     ) -> None:
+        """Stream the events from `cursor` to the client, and bill what it acknowledges."""
         info = get_info(state)
         headers, renderer = (
             _get_acknowledgement(info),
@@ -490,49 +390,12 @@ class Endpoints(abc.ABC):
         return response
 
 
-def authenticate(service: RequestService, request: Request) -> str:
-    return service.authenticate(inputs.get_api_key(request.call.head.headers))
-
-
-def prove_key(service: RequestService, request: Request) -> KeyProof:
-    request.key = request.key or service.prove_key(inputs.get_api_key(request.call.head.headers))
-    return request.key
-
-
-def _has_hashable_messages(parsed: ParsedRequest) -> bool:
-    try:
-        msgspec.convert(parsed.chat_fields.get("messages"), list[_Message])
-    except msgspec.ValidationError:
-        return False
-    return True
-
-
-def _compute_route(tenant: str, parsed: ParsedRequest) -> Route:
-    options, messages = parsed.options, parsed.sent_messages or parsed.chat_fields["messages"]
-    return build_route(tenant, options.model, options.prompt_cache_key, messages, parsed.metro)
-
-
 def _build_resume_call(
     request: Request, path: str, cursor: Cursor, starting_after: int
 ) -> ResumeCall:
     headers = request.call.head.headers
     replayed = {name: headers[name] for name in _REPLAY_HEADERS if name in headers}
     return ResumeCall(path, replayed, starting_after, cursor.attempt, cursor.is_fresh)
-
-
-def _check_framing(request: Request) -> None:
-    if request.call.head.version != "1.1":
-        raise RequestError(_UNFRAMED_STREAM)
-
-
-def hold_state(request: Request, state: RequestInfo | PartialOutput | Outcome) -> None:
-    if not isinstance(state, RequestInfo):
-        byte_count = 0
-        for events in (state.events, *(each.events for each in state.abandoned_outputs)):
-            byte_count += sum(map(get_event_size, events)) + _EVENT_BYTES * len(events)
-        conversation_bytes = len(state.conversation_state) if isinstance(state, Outcome) else 0
-        request.call.hold_outcome(byte_count + conversation_bytes)
-    request.call.release_query_slot()
 
 
 def get_failure_status(code: str) -> str:

@@ -9,7 +9,7 @@ from hearthline.billing.prices import Price, compute_rates
 from hearthline.protocol.errors import RequestError
 from hearthline.registry.models import Model
 from hearthline.router.api.connection import Request
-from hearthline.router.api.endpoints import Routes, authenticate
+from hearthline.router.api.handlers import Routes, authenticate
 from hearthline.router.api.inputs import parse_query
 from hearthline.router.api.response import Response
 from hearthline.router.catalogue import Catalogue

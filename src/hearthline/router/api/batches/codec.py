@@ -12,11 +12,12 @@ from hearthline.router.api import errors
 from hearthline.router.api.accounts import Accounts
 from hearthline.router.api.calls import Call
 from hearthline.router.api.connection import ClientConnection, Request
-from hearthline.router.api.endpoints import Endpoints, Refusal
+from hearthline.router.api.endpoints import Endpoints
 from hearthline.router.api.gate import Gate
 from hearthline.router.api.inputs import BODY_TOO_LARGE, MAX_BODY_BYTES
 from hearthline.router.api.messages import RequestHead
 from hearthline.router.api.response import ResponseWriter, create_error_response
+from hearthline.router.api.submissions import Refusal
 from hearthline.router.batches.runner import LineSource
 from hearthline.router.requests.interfaces import Submission
 

@@ -18,8 +18,8 @@ from hearthline.router.api.batches.codec import ApiLineCodec
 from hearthline.router.api.batches.multipart import UploadForm
 from hearthline.router.api.batches.rendering import render_batch, render_file
 from hearthline.router.api.connection import Request
-from hearthline.router.api.endpoints import Routes, authenticate, prove_key
 from hearthline.router.api.errors import BODY_TIMED_OUT, is_transient
+from hearthline.router.api.handlers import Routes, authenticate, prove_key
 from hearthline.router.api.parsing import Metadata
 from hearthline.router.api.response import Response
 from hearthline.router.api.server import ApiServer

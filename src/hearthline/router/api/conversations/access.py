@@ -30,7 +30,7 @@ from hearthline.protocol.errors import Failure, RequestError
 from hearthline.router import failures
 from hearthline.router.api.connection import Request
 from hearthline.router.api.conversations.document import Document, Item, create_size_error
-from hearthline.router.api.endpoints import authenticate, hold_state, prove_key
+from hearthline.router.api.handlers import authenticate, hold_state, prove_key
 from hearthline.router.api.responses.input_list import assign_input_ids
 from hearthline.router.api.responses.rendering import render_outcome
 from hearthline.router.requests.deliveries import build_receipt

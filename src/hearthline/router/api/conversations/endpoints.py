@@ -16,7 +16,7 @@ from hearthline.router.api.conversations.access import (
     is_absence,
 )
 from hearthline.router.api.conversations.document import Document, Item
-from hearthline.router.api.endpoints import (
+from hearthline.router.api.handlers import (
     REQUEST_ID_PATTERN,
     Handler,
     Routes,

@@ -20,7 +20,7 @@ from hearthline.registry.state import Registry, RegistryError, UnauthorizedChang
 from hearthline.router import failures
 from hearthline.router.api.calls import CALL_COST_S
 from hearthline.router.api.connection import Request
-from hearthline.router.api.endpoints import Handler
+from hearthline.router.api.handlers import Handler
 from hearthline.router.api.inputs import decode_body, get_api_key
 from hearthline.router.api.response import Response
 from hearthline.router.core import Router

@@ -2,7 +2,7 @@
 
 from collections.abc import Awaitable, Callable
 
-from hearthline.router.api.endpoints import Routes
+from hearthline.router.api.handlers import Routes
 from hearthline.router.api.organization import limits, projects, usage
 from hearthline.router.api.organization.calls import PATH, AccountCall, JsonObject, create_handler
 from hearthline.router.core import Router

@@ -20,18 +20,15 @@ from hearthline.router.api.calls import Call
 from hearthline.router.api.connection import Request
 from hearthline.router.api.conversations.access import ConversationAccess, Conversations
 from hearthline.router.api.conversations.resent_items import count_resent_items
-from hearthline.router.api.endpoints import (
+from hearthline.router.api.endpoints import Endpoints
+from hearthline.router.api.errors import attribute_failure
+from hearthline.router.api.handlers import (
     REQUEST_ID_PATTERN,
-    BuildSubmission,
-    Endpoints,
-    ParseResult,
-    Refusal,
     Routes,
     authenticate,
     hold_state,
     prove_key,
 )
-from hearthline.router.api.errors import attribute_failure
 from hearthline.router.api.inputs import (
     RetrieveQuery,
     decode_body,
@@ -53,6 +50,7 @@ from hearthline.router.api.responses.translation import (
     parse_options,
     translate_request,
 )
+from hearthline.router.api.submissions import BuildSubmission, ParseResult, Refusal
 from hearthline.router.catalogue import Catalogue
 from hearthline.router.requests.interfaces import (
     Cursor,

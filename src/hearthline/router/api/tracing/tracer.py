@@ -10,8 +10,8 @@ from hearthline.journal.records import Outcome
 from hearthline.protocol.errors import RequestError
 from hearthline.router import failures
 from hearthline.router.api.connection import Request
-from hearthline.router.api.endpoints import Handler
 from hearthline.router.api.errors import INTERNAL_ERROR
+from hearthline.router.api.handlers import Handler
 from hearthline.router.api.response import Response
 from hearthline.router.api.timing import sum_timing_ms
 from hearthline.router.config import RouterConfig, TracingConfig
