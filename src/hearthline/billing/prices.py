@@ -12,7 +12,7 @@ _UsdPerMillionTokens: TypeAlias = Annotated[float, msgspec.Meta(ge=0, le=10_000)
 
 
 class Rates(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """In pico-USD per token, which equals micro-USD per million tokens."""
+    """Rates in pico-USD per token, which equals micro-USD per million tokens."""
 
     input: int
     cached_input: int
@@ -26,7 +26,7 @@ class Rates(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class Price(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
-    """In USD per million tokens, with a resolution of six decimal places."""
+    """A price in USD per million tokens, with a resolution of six decimal places."""
 
     input: _UsdPerMillionTokens
     """The price of prompt tokens."""

@@ -94,7 +94,7 @@ class Entry(Config, frozen=True):
     name: Name
     """The name of the metro or entry."""
     machines: tuple[Machine, ...]
-    """Its servers."""
+    """The servers of the entry or metro."""
 
     def __post_init__(self) -> None:
         _check_unique(f"machine of {self.name}", (machine.name for machine in self.machines))
@@ -156,6 +156,8 @@ class Metro(Entry, frozen=True):
 
 
 class FleetFile(Config, frozen=True):
+    """The whole fleet file: its metros, entries, hardware and shared settings."""
+
     metros: Annotated[tuple[Metro, ...], msgspec.Meta(min_length=1)]
     """The metros with homes."""
     api_certificate_path: Path
@@ -163,7 +165,7 @@ class FleetFile(Config, frozen=True):
     hosts.
     """
     api_key_path: Path
-    """That certificate's PEM key."""
+    """The PEM key of `api_certificate_path`."""
     object_store: ObjectStoreConfig | None = None
     """Required for routers on several hosts. With several metros, `credentials_path` must contain
     `{metro}`.
@@ -225,7 +227,7 @@ class FleetFile(Config, frozen=True):
 
     @property
     def machines(self) -> dict[str, tuple[Entry, Machine]]:
-        """By ID, which is METRO/MACHINE."""
+        """Every machine by its ID, which is METRO/MACHINE."""
         return {
             f"{metro.name}/{m.name}": (metro, m)
             for metro in self.all_metros

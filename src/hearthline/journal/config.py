@@ -21,7 +21,7 @@ Url = Annotated[str, msgspec.Meta(pattern=r"^https?://[^\s/]+:\d{1,5}$")]
 class Retention(NamedTuple):
     outcome_s: float = DEFAULT_RETENTION_S
     stored_s: float = DEFAULT_STORED_RETENTION_S
-    """Of stored responses and background requests."""
+    """The retention of stored responses and background requests."""
 
     @property
     def max_s(self) -> float:

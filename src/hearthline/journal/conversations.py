@@ -70,7 +70,10 @@ class _WrittenCopy(NamedTuple):
 
 
 class ConversationCopies:
-    """The content of a copy is opaque here. The caller checks that the tenant owns `root_id`."""
+    """Reads, writes and erases the journal's copy of each active conversation.
+
+    The content of a copy is opaque here. The caller checks that the tenant owns `root_id`.
+    """
 
     def __init__(self, store: Store, state: JournalState) -> None:
         self._store = store

@@ -118,7 +118,10 @@ class Record(Stored, frozen=True):
     large_work_bytes: int = 0
     """The size of a `Work` above `LARGE_WORK_BYTES`, which bounds an adopter's reads."""
     is_held: bool = False
-    """Its submitter has yet to release it. Until then its only possible outcome is a refusal."""
+    """Whether the submitter has yet to release the request.
+
+    Until then its only possible outcome is a refusal.
+    """
 
 
 class FirstTokenTiming(msgspec.Struct, frozen=True, array_like=True, gc=False):

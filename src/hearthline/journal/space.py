@@ -108,7 +108,7 @@ class JournalSpace:
         """The prompt bytes written since the last status."""
         self._state = state
         self._free_bytes = self._max_free_bytes = math.inf
-        """This router's parts of the free space, at the last status."""
+        """The parts of the free space that fall to this router, at the last status."""
         self._recent_used_bytes = deque[float](maxlen=_RESERVE_STATUS_COUNT)
         """Each with the writes up to the last status, as if every router wrote like this one."""
 

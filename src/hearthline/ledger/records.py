@@ -15,7 +15,7 @@ TICKS_PER_HOUR = HOUR_S * TICKS_PER_S
 GpuKey: TypeAlias = tuple[str, int]
 """A home's ID, and the GPU's index in it."""
 Counts: TypeAlias = dict[str, int]
-"""By `NAME` or `NAME:LABEL`. A missing name is 0.
+"""Counts by `NAME` or `NAME:LABEL`. A missing name is 0.
 
 | Name                                             | Meaning                                   |
 |--------------------------------------------------|-------------------------------------------|

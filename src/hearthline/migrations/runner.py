@@ -59,7 +59,7 @@ class MigratedStore:
         self._finished_file_steps: list[journal.Step] = []
         self.inner_store = migration.store
         self._name = ""
-        """This process's name for `JournalFormat.migrator`, once it has tried to migrate."""
+        """The name of this process in `JournalFormat.migrator`, once it has tried to migrate."""
         self._cluster_id: int | None = None
         """The cluster ID of the journal that is known to be usable."""
         self._converter: OutcomeConverter | None = None

@@ -69,7 +69,7 @@ class Token(msgspec.Struct, frozen=True, array_like=True):
     node_config: str = ""
     """The home's TOML file, for `hearthline home install`."""
     hardware: str = ""
-    """The home's hardware.
+    """The name of the home's hardware.
 
     It is not in `node_config`, which release 0.8.0 must be able to install.
     """

@@ -22,7 +22,7 @@ class ReplicaConfig(Config, frozen=True):
 
 class SupervisorConfig(Config, frozen=True):
     name: Name
-    """This replica's name in `replicas`."""
+    """The name of this replica in `replicas`."""
     data_directory: Path
     """Where the replica stores its data."""
     replicas: tuple[ReplicaConfig, ...]

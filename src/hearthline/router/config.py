@@ -90,7 +90,7 @@ class TracingConfig(Config, frozen=True):
 
 
 class BatchLimits(Config, frozen=True):
-    """Of one tenant in one metro."""
+    """The limits of one tenant in one metro."""
 
     stored_mib: Annotated[int, msgspec.Meta(ge=0)] = 0
     """The storage for files. 0 selects 100 GiB, or 10 GiB in the embedded store."""
@@ -99,6 +99,8 @@ class BatchLimits(Config, frozen=True):
 
 
 class RouterConfig(Config, frozen=True):
+    """The whole configuration file of a router."""
+
     router_id: Name
     """The router's name, as in its certificate."""
     metro: Name
@@ -120,7 +122,7 @@ class RouterConfig(Config, frozen=True):
     api_certificate_path: Path | None = None
     """A PEM certificate chain, which enables TLS on the API."""
     api_key_path: Path | None = None
-    """That certificate's PEM key."""
+    """The PEM key of `api_certificate_path`."""
     api_allows_plain_http: bool = False
     """Allows plain HTTP beyond loopback. Use it only on a private network behind a TLS proxy."""
     standby_socket_path: Path | None = None

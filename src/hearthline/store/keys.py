@@ -5,7 +5,7 @@ PREFIX = b"3:"
 """The journal's format. A router of an earlier format finds none of these keys."""
 
 SESSION = PREFIX + b"session/"
-"""By session ID: a `Member`, rewritten by every heartbeat."""
+"""A `Member`, by session ID. Every heartbeat rewrites it."""
 
 ROSTER = PREFIX + b"roster"
 """One key: the `RosterEntry` of each router that the metro should have, by its ID."""
@@ -26,71 +26,71 @@ TAKEOVER = PREFIX + b"takeover"
 """One key: rewritten when a router takes a request from a live owner that it cannot tell."""
 
 RECORD = PREFIX + b"record/"
-"""By request ID: the `Record` of an unfinished request."""
+"""The `Record` of an unfinished request, by request ID."""
 
 WORK = PREFIX + b"work/"
-"""By request ID: the `Work` of an unfinished request."""
+"""The `Work` of an unfinished request, by request ID."""
 
 EARLY_DELIVERY = PREFIX + b"received/"
-"""By request ID: the `Delivery` of an unfinished request, until its bill exists."""
+"""The `Delivery` of an unfinished request until its bill exists, by request ID."""
 
 ABANDONED_OUTPUTS = PREFIX + b"abandoned/"
-"""By request ID: the `AttemptOutput` values of an unfinished request."""
+"""The `AttemptOutput` values of an unfinished request, by request ID."""
 
 OUTCOME = PREFIX + b"outcome/"
-"""By request ID: an `Outcome`."""
+"""An `Outcome`, by request ID."""
 
 TEXT = PREFIX + b"text/"
-"""By request ID: the `Outcome` of a `store: false` request, which hides its tombstone."""
+"""The `Outcome` of a `store: false` request, which hides its tombstone, by request ID."""
 
 TEXT_EXPIRY = PREFIX + b"text-expiry/"
-"""By journal time: the `TEXT` keys to delete."""
+"""The `TEXT` keys to delete, by journal time."""
 
 ERASURE = PREFIX + b"erasure/"
-"""By request ID: the `ErasureIntent` of a delete that has not yet committed its tombstone."""
+"""The `ErasureIntent` of a delete that has not yet committed its tombstone, by request ID."""
 
 CLAIM = PREFIX + b"claim/"
-"""By the digest of an idempotency key: a `StoredClaim` that has not been archived."""
+"""A `StoredClaim` that has not been archived, by the digest of its idempotency key."""
 
 CLAIM_FILTER = PREFIX + b"claim-filter/"
-"""By the first two bytes of that digest: the fingerprints of archived claims."""
+"""The fingerprints of archived claims, by the first two bytes of their digests."""
 
 CLAIM_INDEX = PREFIX + b"claim-index/"
-"""By slice of those digests: the `SliceIndex` of the objects that hold archived claims."""
+"""The `SliceIndex` of the objects that hold archived claims, by slice of the digests."""
 
 CLAIM_STATE = PREFIX + b"claim-state"
 """One key: the `TableState` of the claims."""
 
 CONVERSATION_COPY = PREFIX + b"conversation/"
-"""By the root's request ID: the turns of an active conversation. See `conversations.py`."""
+"""The turns of an active conversation, by its root's request ID. See `conversations.py`."""
 
 CONVERSATION_BLOCK = PREFIX + b"conversation-block/"
-"""By the root's request ID: exists for a while after a turn's delete, and prevents a copy."""
+"""A mark that prevents a copy for a while after a turn's delete, by the root's request ID."""
 
 CONVERSATION_EXPIRY = PREFIX + b"conversation-expiry/"
-"""By journal time: a copy's or a block's key, to be deleted unless it was written again."""
+"""A copy's or a block's key, to be deleted unless it was written again, by journal time."""
 
 BILL = PREFIX + b"bill/"
-"""By request ID: the `StoredBill` of a finished request, until it is closed."""
+"""The `StoredBill` of a finished request until it is closed, by request ID."""
 
 QUEUE = PREFIX + b"queue/"
-"""By journal time: the `Delivery` of each request whose bill needs an update. See `queue.py`."""
+"""The `Delivery` of each request whose bill needs an update, by journal time. See `queue.py`."""
 
 ARCHIVE_POSITION = PREFIX + b"archive-position"
 """One key: the `ArchivePosition`, on which each write of an archiver is conditional."""
 
 ARCHIVED = PREFIX + b"archived/"
-"""By number of a log entry: the `ExpiringKeys` of its outcomes, which the journal still has."""
+"""The `ExpiringKeys` of a log entry's outcomes that the journal still has, by entry number."""
 
 
 REGISTRY_HEAD = PREFIX + b"registry-cache/head"
 """One key: the `CacheHead` of the metro's copy of the registry."""
 
 REGISTRY_SNAPSHOT = PREFIX + b"registry-cache/snapshot/"
-"""By slot and index: a page of the registry's tables."""
+"""A page of the registry's tables, by slot and index."""
 
 REGISTRY_TAIL = PREFIX + b"registry-cache/tail/"
-"""By number: the entries of the registry log that follow the snapshot."""
+"""The entries of the registry log that follow the snapshot, by number."""
 
 REGISTRY_WRITER = PREFIX + b"registry-cache/writer"
 """One key: rewritten by the router that starts a snapshot, which stops any earlier writer."""
@@ -99,7 +99,7 @@ BATCH_SECRET = PREFIX + b"batch-secret"
 """One key: the secret that encrypts the API keys of unfinished batches in the object store."""
 
 CORRUPT = PREFIX + b"corrupt/"
-"""By original key: billing data that could not be decoded, kept for the operator."""
+"""Billing data that could not be decoded, kept for the operator, by its original key."""
 
 COMPACTION_DUE_TIME = b"\0compacted-at"
 """One key, only in etcd: the wall time before which no client starts a periodic compaction."""

@@ -113,7 +113,10 @@ class _Bucket:
         return web.Response(body=stored.data, headers=headers)
 
     async def _get_range(self, path: str, start: int, end: int) -> web.Response:
-        """The reply gives the range's end as the object's size, which no router uses."""
+        """Return a part of an object.
+
+        The reply gives the range's end as the object's size, which no router uses.
+        """
         try:
             data = await self._store.get_range(path, start, end)
         except ValueError:  # `start` is beyond the end.

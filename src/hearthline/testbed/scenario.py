@@ -154,7 +154,10 @@ class Event(Config, frozen=True):
     for_s: NonNegative | None = None
     """None is never undone."""
     budget_fraction: Share | None = None
-    """The new budget, as a fraction of the home's draw with every slot active. None is 0."""
+    """The new budget, as a fraction of the first: the home's draw with all slots active.
+
+    None is 0.
+    """
     rtt_ms: NonNegative | None = None
     loss: Share | None = None
     restart_disk: RestartDisk | None = None

@@ -121,6 +121,11 @@ class PreparedCall(NamedTuple):
 
 
 class EngineAdapter:
+    """Adapts requests, health checks and limits to a generic server.
+
+    Each known kind subclasses it.
+    """
+
     default_capabilities: ClassVar[frozenset[Capability]] = CAPABILITIES_OF_0_8_0
     """An unknown server gets each request unchanged, and decides about it."""
     chat_path: ClassVar[str] = "/v1/chat/completions"

@@ -64,7 +64,7 @@ def create_admin_application(router: Router, views: Views, trust: TrustStore) ->
 
 
 class _Endpoints:
-    """The handlers of the admin routes for health, metrics and the views of the fleet."""
+    """The admin port's routes, with the handlers for health, metrics and the views of the fleet."""
 
     def __init__(self, router: Router, views: Views, trust: TrustStore) -> None:
         self._router = router

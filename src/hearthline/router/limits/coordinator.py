@@ -25,7 +25,7 @@ RENEW_LEASES = FirstRouterMethod[Renewal, list[Lease | None]](
     "renew_leases", Renewal, list[Lease | None]
 )
 MAX_BATCH_COUNT = 5000
-"""Of the quotas in one call."""
+"""The limit on the quotas in one call."""
 
 _IDLE_TIMEOUT_S = 90.0
 _SWEEP_INTERVAL_S = 2.0
@@ -34,7 +34,7 @@ _POLL_TIMEOUT_S = 2.0
 _NEAR_LIMIT_SHARE = 0.8
 _MIN_POLL_INTERVAL_S, _MAX_POLL_INTERVAL_S = 0.5, 30.0
 _MAX_UNKNOWN_S = 30.0
-"""After this, leases are granted without the costs of the metros that have not answered."""
+"""The time after which leases are granted without the costs of metros that have not answered."""
 
 
 @functools.lru_cache(maxsize=1 << 16)
@@ -44,7 +44,10 @@ def select_coordinator(tenant: str, metros: tuple[str, ...]) -> str:
 
 
 class Coordinator:
-    """Its state is only in memory. The holders and the metros' logs restore it."""
+    """Keeps a `Ledger` for each quota, and grants its leases.
+
+    Its state is only in memory. The holders and the metros' logs restore it.
+    """
 
     def __init__(
         self,
@@ -64,7 +67,7 @@ class Coordinator:
         self._ledgers: dict[Quota, Ledger] = {}
         self._unpolled_quotas: dict[Quota, None] = {}
         self._task: asyncio.Task[None] | None = None
-        """It runs while there is a ledger."""
+        """The background task, which runs while there is a ledger."""
         first_routers.register_handler(RENEW_LEASES, self.renew_leases)
         registry.add_listener(self._check_changed_limits)
 
@@ -93,7 +96,10 @@ class Coordinator:
         return ledger
 
     def _check_changed_limits(self, changes: ChangedNames) -> None:
-        """A new spend limit may be below the month's costs, which every metro must then learn."""
+        """Start to check each changed spend limit.
+
+        A new spend limit may be below the month's costs, which every metro must then learn.
+        """
         names = [*(changes.get("own_limits") or ()), *(changes.get("tenants") or ())]
         if not (names and self._membership.is_first_member):
             return

@@ -52,7 +52,7 @@ _UNREADY_CODES = (failures.JOURNAL_UNAVAILABLE.code, failures.REGISTRY_STALE.cod
 """The errors after which another router of the same metro may have the answer."""
 _READ_OPERATIONS = (Operation.FOLLOW, Operation.FETCH)
 _PERSISTENT_OPERATIONS = (*_READ_OPERATIONS, Operation.RELEASE)
-"""Without `wait_s`, these outlast a short outage of the journal."""
+"""The operations that, without `wait_s`, outlast a short outage of the journal."""
 _CANCEL_OPERATIONS = (Operation.CANCEL, Operation.DELETE)
 _TAKEOVER_DELAY_S = SESSION_TIMEOUT_S + 1.0
 """An owner that stays unreachable for this long is alive, or its adopter is slow."""

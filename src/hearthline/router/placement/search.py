@@ -73,7 +73,7 @@ class Search:
         self._has_reply = self._has_asked_fast_link = False
         self._lowest_cost = math.inf
         self._contention = 0
-        """This round's declines that holds or brief isolation cause, minus those due to load."""
+        """The round's declines that holds or brief isolation cause, minus those due to load."""
         self._pending: dict[Gpu, Reservation] = {}
         """Reservations that are unanswered, or queued at their node."""
         self._offer: Reservation | None = None

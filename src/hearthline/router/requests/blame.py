@@ -268,7 +268,8 @@ def _is_isolating(gpu: Gpu) -> bool:
 def _may_violate_schema(attempt: Attempt, work: Work) -> bool:
     """Return whether the node's report of invalid output is plausible.
 
-    Otherwise a node could refuse any request at no cost. A tool call may have no prior event.
+    Without this check, a node could refuse any request at no cost. A tool call may have no prior
+    event.
     """
     features = work.prompt.features
     return features.has_tools or (features.has_response_format and bool(attempt.events))

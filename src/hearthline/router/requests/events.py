@@ -49,7 +49,7 @@ class Submitted(_Value, frozen=True):
 
 
 class Adopted(_Value, frozen=True):
-    """This router has claimed the record of another session."""
+    """The router has claimed the record of another session."""
 
 
 class Offered(_Value, frozen=True):

@@ -66,7 +66,10 @@ class Submission(msgspec.Struct, frozen=True):
     reserved_tokens: int = 0
     """Stored as `RequestInfo.reserved_tokens`."""
     is_held: bool = False
-    """It cannot complete before `RequestService.release_request`. Not for a keyed request."""
+    """Whether the request must wait for `RequestService.release_request` before it completes.
+
+    Not for a keyed request.
+    """
 
     @property
     def policy(self) -> RequestPolicy:

@@ -43,6 +43,8 @@ class _Output:
 
 
 class Engine:
+    """Advances a `Gpu` on the event loop's timers, and delivers each run's tokens."""
+
     def __init__(
         self, config: FakeEngineConfig, write_record: Callable[[run_log.LogRecord], object]
     ) -> None:

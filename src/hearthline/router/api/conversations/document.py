@@ -48,7 +48,7 @@ class Document(msgspec.Struct, frozen=True):
     unused_ids: tuple[str, ...] = ()
     """Responses that have failed. A delete must erase their input."""
     addition_digests: dict[bytes, bytes] = {}
-    """By the hash of an addition's idempotency key, oldest first: the digest of its items."""
+    """The digest of each addition's items, by the hash of its idempotency key, oldest first."""
 
     @property
     def size_bytes(self) -> int:
