@@ -262,8 +262,13 @@ class ReplicaGroup:
         return await wait_for_result(fetch_decided_phase)
 
     async def wait_for_voters(self) -> None:
-        for name in self.processes:
-            await self.wait_for_phase(name, Phase.VOTER)
+        """Wait until all vote at once. A replica's start can make another restart its etcd."""
+        while True:
+            for name in self.processes:
+                await self.wait_for_phase(name, Phase.VOTER)
+            statuses = await asyncio.gather(*map(self.fetch_status, self.processes))
+            if all(status and status.phase is Phase.VOTER for status in statuses):
+                return
 
     async def wait_for_leader(self) -> str:
         return await wait_for_result(lambda: operations.find_leader(self.config))

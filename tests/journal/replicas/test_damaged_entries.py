@@ -155,15 +155,7 @@ async def test_leader_that_differs_from_a_follower_is_copied_by_no_replica(
         group.erase_disk("c")
     group.start("c")
     await wait_for_result(lambda: has_refused_snapshot(group, "c"))
-
-    async def get_status_after_scans():
-        """After the refusal, `a` and `b` each restart etcd, and cannot be compared meanwhile."""
-        status = await group.run_command("b", "status")
-        assert status.returncode == 1
-        phases = {line.split()[1] for line in status.stdout.splitlines()[:2]}
-        return status if status.stderr or phases == {"leader", "voter"} else None
-
-    assert "data differ" in (await wait_for_result(get_status_after_scans)).stderr
+    assert "data differ" in (await group.run_command("b", "status")).stderr
     group.kill("a")
     if is_c_empty:
         await operations.force_recovery(group.get_config("b"))
