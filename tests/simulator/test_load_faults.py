@@ -1,12 +1,13 @@
 """Faults under load: endless quarantine, herding, slow and hung homes, and orphaned calls."""
 
 import asyncio
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 import msgspec
 import pytest
 
 from hearthline.protocol.messages import IDLE_PING_INTERVAL_S, Pull
+from hearthline.router.placement.cost import CostModel
 from hearthline.testbed.history import FaultRecord
 from hearthline.testbed.outcomes import get_status, get_ttft_ms
 from hearthline.testbed.scenario import Event, GpuClass, Links, Metro
@@ -56,9 +57,20 @@ def test_gray_home_stops_pulling_within_2_s():
             assert not any(4 + 2 < time - run.history.started_at < 22 for time in times)
 
 
-@pytest.mark.parametrize("seed", [1, 2, 3])
-def test_gray_home_gets_no_work_and_serves_again_after_it_heals(seed):
-    """Its slow pulls would lose anyway, so only their absence shows that it was judged gray."""
+@pytest.mark.parametrize("seed", [1, 2, 3, 12, 32])
+def test_gray_home_gets_no_work_and_serves_again_after_it_heals(monkeypatch, seed):
+    """Its slow pulls would lose anyway, so only their absence shows that it was judged gray.
+
+    After a failed round, or if the others are nearly full, a search may ask it behind two others.
+    """
+    choose_gpus, fallback_counts = CostModel.choose_gpus, Counter()
+
+    def record_fallbacks(costs, excluded, round_number, now, rng):
+        gpus = choose_gpus(costs, excluded, round_number, now, rng)
+        fallback_counts.update(gpu.node.link for gpu in [*gpus][2:] if gpu.node.health.is_gray)
+        return gpus
+
+    monkeypatch.setattr(CostModel, "choose_gpus", record_fallbacks)
     run, gray_id, pull_times, reply_times = simulate_gray_home(seed)
     assert_all_completed(run)
     start_times = [each.started_at for each in run.history.engine_runs if each.node_id == gray_id]
@@ -69,7 +81,7 @@ def test_gray_home_gets_no_work_and_serves_again_after_it_heals(seed):
         # A router learns of the fault from its first probe, at the latest from an idle link's ping.
         probed_at = min(time for time in reply_times[link] if time > gray_at + 0.3)
         assert probed_at < gray_at + IDLE_PING_INTERVAL_S + 1
-        assert not any(probed_at + 1 < time < healed_at for time in times)
+        assert sum(probed_at + 1 < time < healed_at for time in times) <= fallback_counts[link]
 
 
 @pytest.mark.parametrize("events", [(), (Event(0, "kill", role="router", share=1, for_s=0.1),)])
