@@ -9,7 +9,7 @@ The journal stayed down, also after the intact replica returned.
 
 **Cause:** The fix of [K90](K90.md) added a run of etcd on a private client port. That member votes, but only the serving run recorded the `durable_index` of [K88](K88.md) and the `position` that a forced recovery compares.
 
-**Fix:** Both runs record them (`supervisor/member.py`). The index comes from etcd's metrics (`supervisor/durable_index.py`): a commit index that etcd has written counts once a later fsync has ended.
+**Fix:** Both runs record them (`replica/member.py`). The index comes from etcd's metrics (`replica/log_progress.py`): a commit index that etcd has written counts once a later fsync has ended.
 That needs no applied entry, so it also advances while commits are slow or the member hashes.
 
 **Test:** `test_log_that_loses_commits_of_its_data_comparison_does_not_vote` in `tests/journal/replicas/test_damaged_disks.py`, and `tests/journal/test_durable_index.py`.
