@@ -8,6 +8,7 @@ from hearthline.archive.months import get_month
 from hearthline.registry.account_changes import RecordReachedLimits, SetRateLimit
 from hearthline.testbed.fake_engine.config import MODEL
 from tests.support.journal_simulation import call_router
+from tests.support.simulation.bills import submit
 from tests.support.simulation.fleet_limits import LimitedFleet
 
 SPEND_CODE = "organization_spend_limit_exceeded"
@@ -100,6 +101,24 @@ def test_spending_survives_a_restart_of_every_router():
             assert set(await fleet.send_load(10, 2)) == {SPEND_CODE}
 
     assert 1.0 <= measure_share(fleet, "cents", send_load) <= 1.1
+
+
+def test_closed_streams_cause_no_final_refusal_below_the_spend_limit():
+    fleet = LimitedFleet(2)
+    router_id, codes = fleet.list_router_ids(fleet.metros)[0], set()
+
+    async def send_closed_streams():
+        await fleet.set_operator_limits(spend_limit_cents=5)
+        for index in range(100):
+            record = await submit(fleet.cluster, router_id, index, timeout_s=0.2, token_count=200)
+            codes.add(record.calls[0].error_code)
+            await asyncio.sleep(0.3)
+        await asyncio.sleep(70)
+        return await fleet.send_request(router_id), await fleet.sum_usage()
+
+    last_code, (_, _, cents) = fleet.run(send_closed_streams())
+    assert (codes, last_code) == ({None, "rate_limit_exceeded"}, None)
+    assert cents < 2.5
 
 
 def test_forged_hint_refuses_a_tenant_only_until_its_first_lease():

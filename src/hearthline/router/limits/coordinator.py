@@ -162,9 +162,11 @@ class Coordinator:
             spend.record_bills(costs, None if is_complete else hint, now)
             ledger.polled_at = now
             ledger.is_known |= is_complete or now > ledger.created_at + _MAX_UNKNOWN_S
-            if not ledger.is_known:
-                self._unpolled_quotas[quota] = None
             limit = self._quotas.get_limit(quota)
+            # Its refusals stay retryable until a poll shows that the limit is reached.
+            is_refusing = limit and spend.billed < limit <= spend.get_used(limit, now)
+            if is_refusing or not ledger.is_known:
+                self._unpolled_quotas[quota] = None
             if limit and (spend.billed >= limit) != (hint >= limit):
                 hints[names[index]] = spend.billed
         if hints:  # After an error, the next poll finds the same difference.

@@ -141,16 +141,16 @@ class LeaseHolder:
         """A refusal has a `retry_after_ms` unless it is final."""
         quota, lease, wait_s = holding.quota, holding.lease, holding.find_wait_s(amount, now)
         if quota.unit is Unit.NANO_USD_PER_MONTH:
-            # Queued work and a default estimate can reserve far more than will be billed.
-            is_accurate = lease.output_tokens and not charge.is_flex
+            # Only the logs make a refusal final: a closed stream is billed below its reservation.
             # Some metro's lease admits a request after a mean of `amount` / remainder renewals.
-            # So a remainder is final only if it is below half of the request.
-            used = holding.get_used(now) + (0 if wait_s is None else amount / 2)
-            if lease.billed >= limit or (is_accurate and used >= limit):
+            # So a remainder is final only if it is below half of an accurate estimate.
+            is_accurate = lease.output_tokens and not charge.is_flex
+            margin = amount / 2 if is_accurate and wait_s is not None else 0
+            if lease.billed + margin >= limit:
                 scope = quota.scope
                 kind = "api_key" if scope == charge.key_id else "project"
                 return failures.SPEND_LIMITS_EXCEEDED[kind if scope else "organization"]
-            message = "Running requests have reserved this metro's share of a spend limit."
+            message = "Recent requests have reserved this metro's share of a spend limit."
         else:
             owner = "project" if quota.scope else "organization"
             message = f"The {owner} is at its limit of {limit:.10g} {_UNIT_NAMES[quota.unit]}."
