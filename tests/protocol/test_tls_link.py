@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import random
 import ssl
+import threading
+import time
 
 import pytest
 import uvloop
@@ -12,7 +14,7 @@ from hearthline.process import create_loop
 from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.messages import Grant, Ping
 from hearthline.protocol.pki.authority import Authority
-from hearthline.protocol.tls_link import MAX_POLLED_BYTES
+from hearthline.protocol.tls_link import MAX_POLLED_BYTES, TlsLink
 from hearthline.protocol.tls_network import TlsNetwork
 from hearthline.testbed.cluster.ports import LOOPBACK_HOST, PortReservations
 
@@ -63,6 +65,33 @@ class Pair:
 @pytest.fixture
 def pair(tmp_path):
     return Pair(tmp_path)
+
+
+def test_dial_that_times_out_in_a_stall_leaves_no_link(pair, monkeypatch):
+    """The stall follows `connection_made`, and lets the router's thread answer."""
+    connection_made = TlsLink.connection_made
+
+    def stall_dialer(link, transport):
+        connection_made(link, transport)
+        if threading.current_thread() is not router_thread:
+            time.sleep(0.6)
+
+    async def dial_with_timeout(address):
+        with pytest.raises(TimeoutError):
+            async with asyncio.timeout(0.5):
+                await pair.node_network.dial(address, pair.accept_link)
+
+    async def run_router():
+        with contextlib.closing(PortReservations()) as ports:
+            address = f"{LOOPBACK_HOST}:{ports.reserve_free_port()}"
+            with contextlib.closing(pair.router_network.listen(address, pair.accept_link)):
+                await asyncio.to_thread(uvloop.run, dial_with_timeout(address))
+                await pair.router_network.abort_connections()
+
+    router_thread = threading.current_thread()
+    monkeypatch.setattr(TlsLink, "connection_made", stall_dialer)
+    uvloop.run(run_router(), loop_factory=create_loop)
+    assert pair.home is None
 
 
 def test_polled_link_delivers_only_at_a_poll(pair):

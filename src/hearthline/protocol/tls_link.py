@@ -108,6 +108,10 @@ class TlsLink(asyncio.Protocol):
         loop = asyncio.get_running_loop()
         transport, _ = await loop.create_connection(lambda: self, sock=connection)
         try:
+            # The handshake must not start earlier: a cancel of `create_connection` closes the
+            # transport without `connection_lost`, and an open link would then raise at each send.
+            if not self._handshake.done():
+                transport.write(self._tls.take_output())
             async with asyncio.timeout(timeout_s):
                 if error := await self._handshake:
                     raise copy.copy(error)  # The traceback holds `error`, in this frame.
@@ -119,7 +123,6 @@ class TlsLink(asyncio.Protocol):
         self._transport = cast(asyncio.Transport, transport)
         self._transport.set_write_buffer_limits(high=MAX_WRITE_BUFFER_BYTES)
         self._descriptor = transport.get_extra_info("socket").fileno()
-        self._transport.write(self._tls.take_output())
 
     def data_received(self, data: bytes) -> None:
         self.deliver_messages(self.decode_input(data))
