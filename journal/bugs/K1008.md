@@ -1,17 +1,15 @@
-# K1008: `home logs` shows a managed engine's arguments
+# K1008: `home logs` can show a secret in a managed engine's arguments
 
 **Severity:** minor
 
-**Issue:** The operator can read a managed engine's `arguments` in `home logs`
+**Issue:** If a managed engine prints its `arguments` as it starts, the operator can read them in `home logs`
 
 **Workaround:** Put secrets in `environment`
 
-**Details:** The operator can read a managed engine's `arguments` in `home logs`, including any secret that a homeowner has put there.
+**Status:** partly fixed. The record of an engine's start now has only the names of the homeowner's options.
 
-**Status:** open
+**Found by:** an independent model-run review
 
-**Found by:** an independent model-run review. No test shows it.
+**Why it remains:** An operator needs an engine's first output to find the cause of a failed start.
 
-**Cause:** The record of an engine's start has its command, which an operator needs to find the cause of a failed start.
-
-**Failed attempts:** None.
+**Test:** `test_record_of_a_start_has_no_value_of_the_homeowners_arguments`

@@ -102,6 +102,20 @@ def test_ram_cache_is_a_share_of_the_machine(
     assert managed_engine.compute_ram_cache_gib(node, engine) == expected
 
 
+async def test_record_of_a_start_has_no_value_of_the_homeowners_arguments(tmp_path, caplog):
+    arguments = "--api-key", "secret1", "--hf-token=secret2"
+    config = build_engine_config(kind="vllm", program="/bin/true", arguments=arguments, **MANAGED)
+    user = pwd.getpwuid(os.geteuid()).pw_name
+    node = build_node_config(engines=(config,), state_directory=tmp_path, engine_user=user)
+    engine = managed_engine.ManagedEngine(node, config, Runtime())
+    with caplog.at_level("INFO"):
+        engine.start_process()
+    engine.close(is_record_current=False)
+    (command,) = (each.command for each in caplog.records if each.msg == "started an engine")
+    assert command[-2:] == ["--api-key", "--hf-token"]
+    assert "secret" not in " ".join(command)
+
+
 async def test_engine_that_lacks_the_optional_caches_starts_without_them(tmp_path):
     program, log_path = tmp_path / "vllm", tmp_path / "starts"
     program.write_text(

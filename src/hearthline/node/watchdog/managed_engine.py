@@ -88,7 +88,9 @@ class ManagedEngine(EngineProcess):
         except (OSError, subprocess.SubprocessError) as error:
             self._schedule_restart(f"cannot start the engine as {self._user.pw_name}: {error}")
         else:
-            _logger.info("started an engine", extra={"command": arguments})
+            # An operator can read this record, and a homeowner's values may be secret.
+            options = (e.partition("=")[0] for e in self._config.arguments if e.startswith("--"))
+            _logger.info("started an engine", extra={"command": [*command.arguments, *options]})
 
     def close(self, *, is_record_current: bool) -> None:
         super().close(is_record_current=False)
