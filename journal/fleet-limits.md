@@ -20,6 +20,7 @@ One router in each metro, the holder, decides from a lease. It reports what was 
 - **The owner corrects a reservation,** because only it sees every outcome. The request carries the reserved output, and the rest is recomputed.
 - **A coordinator keeps nothing on disk.** Holders tell a new one the last total, and it polls the month's costs from each metro's meter.
 - **A reached spend limit is a hint in the registry,** since a metro that has never seen the tenant must refuse without asking. Any router can write it, so the first lease overrides it.
+- **Only the logs make a spend refusal final** ([K985](bugs/K985.md)). The estimate refuses as early as before, but retryably, which lasts about 4 s.
 - **In a partition each side elects a coordinator.** Dividing the limit instead would refuse tenants below it whenever a metro is down.
 - **A batch's lines use no rate limit,** or they would starve their tenant's chats.
 

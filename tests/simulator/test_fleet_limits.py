@@ -121,6 +121,19 @@ def test_closed_streams_cause_no_final_refusal_below_the_spend_limit():
     assert cents < 2.5
 
 
+def test_idle_tenants_costs_still_count_while_their_metro_is_unreachable():
+    fleet = LimitedFleet(2)
+    other_metros = [each for each in fleet.metros if each != fleet.coordinator_metro]
+
+    async def send_load():
+        await fleet.send_load(20, 6, other_metros)
+        await asyncio.sleep(240)
+        with fleet.partition_metros(other_metros):
+            await fleet.send_load(10, 55, [fleet.coordinator_metro])
+
+    assert 0.9 <= measure_share(fleet, "cents", send_load) <= 1.1
+
+
 def test_forged_hint_refuses_a_tenant_only_until_its_first_lease():
     fleet = LimitedFleet(2)
     router_id = fleet.list_router_ids(fleet.metros)[0]
@@ -147,6 +160,7 @@ def test_new_month_resets_the_spending():
     async def send_load():
         await fleet.set_operator_limits(spend_limit_cents=1)
         await fleet.send_load(10, 8)
+        await fleet.send_load(10, 4)  # Until the logs have the costs, a refusal is retryable.
         earlier_codes = await fleet.send_load(10, 1)
         for router in fleet.cluster.routers.values():
             router.clock_offset_s += 31 * 86_400

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+from collections import OrderedDict
 from collections.abc import Iterable
 
 from hearthline.archive.months import get_month
@@ -35,6 +36,8 @@ _NEAR_LIMIT_SHARE = 0.8
 _MIN_POLL_INTERVAL_S, _MAX_POLL_INTERVAL_S = 0.5, 30.0
 _MAX_UNKNOWN_S = 30.0
 """The time after which leases are granted without the costs of metros that have not answered."""
+_MAX_CACHED_QUOTA_COUNT = 20_000
+"""The limit on cached quotas. With 60 metros, each takes about 4 KB."""
 
 
 @functools.lru_cache(maxsize=1 << 16)
@@ -66,6 +69,8 @@ class Coordinator:
         self._metering = metering
         self._ledgers: dict[Quota, Ledger] = {}
         self._unpolled_quotas: dict[Quota, None] = {}
+        self._cached_costs = OrderedDict[tuple[Quota, int], dict[str, int]]()
+        """Each metro's last answer, by quota and month. It outlasts an idle quota's ledger."""
         self._task: asyncio.Task[None] | None = None
         """The background task, which runs while there is a ledger."""
         first_routers.register_handler(RENEW_LEASES, self.renew_leases)
@@ -158,6 +163,9 @@ class Coordinator:
             spend = ledger.spend
             assert spend
             costs = {metro: answer[index] for metro, answer in answers.items()}
+            costs = self._cached_costs[quota, month] = (
+                self._cached_costs.pop((quota, month), {}) | costs
+            )
             hint = self._quotas.get_reached_cost(quota, month)
             spend.record_bills(costs, None if is_complete else hint, now)
             ledger.polled_at = now
@@ -169,6 +177,8 @@ class Coordinator:
                 self._unpolled_quotas[quota] = None
             if limit and (spend.billed >= limit) != (hint >= limit):
                 hints[names[index]] = spend.billed
+        while len(self._cached_costs) > _MAX_CACHED_QUOTA_COUNT:
+            self._cached_costs.popitem(last=False)
         if hints:  # After an error, the next poll finds the same difference.
             with contextlib.suppress(ObjectStoreUnavailableError, RegistryError):
                 await self._registry.append_changes(lambda _: [RecordReachedLimits(month, hints)])
