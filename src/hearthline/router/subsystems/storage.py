@@ -15,7 +15,7 @@ from hearthline.registry.publisher import RouterCredentials
 from hearthline.registry.routing import Routing
 from hearthline.router.admission.tenants import Tenants
 from hearthline.router.config import RouterConfig
-from hearthline.router.conversation_janitor import ConversationJanitor
+from hearthline.router.conversation_cleaner import ConversationCleaner
 from hearthline.router.registry.follower import RegistryFollower
 from hearthline.router.rpc.peers import Peers
 from hearthline.router.subsystems import Loop
@@ -86,10 +86,10 @@ class Storage:
         self.journal.get_tenant_retention_s = self._get_tenant_retention_s
 
     def list_loops(self) -> list[Loop]:
-        janitor = ConversationJanitor(
+        cleaner = ConversationCleaner(
             self.runtime, self.membership, self.registry, self.conversation_objects
         )
-        return [self.store.run(), self.registry.run(), self.membership.run(), janitor.run()]
+        return [self.store.run(), self.registry.run(), self.membership.run(), cleaner.run()]
 
     def get_routing(self) -> Routing | None:
         """Return the forwarding table, if the fleet has one."""

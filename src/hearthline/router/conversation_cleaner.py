@@ -14,7 +14,7 @@ REPEAT_INTERVAL_S = 86_400.0
 _INTERVAL_S = 15.0
 
 
-class ConversationJanitor:
+class ConversationCleaner:
     def __init__(
         self,
         runtime: Runtime,
