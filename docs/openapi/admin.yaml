@@ -854,7 +854,7 @@ components:
       type: object
       properties:
         home: {$ref: '#/components/schemas/Home'}
-        figures: {$ref: '#/components/schemas/HomeFigures'}
+        figures: {$ref: '#/components/schemas/HomeStatistics'}
         gpus:
           type: array
           items: {$ref: '#/components/schemas/GpuDetails'}
@@ -864,24 +864,6 @@ components:
           default: []
         ledger_error: {type: string, default: ''}
       required: [home, figures, gpus]
-    HomeFigures:
-      type: object
-      properties:
-        attempts: {type: integer, default: 0}
-        completed: {type: integer, default: 0}
-        late: {type: integer, default: 0}
-        missed: {type: integer, default: 0}
-        lost:
-          anyOf:
-          - type: object
-            additionalProperties: {type: integer}
-          - {type: 'null'}
-          default: null
-        started: {type: integer, default: 0}
-        first_token_ms: {type: integer, default: 0}
-        decode_ms: {type: integer, default: 0}
-        output_tokens: {type: integer, default: 0}
-      required: []
     HomePage:
       type: object
       properties:
@@ -908,6 +890,24 @@ components:
           $ref: '#/components/schemas/Counts'
           default: [0, 0]
         reason: {type: string, default: ''}
+      required: []
+    HomeStatistics:
+      type: object
+      properties:
+        attempts: {type: integer, default: 0}
+        completed: {type: integer, default: 0}
+        late: {type: integer, default: 0}
+        missed: {type: integer, default: 0}
+        lost:
+          anyOf:
+          - type: object
+            additionalProperties: {type: integer}
+          - {type: 'null'}
+          default: null
+        started: {type: integer, default: 0}
+        first_token_ms: {type: integer, default: 0}
+        decode_ms: {type: integer, default: 0}
+        output_tokens: {type: integer, default: 0}
       required: []
     HomeTotals:
       type: object
@@ -1235,7 +1235,7 @@ components:
       type: object
       properties:
         home: {$ref: '#/components/schemas/Home'}
-        figures: {$ref: '#/components/schemas/HomeFigures'}
+        figures: {$ref: '#/components/schemas/HomeStatistics'}
       required: [home, figures]
     Readiness:
       type: object

@@ -51,7 +51,7 @@ class UsageMeter:
         self._next_number = 0
         self._costs = collections.defaultdict[tuple[int, str], dict[str, int]](dict)
         """Costs in nano-USD, by month and tenant, and then by scope."""
-        self._owed_pause_s = 0.0
+        self._pending_pause_s = 0.0
         self._chunk_lock = asyncio.Lock()
         """Queries sum one chunk at a time, because concurrent pauses would limit nothing."""
 
@@ -156,9 +156,9 @@ class UsageMeter:
                 costs[scope] = costs.get(scope, 0) + row.cost_nano_usd
 
     async def _pause(self, row_count: int) -> None:
-        self._owed_pause_s += row_count * _PAUSE_PER_ROW_S
-        if self._owed_pause_s >= _MIN_PAUSE_S:
-            pause_s, self._owed_pause_s = self._owed_pause_s, 0.0
+        self._pending_pause_s += row_count * _PAUSE_PER_ROW_S
+        if self._pending_pause_s >= _MIN_PAUSE_S:
+            pause_s, self._pending_pause_s = self._pending_pause_s, 0.0
             await asyncio.sleep(pause_s)
 
 

@@ -10,7 +10,7 @@ from hearthline.cli import _admin
 from hearthline.cli._admin import AdminError, MetroClient, NotFoundError
 from hearthline.protocol.home_calls import LogRecord
 from hearthline.router.admin.schema import Home, HomeDetails, RankedHome
-from hearthline.router.ledger.recent import MAX_WINDOW_S, HomeFigures
+from hearthline.router.ledger.recent import MAX_WINDOW_S, HomeStatistics
 
 HOME_COLUMNS = ("METRO", "HOME", "STATE", "USED", "ALLOWED", "SLOTS", "RTT MS", "RELEASE")
 
@@ -88,7 +88,7 @@ def print_logs(records: Sequence[LogRecord]) -> None:
         click.echo(f"{_format_time(each.wall_time)} {each.process} {each.level} {each.text}")
 
 
-def _format_causes(figures: HomeFigures) -> str:
+def _format_causes(figures: HomeStatistics) -> str:
     counts = {"late": figures.late, **(figures.lost or {})}
     ordered = sorted(counts.items(), key=lambda item: -item[1])
     return ", ".join(f"{count} {name}" for name, count in ordered if count)

@@ -92,7 +92,7 @@ async def serve_router(
             )
             router.homes.is_trust_revoked = network.trust.is_revoked
             views = Views(router)
-            driver = RolloutDriver(router, network.trust, views.ledger.read_recent_figures)
+            driver = RolloutDriver(router, network.trust, views.ledger.read_recent_statistics)
             await _serve_admin_ports(stack, router, views, network, driver)
             link_listener = network.listen(config.link_address, router.accept_link)
         except (OSError, ValueError) as error:

@@ -28,7 +28,7 @@ from hearthline.router.admin.summaries import rank_homes
 from hearthline.router.core import Router
 from hearthline.router.fleet.node_link import Gpu
 from hearthline.router.ledger.home_calls import HomeCallError, HomeCalls
-from hearthline.router.ledger.recent import MAX_WINDOW_S, HomeFigures
+from hearthline.router.ledger.recent import MAX_WINDOW_S, HomeStatistics
 from hearthline.router.ledger.service import LedgerService
 from hearthline.store.interface import StoreUnavailableError
 
@@ -70,9 +70,9 @@ class LedgerRoutes:
 
     async def _rank_homes(self, request: web.Request) -> web.Response:
         query = _parse_query(request, _RankingQuery)
-        figures = await self._ledger.read_recent_figures(query.window_s)
+        figures = await self._ledger.read_recent_statistics(query.window_s)
         homes = [
-            RankedHome(home, figures.get(home.node_id) or HomeFigures())
+            RankedHome(home, figures.get(home.node_id) or HomeStatistics())
             for home in self._monitor.list_homes()
         ]
         return _create_response(rank_homes(homes, query.sort)[: query.limit])
@@ -80,9 +80,9 @@ class LedgerRoutes:
     async def _describe_home(self, request: web.Request) -> web.Response:
         query, home = _parse_query(request, _HomeQuery), self._find_home(request)
         node = self._router.fleet.nodes.get(home.node_id)
-        figures = await self._ledger.read_recent_figures(MAX_WINDOW_S)
+        figures = await self._ledger.read_recent_statistics(MAX_WINDOW_S)
         gpus = list(map(_describe_gpu, node.gpus if node else ()))
-        details = HomeDetails(home, figures.get(home.node_id) or HomeFigures(), gpus)
+        details = HomeDetails(home, figures.get(home.node_id) or HomeStatistics(), gpus)
         if not query.hours:
             return _create_response(details)
         end_hour = int(self._router.runtime.get_wall_time() // HOUR_S) + 1

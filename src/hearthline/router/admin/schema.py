@@ -10,7 +10,7 @@ from hearthline.protocol.home_calls import Statement
 from hearthline.registry.entries import Position
 from hearthline.registry.routing import Routing
 from hearthline.registry.state import ApiKey, Tenant
-from hearthline.router.ledger.recent import HomeFigures
+from hearthline.router.ledger.recent import HomeStatistics
 
 MAX_USAGE_PAGE_RECORDS = 30_000
 MAX_LISTED_HOMES = 50
@@ -55,7 +55,7 @@ class Home(msgspec.Struct):
 
 class RankedHome(msgspec.Struct):
     home: Home
-    figures: HomeFigures
+    figures: HomeStatistics
 
 
 class GpuDetails(msgspec.Struct):

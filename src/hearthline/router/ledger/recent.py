@@ -11,7 +11,7 @@ MAX_WINDOW_S = 900.0
 _BUCKET_S = 10.0
 
 
-class HomeFigures(msgspec.Struct, omit_defaults=True, gc=False):
+class HomeStatistics(msgspec.Struct, omit_defaults=True, gc=False):
     """Counts of a home's attempts that have ended, with canaries and probes."""
 
     attempts: int = 0
@@ -31,7 +31,7 @@ class HomeFigures(msgspec.Struct, omit_defaults=True, gc=False):
     output_tokens: int = 0
     """The sum over `started`, as the home reported them."""
 
-    def add_figures(self, other: "HomeFigures") -> None:
+    def add_statistics(self, other: "HomeStatistics") -> None:
         self.attempts += other.attempts
         self.completed += other.completed
         self.late += other.late
@@ -49,26 +49,26 @@ class HomeFigures(msgspec.Struct, omit_defaults=True, gc=False):
         return round(self.first_token_ms / self.started) if self.started else None
 
 
-class RecentFigures:
+class RecentStatistics:
     def __init__(self) -> None:
-        self._buckets: dict[float, defaultdict[str, HomeFigures]] = {}
+        self._buckets: dict[float, defaultdict[str, HomeStatistics]] = {}
         """The buckets by their start, oldest first."""
-        self._current = defaultdict[str, HomeFigures](HomeFigures)
+        self._current = defaultdict[str, HomeStatistics](HomeStatistics)
         self._current_ends_at = 0.0
 
-    def get_current(self, node_id: str, now: float) -> HomeFigures:
+    def get_current(self, node_id: str, now: float) -> HomeStatistics:
         if now >= self._current_ends_at:
-            self._current, self._current_ends_at = defaultdict(HomeFigures), now + _BUCKET_S
+            self._current, self._current_ends_at = defaultdict(HomeStatistics), now + _BUCKET_S
             self._buckets = {at: b for at, b in self._buckets.items() if at > now - MAX_WINDOW_S}
             self._buckets[now] = self._current
         return self._current[node_id]
 
-    async def sum_window(self, window_s: float, now: float) -> dict[str, HomeFigures]:
+    async def sum_window(self, window_s: float, now: float) -> dict[str, HomeStatistics]:
         """Return each home's sums for `window_s`. They can include up to `_BUCKET_S` before it."""
-        sums = defaultdict[str, HomeFigures](HomeFigures)
+        sums = defaultdict[str, HomeStatistics](HomeStatistics)
         for started_at, bucket in list(self._buckets.items()):
             if started_at + _BUCKET_S > now - window_s:
-                for node_id, figures in bucket.items():
-                    sums[node_id].add_figures(figures)
+                for node_id, statistics in bucket.items():
+                    sums[node_id].add_statistics(statistics)
                 await asyncio.sleep(0)
         return sums

@@ -11,7 +11,7 @@ from hearthline.ledger.records import TICKS_PER_HOUR, TICKS_PER_S, Delta, GpuHou
 from hearthline.protocol.events import TokenCounts
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.node_link import Gpu
-from hearthline.router.ledger.recent import HomeFigures, RecentFigures
+from hearthline.router.ledger.recent import HomeStatistics, RecentStatistics
 from hearthline.router.requests.attempt import Attempt
 from hearthline.router.requests.events import AttemptLost, Completed, LossCause
 from hearthline.runtime import Runtime
@@ -21,7 +21,7 @@ _BATCH_SIZE = 128
 _PAID_WAIT_S = 10.0
 _PAID_S_PER_BYTE = 0.05
 """An attempt proves availability for at most these two, so a home gains nothing by delaying it."""
-_BLAMELESS_CAUSES = frozenset(
+_UNCOUNTED_CAUSES = frozenset(
     {
         *(LossCause.INVALID_REQUEST, LossCause.CONTEXT_OVERFLOW, LossCause.INVALID_OUTPUT),
         *(LossCause.OUTPUT_TOO_LARGE, LossCause.PREEMPTED, LossCause.SUPERSEDED),
@@ -50,7 +50,7 @@ class Recorder:
         self._metro = metro
         self._fleet = fleet
         self._runtime = runtime
-        self._recent = RecentFigures()
+        self._recent = RecentStatistics()
         self._attempts: list[_EndedAttempt] = []
         self._token_counts: list[tuple[Gpu, float, str, TokenCounts]] = []
         self._deltas = defaultdict[tuple[str, int], Delta](Delta)
@@ -91,8 +91,8 @@ class Recorder:
         """Call this once before `take_deltas`."""
         self._deltas[self._metro, int(self._runtime.get_wall_time() // HOUR_S)].streams = counts
 
-    def sum_recent_figures(self, window_s: float) -> Awaitable[dict[str, HomeFigures]]:
-        """Return the recent figures of this metro's homes."""
+    def sum_recent_statistics(self, window_s: float) -> Awaitable[dict[str, HomeStatistics]]:
+        """Return the recent statistics of this metro's homes."""
         self._add_batch()
         return self._recent.sum_window(window_s, self._runtime.get_time())
 
@@ -126,22 +126,22 @@ class Recorder:
             paid_s = min(duration_s, _PAID_WAIT_S + _PAID_S_PER_BYTE * attempt.output_bytes)
         row = self._add_work(attempt.gpu, ended_at + wall_offset_s, duration_s, paid_s)
         row.counts["attempts"] = row.counts.get("attempts", 0) + 1
-        figures = (
-            self._recent.get_current(node.node_id, ended_at) if node.is_local else HomeFigures()
+        statistics = (
+            self._recent.get_current(node.node_id, ended_at) if node.is_local else HomeStatistics()
         )
-        figures.attempts += 1
-        figures.completed += attempt.is_completed
+        statistics.attempts += 1
+        statistics.completed += attempt.is_completed
         if cause:
-            figures.add_figures(HomeFigures(lost={cause.value: 1}))
+            statistics.add_statistics(HomeStatistics(lost={cause.value: 1}))
             row.merge_row(GpuHour({f"lost:{cause}": 1}))
-        if attempt.is_late or (cause and cause not in _BLAMELESS_CAUSES):
-            figures.add_figures(HomeFigures(missed=1, late=int(attempt.is_late)))
+        if attempt.is_late or (cause and cause not in _UNCOUNTED_CAUSES):
+            statistics.add_statistics(HomeStatistics(missed=1, late=int(attempt.is_late)))
             row.merge_row(GpuHour({"missed": 1, "late": int(attempt.is_late)}))
         if attempt.first_event_at <= ended_at:
-            figures.started += 1
-            figures.first_token_ms += int(1000 * (attempt.first_event_at - attempt.started_at))
-            figures.decode_ms += int(1000 * (ended_at - attempt.first_event_at))
-            figures.output_tokens += attempt.token_count
+            statistics.started += 1
+            statistics.first_token_ms += int(1000 * (attempt.first_event_at - attempt.started_at))
+            statistics.decode_ms += int(1000 * (ended_at - attempt.first_event_at))
+            statistics.output_tokens += attempt.token_count
 
     def _add_work(self, gpu: Gpu, wall_time: float, duration_s: float, paid_s: float) -> GpuHour:
         """Add a busy time that ends at `wall_time` with `paid_s`. Return the row of its end."""

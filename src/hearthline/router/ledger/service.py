@@ -19,7 +19,7 @@ from hearthline.ledger.store import DELTA_NAME_PATTERN, LedgerStore, format_delt
 from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.router.core import Router
 from hearthline.router.ledger.availability import AvailabilityMonitor
-from hearthline.router.ledger.recent import HomeFigures
+from hearthline.router.ledger.recent import HomeStatistics
 from hearthline.router.ledger.recorder import Recorder
 from hearthline.router.rpc.methods import IncomingCall, Method, PeerUnavailableError, StreamMethod
 from hearthline.store.interface import StoreUnavailableError
@@ -50,7 +50,9 @@ _WRITE_DELTA = StreamMethod[_EncodedDelta, None, bool](
 )
 """A stream method without items, because only such a handler learns the caller's metro."""
 _FLUSH = Method[None, bool]("flush_ledger", None, bool)
-_SUM_RECENT = Method[float, dict[str, HomeFigures]]("sum_recent", float, dict[str, HomeFigures])
+_SUM_RECENT = Method[float, dict[str, HomeStatistics]](
+    "sum_recent", float, dict[str, HomeStatistics]
+)
 
 
 class LedgerService:
@@ -76,7 +78,7 @@ class LedgerService:
         """The start of the last merge that succeeded."""
         router.peers.register_stream_handler(_WRITE_DELTA, self._accept_delta)
         router.peers.register_handler(_FLUSH, lambda _: self._flush_and_read_rates())
-        router.peers.register_handler(_SUM_RECENT, self.recorder.sum_recent_figures)
+        router.peers.register_handler(_SUM_RECENT, self.recorder.sum_recent_statistics)
 
     async def run(self) -> None:
         runtime = self._router.runtime
@@ -136,13 +138,13 @@ class LedgerService:
         await self._call_routers(_FLUSH, None, self._flush_and_read_rates())
         return schedule
 
-    async def read_recent_figures(self, window_s: float) -> dict[str, HomeFigures]:
-        """Return the figures of this metro's homes, from those of its routers that answer."""
-        sums = defaultdict[str, HomeFigures](HomeFigures)
-        own_call = self.recorder.sum_recent_figures(window_s)
+    async def read_recent_statistics(self, window_s: float) -> dict[str, HomeStatistics]:
+        """Return the statistics of this metro's homes, from those of its routers that answer."""
+        sums = defaultdict[str, HomeStatistics](HomeStatistics)
+        own_call = self.recorder.sum_recent_statistics(window_s)
         for result in (await self._call_routers(_SUM_RECENT, window_s, own_call)).values():
-            for node_id, figures in (result or {}).items():
-                sums[node_id].add_figures(figures)
+            for node_id, statistics in (result or {}).items():
+                sums[node_id].add_statistics(statistics)
         return dict(sums)
 
     def _start_merge(self) -> asyncio.Task[ObjectStoreUnavailableError | None]:

@@ -131,7 +131,7 @@ class Resolver:
             if answer.info.tenant != query.tenant:
                 raise RequestError(failures.NOT_FOUND)
             if answer.outcome:
-                await self._settle_outcome(query, answer.outcome)
+                await self._erase_or_check_outcome(query, answer.outcome)
             return answer
         except (RequestError, StoreUnavailableError, ObjectStoreUnavailableError) as error:
             is_archive = isinstance(error, ObjectStoreUnavailableError)
@@ -179,7 +179,7 @@ class Resolver:
             # If this fails, the caller asks again by ID.
             with contextlib.suppress(StoreUnavailableError, ObjectStoreUnavailableError):
                 if answer.outcome and query.is_from_submitter:
-                    await self._settle_outcome(query, answer.outcome)
+                    await self._erase_or_check_outcome(query, answer.outcome)
                 return answer
         raise OwnershipLostError
 
@@ -198,7 +198,7 @@ class Resolver:
     async def _resolve_receipt(self, query: Query) -> None:
         await self.resolve_query(query, is_new_call=False)
 
-    async def _settle_outcome(self, query: Query, outcome: Outcome) -> None:
+    async def _erase_or_check_outcome(self, query: Query, outcome: Outcome) -> None:
         """Erase the outcome, or check that the client may receive it."""
         if query.operation is Operation.DELETE:
             # Also for a tombstone: the delete that wrote it may have failed before its last step.

@@ -28,7 +28,7 @@ from hearthline.release.plan import Choice, HomeTraits, Plan, SignedPlan
 from hearthline.router.audit.examiner import InconclusiveError
 from hearthline.router.core import Router
 from hearthline.router.fleet.node_link import Gpu
-from hearthline.router.ledger.recent import HomeFigures
+from hearthline.router.ledger.recent import HomeStatistics
 from hearthline.router.requests.events import LossCause
 from hearthline.router.rollouts import records
 from hearthline.router.rollouts.gate import Measurement
@@ -67,7 +67,7 @@ class RolloutDriver:
         self,
         router: Router,
         trust: TrustStore,
-        read_figures: Callable[[float], Awaitable[Mapping[str, HomeFigures]]],
+        read_figures: Callable[[float], Awaitable[Mapping[str, HomeStatistics]]],
     ) -> None:
         """`read_figures` returns each home's figures, from all routers, for a window in seconds."""
         self._router = router
