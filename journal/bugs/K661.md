@@ -18,8 +18,8 @@ In the other two it asked every usable GPU: two engines were restarting, and the
 **Fix:** Partial. While under 80% of the metro's slots are held, a full GPU's decline no longer outvotes that of a GPU with room, so the search goes on. Runs with a refusal fell from 17 of 300 to 3 of 150.
 In the two traced ones, no GPU was idle: each was restarting, isolating a suspect, behind with its prefills, or without an unreserved slot.
 
-**Test:** `tests/simulator/test_blame.py::test_request_waits_for_a_briefly_isolated_gpu_beside_full_small_ones` covers the fixed part. The test that found it still fails for about 2% of its draws.
-With a creation's batch delay doubled, three of the six cases of `test_requests_that_two_crashes_hit_leave_a_gpu_to_new_work` got one refusal in 40 requests, so that test is marginal too. That was not traced.
+**Test:** `tests/simulator/test_blame.py::test_request_waits_for_a_briefly_isolated_gpu_beside_full_small_ones` covers the fixed part. The test that found it still fails for some other seeds: 3 of 40 runs in the latest scan.
+In a traced one, three GPUs were full, three were isolating suspects, and two engines were restarting. [K1040](K1040.md) was a different cause of such refusals.
 
 **Failed attempts:** Reporting both kinds of isolation, and pricing such a GPU as full: 16 of 400 runs failed.
 Adding the likeliest GPU to the last round: 11 of 400, without the two traced idle cases. It adds a hold to every failing search, and its effect on an overload was not measured.

@@ -91,9 +91,10 @@ async def restart_engine(cluster, home_id, downtime_s=0):
 
 
 @pytest.mark.parametrize("downtime_s", [0, 4, 15])
-@pytest.mark.parametrize("is_reversed", [False, True])
-def test_requests_that_two_crashes_hit_leave_a_gpu_to_new_work(is_reversed, downtime_s):
-    cluster = create_metro(2)
+@pytest.mark.parametrize(("is_reversed", "seed"), [(False, 1), (True, 1), (False, 4)])
+def test_requests_that_two_crashes_hit_leave_a_gpu_to_new_work(is_reversed, seed, downtime_s):
+    """With seed 4, searches begin between one isolated request's grant and the next report."""
+    cluster = create_metro(2, seed=seed)
     (crashed_id, other_id), (router_id,) = (
         sorted(cluster.homes, reverse=is_reversed),
         cluster.routers,

@@ -95,7 +95,7 @@ class GpuAnomalies(Fields, frozen=True):
     baseline: BaselineRate | None = None
     """Set while only a few tenants' requests have slowed the learned prefill rate."""
     is_isolating: bool = False
-    """Whether the GPU takes no work until a request that two crashes have hit has ended."""
+    """Whether a request that two crashes have hit has the GPU to itself, or recently had."""
     recovery_age_ms: _Count | None = None
     """Time since the latest recovery: the engine's first completion after a crash."""
 

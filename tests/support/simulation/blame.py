@@ -72,9 +72,9 @@ async def submit_labelled_request(cluster, router_id, request, **options):
 GPU_CLASS = GpuClass("test", 1.0, 12, 8000, 30, 0.0, 50, 25)
 
 
-def create_metro(node_count):
+def create_metro(node_count, **scenario_fields):
     metro = Metro(METRO, nodes=node_count, routers=1)
-    return create_cluster(metros=(metro,), gpu_classes=(GPU_CLASS,))
+    return create_cluster(metros=(metro,), gpu_classes=(GPU_CLASS,), **scenario_fields)
 
 
 def crash_only_usable_engine(delays_s):

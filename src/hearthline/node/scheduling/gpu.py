@@ -24,6 +24,8 @@ _MAX_SIZE_ERROR_RATIO = 2.0
 """A prompt whose true size is further from its estimate says nothing about other prompts."""
 _MIN_KEPT_SAMPLE_TOKENS = 2048
 """Less cancelled work may all lie in one unfinished chunk."""
+_ISOLATION_HANDOVER_S = 10.0
+"""`is_isolating` outlasts its job, or routers would isolate the next two on different homes."""
 
 
 class Gpu:
@@ -45,7 +47,7 @@ class Gpu:
         self._suspended_until = 0.0
         self._has_crashed = False
         """Whether the engine has crashed since the latest completion."""
-        self._recovered_at = -math.inf
+        self._recovered_at = self._isolated_at = -math.inf
         self._inflow_tokens_per_s = self._mean_used_slots = self._averaged_at = 0.0
         self._averaged_used_slots = 0
         self._share_s = self._share_at = 0.0
@@ -127,9 +129,9 @@ class Gpu:
         scheduler = self.scheduler
         slow_keys, line = scheduler.slow_tenants.list_keys(), scheduler.prefill_model.baseline_line
         baseline = BaselineRate(slow_keys, *line) if slow_keys and line else None
-        is_isolating = any(
-            job.crashes and job.crashes.count > 1 and not job.is_flex for job in self.jobs
-        )
+        if any(job.crashes and job.crashes.count > 1 and not job.is_flex for job in self.jobs):
+            self._isolated_at = now
+        is_isolating = now < self._isolated_at + _ISOLATION_HANDOVER_S
         if (recovery_age_s := now - self._recovered_at) < _MAX_RECOVERY_AGE_S:
             return GpuAnomalies(baseline, is_isolating, convert_to_ms(max(0.0, recovery_age_s)))
         return GpuAnomalies(baseline, is_isolating) if baseline or is_isolating else None
