@@ -13,8 +13,14 @@ from .processes import HEARTHLINE, ServiceManager
 
 MODEL = "hearthline-8b"
 PREVIOUS_RELEASE_COMMIT = "67aa66a"
-TENANTS = ("acme", "globex", "initech", "hooli")
+TENANTS = ("acme", "globex", "initech", "hooli", "soylent", "umbrella", "vandelay")
 """The first two behave well."""
+RATE_TENANT, BATCH_TENANT, CONVERSATION_TENANT, SPEND_TENANT = TENANTS[3:]
+RATE_LIMIT_PER_S, SPEND_LIMIT_CENTS = 1, 5
+PRICE = {"input": 2, "cached_input": 1, "output": 4, "batch_multiplier": 0.5}
+TOKENIZER_PATH = (
+    Path(__file__).parents[2] / "src/hearthline/testbed/fake_engine/tokenizer/tokenizer.json"
+)
 API_KEYS = {tenant: f"hl-test-key-of-{tenant}" for tenant in TENANTS}
 SLOT_COUNT, IDLE_WATTS, WATTS_PER_SLOT = 12, 50, 25
 FULL_WATTS = IDLE_WATTS + SLOT_COUNT * WATTS_PER_SLOT
@@ -74,6 +80,10 @@ class Metro:
         return [f"{self.name}-replica-{index}" for index in range(self.replica_count)]
 
     @property
+    def standby(self):
+        return f"{self.name}-standby"
+
+    @property
     def homes(self):
         return [f"{self.name}-home-{index}" for index in range(self.home_count)]
 
@@ -90,6 +100,7 @@ class Deployment(ServiceManager):
         self.metros = metros
         self.s3_store = None
         """Without it, the routers share the embedded object store."""
+        self.admin_keys = {}
         self.routers = [router for metro in metros for router in metro.routers]
         self.homes = record.homes = [home for metro in metros for home in metro.homes]
         record.is_forwarding = not metros[0].homes
@@ -98,6 +109,8 @@ class Deployment(ServiceManager):
         record.retention_s = metros[0].journal_settings.get("retention_s", record.retention_s)
 
     def list_endpoints(self, request, operation):
+        if "conversation" in request.fields:
+            return self.routers
         if self.record.is_forwarding:
             return ["haproxy"]
         # Without a forwarding table, an idempotency key is scoped to one metro.
@@ -144,6 +157,16 @@ class Deployment(ServiceManager):
         if self.record.is_forwarding:
             self._start_haproxy()
         await self.run_command("status")
+        if self.record.accounts:
+            await self._create_accounts()
+
+    async def _create_accounts(self):
+        for tenant in ("acme", BATCH_TENANT, CONVERSATION_TENANT):
+            self.admin_keys[tenant] = (
+                await self.run_command(f"key create {tenant} --admin")
+            ).split()[0]
+        await self.run_command(f"tenant set {RATE_TENANT} --requests-per-s {RATE_LIMIT_PER_S}")
+        await self.run_command(f"tenant set {SPEND_TENANT} --spend-limit-cents {SPEND_LIMIT_CENTS}")
 
     def _extract_previous_release(self):
         command = ["git", "archive", "--prefix=previous-release/", PREVIOUS_RELEASE_COMMIT, "src"]
@@ -166,6 +189,10 @@ class Deployment(ServiceManager):
             self.add_service(name, "router", self._build_router_config(metro, name, token_hash))
         for name in metro.routers + metro.homes if metro.has_fake_clocks else ():
             self.set_clock_offset(name, 0)
+        if self.record.accounts:
+            command = [HEARTHLINE, "standby", "--socket", f"{metro.standby}.sock"]
+            self.get_service(metro.standby).command = command
+            self.start_services([metro.standby])
         self.start_services(metro.replicas)
         if metro.replicas:
             await self.run_command(f"journal --config {metro.replicas[0]}.toml bootstrap")
@@ -190,7 +217,11 @@ class Deployment(ServiceManager):
         weights = {other.name: other.home_count for other in self.metros}
         urls = [f"https://{self.get_address(replica, 'client')}" for replica in metro.replicas]
         etcd = {"etcd_endpoints": urls, "credentials_directory": f"{name}-journal"}
-        return {
+        model, standby = {"allowed_fields": ["fake_*"]}, {}
+        if self.record.accounts:
+            model |= {"price": PRICE, "tokenizer_path": str(TOKENIZER_PATH)}
+            standby = {"standby_socket_path": f"{metro.standby}.sock"}
+        return standby | {
             "router_id": name,
             "metro": metro.name,
             "credentials_directory": name,
@@ -208,7 +239,7 @@ class Deployment(ServiceManager):
                 if self.s3_store
                 else {"sqlite_path": "objects.sqlite"}
             ),
-            "models": {MODEL: {"allowed_fields": ["fake_*"]}},
+            "models": {MODEL: model},
             "forwarding_weights": weights if self.record.is_forwarding else {},
             "tenants": [
                 {"name": tenant, "key_hashes": [hashlib.sha256(key.encode()).hexdigest()]}

@@ -14,6 +14,7 @@ class Generation:
     home: str
     start: float
     was_queued: bool
+    prompt_tokens: int
     active_times: list[float] = field(default_factory=list)
     """The times of the engine's log records during this generation, at most 0.1 s apart."""
     was_cancelled_in_prefill: bool = False
@@ -26,7 +27,7 @@ class Evidence:
         self.directory = directory
         self.record = msgspec.json.decode((directory / "record.json").read_bytes(), type=Record)
         self.generations = defaultdict(list)
-        """By prompt tokens, in the order of their starts."""
+        """By `fake_label` or else prompt tokens, in the order of their starts."""
         self.activity = defaultdict(list)
         """By home: pairs of a time and the number of generations that then computed."""
         for home in self.record.homes:
@@ -52,8 +53,10 @@ class Evidence:
             if event == "boot":
                 active.clear()
             elif event == "start":
-                active[row["run"]] = Generation(row["run"], home, time_s, row.get("queued", False))
-                self.generations[row["prompt_tokens"]].append(active[row["run"]])
+                active[row["run"]] = generation = Generation(
+                    row["run"], home, time_s, row.get("queued", False), row["prompt_tokens"]
+                )
+                self.generations[int(row.get("user") or row["prompt_tokens"])].append(generation)
             elif event == "stop":
                 generation = active.pop(row["run"])
                 generation.has_stopped = True
@@ -62,6 +65,10 @@ class Evidence:
                 self.activity[home].append((time_s, len(active)))
                 for generation in active.values():
                     generation.active_times.append(time_s)
+
+    def list_usage_rows(self, tenant=None):
+        rows = [row for rows in self.usage.values() for row in rows]
+        return [row for row in rows if tenant in (None, row["tenant"])]
 
     def list_faults(self, target_substring, start, end, kinds=()):
         """Return the faults between `start` and `end` whose target's name has the substring."""

@@ -1,6 +1,7 @@
 """What a run records. Every time is a wall time in seconds, like those in the engines' logs."""
 
 import json
+from typing import Any
 
 import msgspec
 
@@ -84,6 +85,69 @@ class Request(msgspec.Struct, omit_defaults=True):
         return [call for call in calls if call.outcome == "completed"]
 
 
+class Exchange(msgspec.Struct, omit_defaults=True):
+    """One HTTP call that is not about a request. `status` is 0 if no whole reply arrived."""
+
+    operation: str
+    router: str
+    start: float
+    end: float = 0
+    status: int = 0
+    body: Any = None
+    """The decoded JSON, or else the text."""
+
+
+class Addition(msgspec.Struct, omit_defaults=True):
+    """One input of a conversation: a turn, or a call of `items.create`."""
+
+    text: str
+    turn: Request | None = None
+    """Its `prompt_tokens` is not a size, but the `fake_label` that the engines log."""
+    creations: list[Exchange] = []
+    deletions: list[Exchange] = []
+    """Of its first item, or of its response."""
+
+
+class Conversation(msgspec.Struct):
+    id: str
+    additions: list[Addition] = []
+    reads: list[Exchange] = []
+    foreign_reads: list[Exchange] = []
+    deletions: list[Exchange] = []
+
+
+class Line(msgspec.Struct):
+    label: int
+    """Its `custom_id` and `fake_label`."""
+    text: str
+    output_tokens: int
+    is_invalid: bool
+
+
+class Batch(msgspec.Struct):
+    lines: list[Line]
+    input_text: str
+    exchanges: list[Exchange] = []
+
+    def list_exchanges(self, *operations, status=None):
+        exchanges = [each for each in self.exchanges if each.operation in operations]
+        return [each for each in exchanges if status in (None, each.status)]
+
+
+class Accounts(msgspec.Struct):
+    """The record of the scenarios with prices, limits, batches and conversations."""
+
+    conversations: list[Conversation] = []
+    batches: list[Batch] = []
+    batch_list: list[dict] = []
+    usage_queries: list[Exchange] = []
+    """Each `operation` is `TENANT completions` or `TENANT costs`. The last ones are final."""
+    key_histories: list[list[Exchange]] = []
+    """For each API key: its creation, its uses and its revocation."""
+    totals_csv: str = ""
+    payouts_csv: str = ""
+
+
 class Fault(msgspec.Struct):
     kind: str
     targets: list[str]
@@ -110,6 +174,7 @@ class Record(msgspec.Struct):
     """Of the calls to the S3 store that its proxies have failed."""
     stored_runs: set[str] | None = None
     """The generations of which the S3 store holds text at the end. None without that store."""
+    accounts: Accounts | None = None
 
 
 def read_json_lines(path):

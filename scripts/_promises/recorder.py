@@ -1,6 +1,7 @@
 """Makes calls, with plain HTTP or the OpenAI SDK, and records what each one receives."""
 
 import contextlib
+import itertools
 import json
 import string
 import time
@@ -11,15 +12,19 @@ import httpx2
 import openai
 
 from .deployment import API_KEYS, MODEL
-from .record import CHAT_PATH, CLOSED_BY_CLIENT, FINAL_CODES, Call, Request
+from .record import CHAT_PATH, CLOSED_BY_CLIENT, FINAL_CODES, Call, Exchange, Request
 
 FIRST_PROMPT_TOKENS = 10
+FIRST_LABEL = 100_000
+"""Exceeds every prompt size, so that both can identify a generation."""
 PROMPT_ALPHABET = string.ascii_lowercase + " " * 6
 # A silent stream gets a keep-alive comment within 10 s.
 CALL_TIMEOUT = aiohttp.ClientTimeout(sock_connect=5, sock_read=20)
 
 
 def build_body(request):
+    if "conversation" in request.fields:
+        return {"model": MODEL, "fake_output_tokens": request.output_tokens} | request.fields
     prompt = f"{request.prompt_tokens:07d} " + "abc " * (request.prompt_tokens - 2)
     if request.prompt_seed:
         letters = Random(request.prompt_seed).choices(PROMPT_ALPHABET, k=4 * request.prompt_tokens)
@@ -113,6 +118,7 @@ class Recorder:
     def __init__(self, deployment, session, random):
         self.deployment, self.session, self.random = deployment, session, random
         self.requests = deployment.record.requests
+        self.accounts, self.labels = deployment.record.accounts, itertools.count(FIRST_LABEL)
         base_url = f"{deployment.get_url('haproxy')}/v1"
         self._sdk = openai.AsyncOpenAI(base_url=base_url, api_key="unset", timeout=30)
         _ = self._sdk.chat.completions  # Its lazy import would otherwise delay the first calls.
@@ -170,6 +176,22 @@ class Recorder:
                 elif response.content_type == "application/json":
                     record_payload(call, await response.json())
         return call
+
+    async def send_exchange(self, log, operation, api_key, route, headers=None, **options):
+        """Send `route`, which is `METHOD PATH`, to any router, and append the call to `log`."""
+        router, (method, path) = self.random.choice(self.deployment.routers), route.split()
+        log.append(exchange := Exchange(operation, router, time.time()))
+        headers = {"Authorization": f"Bearer {api_key}"} | (headers or {})
+        url = self.deployment.get_url(router) + path
+        with contextlib.suppress(aiohttp.ClientError, TimeoutError):
+            async with self.session.request(
+                method, url, headers=headers, timeout=CALL_TIMEOUT, **options
+            ) as response:
+                is_json = response.content_type == "application/json"
+                exchange.body = await (response.json() if is_json else response.text())
+                exchange.status = response.status
+        exchange.end = time.time()
+        return exchange
 
     async def stream_with_sdk(self, request, max_retries):
         request.sdk_retries = max_retries

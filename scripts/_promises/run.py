@@ -11,10 +11,10 @@ from random import Random
 import aiohttp
 import msgspec
 
-from . import clients
+from . import account_clients, clients
 from .deployment import Deployment
 from .faults import Injector, run_program
-from .record import Record
+from .record import Accounts, Record
 from .recorder import Recorder
 from .s3_store import run_s3_store
 from .scenarios import SCENARIOS
@@ -59,9 +59,13 @@ async def record_scenario(scenario, injector, recorder):
     recorder.record_expectation("service resumes", "completed" in outcomes, outcomes)
     await recorder.deployment.run_command("usage export usage.jsonl")
     await fetch_outcomes(recorder)
+    if scenario.has_accounts:
+        await account_clients.read_stored_data(recorder)
     await asyncio.sleep(JOURNAL_RETENTION_S if scenario.has_s3_store else USAGE_DELAY_S)
     await fetch_outcomes(recorder)
     await recorder.deployment.run_command("usage export usage.jsonl")
+    if scenario.has_accounts:
+        await account_clients.read_totals(recorder)
     if scenario.has_s3_store:
         await recorder.deployment.s3_store.record_content(recorder.deployment.record)
 
@@ -72,6 +76,7 @@ async def main(name, seed, directory):
     gc.disable()  # A collection would add its pause to the recorded latencies.
     await run_program("ip", "link", "set", "lo", "up")
     scenario, record = SCENARIOS[name], Record()
+    record.accounts = Accounts() if scenario.has_accounts else None
     deployment = Deployment(Path(directory), record, scenario.metros)
     connector = aiohttp.TCPConnector(limit=0, force_close=True)
     try:

@@ -19,6 +19,10 @@ from tests.support.s3 import run_s3_server, serve_s3_proxy
 FAULT_PROBABILITY = 0.03
 """Of a 503, and of a lost reply."""
 STEP_TIMEOUT_S = 90
+DIRECTORIES = (
+    *("log", "outcomes", "index", "erased", "erasing", "conversations", "batches", "usage"),
+    *("ranges", "totals", "daily-totals", "tenant-rows", "parquet", "ledger", "registry", "claims"),
+)
 ZSTD_MAGIC = b"\x28\xb5\x2f\xfd"
 FIRST_TOKEN = re.compile(rb"([0-9a-f]{12})\.0 ")
 
@@ -69,7 +73,7 @@ class S3Store:
     async def record_content(self, record):
         """Search every object for a generation's first token, also inside zstd frames."""
         client, record.stored_runs = S3ObjectStore(self._config), set()
-        for directory in ("outcomes", "log", "index", "erased", "erasing", "claims"):
+        for directory in DIRECTORIES:
             after = ""
             while infos := await client.list_objects(directory, after):
                 for info in infos:

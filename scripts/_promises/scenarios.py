@@ -5,9 +5,10 @@ import contextlib
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, replace
+from functools import partial
 from random import Random
 
-from . import archive_faults, clients, conditions
+from . import account_clients, archive_faults, clients, conditions
 from .deployment import FULL_WATTS, Metro, list_home_services
 
 RANDOM_DURATION_S = 60
@@ -218,6 +219,30 @@ async def fail_owning_routers(injector, recorder):
     await asyncio.sleep(6)
 
 
+async def fail_sites(injector, recorder):
+    """A site is every process of one metro. Each metro holds files and conversations."""
+    deployment = injector.deployment
+    entry, large, small = deployment.metros
+    stop_store = partial(archive_faults.stop_store, injector, deployment.routers)
+
+    def list_site_services(metro):
+        home_services = [name for home in metro.homes for name in list_home_services(home)]
+        return [*metro.routers, *metro.replicas, metro.standby, *home_services]
+
+    for router in entry.routers:
+        await injector.kill_services([router], 1, "router: killed beside a standby")
+        await asyncio.sleep(16)
+    for faults in (
+        [injector.kill_services(list_site_services(large), 10)],
+        [stop_store(15)],
+        [injector.partition_services(small.routers + small.replicas + small.homes, 10)],
+        [injector.kill_services(list_site_services(entry), 5), stop_store(10, is_silent=True)],
+        [injector.pause_services(large.routers, 6)],
+    ):
+        await asyncio.gather(*faults)
+        await asyncio.sleep(12)
+
+
 @dataclass(frozen=True)
 class Scenario:
     metros: tuple[Metro, ...]
@@ -225,6 +250,8 @@ class Scenario:
     loads: tuple = ((clients.MIXED_BEHAVIOURS, 12),)
     """Pairs of behaviours and their rate per second."""
     has_s3_store: bool = False
+    has_accounts: bool = False
+    """Adds prices, limits, admin keys and a standby for each metro."""
 
 
 ONE_METRO = (Metro("denver", 3, 3, 5),)
@@ -238,6 +265,7 @@ ONE_URL = (
     Metro("medium", 2, 1, 3),
     Metro("small", 2, 1, 2),
 )
+THREE_SITES = (Metro("entry", 2, 1, 0), Metro("large", 2, 3, 4), Metro("small", 2, 1, 2))
 SDK_LOADS = (([clients.read_sdk_stream], 12), (clients.MIXED_BEHAVIOURS, 3))
 KEYED_LOADS = (([clients.repeat_sdk_key], 4), (clients.MIXED_BEHAVIOURS, 8))
 HEAVY_LOADS = ((clients.MIXED_BEHAVIOURS, 25),)
@@ -246,6 +274,16 @@ VICTIM_LOADS = (([clients.read_stream], 2), (clients.MIXED_BEHAVIOURS, 2))
 CACHE_LOADS = (*LIGHT_LOADS, ([clients.share_prompt_with_other_tenant], 0.3))
 REVISITING_LOADS = (*LIGHT_LOADS, ([clients.revisit_outcome], 4))
 ARCHIVE_LOADS = ((clients.MIXED_BEHAVIOURS, 6), ([clients.revisit_earlier_request], 4))
+ACCOUNT_LOADS = (
+    *LIGHT_LOADS,
+    ([clients.read_sdk_stream], 4),
+    ([account_clients.run_batch], 0.2),
+    ([account_clients.write_conversation], 0.6),
+    ([account_clients.query_usage], 0.5),
+    ([account_clients.create_and_revoke_key], 0.15),
+    ([account_clients.exceed_rate_limit], 3),
+    ([account_clients.exceed_spend_limit], 2),
+)
 ALL_FAULTS = (fail_random_router, fail_random_replica, fail_random_home, reclaim_random_home)
 SCENARIOS = {
     "random": Scenario(ONE_METRO, repeat_faults(*ALL_FAULTS, interrupt_export)),
@@ -313,4 +351,15 @@ SCENARIOS = {
         ONE_URL, repeat_faults(interrupt_router, interrupt_router, set_random_weights), HEAVY_LOADS
     ),
     "forwarding-overload": Scenario(ONE_URL, overload_fleet, VICTIM_LOADS),
+    **{
+        f"accounts-{name}": Scenario(
+            THREE_SITES, inject_faults, ACCOUNT_LOADS, has_s3_store=True, has_accounts=True
+        )
+        for name, inject_faults in {
+            "sites": fail_sites,
+            "random": repeat_faults(
+                *ALL_FAULTS, archive_faults.fail_random_store_path, interrupt_export
+            ),
+        }.items()
+    },
 }

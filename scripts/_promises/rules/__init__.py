@@ -1,6 +1,6 @@
 """The promises, as rules over a run's evidence. Each exception is a condition from the docs."""
 
-from . import admission, billing, outcomes, power
+from . import accounts, admission, batches, billing, conversations, outcomes, power
 
 RUN_CHECKS = (
     power.check_leases,
@@ -8,6 +8,17 @@ RUN_CHECKS = (
     admission.check_crashes,
     billing.check_unknown_bills,
     outcomes.check_stored_text,
+)
+ACCOUNT_CHECKS = (
+    accounts.check_costs,
+    accounts.check_totals,
+    accounts.check_usage_queries,
+    accounts.check_payouts,
+    accounts.check_rate_limit,
+    accounts.check_spend_limit,
+    accounts.check_keys,
+    batches.check_batches,
+    conversations.check_conversations,
 )
 REQUEST_CHECKS = (
     admission.check_admission,
@@ -32,7 +43,7 @@ def apply_rules(verdicts, evidence):
     verdicts.check_rule("processes run and recover", not record.failures, *record.failures)
     for expectation in record.expectations:
         verdicts.check_rule(*expectation)
-    for check in RUN_CHECKS:
+    for check in RUN_CHECKS + (ACCOUNT_CHECKS if record.accounts else ()):
         check(verdicts, evidence)
     for request in record.requests:
         for check in REQUEST_CHECKS:

@@ -1,10 +1,9 @@
 """The billing rule, over the usage export."""
 
-import itertools
 from collections import Counter
 from functools import partial
 
-from _promises.deployment import ENGINE
+from _promises.deployment import BATCH_TENANT, CONVERSATION_TENANT, ENGINE
 from _promises.record import CLOSED_BY_CLIENT
 
 from .common import CALL_PROCESSES, READER_TIMEOUT_S, TRANSIT_S, get_label
@@ -96,8 +95,10 @@ def check_unknown_bills(verdicts, evidence):
     unanswered = {
         request.prompt_tokens for request in requests if may_be_billed_unseen(evidence, request)
     }
-    for row in itertools.chain(*evidence.usage.values()):
-        if row["request_id"] not in id_counts:
+    # The rules for batches and conversations check each row of their tenants.
+    other_tenants = (BATCH_TENANT, CONVERSATION_TENANT) if evidence.record.accounts else ()
+    for row in evidence.list_usage_rows():
+        if row["request_id"] not in id_counts and row["tenant"] not in other_tenants:
             is_billed = row["prompt_tokens"] or row["completion_tokens"]
             tolerance = row["is_estimated"] * (10 + row["prompt_tokens"] / 20)
             is_unanswered = any(

@@ -1,5 +1,7 @@
 """What several groups of rules share."""
 
+import math
+
 TRANSIT_S = 0.1
 """For a call's way to and from the router."""
 RECOVERY_S = 15
@@ -17,3 +19,21 @@ def get_label(request):
 
 def is_flex(request):
     return request.fields.get("service_tier") == "flex"
+
+
+def build_expected_text(run_name, token_count):
+    return "".join(f"{run_name}.{index} " for index in range(token_count))
+
+
+def find_deletion_times(exchanges):
+    """Return when the first of a delete's `exchanges` started, and when the last confirmed it.
+
+    A 404 confirms it too, because a delete that has lost its reply can have taken effect.
+    """
+    if not exchanges:
+        return math.inf, math.inf
+    return exchanges[0].start, exchanges[-1].end if exchanges[-1].status in (
+        200,
+        404,
+        410,
+    ) else math.inf

@@ -13,6 +13,7 @@ from .common import (
     READER_TIMEOUT_S,
     RECOVERY_S,
     TRANSIT_S,
+    build_expected_text,
     get_label,
     is_flex,
 )
@@ -114,7 +115,7 @@ def check_text(verdicts, evidence, request):
             continue
         name = call.text.partition(".")[0]
         token_count = request.output_tokens if call in completions else call.text.count(" ")
-        expected = "".join(f"{name}.{index} " for index in range(token_count))
+        expected = build_expected_text(name, token_count)
         verdicts.check_rule(
             "P2 no splice", call.text == expected and len(call.attempts) == 1, label, call.operation
         )
