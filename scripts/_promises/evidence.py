@@ -14,12 +14,12 @@ class Generation:
     home: str
     start: float
     was_queued: bool
-    prompt_tokens: int
     active_times: list[float] = field(default_factory=list)
     """The times of the engine's log records during this generation, at most 0.1 s apart."""
     was_cancelled_in_prefill: bool = False
     has_stopped: bool = False
     """False if its engine was killed."""
+    prompt_tokens: int = 0
 
 
 class Evidence:
@@ -53,9 +53,8 @@ class Evidence:
             if event == "boot":
                 active.clear()
             elif event == "start":
-                active[row["run"]] = generation = Generation(
-                    row["run"], home, time_s, row.get("queued", False), row["prompt_tokens"]
-                )
+                generation = Generation(row["run"], home, time_s, row.get("queued", False))
+                active[row["run"]], generation.prompt_tokens = generation, row["prompt_tokens"]
                 self.generations[int(row.get("user") or row["prompt_tokens"])].append(generation)
             elif event == "stop":
                 generation = active.pop(row["run"])

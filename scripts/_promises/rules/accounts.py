@@ -101,13 +101,10 @@ def check_payouts(verdicts, evidence):
             verdicts.check_rule("home is paid", paid or not billed, *details)
 
 
-def list_submits(evidence, tenant):
-    return [each.calls[0] for each in evidence.record.requests if each.tenant == tenant]
-
-
 def check_rate_limit(verdicts, evidence):
     """Each side of a partition has the limit, and each failure can admit two bursts (K248)."""
-    calls, burst_size = list_submits(evidence, RATE_TENANT), RATE_LIMIT_PER_S + 1
+    calls = [each.calls[0] for each in evidence.record.requests if each.tenant == RATE_TENANT]
+    burst_size = RATE_LIMIT_PER_S + 1
     start, end = calls[0].start, calls[-1].start
     faults = evidence.list_server_faults(start, end)
     partitioned_s = sum(each.end - each.start for each in faults if each.kind == "partition")

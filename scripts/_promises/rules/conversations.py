@@ -19,7 +19,6 @@ TURN_CHECKS = (
     outcomes.check_text,
     outcomes.check_erasure,
     outcomes.check_duplicates,
-    billing.check_bill,
 )
 
 
@@ -136,6 +135,9 @@ def check_turn(verdicts, evidence, conversation, addition):
         calls.append(Call("delete", "", started_at, end=confirmed_at, status=200))
     for check in TURN_CHECKS:
         check(verdicts, evidence, replace(turn, calls=calls))
+    # An ID in a 503 is no acknowledgement. Such a turn's bill can stay open for its retention.
+    if evidence.usage[turn.get_id()] or any(call.status == 200 for call in turn.calls):
+        billing.check_bill(verdicts, evidence, turn)
 
 
 def check_prompt(verdicts, evidence, conversation, addition):
