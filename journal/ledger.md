@@ -25,7 +25,8 @@ One router does that every five minutes, and more often while someone reads. Row
 | The router's limit without margins | Tried. Without a tokenizer it counted 18,010 tokens for the fake engine's 1,200, because that estimate must never be too low |
 | The tokenizer's count, or else words | Chosen. It is independent of the claim, and errs low |
 
-Tokens are recorded after the outcome's fenced commit, so an adoption cannot repeat them. Lost and preempted attempts earn nothing: a home could send one token, report a preemption, and be paid for the prompt.
+Tokens were first recorded at the outcome's commit, which paid for answers that nobody was billed for ([K1101](bugs/K1101.md)).
+Now the bill carries the router's counts, and the archiver that applies a usage record pays the lower of the two. Its write is conditional, so no other archiver repeats the pay. Lost and preempted attempts earn nothing: a home could send one token, report a preemption, and be paid for the prompt.
 
 ## Availability
 
@@ -87,7 +88,7 @@ Every 30 s, each router writes its observations to `ledger/METRO/` in the object
 
 | Fault | Doubled | Lost |
 |---|---|---|
-| A router is killed | Nothing | Its last 30 s of tokens. For the homes that it sampled, about 45 s of availability, and up to 90 s while 1,200 homes are probed again |
+| A router is killed | Nothing | If it archives, the metro's last 30 s of tokens. For the homes that it sampled, about 45 s of availability, and up to 90 s while 1,200 homes are probed again |
 | The object store is down | Nothing | Nothing, until a router has queued 64 MiB, about 18 hours for 1,200 homes. `LedgerNotWritten` fires |
 | A router is killed or stopped while the store is down | Nothing | Also what it has queued |
 | Several routers merge at once | Nothing | Nothing |

@@ -11,11 +11,12 @@ import pytest
 from click.testing import CliRunner
 from msgspec.structs import replace
 
-from hearthline.billing.bills import RESUME_HOLD_S, Bill, advance_bill
+from hearthline.billing.bills import RESUME_HOLD_S, Bill, advance_bill, compute_payment
 from hearthline.billing.usage import (
     BillingCondition,
     Delivery,
     OutcomeSummary,
+    PayableWork,
     UsageRecord,
     compute_usage,
 )
@@ -58,6 +59,24 @@ def run_bill(summary, timed_deliveries):
             records.append(record)
     assert bill is None
     return [record for record in records if record]
+
+
+def test_pay_is_the_lower_of_the_bill_and_the_work():
+    rng = random.Random(1)
+    for _ in range(2000):
+        work = PayableWork("denver", 0, rng.randrange(60), rng.randrange(200))
+        bill = Bill(replace(draw_summary(rng), work=work), CLOSES_S)
+        records, payments = [], []
+        for time_s in (*sorted(rng.sample([0, 29, 31, 70, 3000], rng.randrange(5))), CLOSES_S):
+            if bill:
+                next_bill, record = advance_bill(bill, draw_delivery(rng), time_s)
+                records.append(record)
+                payments += filter(None, [record and compute_payment(bill, record)])
+                bill = next_bill
+        prompt_count, completion_count, *_ = sum_counts(records)
+        assert sum(p.work.prompt_tokens for p in payments) == min(prompt_count, work.prompt_tokens)
+        paid_count = sum(p.work.completion_tokens for p in payments)
+        assert paid_count == min(completion_count, work.completion_tokens)
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -6,11 +6,12 @@ from unittest.mock import Mock
 
 import pytest
 
+from hearthline.billing.bills import Payment
+from hearthline.billing.usage import PayableWork
 from hearthline.journal.sessions import Member
 from hearthline.ledger.records import format_month
 from hearthline.ledger.store import LedgerStore
 from hearthline.objects.interface import ObjectStoreUnavailableError
-from hearthline.protocol.events import TokenCounts
 from hearthline.router.admin.summaries import LostStreams
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.ledger import service
@@ -75,8 +76,8 @@ async def run_router(objects, duration_s, *, is_killed):
     runtime.spawn_task(ledger.run())
     await asyncio.sleep(0.5)
     for _ in range(duration_s):
-        attempt = SimpleNamespace(node=node, gpu_index=0, output_bytes=1, ended_at=get_time())
-        ledger.recorder.record_tokens(attempt, "model", TokenCounts(0, 1))
+        work = PayableWork("denver", 0, 0, 1)
+        ledger.recorder.record_payment(Payment(node.node_id, "model", get_time(), work))
         await asyncio.sleep(1)
     if not is_killed:
         await ledger.stop()

@@ -73,11 +73,6 @@ def test_work_through_every_router_counts_once(cluster, tmp_path):
     started_at = time.monotonic()
     run_streams(cluster, [EAST_INDEX, SECOND_EAST_INDEX, WEST_INDEX, ENTRY_INDEX] * 2)
     wall_s = time.monotonic() - started_at
-    report = wait_until(lambda: sum_column(r := read_report(cluster), "attempts") == 8 and r)
-    assert sum_column(report, "completion_tokens") == 8 * OUTPUT_TOKENS
-    assert all(float(row["busy_s"]) <= wall_s + 0.2 for row in report.values())
-    assert sum_column(report, "busy_s") > 1
-    assert sum_column(report, "energy_wh") > 0
     path = tmp_path / "usage.jsonl"
 
     def export_records():
@@ -85,6 +80,13 @@ def test_work_through_every_router_counts_once(cluster, tmp_path):
         return len(lines := path.read_text().splitlines()) == 8 and list(map(json.loads, lines))
 
     gpu_s = sum(record["gpu_ms"] for record in wait_until(export_records, interval_s=0.5)) / 1000
+    # The archiver pays for a usage record just after it has written it.
+    wait_until(lambda: sum_column(read_report(cluster), "completion_tokens") >= 8 * OUTPUT_TOKENS)
+    report = wait_until(lambda: sum_column(r := read_report(cluster), "attempts") == 8 and r)
+    assert sum_column(report, "completion_tokens") == 8 * OUTPUT_TOKENS
+    assert all(float(row["busy_s"]) <= wall_s + 0.2 for row in report.values())
+    assert sum_column(report, "busy_s") > 1
+    assert sum_column(report, "energy_wh") > 0
     assert gpu_s == pytest.approx(float(sum_column(report, "busy_s")), rel=0.25)
     assert {row["pay_usd"] for row in report.values()} == {""}
     for router in cluster.description.routers:

@@ -106,5 +106,4 @@ async def test_recounts_resume_after_the_worker_was_killed(count_tokens, monkeyp
 
 def test_padded_output_is_paid_only_up_to_the_context():
     recounter = Recounter(Mock(entries={"m": Model(context_tokens=8192)}), Mock())
-    total = UsageRecord("req", "tenant", "m", "node", 0.0, "completed", 150, 1 << 20)
-    assert recounter.limit_pay(TokenCounts(100, 1 << 20), total) == TokenCounts(100, 8192)
+    assert recounter.limit_pay(TokenCounts(100, 1 << 20), "m") == TokenCounts(100, 8192)

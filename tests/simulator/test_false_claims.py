@@ -13,6 +13,47 @@ from tests.support.simulator import METRO, create_cluster, make_call, submit_req
 SANITIZE_USAGE = "hearthline.router.requests.attempt.sanitize_usage"
 
 
+def attach_recorder(cluster):
+    """Give every router one recorder, since any of them can archive."""
+    fleets = [each.router.fleet for each in cluster.routers.values()]
+    recorder = Recorder(METRO, fleets[0], cluster.runtime)
+    for fleet in fleets:
+        fleet.observer = recorder
+    return recorder
+
+
+def take_paid_counts(recorder):
+    rows = [row for delta in recorder.take_deltas().values() for row in delta.gpus.values()]
+    counts = [item for row in rows for item in row.counts.items()]
+    prefixes = "prompt_tokens:", "completion_tokens:"
+    return [sum(n for name, n in counts if name.startswith(prefix)) for prefix in prefixes]
+
+
+def test_home_is_paid_for_a_closed_stream_only_as_its_client_receives_it():
+    cluster = create_cluster()
+    router_id = next(iter(cluster.routers.values())).host.name
+
+    async def compare_pay_and_bills():
+        await cluster.wait_until_ready()
+        recorder = attach_recorder(cluster)
+        submission = asyncio.ensure_future(
+            submit_request(cluster, router_id, 900, idempotency_key="key")
+        )
+        await asyncio.sleep(1)
+        submission.cancel()
+        await asyncio.sleep(90)
+        (first,) = list_written_usage(cluster, METRO)
+        _, paid_count = take_paid_counts(recorder)
+        assert first.status == "completed"
+        assert 0 < paid_count <= first.completion_tokens < 200
+        await submit_request(cluster, router_id, 900, idempotency_key="key")
+        await asyncio.sleep(10)
+        prompt_count, further_count = take_paid_counts(recorder)
+        assert (prompt_count, paid_count + further_count) == (0, 900)
+
+    cluster.scheduler.run(compare_pay_and_bills())
+
+
 @pytest.mark.parametrize("claim", [TokenCounts(0, 0), TokenCounts(7, 3)])
 def test_home_is_not_paid_for_tokens_that_it_has_kept_off_the_bill(monkeypatch, claim):
     monkeypatch.setattr(SANITIZE_USAGE, lambda _: claim)
@@ -21,15 +62,10 @@ def test_home_is_not_paid_for_tokens_that_it_has_kept_off_the_bill(monkeypatch, 
 
     async def read_paid_counts():
         await cluster.wait_until_ready()
-        recorder = Recorder(METRO, owner.router.fleet, cluster.runtime)
-        owner.router.fleet.observer = recorder
-        for node in owner.router.fleet.nodes.values():
-            node.observer = recorder
+        recorder = attach_recorder(cluster)
         await submit_request(cluster, owner.host.name)
         await asyncio.sleep(6)
-        (delta,) = recorder.take_deltas().values()
-        (row,) = delta.gpus.values()
-        return [count for name, count in row.counts.items() if "_tokens:" in name]
+        return take_paid_counts(recorder)
 
     paid_counts = cluster.scheduler.run(read_paid_counts())
     (usage,) = list_written_usage(cluster, METRO)

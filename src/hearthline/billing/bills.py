@@ -14,6 +14,7 @@ from hearthline.billing.usage import (
     NEVER_FETCHED_STATUS,
     Delivery,
     OutcomeSummary,
+    PayableWork,
     UsageRecord,
     compute_usage,
 )
@@ -45,6 +46,15 @@ class BillStep(NamedTuple):
     record: UsageRecord | None = None
 
 
+class Payment(msgspec.Struct, frozen=True, array_like=True):
+    """The tokens that one usage record adds to a home's pay."""
+
+    node_id: str
+    model: str
+    finished_at: float
+    work: PayableWork
+
+
 def advance_bill(bill: Bill, delivery: Delivery, time_s: float) -> BillStep:
     """Add `delivery` to `bill`, and return the record that is due at `time_s`."""
     summary, bill = bill.summary, replace(bill, delivery=bill.delivery.merge(delivery))
@@ -59,6 +69,26 @@ def advance_bill(bill: Bill, delivery: Delivery, time_s: float) -> BillStep:
     if bill.hold_ends_journal_s is None and (usage or not summary.is_completion):
         bill = replace(bill, hold_ends_journal_s=time_s + RESUME_HOLD_S)
     return BillStep(bill)
+
+
+def compute_payment(bill: Bill, record: UsageRecord) -> Payment | None:
+    """Return the pay for `record`, which `advance_bill` has returned for `bill`.
+
+    A home is paid only for billed tokens. Otherwise its owner could order an answer, leave it
+    unread or have the home claim no tokens, and be paid for it.
+    """
+    if not ((work := bill.summary.work) and record.node_id):
+        return None
+    prompt_tokens, completion_tokens = work.prompt_tokens, work.completion_tokens
+    if first_record := bill.first_record:
+        prompt_tokens = max(0, prompt_tokens - first_record.prompt_tokens)
+        completion_tokens = max(0, completion_tokens - first_record.completion_tokens)
+    prompt_tokens = min(prompt_tokens, record.prompt_tokens)
+    completion_tokens = min(completion_tokens, record.completion_tokens)
+    if not (prompt_tokens or completion_tokens):
+        return None
+    work = PayableWork(work.metro, work.gpu_index, prompt_tokens, completion_tokens)
+    return Payment(record.node_id, record.model, record.finished_at, work)
 
 
 def _build_first_record(bill: Bill, usage: UsageRecord | None) -> UsageRecord:

@@ -70,6 +70,16 @@ class BillingCondition(enum.IntEnum):
     TOKENS = 2
 
 
+class PayableWork(msgspec.Struct, frozen=True, array_like=True):
+    """The most tokens for which the home of the last attempt is paid, by the router's count."""
+
+    metro: str
+    """The home's metro, which can be a neighbour of the request's."""
+    gpu_index: int
+    prompt_tokens: int
+    completion_tokens: int
+
+
 class OutcomeSummary(msgspec.Struct, frozen=True, omit_defaults=True):
     """The part of an outcome that its usage depends on. It has no text."""
 
@@ -86,6 +96,8 @@ class OutcomeSummary(msgspec.Struct, frozen=True, omit_defaults=True):
     """
     rates: Rates | None = None
     """None for a model without a price. `total` has no cost: `compute_usage` adds it."""
+    work: PayableWork | None = None
+    """None if no home is paid."""
 
     @property
     def is_completion(self) -> bool:

@@ -22,6 +22,7 @@ from hearthline.archive.encoding import DamagedObjectError, decode_object, encod
 from hearthline.archive.log import LogEntry
 from hearthline.archive.markers import repeat_erasure
 from hearthline.archive.segments import Location, Segment, parse_expiry_s, plan_segments
+from hearthline.billing.bills import Payment
 from hearthline.billing.usage import LOST_STATUS
 from hearthline.journal.archive_position import ArchivePosition, JournalView, read_journal_view
 from hearthline.journal.config import Retention
@@ -76,12 +77,22 @@ class JournalUpdate(Stored, frozen=True):
     """The IDs of a backup's requests whose outcomes the archive has already, or has had."""
     removal_s: float = 0.0
     """The journal time from which the entry's outcomes may leave the journal."""
+    payments: list[Payment] = []
+    """The homes' pay for the entry's usage."""
 
 
 class Archiver:
     def __init__(
-        self, metro: str, runtime: Runtime, store: Store, objects: ObjectStore, retention: Retention
+        self,
+        metro: str,
+        runtime: Runtime,
+        store: Store,
+        objects: ObjectStore,
+        retention: Retention,
+        record_payments: Callable[[list[Payment]], None] = lambda _: None,
     ) -> None:
+        """Of all archivers, at most one calls `record_payments` for a log entry."""
+        self._record_payments = record_payments
         self._metro = metro
         self._runtime = runtime
         self._store = store
@@ -98,7 +109,10 @@ class Archiver:
         if view.is_migrating:
             return
         name = view.position.archive_name if view.position else self._metro
-        run = _Pass(self._runtime, self._store, Archive(self._objects, name), self._retention, view)
+        archive = Archive(self._objects, name)
+        run = _Pass(
+            self._runtime, self._store, archive, self._retention, view, self._record_payments
+        )
         was_interrupted, self._is_interrupted = self._is_interrupted, True
         if not view.is_current:
             self._positions.clear()
@@ -138,7 +152,9 @@ class _Pass:
         archive: Archive,
         retention: Retention,
         view: JournalView,
+        record_payments: Callable[[list[Payment]], None],
     ) -> None:
+        self._record_payments = record_payments
         self._runtime = runtime
         self._store = store
         self._archive = archive
@@ -271,6 +287,7 @@ class _Pass:
             plan.text_expiries,
             [each for each in discarded_ids if requests[each].is_new],
             self._view.time_s + min(JOURNAL_RETENTION_S, retention_s),
+            plan.payments,
         )
         return replace(
             self._build_entry(time_s),
@@ -351,6 +368,8 @@ class _Pass:
             archived_journal_s=update.time_s,
             index_due_s=index_due_s,
         )
+        if self._view.is_current:  # A restored journal repeats entries that were paid.
+            self._record_payments(update.payments)
 
     async def _upload_segments(
         self, segments: Sequence[Segment], is_logged: Callable[[], Awaitable[bool]] | None = None

@@ -12,7 +12,7 @@ from typing import NamedTuple, Protocol, TypeAlias
 
 from hearthline.archive.concurrency import map_concurrently
 from hearthline.archive.log import KeyEvidence
-from hearthline.billing.bills import RESUME_HOLD_S, Bill, advance_bill
+from hearthline.billing.bills import RESUME_HOLD_S, Bill, Payment, advance_bill, compute_payment
 from hearthline.billing.usage import Delivery, OutcomeSummary, UsageRecord
 from hearthline.store import keys
 from hearthline.store.corruption import decode_entry
@@ -96,6 +96,7 @@ class QueuedRequest(NamedTuple):
 class BillPlan(NamedTuple):
     update: BillUpdate
     usage: list[UsageRecord]
+    payments: list[Payment]
     new_outcomes: dict[str, NewOutcome]
     text_expiries: dict[int, list[str]]
     """The new outcomes whose `TEXT` key no delivery has given an expiry, by journal time."""
@@ -178,7 +179,7 @@ def plan_bill_update(
 
     Those of `discarded_ids` close without a record.
     """
-    plan = BillPlan(BillUpdate(page.keys, dict.fromkeys(discarded_ids)), [], {}, {})
+    plan = BillPlan(BillUpdate(page.keys, dict.fromkeys(discarded_ids)), [], [], {}, {})
     for request_id, (stored, _, early_delivery, is_unfinished) in requests.items():
         delivery = (early_delivery or _NO_DELIVERY).merge(page.deliveries[request_id])
         if is_unfinished and not stored:
@@ -214,6 +215,8 @@ def _plan_bill(
     is_batch_line = bool(stored.bill.summary.total.batch_id)
     if record and (record.has_counts or not is_batch_line):  # A line can take several requests.
         plan.usage.append(record)
+        if payment := compute_payment(stored.bill, record):
+            plan.payments.append(payment)
     if new_outcome := stored.new_outcome:
         plan.new_outcomes[request_id] = new_outcome
         if new_outcome.has_text_key and (is_batch_line or not delivery.is_complete):

@@ -9,6 +9,7 @@ from hearthline.archive import janitor
 from hearthline.archive.archive import INDEX_MARGIN_S
 from hearthline.archive.totals import Totals
 from hearthline.archive.usage import read_acknowledged_number
+from hearthline.billing.bills import Payment
 from hearthline.journal.archive_position import open_archive, read_journal_view
 from hearthline.journal.archiver import Archiver, FencedError
 from hearthline.journal.checked_store import CheckedStore
@@ -45,6 +46,7 @@ class JournalMaintenance:
         outcomes: OutcomeStore,
         store: Store,
         objects: ObjectStore,
+        record_payments: Callable[[list[Payment]], None],
     ) -> None:
         self._membership = membership
         self._outcomes = outcomes
@@ -53,7 +55,9 @@ class JournalMaintenance:
         self._runtime = runtime
         self._clock = JournalClock(store, membership.journal_state, runtime)
         metro = membership.journal_state.metro
-        self._archiver = Archiver(metro, runtime, store, objects, outcomes.retention)
+        self._archiver = Archiver(
+            metro, runtime, store, objects, outcomes.retention, record_payments
+        )
         self._archive_error: str | None = None
         """Empty after a successful pass, and None before the first pass."""
         self._is_archive_behind = False

@@ -5,9 +5,9 @@ import math
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple, Protocol, TypeAlias
 
+from hearthline.billing.bills import Payment
 from hearthline.protocol.capabilities import CAPABILITIES_OF_0_8_0, Capability
 from hearthline.protocol.errors import ProtocolError
-from hearthline.protocol.events import TokenCounts
 from hearthline.protocol.grants import compress_grant
 from hearthline.protocol.link import Link, Message
 from hearthline.protocol.messages import (
@@ -66,8 +66,8 @@ class WorkObserver(Protocol):
     def record_attempt(self, attempt: Any, result: Any) -> None:
         """Record an attempt that has ended at this router, with the argument of `Attempt.end`."""
 
-    def record_tokens(self, attempt: Any, model: str, counts: TokenCounts) -> None:
-        """Record the router's own `counts` of an attempt whose outcome is committed."""
+    def record_payment(self, payment: Payment) -> None:
+        """Record tokens that have been billed. Any router of the metro may have relayed them."""
 
 
 class PollerListener(Protocol):

@@ -6,9 +6,16 @@ from collections.abc import Awaitable
 
 import msgspec
 
+from hearthline.billing.bills import Payment
 from hearthline.billing.totals import HOUR_S
-from hearthline.ledger.records import TICKS_PER_HOUR, TICKS_PER_S, Delta, GpuHour, add_interval
-from hearthline.protocol.events import TokenCounts
+from hearthline.ledger.records import (
+    TICKS_PER_HOUR,
+    TICKS_PER_S,
+    Delta,
+    GpuHour,
+    add_counts,
+    add_interval,
+)
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.node_link import Gpu
 from hearthline.router.ledger.recent import HomeStatistics, RecentStatistics
@@ -52,7 +59,6 @@ class Recorder:
         self._runtime = runtime
         self._recent = RecentStatistics()
         self._attempts: list[_EndedAttempt] = []
-        self._token_counts: list[tuple[Gpu, float, str, TokenCounts]] = []
         self._deltas = defaultdict[tuple[str, int], Delta](Delta)
 
     def record_attempt(self, attempt: Attempt, result: Completed | AttemptLost | None) -> None:
@@ -74,9 +80,14 @@ class Recorder:
         if len(self._attempts) >= _BATCH_SIZE:
             self._add_batch()
 
-    def record_tokens(self, attempt: Attempt, model: str, counts: TokenCounts) -> None:
-        if attempt.output_bytes:
-            self._token_counts.append((_get_gpu(attempt), attempt.ended_at, model, counts))
+    def record_payment(self, payment: Payment) -> None:
+        work, hour = payment.work, int(payment.finished_at // HOUR_S)
+        rows = self._deltas[work.metro, hour].gpus
+        counts = {
+            f"prompt_tokens:{payment.model}": work.prompt_tokens,
+            f"completion_tokens:{payment.model}": work.completion_tokens,
+        }
+        add_counts(rows.setdefault((payment.node_id, work.gpu_index), GpuHour()).counts, counts)
 
     def record_availability(self, gpu: Gpu, duration_s: float, *, is_paid: bool) -> None:
         """Record that `gpu` was available for the last `duration_s`."""
@@ -110,14 +121,8 @@ class Recorder:
     def _add_batch(self) -> None:
         wall_offset_s = self._runtime.get_wall_time() - self._runtime.get_time()
         attempts, self._attempts = self._attempts, []
-        token_counts, self._token_counts = self._token_counts, []
         for attempt in attempts:
             self._add_attempt(attempt, wall_offset_s)
-        for gpu, ended_at, model, counts in token_counts:
-            sums = self._get_row(gpu, int((ended_at + wall_offset_s) // HOUR_S)).counts
-            prompt_name, completion_name = f"prompt_tokens:{model}", f"completion_tokens:{model}"
-            sums[prompt_name] = sums.get(prompt_name, 0) + counts.prompt_tokens
-            sums[completion_name] = sums.get(completion_name, 0) + counts.completion_tokens
 
     def _add_attempt(self, attempt: _EndedAttempt, wall_offset_s: float) -> None:
         node, ended_at, cause = attempt.gpu.node, attempt.ended_at, attempt.loss_cause
@@ -157,7 +162,8 @@ class Recorder:
     def _get_row(self, gpu: Gpu, hour: int) -> GpuHour:
         rows, key = self._deltas[gpu.node.link.peer.metro, hour].gpus, (gpu.node.node_id, gpu.index)
         if not (row := rows.get(key)):
-            row = rows[key] = GpuHour(watts=gpu.info.active_watts)
+            row = rows[key] = GpuHour()
+        row.watts = gpu.info.active_watts
         return row
 
 

@@ -8,7 +8,7 @@ from typing import Any, Protocol, TypeVar
 
 from msgspec.structs import replace
 
-from hearthline.billing.usage import OutcomeSummary, UsageRecord
+from hearthline.billing.usage import OutcomeSummary, PayableWork, UsageRecord
 from hearthline.journal.records import KeyStatus, Outcome
 from hearthline.journal.requests import ClaimWrite, VersionedRecord
 from hearthline.router import failures
@@ -209,6 +209,15 @@ class JournalEffects:
         dependencies, state = self.context.dependencies, self.context.state
         if recount:
             summary = limit_bill(summary, recount.limits)
+            if (attempt := self._attempts.current) and attempt.output_bytes:
+                counts = dependencies.recounter.limit_pay(recount.texts, outcome.info.model)
+                work = PayableWork(
+                    attempt.node.link.peer.metro,
+                    attempt.gpu_index or 0,  # An adopted attempt's GPU is unknown.
+                    counts.prompt_tokens,
+                    counts.completion_tokens,
+                )
+                summary = replace(summary, work=work)
         self.usage = summary.total
         send = functools.partial(
             dependencies.journal.finalize_request,
@@ -222,7 +231,7 @@ class JournalEffects:
             outcome,
             summary,
         )
-        self._start_write(send, functools.partial(self._handle_outcome, outcome, recount))
+        self._start_write(send, functools.partial(self._handle_outcome, outcome))
 
     def close(self) -> None:
         """Stop retrying the write, and remove the prompt from the tenant's journal share."""
@@ -263,11 +272,8 @@ class JournalEffects:
     def _handle_update(self, current: VersionedRecord) -> None:
         self.context.handle_event(events.Committed(current.revision))
 
-    def _handle_outcome(self, outcome: Outcome, recount: Recount | None, revision: int) -> None:
+    def _handle_outcome(self, outcome: Outcome, revision: int) -> None:
         self.outcome = outcome
-        if recount and self.usage and (attempt := self._attempts.current) and attempt.node.observer:
-            counts = self.context.dependencies.recounter.limit_pay(recount.texts, self.usage)
-            attempt.node.observer.record_tokens(attempt, outcome.info.model, counts)
         if outcome.info.reserved_tokens and self.usage and not was_refused(outcome):
             for listener in self.context.dependencies.usage_listeners:
                 listener(self.context.work, self.usage)

@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from hearthline.billing.usage import OutcomeSummary, UsageRecord
+from hearthline.billing.usage import OutcomeSummary
 from hearthline.journal.records import Prompt
 from hearthline.protocol.events import Event, TokenCounts, get_message_text
 from hearthline.router.catalogue import Catalogue
@@ -60,17 +60,12 @@ class Recounter:
         model = self._catalogue.entries.get(model_name)
         return model.tokenizer_path if model else None
 
-    def limit_pay(self, texts: TokenCounts, total: UsageRecord) -> TokenCounts:
-        """Return the tokens for which a home is paid: at most the request's `total` bill.
-
-        Otherwise a home could claim no tokens for its owner's requests, and be paid for them.
-        An output without `max_tokens` is paid only up to the model's context.
-        """
-        model = self._catalogue.entries.get(total.model)
-        output_tokens = min(texts.completion_tokens, total.completion_tokens)
-        if model and model.context_tokens:
-            output_tokens = min(output_tokens, model.context_tokens)
-        return TokenCounts(min(texts.prompt_tokens, total.prompt_tokens), output_tokens)
+    def limit_pay(self, texts: TokenCounts, model_name: str) -> TokenCounts:
+        """Return the most tokens to pay. An output is paid only up to the model's context."""
+        model = self._catalogue.entries.get(model_name)
+        if model and model.context_tokens and model.context_tokens < texts.completion_tokens:
+            return TokenCounts(texts.prompt_tokens, model.context_tokens)
+        return texts
 
     async def count_tokens(
         self, tokenizer_path: str, prompt: Prompt, events: Sequence[Event], is_priced: bool = False

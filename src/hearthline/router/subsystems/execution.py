@@ -43,7 +43,12 @@ class Execution:
             dependencies, self.requests, storage.peers, self.recovery
         )
         self._maintenance = JournalMaintenance(
-            storage.runtime, storage.membership, storage.journal, storage.store, storage.objects
+            storage.runtime,
+            storage.membership,
+            storage.journal,
+            storage.store,
+            storage.objects,
+            capacity.fleet.record_payments,
         )
         capacity.fleet.unclaimed_listeners.append(self.recovery.handle_unclaimed)
         storage.session_end_listeners.append(self.requests.release_all_requests)
