@@ -2,7 +2,7 @@
 
 **Severity:** limit
 
-**Issue:** A keyed turn that got a 503 still runs. If it is never repeated, it may or may not be appended, and in the second case the conversation's delete misses its input. A turn that nobody receives or reads within its retention is dropped
+**Issue:** A keyed turn that got a 503 still runs, and may be appended without a repeat. If its router then exits during the outage, only a repeat lets the conversation's delete erase it. A turn that nobody receives or reads within its retention is dropped
 
 **Workaround:** Repeat a keyed turn until it has an answer. Fetch each background turn
 
@@ -10,7 +10,7 @@
 
 **Found by:** the design of [conversations](../conversations-api.md#which-turns-belong-to-it)
 
-**Why it remains:** An idempotency key has one request, so a failed write cannot refuse it. Its input expires with the response. Appending a turn without any call would need a queue in the journal.
+**Why it remains:** An idempotency key has one request, so a failed write cannot refuse it. The router that retries its listing ([K1100](K1100.md)) has it only in memory, with its client's key. Otherwise it expires with the response. Appending a turn without any call would need a queue in the journal.
 
 Two more cases follow from the bounds. If concurrent additions leave no capacity for a running turn, it completes but stays pending, and further turns get 400 until items are deleted. A page of items that follows a deleted item gets 400.
 

@@ -208,6 +208,37 @@ def test_conversation_has_exactly_the_turns_that_were_reported_as_completed(seed
     run_script(cluster, run_steps)
 
 
+@pytest.mark.parametrize("delay_s", [0, 10])
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_refused_keyed_turn_is_appended_only_by_its_repeat_and_erased_by_a_delete(
+    delay_s, is_deleted
+):
+    """With `delay_s`, the outage has ended before the conversation's next call."""
+    api = create_api()
+    cluster = api.cluster
+
+    def start_outage(router_id, is_applied):
+        api.outage_ends_at[ENTRY_ROUTER] = cluster.runtime.get_time() + 5
+        api.handle_write = lambda router_id, is_applied: None
+
+    async def run_steps():
+        conversation_id = (await api.call(OWNER_ROUTER, "POST", "conversations")).body["id"]
+        creation, api.handle_write = ("responses", build_turn(conversation_id, "a")), start_outage
+        assert (await api.call(ENTRY_ROUTER, "POST", *creation, "key")).status == 503
+        await asyncio.sleep(delay_s)
+        assert await api.list_inputs(OWNER_ROUTER, conversation_id) == []
+        if not is_deleted:
+            await api.call_until_success(OWNER_ROUTER, "POST", *creation, "key")
+            assert await api.list_inputs(OWNER_ROUTER, conversation_id) == ["a"]
+        await api.call_until_success(OWNER_ROUTER, "DELETE", f"conversations/{conversation_id}")
+        if not delay_s:
+            assert (await api.call(OWNER_ROUTER, "POST", *creation, "key")).status in (404, 410)
+            await asyncio.sleep(2)
+        assert [each.is_deleted for each in list_stored_outcomes(cluster)] == [True]
+
+    run_script(cluster, run_steps)
+
+
 def test_read_fails_instead_of_omitting_a_turn_until_its_metro_is_declared_lost():
     api = create_api()
     cluster = api.cluster

@@ -30,6 +30,7 @@ from hearthline.protocol.errors import Failure, RequestError
 from hearthline.router import failures
 from hearthline.router.api.connection import Request
 from hearthline.router.api.conversations.document import Document, Item, create_size_error
+from hearthline.router.api.conversations.unlisted_turns import UnlistedTurn, UnlistedTurns
 from hearthline.router.api.handlers import authenticate, hold_state, prove_key
 from hearthline.router.api.responses.input_list import assign_input_ids
 from hearthline.router.api.responses.rendering import render_outcome
@@ -81,12 +82,19 @@ class Conversations:
         self._service = service
         self._runtime = runtime
         self._queues = weakref.WeakValueDictionary[tuple[str, str], _UpdateQueue]()
+        self._unlisted_turns = UnlistedTurns(service, runtime)
 
     def open_conversation(self, request: Request, conversation_id: str) -> "ConversationAccess":
         tenant = request.call.tenant or authenticate(self._service, request)
         queue = self._queues.setdefault((tenant, conversation_id), _UpdateQueue())
         return ConversationAccess(
-            self._service, self._runtime, request, tenant, conversation_id, queue
+            self._service,
+            self._runtime,
+            request,
+            tenant,
+            conversation_id,
+            queue,
+            self._unlisted_turns,
         )
 
 
@@ -101,6 +109,7 @@ class ConversationAccess:
         tenant: str,
         conversation_id: str,
         queue: _UpdateQueue,
+        unlisted_turns: UnlistedTurns,
     ) -> None:
         self.conversation_id = conversation_id
         self.has_uncertain_write = False
@@ -111,6 +120,7 @@ class ConversationAccess:
         self._tenant = tenant
         self._key = prove_key(service, request)
         self._queue = queue
+        self._unlisted_turns = unlisted_turns
         self._snapshot: tuple[Document, str] | None = None
         """The last read and its version, with which the next update starts."""
         self._held_bytes = 0
@@ -184,12 +194,12 @@ class ConversationAccess:
             await self.update_document(lambda each: each.begin_turn(info.request_id))
             if not info.idempotency_hash:
                 await self._service.release_request(info, self._key)
-        except BaseException as error:
-            if handle.is_repeat and is_absence(error):
-                return
+        except BaseException:
             handle.abandon()
-            if info.idempotency_hash and is_absence(error):  # The conversation's delete missed it.
-                await self.delete_response(info.request_id)
+            if info.idempotency_hash:
+                self._unlisted_turns.add_turn(
+                    UnlistedTurn(self._tenant, self.conversation_id, info.request_id, self._key)
+                )
             raise
 
     async def remove_turn(self, response_id: str) -> None:

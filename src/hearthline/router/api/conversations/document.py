@@ -46,7 +46,7 @@ class Document(msgspec.Struct, frozen=True):
     revision: int = 0
     """Makes each write's content new, so that no version of the object returns."""
     unused_ids: tuple[str, ...] = ()
-    """Responses that have failed. A delete must erase their input."""
+    """The responses that have failed or were refused. A delete must erase their text."""
     addition_digests: dict[bytes, bytes] = {}
     """The digest of each addition's items, by the hash of its idempotency key, oldest first."""
 
@@ -93,10 +93,13 @@ class Document(msgspec.Struct, frozen=True):
             raise create_invalid_request_error(message, "conversation")
 
     def begin_turn(self, response_id: str) -> "Document":
-        if response_id in self.list_response_ids():
+        """Return the document with a pending turn, unless it has the turn's items already."""
+        is_unused = response_id in self.unused_ids
+        if response_id in self.list_response_ids() and not is_unused:
             return self
-        self.check_turn_limit()
-        return replace(self, pending_ids=(*self.pending_ids, response_id))
+        document = self.remove_turn(response_id)
+        document.check_turn_limit()
+        return replace(document, pending_ids=(*self.pending_ids, response_id))
 
     def append_turn(self, response_id: str, items: Sequence[Item]) -> "Document":
         """Return the document with the turn's `items`.
