@@ -45,10 +45,40 @@ Links between homes and routers keep the host's choice of group, so the 5 ms of 
 - In a spike, the homes take up to 14.9 of their 15 cores, and each router over 0.9. Most refusals follow from the offered 900 requests/s, of which the GPUs serve about 700.
 - A killed replica votes again only after 20 s under load, with sites 30 ms apart: 2 s to start, 3 s for its log, 2 s for its scan, 9 s to catch up and compare its data, and 4 s to restart.
   `site-loss` silences the next site after 18 s, so its second event also loses the majority, for 1 to 6 s.
-- The last `site-loss` run had one `duplicate_generation`. Its record was not kept. P2 allows one for an early grant whose router fails, but the testbed's checker allows none.
 - `long-site-loss` has not run at full size.
-- Admission does not see the time of the votes on a key. In [the fleet's overload](time-breakdown.md), 83 accepted requests a second of 0.34 s each imply about 30 at each router,
-  which is the floor of its limit. So a further signal would probably have lowered nothing, and none was built. The fleet has not run with the new lag target.
+
+## The journal in a spike
+
+[K951](bugs/K951.md) repeated with 240 homes and three routers on 20 cores, once the three replicas were confined to two cores that HAProxy also used.
+A probe counted each router's calls to etcd by their caller. Each figure is one run's clean share, on seeds 1 and 2. Without the confinement, seed 1 had 96.0% before the changes.
+
+| | Clean | Most confirmation calls in a second, on seed 1 | Slowest 503 |
+|---|---|---|---|
+| Before | 89.9 and 74.2%; 91.4% | 1,510 | 4.2 s |
+| Stale reads share calls | 87.6%; 79.8% | 2,852 | 3.1 s |
+| **And one poll at a time** | **96.3%; 96.0%** | 270 | None was sent |
+
+The stale reads were the first guess, and changed nothing alone. They were kept, because they bound the other kind of call that grew with etcd's delay.
+
+## On 20 cores
+
+These runs had the full load, on too few cores to give each router its own, beside a busy machine. So they overstate every loss. They include the changes above and those of [slow-voters.md](slow-voters.md).
+
+| Fault | Lost | SDK errors |
+|---|---|---|
+| A majority is killed; silent | 0.34 s; 0.34 s | 0 |
+| The near site dies | 1.23 and 1.08 s, most of it after the site's return | 61 and 44 |
+| The site that probably had the leader falls silent, before and after the change below | 1.00 s; 0.51 s | 17; 0 |
+| The other site falls silent | 0.59 and 0.22 s | 13 and 0 |
+| Rolling restart | 6.4 s, with 80 late starts | 226 |
+
+- **After a leader's loss, keyed requests failed for 1 s longer than others.** If the new leader had been the confirming replica, the next one asked was the lost leader, with a timeout that the election had stretched to seconds. Both are now asked at once.
+- **Nearly all SDK errors were three 429s from an entry router,** whose loop lagged while 400 homes dialled the returning routers on the same cores. Its window is mostly time spent in the other metro, so a brief lag cuts it below its load.
+- **The rolling restart says nothing about the goal.** The homes had 9 cores and used 8.7 on average, so each router's 1,200 handshakes saturated them.
+
+**The duplicate generation** of the earlier run was not kept, so it was reproduced. In 38 simulated site losses, one router died 4 ms after an early grant, before its write had left.
+That generation had no record, no reader and no bill, and ran to its end beside the retry's. This is P2's exception for a router that fails. The testbed's checker allows none, and so reports it.
+A real `majority-loss` run had a duplicate of another kind, [K1020](bugs/K1020.md).
 
 ## At an eighth of the size
 

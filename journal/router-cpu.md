@@ -192,7 +192,8 @@ Homes could send every 200 ms, and the router could hold half of each frame back
 ### What stands in the way
 
 [docs/router-cost.md](../docs/router-cost.md) has the final comparison, at commit adb08ee7. The routers cost as much as release 0.8.0's, with twice the chunks, so the whole gain is the journal's.
-New features on the request path took back about 3% while polling was built. The median first token is 281 ms against 257, and a router's memory 168 MB against 130. Neither cause was isolated.
+New features on the request path took back about 3% while polling was built. The median first token is 281 ms against 257, and a router's memory 168 MB against 130. Asking one GPU instead of two explains about 20 ms.
+Imports alone take 86 MB against 61: 13 MB more for the S3 client, 7 MB for protobuf, and 5 MB for other modules. The other 13 MB, under load, were not isolated.
 
 A saturated loop, which never sleeps, still takes 2.2 ms for a stream of about 6 chunks, and each further chunk about 45 µs. So 26 chunks cost at least 3.1 ms at any load, and keys on half of the streams add about 1 ms.
 An entry, which places nothing and stores nothing, takes 3.0 ms. The interpreter is 63% of the time, and the largest line of Python source without I/O or compression has 1%.

@@ -1,19 +1,16 @@
-# K951: A spike can overload the journal until it ends
+# K951: A spike could overload the journal until it ended
 
-**Severity:** availability
-
-**Issue:** In two of five spikes to three times the peak load, commits took seconds, and most requests got 429 or 503 until a second after the spike
-
-**Workaround:** Retry
-
-**Status:** open
+**Status:** fixed
 
 **Found by:** `scripts/peak-benchmark spike` at full size
 
-**Symptom:** From the spike's second or third second, 70 to 95% of the streams were refused, against at most 36% in the other runs. The three replicas took 3 to 5 cores, although fewer requests were admitted than at the peak load.
+**Symptom:** In two of five spikes to three times the peak load, commits took seconds, and 70 to 95% of the streams were refused until after the spike. The three replicas took 3 to 5 cores, although fewer requests were admitted than at the peak load.
 
-**Cause:** Unknown. Both runs had more stolen CPU time than the others, and early refusals. Admission limits creations, but not the work that follows a refusal: lookups of keys, repeats, and copies of slow batches. That work is the suspect.
+**Cause:** A follower that lacked CPU time applied its entries late. Each batch's confirmation then polled it separately, from 4 ms apart, and soon polled the other follower too. The leader still committed quickly, so new batches kept adding polls.
+A call costs etcd about 1 ms, so the followers fell further behind. Three routers made up to 2,850 such calls a second, for 165 batches. Late stale reads of keys also went to all three replicas, one call for each key.
 
-**Test:** None. The simulator's journal uses no CPU time.
+**Fix:** Each router polls a lagging replica for one confirmation at a time, at most 50 ms apart, and the others wait for the revision that it finds. Stale reads that arrive during a call share the next. [peak-faults.md](../peak-faults.md#the-journal-in-a-spike) has the runs.
 
-**Failed attempts:** Four threads for etcd instead of two. Admission's former lag target of 150 ms collapsed too, on more crowded cores.
+**Test:** `tests/journal/test_etcd_client.py::test_lagging_member_gets_few_polls_however_many_batches_wait`
+
+**Failed attempts:** Four threads for etcd instead of two. A lower lag target for admission. The shared stale reads alone.

@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import functools
 import gc
 import socket
+import time
 
 import pytest
 from grpclib import GRPCError, Status
@@ -13,7 +15,13 @@ from hearthline.store.checksums import UNVERIFIED_PREFIX, add_checksum
 from hearthline.store.etcd.endpoint import Endpoint
 from hearthline.store.etcd.schema import Method
 from hearthline.store.etcd.store import MAX_TRY_TIMEOUT_S, EtcdStore
-from hearthline.store.interface import QueueTimeoutError, Result, StoreUnavailableError, Transaction
+from hearthline.store.interface import (
+    ABSENT,
+    QueueTimeoutError,
+    Result,
+    StoreUnavailableError,
+    Transaction,
+)
 from hearthline.store.witness.client import Witness
 from tests.support.mock_etcd import serve_transactions
 
@@ -113,6 +121,69 @@ async def test_long_stall_draws_few_tries(open_mock_store):
         await asyncio.sleep(0.1)
     await asyncio.gather(*writes, return_exceptions=True)
     assert len(tried_indexes) <= 15
+
+
+async def test_lagging_member_gets_few_polls_however_many_batches_wait(open_mock_store):
+    has_caught_up = asyncio.Event()
+
+    async def commit_batch(request):
+        return encode_response([APPLIED] * len(decode_request(request).success), member_id=1)
+
+    async def confirm_batch(request):
+        if not has_caught_up.is_set():
+            raise GRPCError(Status.OUT_OF_RANGE, "required revision is a future revision")
+        reads = [{"read": {}}] * len(decode_request(request).success)
+        return encode_response(reads, member_id=2)
+
+    store, tried_indexes = await open_mock_store(commit_batch, confirm_batch)
+    writes, started_at = [], time.monotonic()
+    for index in range(15):
+        writes.append(store.transact(Transaction([(b"%d" % index, ABSENT)])))
+        await asyncio.sleep(0.02)
+    has_caught_up.set()
+    poll_count = 10 + (time.monotonic() - started_at) / 0.05
+    assert all(result.is_applied for result in await asyncio.gather(*writes))
+    assert tried_indexes.count(1) <= 2 * len(writes) + poll_count
+
+
+async def test_confirmation_after_a_failover_does_not_wait_for_the_former_leader(
+    open_mock_store, monkeypatch
+):
+    monkeypatch.setattr("hearthline.store.etcd.store.MIN_TRY_TIMEOUT_S", MAX_TRY_TIMEOUT_S)
+    failure_handlers = {}
+
+    async def serve_member(member_id, request):
+        operations = decode_request(request).success
+        is_read = operations[0].HasField("read")
+        if handler := failure_handlers.get((member_id, is_read)):
+            await handler(request)
+        responses = [{"read": {}} if is_read else APPLIED] * len(operations)
+        return encode_response(responses, member_id=member_id)
+
+    store, _ = await open_mock_store(*(functools.partial(serve_member, n) for n in (1, 2, 3)))
+    write = Transaction([(b"key", ABSENT)])
+    failure_handlers = {(3, True): hang}
+    await store.transact(write)
+    failure_handlers = {(1, False): refuse, (1, True): hang}
+    store._get_try_timeout_s = lambda **_: 10.0  # As after the slow commit of an election.
+    assert (await store.transact(write)).is_applied
+
+
+async def test_stale_reads_that_wait_for_a_slow_member_share_a_call(open_mock_store):
+    async def read_slowly(request):
+        await asyncio.sleep(0.05)
+        keys = [operation.read.key for operation in decode_request(request).success]
+        entries = [{"key": key, "value": add_checksum(key, key.upper())} for key in keys]
+        return encode_response([{"read": {"entries": [entry]}} for entry in entries])
+
+    store, tried_indexes = await open_mock_store(*[read_slowly] * 3)
+    keys, reads = [b"key-%d" % index for index in range(30)], []
+    for key in keys:
+        reads.append(store.transact(Transaction(reads=[key], may_be_stale=True)))
+        await asyncio.sleep(0)
+    values = [[entry.value for entry in each.entries] for each in await asyncio.gather(*reads)]
+    assert values == [[key.upper()] for key in keys]
+    assert len(tried_indexes) <= 9
 
 
 async def test_outage_names_its_cause(open_mock_store):

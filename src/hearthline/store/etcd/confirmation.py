@@ -9,6 +9,7 @@ See journal/damaged-replicas.md.
 import asyncio
 import contextlib
 import itertools
+import math
 from collections.abc import Callable, Iterator, Mapping, Sequence
 
 from hearthline.store.etcd import codec, maintenance
@@ -24,7 +25,9 @@ from hearthline.store.interface import (
 )
 
 _MIN_POLL_DELAY_S = 0.004
-_POLL_BACKOFF_FACTOR = 1.5
+_MAX_POLL_DELAY_S = 0.05
+_POLL_DELAY_SHARE = 0.5
+"""Of the time for which a check has waited."""
 _RACE_INTERVAL_S = 2.0
 """How often all members are asked at once, so that the nearest becomes the preferred one."""
 
@@ -74,21 +77,39 @@ class BatchCheck:
     async def _fetch_entries(
         self, endpoint: Endpoint, reads: Sequence[bytes | KeyRange]
     ) -> list[list[Entry]]:
-        """Poll a member that lags. A linearizable read would wait for up to four of its fsyncs."""
-        has_values, delay_s = bool(self._damaged_entries), _MIN_POLL_DELAY_S
+        """Poll a member that lags. A linearizable read would wait for up to four of its fsyncs.
+
+        One check at a time polls, and the others wait for the revision that it finds. Otherwise a
+        member that lags for lack of CPU time would get more calls, the further it falls behind.
+        """
+        get_time, started_at = asyncio.get_running_loop().time, math.inf
+        while (entries := await self._read_entries(endpoint, reads)) is None:
+            started_at = min(started_at, get_time())
+            async with endpoint.poll_lock:
+                while endpoint.applied_revision < self._revision:
+                    delay_s = _POLL_DELAY_SHARE * (get_time() - started_at)
+                    await asyncio.sleep(min(max(_MIN_POLL_DELAY_S, delay_s), _MAX_POLL_DELAY_S))
+                    if (entries := await self._read_entries(endpoint, reads)) is not None:
+                        return entries
+        return entries
+
+    async def _read_entries(
+        self, endpoint: Endpoint, reads: Sequence[bytes | KeyRange]
+    ) -> list[list[Entry]] | None:
+        """Return None if the member has not applied the revision yet."""
+        has_values = bool(self._damaged_entries)
         body = codec.encode_local_reads(reads, self._revision, has_values=has_values)
-        while True:
-            try:
-                message = await endpoint.send(codec.TRANSACT_PATH, body, is_bulk=self._is_bulk)
-                break
-            except StoreUnavailableError as error:
-                if "future revision" not in str(error):
-                    raise
-            await asyncio.sleep(delay_s)
-            delay_s *= _POLL_BACKOFF_FACTOR
+        try:
+            message = await endpoint.send(codec.TRANSACT_PATH, body, is_bulk=self._is_bulk)
+        except StoreUnavailableError as error:
+            if "future revision" not in str(error):
+                raise
+            endpoint.applied_revision = min(endpoint.applied_revision, self._revision - 1)
+            return None
         header, entries = codec.decode_local_reads(endpoint.url, message, len(reads))
         if header.cluster_id != self._results[0].cluster_id or header.member_id == self.member_id:
             raise StoreUnavailableError(f"{endpoint.url}: not another member of the etcd cluster")
+        endpoint.applied_revision = header.revision
         return entries
 
     def _has_same_results(self, stored: Iterator[list[Entry]]) -> bool:
@@ -148,7 +169,9 @@ class Confirmer:
         asked: set[Endpoint] = set()
         loop = asyncio.get_running_loop()
         deadline = loop.time() + timeout_s
-        if is_race := loop.time() >= self._race_due_at and not self._had_sole_voter:
+        # If the preferred member has become the responder, the next may be the leader that failed.
+        is_race_due = loop.time() >= self._race_due_at or self._endpoints[0] is responder
+        if is_race := is_race_due and not self._had_sole_voter:
             self._race_due_at = loop.time() + _RACE_INTERVAL_S
 
         async def ask_member(endpoint: Endpoint) -> bool:

@@ -27,6 +27,10 @@ class Endpoint:
         self.url = url
         self.member_id = 0
         """The member that has last answered a batch at this endpoint."""
+        self.applied_revision = 0
+        """As of the latest confirmation. It only decides when to poll."""
+        self.poll_lock = asyncio.Lock()
+        """Held by the confirmation that polls the member while it lags."""
         self._ssl_context = ssl_context
         self._check_revocation = trust.is_revoked if trust else None
         self._dialer = self._create_dialer(GrpcConnection)

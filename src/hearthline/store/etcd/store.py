@@ -88,7 +88,7 @@ class EtcdStore:
         self._endpoints = [create_endpoint(url) for url in urls]
         """In order of preference."""
         self._confirmer = Confirmer(self._endpoints, create_endpoint)
-        self._stale_reader = StaleReader(self._endpoints)
+        self._stale_reader = StaleReader(self._endpoints, lambda: witness.get_last_commit()[1])
         self._confirmations: set[asyncio.Task[None]] = set()
         self._quota_bytes = quota_bytes
         self._loop = asyncio.get_running_loop()
@@ -109,10 +109,10 @@ class EtcdStore:
         if self.witness.refusal:
             return create_failed_future(StoreUnavailableError(self.witness.refusal))
         if transaction.may_be_stale:
-            _, revision = self.witness.get_last_commit()
-            return self._loop.create_task(
-                self._stale_reader.read_entries(transaction.reads, revision)
-            )
+            try:
+                return self._stale_reader.queue.submit(transaction)
+            except StoreUnavailableError as failure:
+                return create_failed_future(failure.with_traceback(None))
         # etcd's own quota is only a backstop: it limits the file, which needs a rewrite to shrink.
         if transaction.needs_quota and self._used_bytes >= self._quota_bytes:
             error = StoreFullError(f"the quota of {self._quota_bytes} bytes is used up")
@@ -136,6 +136,7 @@ class EtcdStore:
     async def close(self) -> None:
         await self._runtime.cancel_tasks()
         await self._scheduler.close()
+        await self._stale_reader.queue.close()
         await asyncio.gather(*self._confirmations)
         self._confirmer.close()
         await self.witness.close()
