@@ -185,7 +185,7 @@ Simulated with 12 entry routers and five metros of four, of which the slowest wa
 | A router's weight falls steeply with answers later than 0.25 s | 98.7, 98.9% | 98.7, 98.5% |
 | And a vote that took 0.2 s makes the next one draw another router | 99.3, 99.2% | 98.7, 98.9% |
 
-The noise is about 0.3 points, as the unkeyed figures of the last two rows show. Only the second change was kept, without a run of its own.
+The noise is about 0.3 points, as the unkeyed figures of the last two rows show. Only the second change was kept, and [later replaced](slow-voters.md).
 The first feeds load back into the weights just when all routers are late, and the simulator has no CPU time with which to show an oscillation.
 
 ## The rules as built

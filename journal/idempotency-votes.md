@@ -84,7 +84,7 @@ A commit that misses the deadline gives 503, with or without an early grant. The
 
 The stale read asks the nearest replica alone, during the search, and waits for no disk. Any other key is read first, as before. So a second prefill needs a later call to overtake the first, or a change of the routers.
 
-**Two remote votes.** With its own metro, three journals then have the claim. The third voter is asked after a disagreement or 0.2 s, and first if another was slow in the last 5 s.
+**Two remote votes.** With its own metro, three journals then have the claim. [The two quickest](slow-voters.md) are asked first, and the third after a disagreement or 0.2 s.
 One remote vote would do where the running metro is a voter. But a lost metro and a restored one would then let a key run again.
 
 Simulated at 75 requests/s on 100 homes, the same 6,058 streams had these unclean shares, before the stale read was added:

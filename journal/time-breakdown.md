@@ -91,8 +91,8 @@ The fleet has not run again since the table. These changes followed it: [the vot
 |---|---|---|
 | A router's CPU time | It has no large part. What can go is a promise, the 100 ms chunks or the interpreter | A loop that never sleeps needs 3.1 ms for a stream of 26 chunks, and the real one about 6 ([router-cpu.md](router-cpu.md#what-stands-in-the-way)) |
 | The search, 110 ms above its limit | Late binding needs a round trip to the home before the grant, and a long prompt needs several | The phase until the engine has the prompt, above |
-| Keyed streams in an overload | Admission sees its own commits, but not the votes. So it admits calls that the entry will give up | 20% of keyed calls at 27,000/s. Not attempted |
-| The journal in a spike | Unknown. The work that follows a refusal is the suspect | Two of five spikes collapsed ([K951](bugs/K951.md)) |
+| Keyed streams in an overload | Admission admitted calls that the entry would give up | 20% of keyed calls at 27,000/s. Since changed: [slow-voters.md](slow-voters.md) |
+| The journal in a spike | Confirmations polled a lagging replica ever more | Two of five spikes collapsed. Since fixed ([K951](bugs/K951.md)) |
 | A router on a slow machine | It keeps most of its share of the traffic | 1.2 to 1.5 points in [a simulation](forwarding.md#a-router-on-a-slow-machine) |
 
 A repeat needs screened machines, and a start time at least a minute after the last machine has its files.

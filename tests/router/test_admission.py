@@ -114,7 +114,8 @@ def run_limiter(rates_per_s, duration_s, capacity_per_s=500, flood_s=math.inf, d
     Work commits `delay_s` after it has left the queue. The tenant "large" has the weight 3.
     """
     rng, admitted, busy_until, max_lag_s = random.Random(1), Counter(), 0.0, 0.0
-    limiter, commit_times = WorkLimiter(lambda now: max(0.0, busy_until - now) / 0.03), deque()
+    limiter = WorkLimiter(lambda now: (max(0.0, busy_until - now) / 0.03, 0.0))
+    commit_times = deque()
     for step in range(200 * duration_s):
         now = step / 200
         while commit_times and commit_times[0] <= now:
@@ -157,7 +158,7 @@ def test_limiter_admits_everything_soon_after_a_flood():
 
 
 def test_small_tenant_passes_while_a_burst_exceeds_the_limit():
-    limiter = WorkLimiter(lambda now: 100.0)
+    limiter = WorkLimiter(lambda now: (100.0, 0.0))
     limiter.record_work("burst", 1000, 1, 0.0)
     limiter.record_work("light", 5, 1, 0.0)
     assert not any(limiter.is_limited("light", 1, 225, step / 10) for step in range(12))
@@ -166,7 +167,7 @@ def test_small_tenant_passes_while_a_burst_exceeds_the_limit():
 
 def test_slight_lag_refuses_nothing_of_unequal_tenants():
     rng, tenants = random.Random(1), [f"t{rank}" for rank in range(1, 21)]
-    limiter = WorkLimiter(lambda now: 1.5 if 3 < now < 3.15 else 0.2)
+    limiter = WorkLimiter(lambda now: (1.5 if 3 < now < 3.15 else 0.2, 0.0))
     for step in range(2000):
         (tenant,) = rng.choices(tenants, [1 / rank for rank in range(1, 21)])
         assert not limiter.is_limited(tenant, 1, 40, step / 400)
@@ -174,7 +175,7 @@ def test_slight_lag_refuses_nothing_of_unequal_tenants():
 
 
 def test_burst_of_many_tenants_is_bounded_before_any_lag():
-    limiter, starting_work = WorkLimiter(lambda now: 0.0), 0
+    limiter, starting_work = WorkLimiter(lambda now: (0.0, 0.0)), 0
     for index in range(1000):
         if not limiter.is_limited(tenant := f"t{index % 20}", 1, starting_work, 0.0):
             limiter.record_work(tenant, 1, 1, 0.0)
@@ -183,11 +184,19 @@ def test_burst_of_many_tenants_is_bounded_before_any_lag():
     assert not limiter.is_limited("light", 1, starting_work, 0.0)
 
 
-def test_lag_limits_no_tenant_of_a_router_with_little_work():
-    limiter = WorkLimiter(lambda now: 100.0)
-    for step in range(500):
-        assert not limiter.is_limited("tenant", 1, 225, step / 50)
-        limiter.record_work("tenant", 1, 1, step / 50)
+@pytest.mark.parametrize(("lag_ratios", "rate_per_s"), [((0.0, 100.0), 50), ((100.0, 0.0), 12)])
+def test_lag_limits_no_tenant_of_a_router_with_little_work(lag_ratios, rate_per_s):
+    limiter = WorkLimiter(lambda now: lag_ratios)
+    for step in range(10 * rate_per_s):
+        assert not limiter.is_limited("tenant", 1, 225, step / rate_per_s)
+        limiter.record_work("tenant", 1, 1, step / rate_per_s)
+
+
+def test_limiter_bounds_the_lag_of_a_core_that_is_too_slow_for_the_usual_floors():
+    """`MIN_STARTING_WORK` alone would queue 0.64 s of work."""
+    admitted, max_lag_s = run_limiter({"flood": 200}, 10, capacity_per_s=50)
+    assert admitted["flood"] == pytest.approx(50, rel=0.1)
+    assert max_lag_s < 0.2
 
 
 def test_retry_delay_grows_with_the_overload_and_starts_anew_after_it():

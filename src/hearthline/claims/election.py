@@ -12,6 +12,7 @@ If the votes decide nothing, `plan_repair` finds the next proposal from the requ
 tests/models/test_vote_claims_model.py checks both rules.
 """
 
+import math
 from collections.abc import Collection, Mapping, Sequence
 from operator import attrgetter
 from typing import NamedTuple
@@ -50,15 +51,22 @@ class Election(NamedTuple):
                 return max(map(votes.__getitem__, supporters), key=attrgetter("is_past_retention"))
         return None
 
-    def select_needed_metros(self, own_metro: str, slow_metros: Collection[str]) -> Sequence[str]:
+    def select_needed_metros(self, own_metro: str, delays_s: Mapping[str, float]) -> Sequence[str]:
         """Return the `first_metros` that a new claim of `own_metro` goes to at once.
 
-        Two of three voters suffice, and with `own_metro` three journals still have the claim.
+        The two voters with the least `delays_s` suffice, and with `own_metro` three journals still
+        have the claim.
         """
         voters = self.first_metros
         is_plain = len(self.ballots) == 1 and len(voters) == 3 and own_metro not in voters
-        quick_voters = [metro for metro in voters if metro not in slow_metros]
-        return quick_voters[:2] if is_plain and len(quick_voters) >= 2 else voters
+        return sorted(voters, key=delays_s.__getitem__)[:2] if is_plain else voters
+
+    def estimate_delay_s(self, delays_s: Mapping[str, float]) -> float:
+        """Return when each ballot has a quorum. A voter that `delays_s` lacks never votes."""
+        return max(
+            sorted(delays_s.get(voter, math.inf) for voter in ballot.voters)[ballot.quorum - 1]
+            for ballot in self.ballots
+        )
 
     def can_decide(self, available_metros: Collection[str]) -> bool:
         return self._has_quorums(available_metros) or self._has_all_metros(available_metros)

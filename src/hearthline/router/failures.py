@@ -83,6 +83,9 @@ KEY_RELEASED = Failure(
 )
 FLEET_BUSY = Failure(429, "fleet_busy", "No GPU can start this request within its deadline.")
 ROUTER_BUSY = Failure(429, "fleet_busy", "The tenant uses its whole share of an overloaded router.")
+VOTERS_BUSY = Failure(
+    429, "fleet_busy", "The metros that store this Idempotency-Key would answer too late."
+)
 RETRY_REFUSED = Failure(429, "fleet_busy", "The tenant's first attempts are still being refused.")
 FLEX_QUEUE_FULL = Failure(
     429, "fleet_busy", "The tenant has its limit of unfinished flex work at this router."

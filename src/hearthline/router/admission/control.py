@@ -72,7 +72,7 @@ class AdmissionControl:
         self._has_fixed_metro = has_fixed_metro
         self._rng = rng
         self._sheds_load = sheds_load
-        self._limiter = WorkLimiter(self._get_lag_ratio)
+        self._limiter = WorkLimiter(self._get_lag_ratios)
         self._paused_until: dict[str, float] = {}
         self._full_models: dict[str, str] = {}
         """The model for which each tenant was last above its share. Headers do not name one."""
@@ -173,6 +173,16 @@ class AdmissionControl:
         finally:
             memory.add_amount(tenant, -byte_count)
             allocations.starting_work.add_amount(tenant, -work)
+
+    @contextlib.contextmanager
+    def hold_election(self, tenant: str, policy: RequestPolicy) -> Iterator[None]:
+        """Count a committed request as starting work while other metros vote on its key."""
+        work = 0 if policy.is_flex else 1
+        self._allocations.starting_work.add_amount(tenant, work)
+        try:
+            yield
+        finally:
+            self._allocations.starting_work.add_amount(tenant, -work)
 
     def adopt_request(
         self,
@@ -291,8 +301,10 @@ class AdmissionControl:
         wait_s = max(wait_s, backlog.estimate_space_wait_s(reservable_bytes))
         return failures.describe_flex_wait(wait_s, deadline_s) if wait_s > deadline_s else None
 
-    def _get_lag_ratio(self, now: float) -> float:
-        return self._sheds_load * max(
+    def _get_lag_ratios(self, now: float) -> tuple[float, float]:
+        if not self._sheds_load:
+            return 0.0, 0.0
+        return (
             self._fleet.loop_lag.standing_lag_s / parameters.TARGET_LOOP_LAG_S,
             self._commit_lag.get_lag_s(now) / parameters.TARGET_COMMIT_LAG_S,
         )

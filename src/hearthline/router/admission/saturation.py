@@ -13,9 +13,15 @@ _RATE_TIME_CONSTANT_S = 1.0
 _UPDATE_INTERVAL_S = 0.05
 _MIN_LAG_RATIO = 0.6
 """Bounds the limit's growth, which otherwise overshoots before the lag shows it."""
-_ONSET_LAG_RATIO = 5 / 3
+_START_LAG_RATIO = 5 / 3
 """A limit begins only beyond this, because a nearly saturated core often passes its target."""
 _MAX_STEP_S = 0.25
+_MIN_FLOOR_SCALE = 0.25
+_SATURATED_LAG_RATIO = 4
+"""A core that only shares its machine, or accepts many links, seldom lags this much for long."""
+_FLOOR_DECAY_PER_S = 3.0
+_FLOOR_GROWTH_PER_S = 0.25
+"""Relative changes of the floors, while the loop's lag is above that ratio and otherwise."""
 
 
 class CommitLag:
@@ -53,26 +59,28 @@ class CommitLag:
 
 
 class WorkLimiter:
-    """Limits the work between admission and commit, which is counted in small requests.
+    """Limits the work between admission and answer, which is counted in small requests.
 
-    Like a congestion window, that limit lets in work only as fast as earlier work commits. It falls
+    Like a congestion window, that limit lets in work only as fast as earlier work ends. It falls
     while the lag is above its target, and rises otherwise until it is out of reach.
 
     A tenant's limit is inversely proportional to its rate per unit of weight, so the largest are
     refused first until they are level. That is weighted max-min fairness, in constant time.
     """
 
-    def __init__(self, get_lag_ratio: Callable[[float], float]) -> None:
-        """`get_lag_ratio` returns the lag at a time, divided by its target."""
+    def __init__(self, get_lag_ratios: Callable[[float], tuple[float, float]]) -> None:
+        """`get_lag_ratios` returns the loop's and the commits' lags, divided by their targets."""
         self.is_lagging = False
-        """From a lag above `_ONSET_LAG_RATIO` until the limit is out of reach again."""
+        """From a lag above `_START_LAG_RATIO` until the limit is out of reach again."""
         self.unparsed_work = 0
         """Admitted by its headers. Bodies may never arrive, so every update forgets it."""
         self._is_active = False
         self._limit = math.inf
         self._peak_work = 0
         """Since the last update. Commits come in batches, so the present work may be far less."""
-        self._get_lag_ratio = get_lag_ratio
+        self._floor_scale = 1.0
+        """Of `MIN_STARTING_WORK` and `MIN_WORK_RATE`, which a slow core may be unable to serve."""
+        self._get_lag_ratios = get_lag_ratios
         self._levels = DecayingSums(_RATE_TIME_CONSTANT_S)
         """Each tenant's rate of work per unit of weight."""
         self._mean_level = 0.0
@@ -87,9 +95,8 @@ class WorkLimiter:
         if now >= self._updated_at + _UPDATE_INTERVAL_S:
             self._update_limit(now)
         work = starting_work + self.unparsed_work
-        limit = (
-            self._limit if self._is_active and work >= parameters.MIN_STARTING_WORK else math.inf
-        )
+        min_limit = self._floor_scale * parameters.MIN_STARTING_WORK
+        limit = self._limit if self._is_active and work >= min_limit else math.inf
         # Before any lag shows, many tenants together may start little more than one alone.
         if 2 * starting_work > parameters.MAX_STARTING_WORK:
             limit = min(limit, parameters.MAX_STARTING_WORK / 2)
@@ -104,8 +111,11 @@ class WorkLimiter:
 
     def _update_limit(self, now: float) -> None:
         step_s, self._updated_at = min(now - self._updated_at, _MAX_STEP_S), now
-        lag_ratio = self._get_lag_ratio(now)
-        is_counted = self.is_lagging or lag_ratio > _ONSET_LAG_RATIO
+        lag_ratio = max(lag_ratios := self._get_lag_ratios(now))
+        gain = -_FLOOR_DECAY_PER_S if lag_ratios[0] > _SATURATED_LAG_RATIO else _FLOOR_GROWTH_PER_S
+        scale = self._floor_scale * math.exp(gain * step_s)
+        self._floor_scale = scale = min(max(_MIN_FLOOR_SCALE, scale), 1.0)
+        is_counted = self.is_lagging or lag_ratio > _START_LAG_RATIO
         error = -math.log(max(is_counted * lag_ratio, _MIN_LAG_RATIO))
         limit = self._limit
         if error < 0:
@@ -113,8 +123,9 @@ class WorkLimiter:
             limit = min(limit, self._peak_work * max(1.0, 2 * math.exp(error)) ** 2)
         limit *= math.exp(parameters.LAG_GAIN_PER_S * error * step_s)
         self.is_lagging = error < 0 or limit <= parameters.MAX_STARTING_WORK
-        self._limit = max(limit, parameters.MIN_STARTING_WORK) if self.is_lagging else math.inf
+        limit = max(limit, scale * parameters.MIN_STARTING_WORK)
+        self._limit = limit if self.is_lagging else math.inf
         # Little work does not saturate a core, so refusing some would not reduce the lag.
-        is_busy = self._total_rate.get_value(now) > parameters.MIN_WORK_RATE
+        is_busy = self._total_rate.get_value(now) > scale * parameters.MIN_WORK_RATE
         self._is_active = self.is_lagging and is_busy
         self.unparsed_work = self._peak_work = 0

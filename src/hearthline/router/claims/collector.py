@@ -9,7 +9,7 @@ from hearthline.runtime import Runtime
 
 ELECTION_TIMEOUT_S = 1.5
 HEDGE_DELAY_S = 0.2
-"""If two voters have not decided within this time, the third is asked."""
+"""If two voters have not decided within this time, the third is asked. A deadline shortens it."""
 
 
 class VoteCollector:
@@ -22,27 +22,24 @@ class VoteCollector:
         claim: Claim | None,
         votes: dict[str, Vote],
         ask_metro: Callable[[str], Awaitable[Vote | None]],
-        slow_at: dict[str, float],
     ) -> None:
-        """`slow_at` gets the time at which a metro gave no reliable vote in `HEDGE_DELAY_S`."""
         self._runtime = runtime
         self._election = election
         self._claim = claim
         self._votes = votes
         self._ask_metro = ask_metro
-        self._slow_at = slow_at
         self._asked_metros = set(votes)
         self._pending_metros = set[str]()
         self._loop = asyncio.get_running_loop()
         self._decision: asyncio.Future[Vote | None] = self._loop.create_future()
         self._timer: asyncio.TimerHandle
 
-    async def collect_votes(self, needed_metros: Sequence[str]) -> Vote | None:
+    async def collect_votes(self, needed_metros: Sequence[str], hedge_s: float) -> Vote | None:
         """Add to `votes` until they decide. The calls that are then in progress continue.
 
-        The other `first_metros` are asked once one of `needed_metros` is late or does not agree.
+        The other `first_metros` are asked after `hedge_s`, or once a vote does not agree.
         """
-        self._timer = self._loop.call_later(HEDGE_DELAY_S, self._handle_hedge_timeout)
+        self._timer = self._loop.call_later(hedge_s, self._handle_hedge_timeout, hedge_s)
         self._ask_metros(needed_metros or self._election.first_metros)
         self._check_votes()
         try:
@@ -71,8 +68,6 @@ class VoteCollector:
     async def _collect_vote(self, metro: str) -> None:
         vote = await self._ask_metro(metro)
         self._pending_metros.remove(metro)
-        if not (vote and vote.is_reliable):
-            self._slow_at[metro] = self._runtime.get_time()
         if self._decision.done():
             return
         if vote:
@@ -81,10 +76,8 @@ class VoteCollector:
             self._ask_metros(self._election.first_metros)
         self._check_votes()
 
-    def _handle_hedge_timeout(self) -> None:
-        delay_s = ELECTION_TIMEOUT_S - HEDGE_DELAY_S
-        self._timer = self._loop.call_later(delay_s, self._handle_timeout)
-        self._slow_at.update(dict.fromkeys(self._pending_metros, self._runtime.get_time()))
+    def _handle_hedge_timeout(self, hedge_s: float) -> None:
+        self._timer = self._loop.call_later(ELECTION_TIMEOUT_S - hedge_s, self._handle_timeout)
         self._ask_metros(self._election.first_metros)
 
     def _handle_timeout(self) -> None:

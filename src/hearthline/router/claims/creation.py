@@ -13,6 +13,7 @@ from hearthline.journal.requests import (
     DuplicateKeyError,
     VersionedRecord,
 )
+from hearthline.protocol.errors import RequestError
 from hearthline.router.claims.arrivals import KeyArrivals
 from hearthline.router.claims.voting import KeyAddress, Voting
 from hearthline.router.requests import events
@@ -42,7 +43,11 @@ class NewClaim:
         body_hash: bytes,
         retention_s: float,
         replaced_ids: tuple[str, ...],
+        due_at: float,
+        *,
+        is_retry: bool,
     ) -> None:
+        """`due_at` is when the submitter needs the result."""
         self.key_hash = key.key_hash
         self.body_hash = body_hash
         self.retention_s = retention_s
@@ -51,18 +56,26 @@ class NewClaim:
 
         It is set only if the record commits.
         """
+        self.earlier_vote: Vote | None = None
+        """For another request, if the voters have named one before this one's commit."""
         self._runtime = runtime
         self._table = table
         self._voting = voting
         self._arrivals = arrivals
         self._key = key
         self._replaced_ids = replaced_ids
+        self._due_at = due_at
+        self._is_retry = is_retry
+        self._vote_lookup: asyncio.Task[None] | None = None
         self._is_probably_new = False
         self._winner: Claim | None = None
         self._claim: Claim | None = None
         """Set once the record is committed."""
         self._slot: ClaimSlot | None = None
         """Where the claim is written. None after the commit if an archived one holds, or may."""
+
+    def estimate_election_s(self) -> float:
+        return self._voting.estimate_delay_s(self._key)
 
     def start_check(self, handle_result: Callable[[bool], None]) -> None:
         async def check_key() -> None:
@@ -76,7 +89,17 @@ class NewClaim:
                         self._is_probably_new = is_free
             handle_result(self._is_probably_new)
 
-        self._runtime.spawn_task(check_key())
+        if not self._is_retry:
+            self._runtime.spawn_task(check_key())
+        elif not self._replaced_ids and self._voting.has_other_voters(self._key):
+            self._vote_lookup = self._runtime.spawn_task(self._find_earlier_vote())
+
+    async def _find_earlier_vote(self) -> None:
+        """The first call may run in another metro, and its retry would then prefill beside it."""
+        with contextlib.suppress(RequestError, TimeoutError):
+            async with asyncio.timeout(_CHECK_TIMEOUT_S):
+                vote = await self._voting.resolve_key(self._key, None, ())
+                self.earlier_vote = vote if vote.claim else None
 
     async def commit_record(
         self, request_id: str, create: Callable[[ClaimWrite], Awaitable[VersionedRecord]]
@@ -89,6 +112,10 @@ class NewClaim:
                 self._slot = self._slot or await read_slot()
             except StoreUnavailableError:
                 raise QueueTimeoutError("the request was not sent: its key is unread") from None
+            if self._vote_lookup:
+                await self._vote_lookup
+            if self.earlier_vote:
+                raise DuplicateKeyError
         while True:
             if not (self._slot.accepts_claim(self._replaced_ids) or self._slot.claim == claim):
                 raise DuplicateKeyError
@@ -108,22 +135,22 @@ class NewClaim:
         claim, slot = self._claim, self._slot
         assert claim, "start_election before commit_record"
 
-        def report_result(vote: Vote | None, has_rival: bool) -> None:
+        def report_result(vote: Vote | None, has_conflict: bool) -> None:
             self._winner = vote.claim if vote else None
             handle_event(events.KeyDecided(has_won=self._winner == claim))
-            if vote or not has_rival:
+            if vote or not has_conflict:
                 self._set_result(vote)
             else:  # The withdrawal may decide.
                 asyncio.get_running_loop().call_later(_WITHDRAWAL_TIMEOUT_S, self._set_result, None)
 
         async def run_election(slot: ClaimSlot) -> None:
-            voting = self._voting
-            report_result(*await voting.elect_new_claim(self._key, claim, slot, self._replaced_ids))
+            arguments = self._key, claim, slot, self._replaced_ids, self._due_at
+            report_result(*await self._voting.elect_new_claim(*arguments))
 
         if not slot:
-            report_result(None, has_rival=False)
+            report_result(None, has_conflict=False)
         elif vote := self._voting.decide_locally(self._key, claim, slot):
-            report_result(vote, has_rival=False)
+            report_result(vote, has_conflict=False)
         else:
             self._runtime.spawn_task(run_election(slot))
 

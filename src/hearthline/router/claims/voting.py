@@ -20,6 +20,7 @@ from hearthline.protocol.request_ids import parse_metro
 from hearthline.registry.routing import Route
 from hearthline.router import failures
 from hearthline.router.claims.collector import ELECTION_TIMEOUT_S, HEDGE_DELAY_S, VoteCollector
+from hearthline.router.claims.voter_routers import VoterRouters
 from hearthline.router.metros.metros import RemoteMetros
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.rpc.methods import Method, PeerUnavailableError
@@ -30,7 +31,8 @@ _MAX_ROUTER_COUNT = 3
 """Limit on the routers of one metro that are asked for one vote."""
 _FAILURE_MEMORY_S = 0.5
 """For this long after a metro gave no vote, no request is started that needs its vote."""
-_SLOWNESS_MEMORY_S = 5.0
+_HEDGE_MARGIN = 2
+"""The third voter is asked at least this many of its expected delays before the answer is due."""
 _LINK_CHECK_INTERVAL_S = 1.0
 
 
@@ -85,12 +87,9 @@ class Voting:
         self._metrics = dependencies.metrics
         self._table = table
         self._peers = peers
-        self._metros = metros
-        self._addresses: dict[str, str] = {}
-        """By metro: the router that is asked first, and to which a link is kept open."""
+        self._loop_lag = dependencies.fleet.loop_lag
+        self._routers = VoterRouters(self._runtime, peers, metros)
         self._failed_at: dict[str, float] = {}
-        self._slow_at: dict[str, float] = {}
-        """By metro: when it last gave no reliable vote within `HEDGE_DELAY_S`."""
         peers.register_handler(_VOTE, self._cast_vote)
         peers.register_handler(_GET_KEY_STATUS, self._read_status)
 
@@ -107,6 +106,23 @@ class Voting:
             self._metrics.key_elections.counts["undecided"] += 1
         return can_decide
 
+    def estimate_delay_s(self, key: KeyAddress) -> float:
+        """Return the expected time from a new claim's commit to its election's result.
+
+        It is 0 if a needed voter has failed, because only a proposal shows whether that is back.
+        """
+        if not self._table.state:
+            return 0.0
+        election, _ = self._plan_election(key, None)
+        delay_s = election.estimate_delay_s(self._estimate_delays_s(election))
+        return delay_s if delay_s < math.inf else 0.0
+
+    def has_other_voters(self, key: KeyAddress) -> bool:
+        if not self._table.state:
+            return False
+        election, _ = self._plan_election(key, None)
+        return any(metro != self._metro for metro in election.first_metros)
+
     def decide_locally(self, key: KeyAddress, claim: Claim, slot: ClaimSlot) -> Vote | None:
         """Return the vote for `claim`, if this metro is the only one that has to store it."""
         election, _ = self._plan_election(key, slot)
@@ -117,25 +133,31 @@ class Voting:
         return None
 
     async def elect_new_claim(
-        self, key: KeyAddress, claim: Claim, slot: ClaimSlot, replaced_ids: tuple[str, ...]
+        self,
+        key: KeyAddress,
+        claim: Claim,
+        slot: ClaimSlot,
+        replaced_ids: tuple[str, ...],
+        due_at: float,
     ) -> tuple[Vote | None, bool]:
-        """Propose `claim`, which this metro has written to `slot`.
+        """Propose `claim`, which this metro has written to `slot`. Its answer is due at `due_at`.
 
         Return the decisive vote, if any, and whether a metro stores another claim.
         """
         election, version = self._plan_election(key, slot)
         votes = {self._metro: slot.build_vote(claim)}
         proposal = _Proposal(key.key_hash, claim, replaced_ids, version)
-        slow_after = self._runtime.get_time() - _SLOWNESS_MEMORY_S
-        slow_metros = [metro for metro, slow_at in self._slow_at.items() if slow_at > slow_after]
-        needed_metros = election.select_needed_metros(self._metro, slow_metros)
-        result = await self._collect_votes(election, proposal, votes, needed_metros)
-        has_rival = any(vote.claim != claim for vote in votes.values())
-        label = "lost" if has_rival else "undecided"
+        delays_s = self._estimate_delays_s(election)
+        needed_metros = election.select_needed_metros(self._metro, delays_s)
+        slack_s = due_at - self._runtime.get_time() - _HEDGE_MARGIN * max(delays_s.values())
+        hedge_s = min(max(0.0, slack_s), HEDGE_DELAY_S)
+        result = await self._collect_votes(election, proposal, votes, needed_metros, hedge_s)
+        has_conflict = any(vote.claim != claim for vote in votes.values())
+        label = "lost" if has_conflict else "undecided"
         self._metrics.key_elections.counts[
             "won" if result and result.claim == claim else label
         ] += 1
-        return result, has_rival
+        return result, has_conflict
 
     async def resolve_key(
         self,
@@ -186,8 +208,12 @@ class Voting:
                 continue
             for home_set in self._table.state.homes.sets.values():
                 for metro in home_set.metros:
-                    for address in self._rank_addresses(metro)[:1]:
-                        self._peers.keep_link_open(address)
+                    self._routers.keep_links_open(metro)
+
+    def _estimate_delays_s(self, election: Election) -> dict[str, float]:
+        """This metro's vote is part of the request's own commit."""
+        estimate_delay_s = self._routers.estimate_delay_s
+        return {m: 0.0 if m == self._metro else estimate_delay_s(m) for m in election.first_metros}
 
     def _plan_election(self, key: KeyAddress, slot: ClaimSlot | None) -> tuple[Election, int]:
         if not (state := slot.state if slot else self._table.state):
@@ -241,19 +267,15 @@ class Voting:
         proposal: _Proposal,
         votes: dict[str, Vote],
         needed_metros: Sequence[str] = (),
+        hedge_s: float = HEDGE_DELAY_S,
     ) -> Awaitable[Vote | None]:
         ask_metro = functools.partial(self._ask_metro, proposal=proposal)
-        collector = VoteCollector(
-            self._runtime, election, proposal.claim, votes, ask_metro, self._slow_at
-        )
-        return collector.collect_votes(needed_metros)
+        collector = VoteCollector(self._runtime, election, proposal.claim, votes, ask_metro)
+        return collector.collect_votes(needed_metros, hedge_s)
 
     async def _ask_metro(self, metro: str, proposal: _Proposal) -> Vote | None:
-        asked_at = self._runtime.get_time()
         if vote := await self._call_metro(metro, _VOTE, self._cast_vote, proposal):
             self._failed_at.pop(metro, None)
-            if self._runtime.get_time() > asked_at + HEDGE_DELAY_S:
-                self._addresses.pop(metro, None)  # The next vote draws a router again.
         else:
             self._metrics.missing_votes.counts[metro] += 1
             if metro != self._metro:
@@ -272,23 +294,23 @@ class Voting:
             with contextlib.suppress(RequestError):
                 return await handler(request)
             return None
-        for address in self._rank_addresses(metro)[:_MAX_ROUTER_COUNT]:
-            try:
-                if not (self._peers.is_silent(address) or self._peers.has_dial_timed_out(address)):
+        for address in self._routers.rank_addresses(metro)[:_MAX_ROUTER_COUNT]:
+            if not (self._peers.is_silent(address) or self._peers.has_dial_timed_out(address)):
+                called_at, response = self._runtime.get_time(), None
+                with contextlib.suppress(PeerUnavailableError, RequestError):
                     response = await self._peers.call(address, method, request)
-                    self._addresses[metro] = address
+                self._record_response(address, called_at, response)
+                if response:
                     return response
-            except (PeerUnavailableError, RequestError):
-                self._addresses.pop(metro, None)
         return None
 
-    def _rank_addresses(self, metro: str) -> list[str]:
-        addresses, is_unreachable = self._metros.list_addresses(metro), self._peers.is_unreachable
-        preferred = self._addresses.get(metro)
-        if addresses and (preferred not in addresses or is_unreachable(preferred)):
-            self._runtime.rng.shuffle(addresses)
-            preferred = self._addresses[metro] = min(addresses, key=is_unreachable)
-        return sorted(addresses, key=lambda each: (each != preferred, is_unreachable(each)))
+    def _record_response(self, address: str, called_at: float, response: object) -> None:
+        """A stall of this router says nothing about the voter."""
+        now = self._runtime.get_time()
+        if not response or (isinstance(response, Vote) and not response.is_reliable):
+            self._routers.record_failure(address)
+        elif isinstance(response, Vote) and not self._loop_lag.has_stalled_since(called_at, now):
+            self._routers.record_delay(address, now - called_at)
 
     async def _cast_vote(self, proposal: _Proposal) -> Vote:
         with contextlib.suppress(StoreUnavailableError):

@@ -145,6 +145,6 @@ def _select_target(
             target := fleet.select_target(metro, model, failed_routers)
         ):
             # A second hop would only delay the refusal of an overloaded fleet, and double its work.
-            is_futile = refusing_metros and fleet.is_busy(metro, submission.model)
-            return None if is_futile else target
+            is_also_busy = refusing_metros and fleet.is_busy(metro, submission.model)
+            return None if is_also_busy else target
     return None

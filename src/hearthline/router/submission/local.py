@@ -14,6 +14,7 @@ from hearthline.router.capabilities import check_capabilities
 from hearthline.router.catalogue import Catalogue
 from hearthline.router.claims.creation import NewClaim
 from hearthline.router.lookup.reader import RequestReader
+from hearthline.router.placement.demand import MAX_SEARCH_S
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.driver import OwnedRequest
 from hearthline.router.requests.interfaces import Submission
@@ -23,6 +24,9 @@ from hearthline.router.submission.repeats import Repeats
 
 _MAX_CLAIM_COUNT = 3
 """A submission may have to replace both an expired winner and this metro's cancelled loser."""
+_ELECTION_MARGIN = 1.5
+"""A factor for an election's expected time, which allows for its variance and for the commit."""
+_MIN_SEARCH_S = 0.15
 _MIN_OUTAGE_S = 0.5
 _OUTAGE_RETRY_RANGE_S = (2.0, 3.0)
 
@@ -40,6 +44,7 @@ class LocalSubmitter:
     ) -> None:
         self.repeats = repeats
         self._runtime = dependencies.runtime
+        self._admission = dependencies.admission
         self._readiness = dependencies.readiness
         self._fleet = dependencies.fleet
         self._requests = requests
@@ -96,12 +101,20 @@ class LocalSubmitter:
     ) -> LocalHandle | Vote | Failure:
         """Return a new request that has won the key, the vote for another one, or a refusal."""
         claim = self.repeats.create_claim(submission, replaced_ids)
-        request = self._admit_request(submission, claim)
+        # A forwarder extends its timeout for a key that has had a claim.
+        has_timeout = submission.is_forwarded and not (submission.is_flex or replaced_ids)
+        election_s = _ELECTION_MARGIN * claim.estimate_election_s() if has_timeout else 0.0
+        request = self._admit_request(submission, claim, election_s)
         refusal = request if isinstance(request, Failure) else None
         lookup = self.repeats.start_lookup(submission, claim.key_hash, refusal)
         try:
             if (handle := await self._wait_for_answer(request)) is failures.NEVER_ACKNOWLEDGED:
                 handle = failures.KEY_EXPIRED  # The commit has found an archived claim.
+            is_overdue = handle is failures.JOURNAL_SLOW and submission.is_forwarded
+            if is_overdue and isinstance(request, OwnedRequest):
+                request.abandon()  # Its retry may start in another metro, beside an early grant.
+            if isinstance(handle, Failure) and claim.earlier_vote:
+                return claim.earlier_vote
             if handle is failures.KEY_EXPIRED:
                 handle_repeat()
             if isinstance(handle, Failure) and lookup:
@@ -116,7 +129,8 @@ class LocalSubmitter:
             return handle
         has_won = False
         try:
-            vote = await claim.result
+            with self._admission.hold_election(submission.tenant, submission.policy):
+                vote = await claim.result
             has_won = bool(vote and vote.claim and vote.claim.request_id == handle.info.request_id)
         finally:
             if not has_won:
@@ -124,9 +138,15 @@ class LocalSubmitter:
         return handle if has_won else vote or failures.KEY_UNAVAILABLE
 
     def _admit_request(
-        self, submission: Submission, claim: NewClaim | None
+        self, submission: Submission, claim: NewClaim | None, election_s: float = 0.0
     ) -> OwnedRequest | Failure:
+        """`election_s` is taken from the search's time. If too little remains, refuse at once."""
         failure = self._check_catalogue(submission) if submission.is_forwarded else None
+        if election_s and not failure:
+            due_at = submission.received_at + MAX_SEARCH_S - submission.reply_delay_s
+            if 0 < due_at - self._runtime.get_time() - _MIN_SEARCH_S < election_s:
+                return failures.VOTERS_BUSY
+            submission = replace(submission, reply_delay_s=submission.reply_delay_s + election_s)
         return failure or self._requests.submit_request(submission, claim)
 
     async def _wait_for_answer(self, request: OwnedRequest | Failure) -> LocalHandle | Failure:

@@ -70,6 +70,8 @@ class Repeats:
             body_hash,
             retention_s,
             replaced_ids,
+            submission.received_at + MAX_SEARCH_S,
+            is_retry=submission.is_retry,
         )
 
     def start_withdrawal(self, submission: Submission, replaced_ids: tuple[str, ...]) -> None:
