@@ -38,7 +38,7 @@ class Repair(NamedTuple):
 class Election(NamedTuple):
     ballots: Sequence[Ballot]
     first_metros: Sequence[str]
-    """Those that get every proposal."""
+    """The metros that get every proposal."""
     all_metros: Sequence[str]
     """The remaining ones are asked only if the first have not decided."""
 
@@ -74,7 +74,11 @@ class Election(NamedTuple):
     def plan_repair(
         self, votes: Mapping[str, Vote], statuses: Mapping[Claim, KeyStatus | None]
     ) -> Repair:
-        """`statuses` has the claims of `votes` whose requests have ended, with None if gone."""
+        """Decide how to repair a key's `votes`.
+
+        `statuses` has the claims whose requests have ended, with None if the request no longer
+        exists.
+        """
         old_claims = {vote.claim for vote in votes.values() if vote.is_past_retention}
         claims = {vote.claim for vote in votes.values() if vote.claim}
         void_claims = {

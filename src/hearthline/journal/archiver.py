@@ -91,7 +91,7 @@ class Archiver:
         retention: Retention,
         record_payments: Callable[[list[Payment]], None] = lambda _: None,
     ) -> None:
-        """Of all archivers, at most one calls `record_payments` for a log entry."""
+        """At most one of all archivers calls `record_payments` for a log entry."""
         self._record_payments = record_payments
         self._metro = metro
         self._runtime = runtime

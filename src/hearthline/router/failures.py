@@ -32,7 +32,10 @@ JOURNAL_UNAVAILABLE = Failure(
 CREATION_UNCONFIRMED = Failure(
     503, "journal_unavailable", "The journal did not confirm the commit of this request."
 )
-"""Its record may still commit, and a router that adopts it then runs the request, unbilled."""
+"""The refusal of a request whose record may still commit.
+
+A router that adopts it then runs the request, unbilled.
+"""
 JOURNAL_SLOW = Failure(
     503,
     "journal_unavailable",
@@ -122,14 +125,20 @@ TIMED_OUT = Failure(504, "request_timeout", "The request ran longer than the lim
 
 
 def create_client_error(failure: Failure, add_jitter: Callable[[float], float]) -> RequestError:
-    """A refusal gets a retry delay. SDKs obey the delay exactly, so it carries the jitter."""
+    """Return the error for `failure`.
+
+    A refusal gets a retry delay with jitter, since SDKs obey it exactly.
+    """
     if failure.status in (429, 503) and failure.retry_after_ms is None:
         failure = replace(failure, retry_after_ms=round(1000 * add_jitter(_RETRY_AFTER_S)))
     return RequestError(failure)
 
 
 def describe_abandonment(request_id: str, attempt: int | None, next_attempt: int) -> Failure:
-    """Chatbots show the message to their users. Programs have the other fields."""
+    """Return the `attempt_abandoned` error.
+
+    Chatbots show the message to their users. Programs have the other fields.
+    """
     message = (
         "This answer is incomplete, because the computer that was writing it could not finish it. "
         f"Please try again. (Reference: {request_id})"

@@ -33,7 +33,7 @@ from hearthline.router.placement.token_bounds import count_min_tokens
 from hearthline.router.policy import RequestPolicy
 
 _SUSPECTED_OVERFLOW_RATIO = 2
-"""Only a prompt that is estimated at this many contexts is decoded again for its lower bound."""
+"""The estimated size, in contexts, above which a prompt is decoded again for its lower bound."""
 
 
 def check_context(prompt: Prompt, context_tokens: int) -> Failure | None:
@@ -275,7 +275,10 @@ class AdmissionControl:
         return shares.is_above_share(tenant, pool.local.slot_count, self._get_weight, now, factor)
 
     def _has_capacity_for_retry(self, tenant: str, now: float) -> bool:
-        """A retry has missed the target, and must not take the slot of a request that has not."""
+        """Return whether the fleet has slots to spare for a retry.
+
+        A retry has missed the target, and must not take the slot of a request that has not.
+        """
         if self._allocations.refusals.is_overloaded(tenant, now):
             return False
         pool = self._fleet.get_pool(model := self._full_models.get(tenant, ""))
@@ -318,11 +321,14 @@ class AdmissionControl:
         return replace(failure, retry_after_ms=self._draw_delay_ms(delay_s))
 
     def _draw_delay_ms(self, mean_s: float) -> int:
-        """SDKs obey the delay exactly, so it carries the jitter."""
+        """Return a random retry delay. SDKs obey it exactly, so it must carry the jitter."""
         return round(1000 * mean_s * (0.5 + self._rng.random()))
 
 
 def _can_spill(pool: Pool, now: float) -> bool:
-    """The limit is below the nodes' slot reserve, near which most searches would fail."""
+    """Return whether the neighbouring metros have free slots.
+
+    The limit is below the nodes' slot reserve, near which most searches would fail.
+    """
     reserve_fraction = SPILL_RESERVE_FACTOR * parameters.MAX_RESERVE_FRACTION
     return pool.neighbours.get_occupancy(now) < 1 - reserve_fraction

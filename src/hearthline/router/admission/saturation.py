@@ -31,7 +31,7 @@ class CommitLag:
         self._started_at_by_id: dict[str, float] = {}
         self._last_duration_s = 0.0
         self._newest_start_at = -math.inf
-        """Of the writes that have had a result."""
+        """The latest start of a write that has had a result."""
 
     def start_write(self, request_id: str, now: float) -> None:
         self._started_at_by_id[request_id] = now
@@ -71,15 +71,19 @@ class WorkLimiter:
     def __init__(self, get_lag_ratios: Callable[[float], tuple[float, float]]) -> None:
         """`get_lag_ratios` returns the loop's and the commits' lags, divided by their targets."""
         self.is_lagging = False
-        """From a lag above `_START_LAG_RATIO` until the limit is out of reach again."""
+        """True from a lag above `_START_LAG_RATIO` until the limit is out of reach again."""
         self.unparsed_work = 0
         """Admitted by its headers. Bodies may never arrive, so every update forgets it."""
         self._is_active = False
         self._limit = math.inf
         self._peak_work = 0
-        """Since the last update. Commits come in batches, so the present work may be far less."""
+        """The most work since the last update.
+
+        Commits come in batches, so it may now be far less.
+        """
         self._floor_scale = 1.0
-        """Of `MIN_STARTING_WORK` and `MIN_WORK_RATE`, which a slow core may be unable to serve."""
+        """The factor on `MIN_STARTING_WORK` and `MIN_WORK_RATE`, which a slow core may not reach.
+        """
         self._get_lag_ratios = get_lag_ratios
         self._levels = DecayingSums(_RATE_TIME_CONSTANT_S)
         """Each tenant's rate of work per unit of weight."""
@@ -89,7 +93,10 @@ class WorkLimiter:
         self._updated_at = -math.inf
 
     def is_limited(self, tenant: str, weight: float, starting_work: int, now: float) -> bool:
-        """`starting_work` is that of all tenants."""
+        """Return whether `tenant` may start no more work.
+
+        `starting_work` is that of all tenants.
+        """
         if starting_work > self._peak_work:
             self._peak_work = starting_work
         if now >= self._updated_at + _UPDATE_INTERVAL_S:

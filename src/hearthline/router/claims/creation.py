@@ -22,12 +22,15 @@ from hearthline.store.interface import QueueTimeoutError, StoreUnavailableError
 
 _CHECK_TIMEOUT_S = 0.25
 _HEAD_START_S = 0.15
-"""For the first of concurrent calls, which may be granted early and so should commit first."""
+"""The lead of the first of concurrent calls, which may be granted early and so should commit first.
+"""
 _WITHDRAWAL_TIMEOUT_S = 1.0
 
 
 class NewClaim:
-    """Implements `KeyedCreation`. The election does not depend on the submitter, which may leave.
+    """Commits and elects a new request's claim, as its `KeyedCreation`.
+
+    The election does not depend on the submitter, which may leave.
 
     A request that does not win is refused, unless a repeat has won for it and has reached it first.
     Only that committed outcome lets its votes go to another request.

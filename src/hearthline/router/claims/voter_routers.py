@@ -8,7 +8,10 @@ from hearthline.router.rpc.peers import Peers
 from hearthline.runtime import Runtime
 
 _LINKED_ROUTER_COUNT = 2
-"""Of each metro. A vote that first needed a dial would be as late as that of a slow router."""
+"""The linked routers of each metro.
+
+A vote that first needed a dial would be as late as that of a slow router.
+"""
 _TIME_CONSTANT_S = 2.0
 _PRIOR_VOTE_COUNT = 0.5
 """Each mean includes this many delays of 0, so a router that is avoided is soon asked again."""

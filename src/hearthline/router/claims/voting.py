@@ -30,7 +30,7 @@ from hearthline.store.interface import StoreUnavailableError
 _MAX_ROUTER_COUNT = 3
 """Limit on the routers of one metro that are asked for one vote."""
 _FAILURE_MEMORY_S = 0.5
-"""For this long after a metro gave no vote, no request is started that needs its vote."""
+"""How long after a metro gave no vote no request is started that needs its vote."""
 _HEDGE_MARGIN = 2
 """The third voter is asked at least this many of its expected delays before the answer is due."""
 _LINK_CHECK_INTERVAL_S = 1.0
@@ -197,11 +197,14 @@ class Voting:
         return None
 
     async def was_refused(self, claim: Claim) -> bool:
-        """A call by ID cannot tell that once the outcome of a `store: false` request is erased."""
+        """Return whether the request of `claim` was refused.
+
+        A call by ID cannot tell that once the outcome of a `store: false` request is erased.
+        """
         return (await self._fetch_status(claim)).key_status is KeyStatus.REFUSED
 
     async def keep_links_open(self) -> None:
-        """Spare a claim the handshake with a voter, and notice when a router is back."""
+        """Keep a link to each voter, to save a claim the handshake and notice a router's return."""
         while True:
             await asyncio.sleep(_LINK_CHECK_INTERVAL_S)
             if not (self._table.state and self._readiness.is_ready):
@@ -211,7 +214,10 @@ class Voting:
                     self._routers.keep_links_open(metro)
 
     def _estimate_delays_s(self, election: Election) -> dict[str, float]:
-        """This metro's vote is part of the request's own commit."""
+        """Return the expected delay of each first metro's vote.
+
+        This metro's vote is part of the request's own commit.
+        """
         estimate_delay_s = self._routers.estimate_delay_s
         return {m: 0.0 if m == self._metro else estimate_delay_s(m) for m in election.first_metros}
 
@@ -228,7 +234,10 @@ class Voting:
         votes: dict[str, Vote],
         claims: Collection[Claim],
     ) -> Vote | None:
-        """A router that died between a request's commit and its withdrawal can leave any votes."""
+        """Replace void votes, and return the decisive vote, if any.
+
+        A router that died between a request's commit and its withdrawal can leave any votes.
+        """
         found = zip(claims, await asyncio.gather(*map(self._fetch_status, claims)), strict=True)
         statuses = {claim: status.key_status for claim, status in found if status.has_ended}
         repair = election.plan_repair(votes, statuses)
@@ -239,7 +248,10 @@ class Voting:
         return Vote(repair.claim, is_reliable=True) if repair.has_won else None
 
     async def _fetch_status(self, claim: Claim) -> _RequestStatus:
-        """A request counts as unfinished while its metro does not answer."""
+        """Ask the metro of `claim` whether its request has ended.
+
+        A request counts as unfinished while its metro does not answer.
+        """
         metro, state = parse_metro(claim.request_id), self._table.state
         if state and state.homes.sets and metro not in (self._metro, *state.homes.metros):
             return _RequestStatus(has_ended=True)
@@ -289,7 +301,10 @@ class Voting:
         handler: Callable[[_T], Awaitable[_R]],
         request: _T,
     ) -> _R | None:
-        """`handler` answers for this metro."""
+        """Call `method` in `metro`, or return None.
+
+        `handler` answers for this router's own metro.
+        """
         if metro == self._metro:
             with contextlib.suppress(RequestError):
                 return await handler(request)

@@ -92,7 +92,10 @@ def decide_next_target(
 
 
 def select_failure(ranked_metros: Sequence[str], refusals: Sequence[Refusal]) -> Failure:
-    """A busy reply promises that nothing ran, so it yields to an earlier 503."""
+    """Return the failure for the client.
+
+    A busy reply promises that nothing ran, so it yields to an earlier 503.
+    """
     if not refusals:
         return failures.describe_unavailable_metro(ranked_metros[0])
     if not _is_refusal(last := refusals[-1].failure):

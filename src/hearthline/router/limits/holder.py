@@ -41,7 +41,7 @@ _UNIT_NAMES = {
 
 
 class RateStatus(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """For the `x-ratelimit` headers."""
+    """One limit's values for the `x-ratelimit` headers."""
 
     per_minute: int
     capacity: int
@@ -52,14 +52,16 @@ class RateStatus(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class Decision(msgspec.Struct, frozen=True, array_like=True, gc=False):
     failure: Failure | None
     output_tokens: int
-    """Those that the request has reserved, or 0 if no limit counts its tokens."""
+    """The output tokens that the request has reserved, or 0 if no limit counts its tokens."""
     statuses: dict[str, RateStatus]
-    """Of the limit with the least remaining, for `requests` and for `tokens`."""
+    """The status of the limit with the least remaining, for `requests` and for `tokens`."""
     blocked_s: float = 0.0
     """How long the tenant's request rate will refuse every request."""
 
 
 class LeaseHolder:
+    """Admits, refunds and corrects tenants' requests against one `Holding` for each quota."""
+
     def __init__(
         self,
         link_address: str,
@@ -75,12 +77,12 @@ class LeaseHolder:
         self._coordinator = coordinator
         self._holdings: dict[Quota, Holding] = {}
         self._new_holdings: dict[Quota, Holding] = {}
-        """They have used a provisional lease, and are renewed at once."""
+        """The holdings that have used a provisional lease, and are renewed at once."""
         self._failed_metros: dict[str, None] = {}
         self._probed_metros: dict[str, None] = {}
         self._metro_count = 1
         self._task: asyncio.Task[None] | None = None
-        """It runs while there is a holding."""
+        """The renewing task, which runs while there is a holding."""
 
     def decide_request(
         self, charge: Charge, max_output_tokens: int, refused_count: int
@@ -138,7 +140,10 @@ class LeaseHolder:
     def _check_holding(
         self, holding: Holding, limit: float, charge: Charge, amount: int, now: float
     ) -> Failure | None:
-        """A refusal has a `retry_after_ms` unless it is final."""
+        """Return the refusal of `amount`, if any.
+
+        A refusal has a `retry_after_ms` unless it is final.
+        """
         quota, lease, wait_s = holding.quota, holding.lease, holding.find_wait_s(amount, now)
         if quota.unit is Unit.NANO_USD_PER_MONTH:
             # Only the logs make a refusal final: a closed stream is billed below its reservation.
@@ -174,7 +179,10 @@ class LeaseHolder:
         return holding
 
     async def _repeat_renewals(self) -> None:
-        """Renewals share their ticks, so that each coordinator gets few calls."""
+        """Renew the leases while any holding remains.
+
+        Renewals share their ticks, so that each coordinator gets few calls.
+        """
         tick_at, tick_number = self._runtime.get_time(), 0
         try:
             while self._holdings:
@@ -227,7 +235,10 @@ class LeaseHolder:
                 self._runtime.spawn_task(self._renew_leases(metro, []))
 
     async def _renew_leases(self, metro: str, holdings: list[Holding]) -> None:
-        """An empty `metro` is this router itself."""
+        """Renew `holdings` at the coordinator of `metro`.
+
+        An empty `metro` is this router itself.
+        """
         get_time = self._runtime.get_time
         renewal = self._link_address, [each.take_report(get_time()) for each in holdings]
         leases: list[Lease | None] = []

@@ -162,7 +162,10 @@ class LocalSubmitter:
         return LocalHandle(self._reader, request.info, request.info, request)
 
     def _check_catalogue(self, submission: Submission) -> Failure | None:
-        """The router that forwarded `submission` may have an older copy of the registry."""
+        """Return the refusal of a submission that this router's catalogue does not allow.
+
+        The router that forwarded `submission` may have an older copy of the registry.
+        """
         try:
             model = self._catalogue.get_model(submission.model)
             check_capabilities(submission.prompt.features, submission.model, model)
@@ -174,7 +177,10 @@ class LocalSubmitter:
         return check_context(submission.prompt, model.context_tokens)
 
     def _delay_retry(self, failure: Failure) -> Failure:
-        """While no home answers, the SDKs' two quick retries would both fall into the outage."""
+        """Lengthen the retry delay of a busy reply in an outage.
+
+        While no home answers, the SDKs' two quick retries would both fall into the outage.
+        """
         if failure.code != failures.FLEET_BUSY.code or not self._fleet.nodes:
             return failure
         heard_after = self._runtime.get_time() - _MIN_OUTAGE_S

@@ -55,7 +55,10 @@ class Repeats:
         self._journal = dependencies.journal
 
     def create_claim(self, submission: Submission, replaced_ids: tuple[str, ...]) -> NewClaim:
-        """Raises a refusal if the key's voters are known to be down, so that no GPU is used."""
+        """Return the claim of a keyed submission.
+
+        Raise a refusal if the key's voters are known to be down, so that no GPU is used.
+        """
         if not self._voting.can_decide(key := _get_key(submission)):
             raise self.create_refusal(failures.KEY_UNAVAILABLE, submission.tenant)
         body_hash = (submission.canonical_hash or submission.body_hash)[:HASH_BYTES]
@@ -184,6 +187,9 @@ def _get_key(submission: Submission) -> KeyAddress:
 
 
 def _is_same_body(claim: Claim, submission: Submission) -> bool:
-    """A migrated claim may have the literal hash of a body that also has a canonical one."""
+    """Return whether `submission` has the body that `claim` was made for.
+
+    A migrated claim may have the literal hash of a body that also has a canonical one.
+    """
     hashes = submission.body_hash, submission.canonical_hash or submission.body_hash
     return claim.body_hash in (each[:HASH_BYTES] for each in hashes)

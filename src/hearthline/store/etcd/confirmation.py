@@ -27,7 +27,7 @@ from hearthline.store.interface import (
 _MIN_POLL_DELAY_S = 0.004
 _MAX_POLL_DELAY_S = 0.05
 _POLL_DELAY_SHARE = 0.5
-"""Of the time for which a check has waited."""
+"""The delay between polls, as a share of the time for which a check has waited."""
 _RACE_INTERVAL_S = 2.0
 """How often all members are asked at once, so that the nearest becomes the preferred one."""
 

@@ -53,14 +53,14 @@ _BARRIER = Transaction(max_delay_s=LOOKUP_DELAY_S)
 _Tries = dict[asyncio.Future[bytes], tuple[Endpoint, float]]
 """The endpoint and start time of each unanswered try."""
 _PendingResults = dict[int, asyncio.Future[Result | Exception]]
-"""By the transaction's index in its batch."""
+"""The futures by their transaction's index in its batch."""
 RESTART_DELAY_S = 1.0
 
 _logger = logging.getLogger(__name__)
 
 
 class _Rank(NamedTuple):
-    """Of a member. The least is preferred."""
+    """A member's rank. The least is preferred."""
 
     is_unavailable: bool = False
     is_late: bool = False
@@ -86,7 +86,7 @@ class EtcdStore:
         self.witness = witness
         create_endpoint = functools.partial(Endpoint, ssl_context=ssl_context, trust=witness.trust)
         self._endpoints = [create_endpoint(url) for url in urls]
-        """In order of preference."""
+        """The endpoints in order of preference."""
         self._confirmer = Confirmer(self._endpoints, create_endpoint)
         self._stale_reader = StaleReader(self._endpoints, lambda: witness.get_last_commit()[1])
         self._confirmations: set[asyncio.Task[None]] = set()
@@ -142,11 +142,17 @@ class EtcdStore:
         await self.witness.close()
 
     def _get_pipeline_depth(self) -> int:
-        """While tries time out, more batches would only add to the cluster's backlog."""
+        """Return how many batches may overlap.
+
+        While tries time out, more batches would only add to the cluster's backlog.
+        """
         return PIPELINE_DEPTH if self._stalled_at == math.inf else 1
 
     def _get_try_timeout_s(self, *, is_urgent: bool = False) -> float:
-        """A slow cluster gets one copy of one batch at a time. Only heartbeats probe it sooner."""
+        """Return how long a batch waits before it is sent to the next member too.
+
+        A slow cluster gets one copy of one batch at a time. Only heartbeats probe it sooner.
+        """
         stall_s = self._loop.time() - self._stalled_at
         timeout_s = min(max(MIN_TRY_TIMEOUT_S, _STALL_SHARE * stall_s), MAX_TRY_TIMEOUT_S)
         timeout_s = max(timeout_s, _LATENCY_MARGIN * self._latency_s)
