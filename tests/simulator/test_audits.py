@@ -1,6 +1,7 @@
 """Audits over minutes of simulated traffic."""
 
 import asyncio
+import functools
 import json
 
 import pytest
@@ -255,17 +256,21 @@ def test_bad_home_is_quarantined_while_slots_stay_taken(is_bad_home_busy):
 
 @expect_failure_if("is_corrupted", "K14: a home serves until its next examination")
 def test_audited_fleet_completes_no_request_with_a_truncated_answer(is_corrupted):
-    cluster = create_cluster(audits=True)
+    """The home that runs the first customer's request truncates every answer from then on."""
+    cluster, corrupted_homes = create_cluster(audits=True), []
 
-    def truncate_every_answer(request):
-        request.pop("metadata", None)  # It has the length of a customer's answer.
-        truncate_answer(request)
+    def truncate_every_answer(home, request):
+        if "fake_label" in request and not corrupted_homes:
+            corrupted_homes.append(home)
+        if home in corrupted_homes:
+            request.pop("metadata", None)  # It has the length of a customer's answer.
+            truncate_answer(request)
 
     async def submit_requests():
         await cluster.wait_until_ready()
         await asyncio.sleep(5)
-        if is_corrupted:
-            corrupt_home(cluster.homes[find_fastest_home(cluster)], truncate_every_answer)
+        for home in cluster.homes.values() if is_corrupted else ():
+            corrupt_home(home, functools.partial(truncate_every_answer, home))
         return [await submit_request(cluster, ROUTER_ID, 20) for _ in range(8)]
 
     records = cluster.scheduler.run(submit_requests())

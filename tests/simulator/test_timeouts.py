@@ -5,8 +5,10 @@ import contextlib
 
 import pytest
 
+from hearthline.journal.clock import ClockReading
 from hearthline.router.requests.state import READER_TIMEOUT_S
 from hearthline.store import keys
+from hearthline.store.values import decode_value
 from hearthline.testbed.history import Call, RequestRecord
 from hearthline.testbed.load.transport import CallRecorder
 from hearthline.testbed.scenario import Engines, Event
@@ -56,12 +58,22 @@ def test_journal_outage_does_not_count_as_a_client_s_absence():
 
 
 def test_request_without_a_node_fails_explicitly_after_its_total_time(monkeypatch):
+    """The timeout counts journal time, which loses each of its writes' duration: about 1 s here."""
     monkeypatch.setattr("hearthline.router.requests.table.REQUEST_TIMEOUT_S", 90.0)
-    cluster = create_cluster(events=(Event(1, "reclaim", share=1),))
+    cluster, readings = create_cluster(events=(Event(1, "reclaim", share=1),)), {}
+
+    def record_reading(sender, transaction, result):
+        if result.is_applied and (value := dict(transaction.puts).get(keys.CLOCK)):
+            readings[cluster.runtime.get_wall_time()] = decode_value(value, ClockReading).time_s
+
+    cluster.journals[METRO].observers.append(record_reading)
     run = run_requests(cluster, [create_request(output_tokens=600)])
     (trace,) = run.audit.traces.values()
     assert (run.violations, run.leaks, trace.outcome.failure.code) == ([], {}, "no_capacity")
-    assert trace.finished_at - trace.records[0][0] == pytest.approx(90, abs=2)
+    due_journal_s = trace.outcome.info.created_journal_s + 90
+    due_at = min(time for time, journal_s in readings.items() if journal_s > due_journal_s)
+    assert 0 < trace.finished_at - due_at < 1
+    assert trace.finished_at - trace.records[0][0] == pytest.approx(91, abs=2)
 
 
 def test_journal_outage_during_a_move_costs_only_one_rejected_grant():
