@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from hearthline.archive import janitor
 from hearthline.archive.archive import Archive
 from hearthline.archive.usage import UsageExport
-from hearthline.billing.usage import BillingCondition, Delivery
+from hearthline.billing.usage import BillingCondition, Delivery, PayableWork
 from hearthline.journal import archiver as archiver_module
 from hearthline.journal.archive_position import read_journal_view
 from hearthline.journal.archiver import JOURNAL_RETENTION_S, Archiver, FencedError
@@ -71,7 +71,7 @@ class Client(MemoryObjectStore):
 
 class Metro:
     def __init__(self, seed=0):
-        self.rng, self.late_calls = random.Random(seed), []
+        self.rng, self.late_calls, self.payments = random.Random(seed), [], []
         self.wall_time, self.time_s = NOW, 0.0
         self.objects = ObjectDatabase(lambda: self.wall_time)
         self.runtime = Runtime(get_wall_time=lambda: self.wall_time)
@@ -86,7 +86,7 @@ class Metro:
 
     def create_archiver(self, *arguments):
         client = Client(self, *arguments)
-        return Archiver("denver", self.runtime, client, client, RETENTION)
+        return Archiver("denver", self.runtime, client, client, RETENTION, self.payments.extend)
 
     def apply_late_calls(self):
         while self.late_calls:
@@ -120,7 +120,8 @@ class Metro:
         outcome, summary = build_ending(work, f"text of {work.info.request_id}")
         total = replace(summary.total, completion_tokens=TOKEN_COUNT)
         summary = replace(summary, total=total, condition=BillingCondition.CALL)
-        summary = replace(summary, ordered_tokens=0, max_tokens=TOKEN_COUNT)
+        payable_work = PayableWork("denver", 0, 0, TOKEN_COUNT)
+        summary = replace(summary, ordered_tokens=0, max_tokens=TOKEN_COUNT, work=payable_work)
         await self.journal.finalize_request(current, replace(outcome, **fields), summary)
         return work.info.request_id
 
@@ -494,6 +495,42 @@ async def test_restore_between_two_writes_of_one_entry_bills_nothing_twice(write
         await Archiver("denver", metro.runtime, client, client, RETENTION).archive_outcomes()
     await metro.run_maintenance(0, 2 * RETENTION.outcome_s)
     assert sorted(each.request_id for each in await metro.read_usage()) == request_ids
+
+
+async def test_first_pass_of_a_journal_pays_for_its_own_entries_and_for_no_replayed_one():
+    metro = Metro()
+    await metro.deliver_tokens(await metro.add_outcome(), TOKEN_COUNT)
+    await metro.run_maintenance(0)
+    assert len(metro.payments) == 1
+    await metro.deliver_tokens(await metro.add_outcome(), TOKEN_COUNT)
+    backup = metro.back_up_journal()
+    await metro.run_maintenance(0)
+    metro.recover_journal(backup)
+    await metro.deliver_tokens(await metro.add_outcome(), TOKEN_COUNT)
+    await metro.run_maintenance(0, 40)
+    assert len(metro.payments) == len(await metro.read_usage()) == 3
+
+
+async def test_archiver_that_stops_at_any_step_loses_and_repeats_no_payment():
+    """A stopping router writes only the payments that it has when `stop` returns."""
+    for step_count in itertools.count(step=3):
+        metro = Metro()
+        await metro.run_maintenance(0)
+        await metro.deliver_tokens(await metro.add_outcome(), TOKEN_COUNT)
+        archiver = metro.create_archiver()
+        task = asyncio.create_task(archiver.archive_outcomes())
+        for _ in range(step_count):
+            await asyncio.sleep(0)
+        await archiver.stop()
+        payment_count, is_finished = len(metro.payments), task.done()
+        for _ in range(1000):
+            await asyncio.sleep(0)
+        task.cancel()
+        assert len(metro.payments) == payment_count
+        await metro.run_maintenance(0)
+        assert len(metro.payments) == 1
+        if is_finished:
+            break
 
 
 async def test_backlog_is_read_in_short_ranges():

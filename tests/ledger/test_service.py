@@ -2,7 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -71,6 +71,7 @@ async def run_router(objects, duration_s, *, is_killed):
     fleet = Fleet("denver", runtime, prefix_affinity=False)
     router = Mock(runtime=runtime, fleet=fleet, objects=objects, metrics=Metrics())
     router.config.metro, router.membership.members = "denver", {}  # Each router merges.
+    router.execution.maintenance = AsyncMock()
     ledger = service.LedgerService(router)
     node = connect_node(fleet)
     runtime.spawn_task(ledger.run())
@@ -124,6 +125,18 @@ async def test_only_a_neighbour_may_write_a_delta(objects):
     assert not objects.database.objects
     assert await accept_delta(delta, Mock(caller_metro="near"))
     assert list(objects.database.objects) == ["ledger/denver/deltas/name"]
+
+
+async def test_stop_writes_the_last_payment_of_the_archiver(objects):
+    router = Mock(objects=objects, runtime=Runtime(), metrics=Metrics())
+    router.config.metro, router.fleet.nodes = "denver", {}
+    ledger = service.LedgerService(router)
+    payment = Payment("home", "model", 0.0, PayableWork("denver", 0, 0, 1))
+    router.execution.maintenance.stop_archiver = AsyncMock(
+        side_effect=lambda: ledger.recorder.record_payment(payment)
+    )
+    await ledger.stop()
+    assert len(objects.database.objects) == 1
 
 
 def test_stop_repeats_a_failed_write(objects):

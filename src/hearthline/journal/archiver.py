@@ -93,6 +93,8 @@ class Archiver:
     ) -> None:
         """At most one of all archivers calls `record_payments` for a log entry."""
         self._record_payments = record_payments
+        self._payment_lock = asyncio.Lock()
+        """Held from the last write of an entry until its payments are recorded."""
         self._metro = metro
         self._runtime = runtime
         self._store = store
@@ -110,9 +112,7 @@ class Archiver:
             return
         name = view.position.archive_name if view.position else self._metro
         archive = Archive(self._objects, name)
-        run = _Pass(
-            self._runtime, self._store, archive, self._retention, view, self._record_payments
-        )
+        run = _Pass(self._runtime, self._store, archive, self._retention, view, self._commit_entry)
         was_interrupted, self._is_interrupted = self._is_interrupted, True
         if not view.is_current:
             self._positions.clear()
@@ -122,6 +122,17 @@ class Archiver:
             await run.replay_entries()
         await run.archive_queue(self._find_compacted_time(view))
         self._is_interrupted = False
+
+    async def stop(self) -> None:
+        """Wait for the payments of an entry that is being committed, and commit no further one."""
+        await self._payment_lock.acquire()
+
+    async def _commit_entry(
+        self, write: Callable[[], Awaitable[None]], payments: list[Payment]
+    ) -> None:
+        async with self._payment_lock:
+            await write()
+            self._record_payments(payments)
 
     def _find_compacted_time(self, view: JournalView) -> float:
         """Return the journal time before which the queue's deleted keys have been compacted.
@@ -152,9 +163,9 @@ class _Pass:
         archive: Archive,
         retention: Retention,
         view: JournalView,
-        record_payments: Callable[[list[Payment]], None],
+        commit_entry: Callable[[Callable[[], Awaitable[None]], list[Payment]], Awaitable[None]],
     ) -> None:
-        self._record_payments = record_payments
+        self._commit_entry = commit_entry
         self._runtime = runtime
         self._store = store
         self._archive = archive
@@ -361,15 +372,17 @@ class _Pass:
             index_due_s = max(index_due_s, self._view.time_s)
         if entry.segments:
             index_due_s = min(index_due_s, update.removal_s)
-        await self._save_position(
+        write = functools.partial(
+            self._save_position,
             puts,
             deletes,
             next_number=number + 1,
             archived_journal_s=update.time_s,
             index_due_s=index_due_s,
         )
-        if self._view.is_current:  # A restored journal repeats entries that were paid.
-            self._record_payments(update.payments)
+        # A restored journal repeats the entries of an earlier cluster, which has paid them.
+        is_own_entry = entry.cluster_id == self._view.cluster_id
+        await self._commit_entry(write, update.payments if is_own_entry else [])
 
     async def _upload_segments(
         self, segments: Sequence[Segment], is_logged: Callable[[], Awaitable[bool]] | None = None

@@ -25,6 +25,7 @@ _INTERVAL_S = 1.0
 _ARCHIVE_INTERVAL_S = 2.0
 _ARCHIVE_STALL_S = 20.0
 """A working archiver changes its position every few seconds, even without any request."""
+_ARCHIVER_STOP_TIMEOUT_S = 1.0
 _ARCHIVE_CLEANUP_INTERVAL_S = 15.0
 _TOTALS_INTERVAL_S = 60.0
 _CLOCK_INTERVAL_S = MAX_STEP_S / 2
@@ -83,6 +84,11 @@ class JournalMaintenance:
             group.create_task(self._repeat_step(self._total_usage, lambda: _TOTALS_INTERVAL_S))
             for step in steps:
                 group.create_task(self._repeat_step(step, lambda: _INTERVAL_S))
+
+    async def stop_archiver(self) -> None:
+        """End the archiver's payments. Another router continues once this session has ended."""
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self._archiver.stop(), _ARCHIVER_STOP_TIMEOUT_S)
 
     @property
     def _should_free_space(self) -> bool:

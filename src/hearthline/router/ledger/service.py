@@ -92,7 +92,11 @@ class LedgerService:
                 self._start_merge()
 
     async def stop(self) -> None:
-        """Write the remaining observations, for at most `_STOP_TIMEOUT_S`."""
+        """Write the remaining observations, for at most `_STOP_TIMEOUT_S`.
+
+        The archiver stops first, because no write would include its later payments.
+        """
+        await self._router.execution.maintenance.stop_archiver()
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_STOP_TIMEOUT_S):
                 self._start_writes()
@@ -225,7 +229,7 @@ class LedgerService:
         raise PeerUnavailableError
 
     async def _accept_delta(self, delta: _EncodedDelta, call: IncomingCall[None]) -> bool:
-        """Write a neighbour's `delta`, and return whether it was stored.
+        """Write a neighbour's `delta` and return True, or raise `PeerUnavailableError`.
 
         Only neighbours use this metro's homes, so no other metro may change their pay.
         """

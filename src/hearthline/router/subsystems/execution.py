@@ -42,7 +42,7 @@ class Execution:
         self.transfers: Transfers = Transfers(
             dependencies, self.requests, storage.peers, self.recovery
         )
-        self._maintenance = JournalMaintenance(
+        self.maintenance = JournalMaintenance(
             storage.runtime,
             storage.membership,
             storage.journal,
@@ -55,4 +55,4 @@ class Execution:
         storage.member_listeners.append(self.recovery.request_sweep)
 
     def list_loops(self) -> list[Loop]:
-        return [self.recovery.run(), self.transfers.run(), self._maintenance.run()]
+        return [self.recovery.run(), self.transfers.run(), self.maintenance.run()]
