@@ -81,7 +81,8 @@ def test_gray_home_gets_no_work_and_serves_again_after_it_heals(monkeypatch, see
         # A router learns of the fault from its first probe, at the latest from an idle link's ping.
         probed_at = min(time for time in reply_times[link] if time > gray_at + 0.3)
         assert probed_at < gray_at + IDLE_PING_INTERVAL_S + 1
-        assert sum(probed_at + 1 < time < healed_at for time in times) <= fallback_counts[link]
+        late_count = sum(probed_at + 1 < time < healed_at for time in times)
+        assert late_count <= min(2, fallback_counts[link])
 
 
 @pytest.mark.parametrize("events", [(), (Event(0, "kill", role="router", share=1, for_s=0.1),)])

@@ -155,7 +155,9 @@ async def test_leader_that_differs_from_a_follower_is_copied_by_no_replica(
         group.erase_disk("c")
     group.start("c")
     await wait_for_result(lambda: has_refused_snapshot(group, "c"))
-    assert "data differ" in (await group.run_command("b", "status")).stderr
+    status = await group.run_command("b", "status")
+    assert status.returncode == 1
+    assert "data differ" in status.stderr
     group.kill("a")
     if is_c_empty:
         await operations.force_recovery(group.get_config("b"))
