@@ -16,5 +16,5 @@ from one that lost the request in an election, where only a new try finds the ne
 
 **Cost:** None.
 
-**Failed attempts:** None in this round. [herding.md](../herding.md) records two earlier ones: keeping cancelled connections for 5 s changed nothing, and
+**Failed attempts:** [herding.md](../herding.md) records two: keeping cancelled connections for 5 s changed nothing, and
 not dialling a member that owes a response cut the handshakes to a third, recovered no faster, and hid a new leader for 5 s.

@@ -14,7 +14,7 @@
 
 **Cause:** The silent process may be the only witness of a rollback. The rejoin's delay is in etcd, which asks every member for its version.
 
-**Fix:** None. Shorter waits would widen [K3](K3.md), whose fix also needs the routers' answers, and this round prefers correctness to availability.
+**Fix:** None. Shorter waits would widen [K3](K3.md), whose fix also needs the routers' answers, and correctness comes before availability.
 
 **Test:** An expected failure in `tests/journal/test_recovery_rules.py::test_bare_majority_with_one_router_starts_within_15_seconds`.
 

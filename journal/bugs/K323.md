@@ -8,7 +8,7 @@
 
 **Cause:** The same as [K326](K326.md), which was found independently. `format` was unchecked too ([K298](K298.md)).
 
-**Fix:** See K326. The tester's three requests now get 400. An `enum` or `maxLength` of such a tool is withheld until it is checked.
+**Fix:** See K326. The three requests that showed it now get 400. An `enum` or `maxLength` of such a tool is withheld until it is checked.
 
 **Test:** See K326.
 

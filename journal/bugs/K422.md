@@ -12,4 +12,4 @@
 
 **Test:** `tests/api/test_acknowledgements.py::test_reply_that_the_client_does_not_read_is_no_delivery`
 
-**Failed attempts:** Slices alone passed the test, but not the tester's script. uvloop's TLS transport pauses only at 512 KiB, and a reset empties its buffer as if it had been sent.
+**Failed attempts:** Slices alone passed the test, but not the script that had found the bug. uvloop's TLS transport pauses only at 512 KiB, and a reset empties its buffer as if it had been sent.

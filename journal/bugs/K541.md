@@ -11,7 +11,7 @@
 **Fix:** An expired timeout waits for the running check, and starts again if that passes. A check without a verdict still counts, so a start that makes no progress ends as before. No check is skipped.
 The installer adds 300 s for each GB of the replica's database.
 
-In one rerun of the tester's case, the replica voted after 95 s, and none of 2,264 requests failed. The installer's part ran only against a model of the services.
+In one rerun of the original case, the replica voted after 95 s, and none of 2,264 requests failed. The installer's part ran only against a model of the services.
 
 **Test:** `tests/journal/test_slow_checks.py`, and `tests/operations/test_installer.py::test_restarted_replica_gets_time_to_scan_its_database`
 
