@@ -88,7 +88,7 @@ TARGET_COMMIT_LAG_S = 0.4
 LAG_GAIN_PER_S = 1.5
 """Relative change of that limit per second, for each unit of ln(target / lag)."""
 MIN_WORK_RATE = 60
-"""Work per second that no lag limits."""
+"""Work per second that no lag limits. A saturated loop lowers it to as little as a quarter."""
 MIN_STARTING_WORK = 32
 MAX_STARTING_WORK = 450
 """The range of that limit. One tenant can take half of the maximum."""
