@@ -99,7 +99,7 @@ rewrite a shared value.
 ## 900 requests/s on a full store
 
 ```sh
-.venv/bin/python scripts/soak scenarios/soak.toml    # 23 minutes, 20 cores, 20 GB each of memory and disk
+.venv/bin/python scripts/soak scenarios/soak.toml    # At commit 4c068fe. target.md has today's script
 ```
 
 The script stores an hour of outcomes in three replicas, sends the reference lengths through five routers, and exports usage every minute.
