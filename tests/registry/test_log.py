@@ -272,6 +272,18 @@ async def test_segments_save_calls_and_a_forged_one_changes_nothing(
     assert forgery or len(paths) < 70
 
 
+@pytest.mark.parametrize("entry_count", range(7))
+async def test_reader_that_is_nearly_current_makes_few_calls(objects, log, entry_count):
+    reader = await read_log(objects)
+    for index in range(entry_count):
+        await append_changes(log, CreateTenant(f"t{index}"))
+    paths, get_object = [], objects.get_object
+    objects.get_object = lambda path: paths.append(path) or get_object(path)
+    await reader.refresh()
+    assert reader.position == log.position
+    assert len(paths) <= 2 * entry_count + 1
+
+
 async def test_full_registry_accepts_a_revocation_and_then_has_room(log, monkeypatch):
     monkeypatch.setitem(log_module.MAX_ENTRY_COUNTS, "api_keys", 1)
     with pytest.raises(RegistryError, match="would exceed 1 entries"):

@@ -174,7 +174,8 @@ class RegistryLog:
             if is_at_end:
                 self.read_at = started_at
                 return
-            count = min(4 * count, _MAX_PARALLEL_READS)
+            # Every router reads each new entry, so the first steps add few calls beyond the end.
+            count = min(count * (2 if count < 4 else 4), _MAX_PARALLEL_READS)
 
     async def _read_objects(self, position: Position, count: int) -> tuple[list[bytes], bool]:
         """Return up to `count` entries, and whether the next one is absent.
