@@ -91,9 +91,9 @@ async def fail_random_store_path(injector, random):
     await stop_store(injector, routers, random.uniform(1, 12), random.random() < 0.5)
 
 
-async def lose_every_disk(injector, command="bootstrap"):
+async def lose_every_disk(injector, command="bootstrap", metro_index=0):
     """Only the outcomes of the last `ARCHIVE_DELAY_S` may be lost."""
-    first, *others = replicas = injector.deployment.metros[0].replicas
+    first, *others = replicas = injector.deployment.metros[metro_index].replicas
     with injector.record_fault("data_loss", replicas, "bootstrap") as fault:
         fault.start -= ARCHIVE_DELAY_S
         await injector.recover_journal(replicas, command)
@@ -121,6 +121,14 @@ async def lose_disks_and_store(injector, recorder):
     await clients.generate_load(
         recorder, [clients.revisit_earlier_request], 20, asyncio.create_task(asyncio.sleep(20))
     )
+
+
+async def lose_disks_of_two_metros(injector, recorder):
+    """The second metro has homes, and the first only files, conversations and claims."""
+    for metro_index in (1, 0):
+        await asyncio.sleep(20)
+        await lose_every_disk(injector, metro_index=metro_index)
+    await asyncio.sleep(10)
 
 
 async def lock_embedded_store(injector, recorder):

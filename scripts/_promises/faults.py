@@ -114,8 +114,9 @@ class Injector:
             await self.wait_for_voters(replica)
 
     async def recover_journal(self, names, command):
-        """Kill the first metro's replicas, delete the disks of `names`, and run `command`."""
-        deployment, replicas = self.deployment, self.deployment.metros[0].replicas
+        """Kill the replicas of the metro of `names`, delete those disks, and run `command`."""
+        deployment = self.deployment
+        replicas = next(each.replicas for each in deployment.metros if names[0] in each.replicas)
         await deployment.stop_services(replicas)
         await asyncio.sleep(0.5)
         for name in names:

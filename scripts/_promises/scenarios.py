@@ -357,6 +357,7 @@ SCENARIOS = {
         )
         for name, inject_faults in {
             "sites": fail_sites,
+            "disks": archive_faults.lose_disks_of_two_metros,
             "random": repeat_faults(
                 *ALL_FAULTS, archive_faults.fail_random_store_path, interrupt_export
             ),

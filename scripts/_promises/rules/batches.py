@@ -8,6 +8,9 @@ from _promises.deployment import BATCH_TENANT
 from .common import build_expected_text, find_deletion_times
 from .outcomes import MAX_ATTEMPTS
 
+RECEIPT_DELAY_S = 3
+"""A feeder writes its results about once a second, and then sends their receipts."""
+
 
 def check_batches(verdicts, evidence):
     accounts, batch_ids = evidence.record.accounts, []
@@ -110,8 +113,24 @@ def check_results(verdicts, evidence, batch, state, results):
             verdicts.check_rule("line's failure has a cause", has_cause, row)
 
 
+def may_have_lost_receipt(evidence, text):
+    """A journal's recovery loses the receipts that its metro had not archived."""
+    return any(
+        evidence.list_faults(
+            f"{each.home.partition('-')[0]}-replica-",
+            each.start,
+            each.active_times[-1] + RECEIPT_DELAY_S,
+            ["data_loss"],
+        )
+        for generations in evidence.generations.values()
+        for each in generations
+        if text.startswith(f"{each.name}.")
+    )
+
+
 def check_bills(verdicts, evidence, state, output_rows):
-    expected = {row["response"]["body"]["id"]: get_answer(row)[1:] for row in output_rows}
+    answers = {row["response"]["body"]["id"]: get_answer(row) for row in output_rows}
+    expected = {request_id: answer[1:] for request_id, answer in answers.items()}
     rows = [row for row in evidence.list_usage_rows() if row["batch_id"] == state["id"]]
     for request_id in expected.keys() | {row["request_id"] for row in rows}:
         bills = [
@@ -119,8 +138,9 @@ def check_bills(verdicts, evidence, state, output_rows):
             for row in evidence.usage[request_id]
         ]
         is_equal = bills == [(BATCH_TENANT, state["id"], expected.get(request_id))]
+        is_lost = not bills and may_have_lost_receipt(evidence, answers[request_id][0])
         verdicts.check_rule(
-            "line is billed once", is_equal, request_id, expected.get(request_id), bills
+            "line is billed once", is_equal or is_lost, request_id, expected.get(request_id), bills
         )
 
 

@@ -128,7 +128,7 @@ def check_turn(verdicts, evidence, conversation, addition):
         verdicts.check_rule("no internal error", call.status != 500, conversation.id, call)
         if call.error_code == "conversation_not_found":
             verdicts.check_rule("conversation exists until its delete", call.end > started_at, call)
-    if not turn.get_id():
+    if not turn.get_id() or outcomes.check_restored_request(verdicts, evidence, turn):
         return
     calls = [call for call in turn.calls if call.error_code != "conversation_not_found"]
     if started_at < math.inf:
