@@ -102,7 +102,7 @@ def build_report(directory):
     evidence, verdicts, lines = Evidence(directory), Verdicts(), []
     apply_rules(verdicts, evidence)
     for fault in evidence.record.faults:
-        if fault.label:
+        if fault.label and fault.kind != "data_loss":  # That loses the running streams (K6).
             lines += [f"{fault.label}, {line}" for line in measure_fault(verdicts, evidence, fault)]
     for heading, failures in (
         ("CPU STARVATION", verdicts.starved_misses),

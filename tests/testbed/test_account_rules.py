@@ -22,6 +22,7 @@ def build_read(start, *texts):
 def build_bill(request_id, tenant, cost_nano_usd, batch_id=""):
     bill = {"request_id": request_id, "tenant": tenant, "batch_id": batch_id, "node_id": "home"}
     bill |= {"prompt_tokens": 1, "completion_tokens": 1, "cached_tokens": 0, "finished_at": 11}
+    bill |= {"metro": "a", "is_estimated": False}
     return bill | {"status": "completed", "is_adjustment": False, "cost_nano_usd": cost_nano_usd}
 
 
@@ -126,9 +127,10 @@ VIOLATIONS = {
     ),
     "usage equals the export": lambda run: run.accounts.update(usage_queries=[build_costs(20, 0)]),
     "home is paid at most the bill": lambda run: run.usage.pop(),
+    "home is paid": lambda run: run.accounts.update(payouts_csv=""),
     "rate limit holds": accept_above_the_rate_limit,
     "spend limit holds": lambda run: run.usage.extend(
-        build_bill(f"req_{i}", "vandelay", 10**7) | {"is_estimated": False} for i in range(9)
+        build_bill(f"req_{i}", "vandelay", 10**7) for i in range(9)
     ),
     "no early spend refusal": refuse_below_the_spend_limit,
     "revoked key is refused": lambda run: run.accounts["key_histories"].append(
