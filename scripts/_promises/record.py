@@ -49,6 +49,8 @@ class Call(msgspec.Struct, omit_defaults=True):
     sequences: list[int] = []
     usage: tuple[int, int, int] | None = None
     """Prompt, completion and cached tokens."""
+    sdk_exchanges: list["Call"] = []
+    """Each HTTP exchange of an SDK's call, with only its times and its status."""
 
 
 class Request(msgspec.Struct, omit_defaults=True):

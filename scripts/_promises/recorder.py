@@ -1,6 +1,7 @@
 """Makes calls, with plain HTTP or the OpenAI SDK, and records what each one receives."""
 
 import contextlib
+import contextvars
 import itertools
 import json
 import string
@@ -20,6 +21,7 @@ FIRST_LABEL = 100_000
 PROMPT_ALPHABET = string.ascii_lowercase + " " * 6
 # A silent stream gets a keep-alive comment within 10 s.
 CALL_TIMEOUT = aiohttp.ClientTimeout(sock_connect=5, sock_read=20)
+SDK_CALL = contextvars.ContextVar("SDK_CALL")
 
 
 def build_body(request):
@@ -114,13 +116,28 @@ async def read_events(call, response, chunk_limit):
             return
 
 
+async def record_sdk_request(_):
+    call = SDK_CALL.get()
+    if call.sdk_exchanges:
+        call.sdk_exchanges[-1].end = time.time()
+    call.sdk_exchanges.append(Call("submit", call.router, time.time()))
+
+
+async def record_sdk_response(response):
+    record_headers(SDK_CALL.get().sdk_exchanges[-1], response.status_code, response.headers)
+
+
 class Recorder:
     def __init__(self, deployment, session, random):
         self.deployment, self.session, self.random = deployment, session, random
         self.requests = deployment.record.requests
         self.accounts, self.labels = deployment.record.accounts, itertools.count(FIRST_LABEL)
         base_url = f"{deployment.get_url('haproxy')}/v1"
-        self._sdk = openai.AsyncOpenAI(base_url=base_url, api_key="unset", timeout=30)
+        hooks = {"request": [record_sdk_request], "response": [record_sdk_response]}
+        http_client = openai.DefaultAsyncHttpxClient(event_hooks=hooks)
+        self._sdk = openai.AsyncOpenAI(
+            base_url=base_url, api_key="unset", timeout=30, http_client=http_client
+        )
         _ = self._sdk.chat.completions  # Its lazy import would otherwise delay the first calls.
 
     def create_request(self, tenant=None, has_key=False, path=CHAT_PATH, **fields):
@@ -149,7 +166,8 @@ class Recorder:
         ) as error:
             call.transport_error = type(error).__name__
         finally:
-            call.end = time.time()
+            for each in (call, *call.sdk_exchanges[-1:]):
+                each.end = time.time()
 
     async def send_call(
         self, request, operation, query="", tenant=None, chunk_limit=0, **call_fields
@@ -200,6 +218,7 @@ class Recorder:
         extra_body = {"fake_output_tokens": body.pop("fake_output_tokens")}
         headers = {"Idempotency-Key": request.key} if request.key else {}
         with self._record_call(request, "submit") as call:
+            SDK_CALL.set(call)
             try:
                 stream = await client.chat.completions.create(
                     **body, extra_body=extra_body, extra_headers=headers

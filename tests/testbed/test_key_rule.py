@@ -17,7 +17,7 @@ def count_attempt_runs(
     extra_runs,
     is_forwarding=False,
     faults=(),
-    sdk_retries=None,
+    sdk_exchanges=(),
 ):
     monkeypatch.syspath_prepend(Path(__file__).parents[2] / "scripts")
     records, evidences, keys = (
@@ -29,6 +29,7 @@ def count_attempt_runs(
         records.Call("submit", "m-router-0", **each)
         for each in (first_call, repeat | {"text": "winner.0 "})
     ]
+    calls[0].sdk_exchanges = [records.Call("submit", "m-router-0", **e) for e in sdk_exchanges]
     evidence = object.__new__(evidences.Evidence)
     evidence.record = records.Record(
         is_forwarding=is_forwarding,
@@ -38,7 +39,7 @@ def count_attempt_runs(
     evidence.generations = {
         7: [evidences.Generation(name, "home", t[0], False, list(t)) for name, t in runs.items()]
     }
-    request = records.Request(7, 1, "tenant", key="key", calls=calls, sdk_retries=sdk_retries)
+    request = records.Request(7, 1, "tenant", key="key", calls=calls)
     return len(keys.list_attempt_runs(evidence, request))
 
 
@@ -75,10 +76,12 @@ def test_only_an_abrupt_fault_of_its_own_router_allows_a_late_stop(
     )
 
 
-@pytest.mark.parametrize(("faults", "expected_count"), [([], 2), ([("pause", "m-replica-0")], 1)])
-def test_slow_reply_to_an_sdk_implies_a_retry_only_during_a_fault(
-    monkeypatch, faults, expected_count
+@pytest.mark.parametrize(("refusal_starts", "expected_count"), [([], 3), ([0], 2), ([0, 1], 1)])
+def test_each_refused_exchange_of_an_sdk_allows_one_run(
+    monkeypatch, refusal_starts, expected_count
 ):
-    call = ACCEPTED | {"replied_at": 1.5}
-    count = count_attempt_runs(monkeypatch, call, 2, [(0.2, 0.5)], faults=faults, sdk_retries=2)
+    exchanges = [REFUSED | {"start": start, "replied_at": start + 0.8} for start in refusal_starts]
+    exchanges.append(ACCEPTED | {"start": 1.85, "replied_at": 1.9})
+    call, runs = ACCEPTED | {"replied_at": 1.9}, [(0.2, 0.3), (1.2, 1.3)]
+    count = count_attempt_runs(monkeypatch, call, 2, runs, sdk_exchanges=exchanges)
     assert count == expected_count

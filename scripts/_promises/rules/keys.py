@@ -1,6 +1,5 @@
 """P2's limit on the generations of calls that do not get their idempotency key."""
 
-from .admission import REFUSAL_S
 from .common import ABRUPT_KINDS, TRANSIT_S
 
 MAX_DISCARDED_RUN_S = 3
@@ -11,21 +10,22 @@ def get_reply_time(call):
     return call.replied_at or call.end
 
 
+def list_submissions(request):
+    """Return each HTTP call that has submitted `request`, with the SDK's retries."""
+    return [each for call in request.list_calls("submit") for each in call.sdk_exchanges or [call]]
+
+
 def may_lose_key(evidence, request, call):
     """Return whether the commit of `call` may have failed, or another call may have preceded it."""
     if call.status == 429:
         return False
-    replied_at = get_reply_time(call)
-    may_have_retried = request.sdk_retries and replied_at - call.start > REFUSAL_S
-    if call.status in (0, 502, 503) or (
-        may_have_retried and evidence.list_server_faults(call.start, call.start + REFUSAL_S)
-    ):
+    if call.status in (0, 502, 503):
         return True
     return any(
         other is not call
-        and other.start < replied_at
+        and other.start < get_reply_time(call)
         and (evidence.record.is_forwarding or get_reply_time(other) > call.start)
-        for other in request.list_calls("submit")
+        for other in list_submissions(request)
     )
 
 
@@ -49,9 +49,9 @@ def is_discarded_run(evidence, request, call, generation):
 def list_attempt_runs(evidence, request):
     """Return the generations of `request`, less at most one for each call that may have lost."""
     generations = list(evidence.generations[request.prompt_tokens])
-    submits = request.list_calls("submit") if request.key else []
+    submits = list_submissions(request) if request.key else []
     losers = [call for call in submits if may_lose_key(evidence, request, call)]
-    max_count = len(submits) - (not request.sdk_retries)  # One of the calls has won.
+    max_count = len(submits) - 1  # One of the calls has won.
     discarded_count = 0
     for call in losers:
         runs = (each for each in generations if is_discarded_run(evidence, request, call, each))
