@@ -110,22 +110,24 @@ def check_deadline(verdicts, evidence, request):
         )
 
 
-def find_recovery_start(evidence, data_loss):
-    """Return when both the recovered journal and the object store were up."""
-    outages = evidence.list_faults("object-store", data_loss.start, data_loss.end + RECOVERY_S)
-    return max(each.end for each in (data_loss, *outages))
+def may_be_recovering(evidence, call):
+    """A recovered journal reads its log and its keys' claims, once the object store is up too."""
+    for data_loss in evidence.list_faults("", 0, call.end, ["data_loss"]):
+        outages = evidence.list_faults("object-store", data_loss.start, data_loss.end + RECOVERY_S)
+        if call.start < max(each.end for each in (data_loss, *outages)) + RECOVERY_S:
+            return True
+    return False
 
 
 def may_lack_archive(evidence, request, call):
-    """No first submission needs the object store. A recovered journal first reads its log."""
+    """No first submission needs the object store."""
     if call is request.calls[0]:
         return False
-    recoveries = evidence.list_faults("", 0, call.end, ["data_loss"])
     return (
         any(call.start <= each <= call.end for each in evidence.record.store_failure_times)
         or evidence.list_faults("object-store", call.start, call.end)
         or evidence.list_faults(call.router, call.start - RECOVERY_S, call.end)
-        or any(call.start < find_recovery_start(evidence, each) + RECOVERY_S for each in recoveries)
+        or may_be_recovering(evidence, call)
     )
 
 
@@ -152,6 +154,11 @@ def check_availability(verdicts, evidence, request):
             else:
                 has_cause = (
                     evidence.list_server_faults(start, call.end)
+                    or (
+                        (call.operation, call.error_code) == ("submit", "journal_unavailable")
+                        and request.key
+                        and may_be_recovering(evidence, call)
+                    )
                     or (call.error_code, evidence.record.is_forwarding) == ("table_changed", True)
                     or (
                         call.error_code == "journal_unavailable"
