@@ -1394,7 +1394,7 @@ components:
             The request runs in that response's metro, unless the tenant is fixed to another, or
             that metro lacks the model or has no weight. The responses that it needs may have 4 MiB,
             with their unused items. It needs no object store while the previous turn is in the
-            journal and started under ten minutes ago, or a minute if the journal is large.
+            journal and started under ten minutes ago.
         background:
           type: boolean
           description: Answer with the status `in_progress` once the request is committed.

@@ -116,29 +116,6 @@ def test_idle_conversation_leaves_the_journal_and_resumes_from_the_archive(monke
     run_script(cluster, run_steps)
 
 
-@pytest.mark.parametrize("is_store_down", [False, True])
-def test_large_journal_drops_an_idle_copy_only_while_the_archive_works(monkeypatch, is_store_down):
-    monkeypatch.setattr(conversations, "TARGET_JOURNAL_BYTES", 1)
-    chat = Chat(cluster := create_cluster(), monkeypatch)
-
-    def count_keys(prefix):
-        return sum(key.startswith(prefix) for key in chat.database.entries)
-
-    async def run_steps():
-        await chat.add_turns(3, interval_s=20)
-        assert count_keys(keys.CONVERSATION_COPY) == 1
-        cluster.object_service.fault_probability = float(is_store_down)
-        await asyncio.sleep(60)
-        assert count_keys(keys.CONVERSATION_COPY) == is_store_down
-        cluster.object_service.fault_probability = 0.0
-        await chat.add_turns(1)
-        await chat.delete_first_turn()
-        await asyncio.sleep(conversations.MAX_COPY_AGE_S)
-        assert count_keys(keys.CONVERSATION_BLOCK) == 1
-
-    run_script(cluster, run_steps)
-
-
 @pytest.mark.parametrize("interval_s", [1, ARCHIVED_S])
 @pytest.mark.parametrize("fault", [None, "turn in flight", "restore"])
 def test_delete_of_the_first_turn_erases_it_and_ends_the_conversation(

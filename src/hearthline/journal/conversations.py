@@ -20,14 +20,7 @@ from hearthline.journal.records import Outcome
 from hearthline.journal.state import JournalState
 from hearthline.store import keys
 from hearthline.store.corruption import decode_entry
-from hearthline.store.interface import (
-    ABSENT,
-    BATCH_DELAY_S,
-    TARGET_JOURNAL_BYTES,
-    KeyRange,
-    Store,
-    Transaction,
-)
+from hearthline.store.interface import ABSENT, BATCH_DELAY_S, KeyRange, Store, Transaction
 from hearthline.store.scans import PAGE_SIZE, read_pages
 from hearthline.store.values import encode_value
 
@@ -36,8 +29,6 @@ COPY_RETENTION_S = 600.0
 
 A delete blocks its conversation's copy for as long.
 """
-MIN_COPY_RETENTION_S = 60.0
-"""The lifetime in a journal of `TARGET_JOURNAL_BYTES`. It covers a turn and its outcome's stay."""
 MAX_COPY_AGE_S = COPY_RETENTION_S / 4
 """The limit on the time between the reads of a copy's turns and its write.
 
@@ -49,8 +40,6 @@ MAX_COPIED_BYTES = 128 << 20
 A tenant may hold as much as remains free.
 """
 
-_FULL_RETENTION_SHARE = 0.8
-"""The share of `TARGET_JOURNAL_BYTES` above which the lifetime of copies falls linearly."""
 _ENTRY_BYTES = 256
 """The keys of a copy, and its accounting."""
 
@@ -93,20 +82,6 @@ class ConversationCopies:
         """The copies that this router has written, by root ID, oldest first."""
         self._bytes_by_tenant = collections.Counter[str]()
         self._total_bytes = 0
-        self._advance_s = 0.0
-        """How long before the end of `COPY_RETENTION_S` a copy expires."""
-
-    def update_retention(self, used_bytes: int, archive_lag_s: float) -> None:
-        """A large journal drops its oldest copies, unless the archive could not replace them."""
-        excess_share = used_bytes / TARGET_JOURNAL_BYTES - _FULL_RETENTION_SHARE
-        pressure = min(1.0, excess_share / (1 - _FULL_RETENTION_SHARE))
-        max_advance_s = COPY_RETENTION_S - MIN_COPY_RETENTION_S
-        self._advance_s = max(0.0, pressure * max_advance_s - archive_lag_s)
-
-    async def expire_copies(self, store: Store, time: ExpiryTime) -> None:
-        """Delete the copies and blocks that are due, unless they have been written again."""
-        await _expire_keys(store, keys.CONVERSATION_BLOCK_EXPIRY, time, 0.0)
-        await _expire_keys(store, keys.CONVERSATION_EXPIRY, time, self._advance_s)
 
     async def read_copy(self, tenant: str, root_id: str) -> bytes:
         """Return nothing if a recovery may have lost a removal."""
@@ -123,9 +98,7 @@ class ConversationCopies:
         if self._reserve_bytes(tenant, root_id, len(value) + _ENTRY_BYTES):
             write = Transaction(
                 conditions=[(keys.CONVERSATION_BLOCK + name, ABSENT)],
-                puts=self._encode_puts(
-                    keys.CONVERSATION_COPY + name, value, keys.CONVERSATION_EXPIRY
-                ),
+                puts=self._encode_puts(keys.CONVERSATION_COPY + name, value),
                 max_delay_s=BATCH_DELAY_S,
                 tenant=tenant,
             )
@@ -138,24 +111,20 @@ class ConversationCopies:
         turn = msgspec.json.decode(outcome.conversation_state, type=StoredTurn)
         name = (turn.root_id or outcome.info.request_id).encode()
         write = Transaction(
-            puts=self._encode_puts(
-                keys.CONVERSATION_BLOCK + name, encode_value(None), keys.CONVERSATION_BLOCK_EXPIRY
-            ),
+            puts=self._encode_puts(keys.CONVERSATION_BLOCK + name, encode_value(None)),
             deletes=[keys.CONVERSATION_COPY + name],
             is_quota_exempt=True,
         )
         await self._store.transact(write)
 
-    def _encode_puts(self, key: bytes, value: bytes, expiry_prefix: bytes) -> list[Put]:
+    def _encode_puts(self, key: bytes, value: bytes) -> list[Put]:
         due_s = math.ceil(self._state.time_s + COPY_RETENTION_S)
-        expiry_key = format_time_key(expiry_prefix, due_s, key.decode())
+        expiry_key = format_time_key(keys.CONVERSATION_EXPIRY, due_s, key.decode())
         return [(key, value), (expiry_key, encode_value(key))]
 
     def _reserve_bytes(self, tenant: str, root_id: str, size_bytes: int) -> bool:
         time_s, written = self._state.time_s, self._written
-        while (
-            written and next(iter(written.values())).expires_journal_s <= time_s + self._advance_s
-        ):
+        while written and next(iter(written.values())).expires_journal_s <= time_s:
             self._release_bytes(next(iter(written)))
         growth_bytes = size_bytes - (written[root_id].size_bytes if root_id in written else 0)
         free_bytes = MAX_COPIED_BYTES - self._total_bytes - growth_bytes
@@ -175,10 +144,11 @@ class ConversationCopies:
             self._bytes_by_tenant[tenant] = remaining_bytes
 
 
-async def _expire_keys(store: Store, prefix: bytes, time: ExpiryTime, advance_s: float) -> None:
-    end = format_time_key(prefix, math.floor(time.latest_s + advance_s) + 1)
-    async for page in read_pages(store, KeyRange(prefix, end, PAGE_SIZE)):
-        due_entries = [e for e in page if time.is_due(parse_time_s(e) - advance_s, e.revision)]
+async def expire_copies(store: Store, time: ExpiryTime) -> None:
+    """Delete the copies and blocks that are due, unless they have been written again."""
+    end = format_time_key(keys.CONVERSATION_EXPIRY, math.floor(time.latest_s) + 1)
+    async for page in read_pages(store, KeyRange(keys.CONVERSATION_EXPIRY, end, PAGE_SIZE)):
+        due_entries = [each for each in page if time.is_due(parse_time_s(each), each.revision)]
         deletes = [
             Transaction([(key, entry.revision)], deletes=[key], is_bulk=True)
             for entry in due_entries

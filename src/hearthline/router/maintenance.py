@@ -14,6 +14,7 @@ from hearthline.journal.archive_position import open_archive, read_journal_view
 from hearthline.journal.archiver import Archiver, FencedError
 from hearthline.journal.checked_store import CheckedStore
 from hearthline.journal.clock import MAX_STEP_S, JournalClock
+from hearthline.journal.conversations import expire_copies
 from hearthline.journal.expiry import drop_restored_texts, expire_texts, remove_archived_outcomes
 from hearthline.journal.outcomes import OutcomeStore, finish_erasures
 from hearthline.journal.sessions import Membership
@@ -127,7 +128,6 @@ class JournalMaintenance:
             self._position_seen = view.position_revision, self._runtime.get_time()
         lag_s = view.archive_lag_s
         self._outcomes.space.update_limit(status, len(self._membership.members), lag_s)
-        self._outcomes.conversations.update_retention(status.used_bytes, lag_s)
 
     async def _archive_outcomes(self) -> None:
         """Run one pass of the archiver on the first router.
@@ -186,7 +186,7 @@ class JournalMaintenance:
         time = await self._clock.read_expiry_time()
         with contain_errors():
             await expire_texts(self._store, time)
-            await self._outcomes.conversations.expire_copies(self._store, time)
+            await expire_copies(self._store, time)
         await remove_archived_outcomes(self._store, time)
 
     async def _finish_erasures(self) -> None:

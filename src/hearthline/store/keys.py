@@ -68,10 +68,7 @@ CONVERSATION_BLOCK = PREFIX + b"conversation-block/"
 """A mark that prevents a copy for a while after a turn's delete, by the root's request ID."""
 
 CONVERSATION_EXPIRY = PREFIX + b"conversation-expiry/"
-"""A copy's key by journal time, to be deleted unless it was written again."""
-
-CONVERSATION_BLOCK_EXPIRY = PREFIX + b"conversation-block-expiry/"
-"""A block's key by journal time. Unlike a copy, a block never expires early."""
+"""A copy's or a block's key, to be deleted unless it was written again, by journal time."""
 
 BILL = PREFIX + b"bill/"
 """The `StoredBill` of a finished request until it is closed, by request ID."""
