@@ -69,7 +69,7 @@ A late entry is found three minutes later, in the part that has been compacted b
 ## An outage of 30 minutes
 
 Each waiting request has three keys, so the outage ends with about two million. On cores that other work kept busy, only 91% of the plain and 89% of the keyed streams were clean, as few as before the outage.
-But most 503s came in the intervals of compactions, whose first phase visits every live key. Far above its target size, the journal is now compacted only once it has grown by half, or after two minutes.
+But most 503s came in the intervals of compactions, whose first phase visits every live key. Far above its target size, the journal is now compacted only once it has grown by a fifth (at first by half), or after two minutes.
 
 The run's own check of its bills failed on a timeout, so we read its object store instead. It had 1,073,727 completions, none billed twice and each with an intact record. The clients had counted 1,071,599, without those that ended between two steps.
 

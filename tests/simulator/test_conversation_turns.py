@@ -26,9 +26,10 @@ from hearthline.store.corruption import decode_entry
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.scenario import Journal
 from hearthline.testbed.simulator.scheduler import ProcessState
+from hearthline.testbed.simulator.usage import list_written_usage
 from tests.support.journal_simulation import run_script
 from tests.support.registry import apply_directly
-from tests.support.simulation.bills import ENTRY_ROUTER, OWNER_ROUTER, create_fleet
+from tests.support.simulation.bills import ENTRY_ROUTER, OWNER_ROUTER, RETENTION_S, create_fleet
 from tests.support.simulator import METRO
 
 TURN_COUNT = 12
@@ -235,6 +236,48 @@ def test_refused_keyed_turn_is_appended_only_by_its_repeat_and_erased_by_a_delet
             assert (await api.call(OWNER_ROUTER, "POST", *creation, "key")).status in (404, 410)
             await asyncio.sleep(2)
         assert [each.is_deleted for each in list_stored_outcomes(cluster)] == [True]
+
+    run_script(cluster, run_steps)
+
+
+@pytest.mark.parametrize("is_background", [False, True])
+def test_delete_does_not_bill_a_running_turn_that_was_refused(is_background):
+    api = create_api()
+    cluster = api.cluster
+
+    def start_outage(router_id, is_applied):
+        api.outage_ends_at[ENTRY_ROUTER] = cluster.runtime.get_time() + 1
+        api.handle_write = lambda router_id, is_applied: None
+
+    async def run_steps():
+        conversation_id = (await api.call(OWNER_ROUTER, "POST", "conversations")).body["id"]
+        body = build_turn(conversation_id, "a", background=is_background, fake_output_tokens=900)
+        body["max_output_tokens"], api.handle_write = 900, start_outage
+        assert (await api.call(ENTRY_ROUTER, "POST", "responses", body, "key")).status == 503
+        await asyncio.sleep(3)
+        await api.call_until_success(OWNER_ROUTER, "DELETE", f"conversations/{conversation_id}")
+        await asyncio.sleep(40)
+
+    run_script(cluster, run_steps)
+    (record,) = list_written_usage(cluster, METRO)
+    assert (record.status, record.has_counts) == ("request_cancelled", False)
+
+
+def test_turn_that_is_fetched_in_an_outage_outlasts_its_response():
+    api = Api(create_fleet())
+    cluster = api.cluster
+
+    async def run_steps():
+        conversation_id = (await api.call(OWNER_ROUTER, "POST", "conversations")).body["id"]
+        body = build_turn(conversation_id, "a", background=True)
+        response = await api.call_until_success(ENTRY_ROUTER, "POST", "responses", body)
+        api.outage_ends_at[ENTRY_ROUTER] = cluster.runtime.get_time() + 20
+        await asyncio.sleep(5)
+        path = f"responses/{response['id']}"
+        assert (await api.call(ENTRY_ROUTER, "GET", path)).body["output"]
+        await asyncio.sleep(RETENTION_S + 60)
+        assert (await api.call(ENTRY_ROUTER, "GET", path)).status == 410
+        assert await api.list_inputs(OWNER_ROUTER, conversation_id) == ["a"]
 
     run_script(cluster, run_steps)
 

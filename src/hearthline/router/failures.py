@@ -110,6 +110,9 @@ CRASH_LIMIT_EXCEEDED = Failure(
 # The rest are final outcomes.
 CANCELLED = Failure(409, "request_cancelled", "The request was cancelled.")
 CLIENT_GONE = Failure(409, "request_cancelled", "The request was cancelled after its client left.")
+CONVERSATION_DELETED = Failure(
+    409, "request_cancelled", "The request was cancelled by the delete of its conversation."
+)
 NEVER_ACKNOWLEDGED = Failure(
     503, "request_not_acknowledged", "The request was refused, although the journal committed it."
 )

@@ -178,8 +178,11 @@ class RequestReader:
     async def cancel(self, tenant: str, request_id: str, key: KeyProof = NO_KEY) -> Outcome:
         return await self._resolve_outcome(Query(Operation.CANCEL, tenant, request_id, key=key))
 
-    async def delete(self, tenant: str, request_id: str, key: KeyProof = NO_KEY) -> None:
-        await self._resolver.resolve_query(Query(Operation.DELETE, tenant, request_id, key=key))
+    async def delete(
+        self, tenant: str, request_id: str, key: KeyProof = NO_KEY, *, is_indirect: bool = False
+    ) -> None:
+        query = Query(Operation.DELETE, tenant, request_id, key=key, is_indirect=is_indirect)
+        await self._resolver.resolve_query(query)
 
     async def fetch_for_submitter(self, info: RequestInfo, key: KeyProof) -> Outcome:
         """Wait for the outcome. If this is cancelled, abandon a request that has no key."""

@@ -416,13 +416,14 @@ class Resolver:
             if query.cursor:
                 request.check_cursor(query.cursor)
             return Answer(request.info, None)
-        if request.info.mode is Mode.BACKGROUND:
+        if request.info.mode is Mode.BACKGROUND and not query.is_indirect:
             # Only a client that has the ID makes such a call.
             self.receipts.send_receipt(request.info, Receipt(), NO_KEY)
         if query.operation is Operation.CANCEL:
             await request.wait_for_replay()
         if query.operation in _CANCEL_OPERATIONS:
-            request.handle_event(events.Failed(failures.CANCELLED))
+            failure = failures.CONVERSATION_DELETED if query.is_indirect else failures.CANCELLED
+            request.handle_event(events.Failed(failure))
         stream = Stream(query.cursor, sink) if query.cursor and sink else None
         try:
             async with asyncio.timeout(query.wait_s):

@@ -258,5 +258,7 @@ class RequestService(Protocol):
     async def cancel(self, tenant: str, request_id: str, key: KeyProof = NO_KEY) -> Outcome:
         """Make cancellation the outcome unless there is one, and return the outcome."""
 
-    async def delete(self, tenant: str, request_id: str, key: KeyProof = NO_KEY) -> None:
-        """Cancel the request if it is unfinished, and erase its text."""
+    async def delete(
+        self, tenant: str, request_id: str, key: KeyProof = NO_KEY, *, is_indirect: bool = False
+    ) -> None:
+        """Cancel the request if it is unfinished, and erase its text. See `Query.is_indirect`."""

@@ -32,7 +32,12 @@ _MAX_REASONING_TOKENS_PER_S = 1000
 _EMPTY_ANSWER = Chunk(
     b'{"choices":[{"index":0,"delta":{"role":"assistant","content":""},"finish_reason":"stop"}]}'
 )
-_BILLABLE_FAILURES = (failures.CANCELLED, failures.CLIENT_GONE, failures.OUTPUT_TOO_LARGE)
+_BILLABLE_FAILURES = (
+    failures.CANCELLED,
+    failures.CLIENT_GONE,
+    failures.CONVERSATION_DELETED,
+    failures.OUTPUT_TOO_LARGE,
+)
 
 
 class Progress(msgspec.Struct, frozen=True, gc=False):

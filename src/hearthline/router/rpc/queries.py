@@ -65,6 +65,8 @@ class Query(msgspec.Struct):
     """The receipt of a `RECORD_RECEIPT`, whose answer has no outcome."""
     conversation: ConversationCopy | None = None
     object_call: ObjectCall | None = None
+    is_indirect: bool = False
+    """Whether a `DELETE` has its ID from a conversation, and so shows no client to bill."""
 
 
 class Answer(msgspec.Struct, frozen=True):

@@ -33,7 +33,7 @@ MAX_INTERVAL_S = 120.0
 _INTERVAL_FACTOR = 4
 """The pause after a compaction, as a multiple of its duration."""
 _BACKLOG_FACTOR = 1.5
-_GROWTH_FACTOR = 1.5
+_GROWTH_FACTOR = 1.2
 _NEAR_QUOTA_SHARE = 0.7
 _RECLAIM_KEY = b"\0reclaim"
 

@@ -13,8 +13,10 @@ doubles a turn. See journal/conversations-api.md.
 
 import asyncio
 import contextlib
+import copy
+import functools
 import weakref
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from http import HTTPStatus
 
@@ -30,7 +32,7 @@ from hearthline.protocol.errors import Failure, RequestError
 from hearthline.router import failures
 from hearthline.router.api.connection import Request
 from hearthline.router.api.conversations.document import Document, Item, create_size_error
-from hearthline.router.api.conversations.unlisted_turns import UnlistedTurn, UnlistedTurns
+from hearthline.router.api.conversations.retries import RetryQueue
 from hearthline.router.api.handlers import authenticate, hold_state, prove_key
 from hearthline.router.api.responses.input_list import assign_input_ids
 from hearthline.router.api.responses.rendering import render_outcome
@@ -82,7 +84,7 @@ class Conversations:
         self._service = service
         self._runtime = runtime
         self._queues = weakref.WeakValueDictionary[tuple[str, str], _UpdateQueue]()
-        self._unlisted_turns = UnlistedTurns(service, runtime)
+        self._retries = RetryQueue(runtime)
 
     def open_conversation(self, request: Request, conversation_id: str) -> "ConversationAccess":
         tenant = request.call.tenant or authenticate(self._service, request)
@@ -94,7 +96,7 @@ class Conversations:
             tenant,
             conversation_id,
             queue,
-            self._unlisted_turns,
+            self._retries,
         )
 
 
@@ -109,18 +111,19 @@ class ConversationAccess:
         tenant: str,
         conversation_id: str,
         queue: _UpdateQueue,
-        unlisted_turns: UnlistedTurns,
+        retries: RetryQueue,
     ) -> None:
         self.conversation_id = conversation_id
         self.has_uncertain_write = False
         """Whether the last update has failed, but may have taken effect."""
         self._service = service
         self._runtime = runtime
-        self._request = request
+        self._request: Request | None = request
+        """The call that holds what is read, or None in a background retry."""
         self._tenant = tenant
         self._key = prove_key(service, request)
         self._queue = queue
-        self._unlisted_turns = unlisted_turns
+        self._retries = retries
         self._snapshot: tuple[Document, str] | None = None
         """The last read and its version, with which the next update starts."""
         self._held_bytes = 0
@@ -138,24 +141,24 @@ class ConversationAccess:
         return document
 
     async def append_turn(self, response_id: str, *, is_required: bool) -> None:
-        """Copy a completed turn's items before it expires. Only `is_required` raises in an outage.
+        """Copy a completed turn's items before it expires.
 
-        After a revocation of this call's key, the next read does that.
+        In an outage, that continues in the background, and only `is_required` raises. After a
+        revocation of this call's key, the next read does it.
         """
         failure = failures.ARCHIVE_UNAVAILABLE
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(APPEND_TIMEOUT_S if is_required else _FETCH_TIMEOUT_S):
                 while True:
                     try:
-                        document, _ = self._snapshot = await self._load_document()
-                        is_pending = response_id in document.pending_ids
-                        if not is_pending or await self._end_turn(response_id):
-                            return
+                        await self._try_append(response_id)
+                        return
                     except RequestError as error:
                         if is_absence(error) or error.failure.status == HTTPStatus.UNAUTHORIZED:
                             return
                         failure = error.failure
                     await asyncio.sleep(self._runtime.add_jitter(_RETRY_DELAY_S))
+        self._retry_later(ConversationAccess._try_append, response_id)
         if is_required:
             raise RequestError(failure)
 
@@ -197,9 +200,7 @@ class ConversationAccess:
         except BaseException:
             handle.abandon()
             if info.idempotency_hash:
-                self._unlisted_turns.add_turn(
-                    UnlistedTurn(self._tenant, self.conversation_id, info.request_id, self._key)
-                )
+                self._retry_later(ConversationAccess._list_refused_turn, info.request_id)
             raise
 
     async def remove_turn(self, response_id: str) -> None:
@@ -220,10 +221,37 @@ class ConversationAccess:
 
     async def delete_response(self, response_id: str) -> None:
         try:
-            await self._service.delete(self._tenant, response_id, self._key)
+            await self._service.delete(self._tenant, response_id, self._key, is_indirect=True)
         except RequestError as error:
             if not (is_absence(error) or self._service.is_in_lost_metro(response_id)):
                 raise
+
+    def _retry_later(
+        self, step: Callable[["ConversationAccess", str], Awaitable[None]], response_id: str
+    ) -> None:
+        async def run_step(detached: ConversationAccess) -> None:
+            await step(copy.copy(detached), response_id)  # No snapshot stays in the queue.
+
+        detached = copy.copy(self)
+        detached._request = detached._snapshot = None
+        self._retries.add_step((step.__name__, response_id), functools.partial(run_step, detached))
+
+    async def _try_append(self, response_id: str) -> None:
+        document, _ = self._snapshot = await self._load_document()
+        if response_id in document.pending_ids and not await self._end_turn(response_id):
+            raise RequestError(failures.JOURNAL_UNAVAILABLE)  # A restore has lost its outcome.
+
+    async def _list_refused_turn(self, response_id: str) -> None:
+        """Make the conversation's delete reach a keyed turn, which runs despite its refusal."""
+        # Unlike a deleted conversation, a metro that this router does not know raises here.
+        read = ObjectCall(Action.READ)
+        await self._service.call_conversation(self._tenant, self.conversation_id, read, self._key)
+        try:
+            await self.update_document(lambda each: each.add_unused_turn(response_id))
+        except RequestError as error:
+            if not is_absence(error):
+                raise
+            await self.delete_response(response_id)
 
     async def _end_turn(self, response_id: str) -> Document | None:
         """Return None if the response is unfinished. If its state is unknown, this raises."""
@@ -303,8 +331,9 @@ class ConversationAccess:
         if not isinstance(document, Document) or (document.is_deleted and not allows_deleted):
             raise RequestError(self._describe_absence())
         self._is_over_quota, size_bytes = reply.is_over_quota, document.size_bytes
-        self._request.call.hold_outcome(max(0, size_bytes - self._held_bytes))
-        self._request.call.release_query_slot()
+        if self._request:
+            self._request.call.hold_outcome(max(0, size_bytes - self._held_bytes))
+            self._request.call.release_query_slot()
         self._held_bytes = max(size_bytes, self._held_bytes)
         return document, reply.version
 
@@ -317,7 +346,8 @@ class ConversationAccess:
             if not is_absence(error):
                 raise
             return None
-        hold_state(self._request, state)
+        if self._request:
+            hold_state(self._request, state)
         return state
 
     async def _call_store(

@@ -110,6 +110,11 @@ class Document(msgspec.Struct, frozen=True):
             return self
         return replace(self.remove_turn(response_id), items=(*self.items, *items))
 
+    def add_unused_turn(self, response_id: str) -> "Document":
+        if response_id in self.list_response_ids():
+            return self
+        return replace(self, unused_ids=(*self.unused_ids, response_id))
+
     def skip_turn(self, response_id: str) -> "Document":
         if response_id not in self.pending_ids:
             return self
