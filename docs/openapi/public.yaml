@@ -1854,6 +1854,9 @@ components:
         - const: unknown_parameter
           x-statuses: [400]
           description: The field in `param` is unknown.
+        - const: usage_incomplete
+          x-statuses: [400]
+          description: The period starts before an upgrade. The message names the first valid time.
         - const: context_length_exceeded
           x-statuses: [400]
           x-outcome: true

@@ -1,8 +1,11 @@
 """`hearthline up` opens each release's state directory, and answers as that release did."""
 
 import asyncio
+import re
 import shutil
+import time
 
+import openai
 import pytest
 
 from hearthline.archive.markers import has_marker
@@ -27,13 +30,14 @@ from tests.support.waiting import wait_until
 @pytest.mark.parametrize("release", RELEASE_COMMITS)
 def test_state_directory_opens_whole(tmp_path, release):
     recorded = unpack_release(release, directory := tmp_path / "state")
-    questions = recorded["questions"]
+    questions, started_at = recorded["questions"], time.time()
     with run_local_cluster(HEARTHLINE, directory) as cluster:
         differences = list_differences(recorded["answers"], collect_answers(cluster, questions))
         assert not differences, "\n".join(differences)
         assert sum_usage(export_all_usage(cluster), questions) == recorded["usage"]
         refusal = cluster.run_command("usage", "totals", exit_code=1)
         assert "exported before the upgrade" in refusal
+        assert_usage_starts_after_the_upgrade(cluster, recorded["usage"], started_at)
     for path in directory.glob("local.sqlite*"):
         path.unlink()
     with run_local_cluster(HEARTHLINE, directory) as cluster:  # The archive has the keys too.
@@ -43,6 +47,21 @@ def test_state_directory_opens_whole(tmp_path, release):
             [410, "request_deleted"] if "unstored" in name else answer,
             other_body_answer,
         ]
+
+
+def assert_usage_starts_after_the_upgrade(cluster, bills, started_at):
+    tenant = next(iter(bills.values()))["tenant"]
+    admin_key = cluster.run_command("key", "create", tenant, "--admin").split()[0]
+    usage = cluster.client.with_options(admin_api_key=admin_key).admin.organization.usage
+    for read_page in (usage.completions, usage.costs):
+        with pytest.raises(openai.BadRequestError) as refusal:
+            read_page(start_time=int(started_at))
+        assert (refusal.value.code, refusal.value.param) == ("usage_incomplete", "start_time")
+        first_time = int(re.search(r"must be (\d+)", refusal.value.message)[1])
+        assert started_at < first_time <= time.time() + 60
+        assert read_page(start_time=first_time).object == "page"
+        with pytest.raises(openai.BadRequestError):
+            read_page(start_time=first_time - 1)
 
 
 def test_erasure_logs_become_markers(tmp_path):

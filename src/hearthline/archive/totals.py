@@ -120,11 +120,14 @@ class Totals:
         """Note that the log lacks some of the metro's usage from before `wall_time`."""
         await self._objects.create_object(self._start_path, encode_object(wall_time))
 
-    async def read_first_hour(self) -> int | None:
-        """Return the first hour of which the log has all usage, or None if that is every hour."""
+    async def read_start_time(self, unit_s: int) -> int:
+        """Return the time from which the log has all usage, or 0 if it lacks none.
+
+        The result counts whole `unit_s` since the epoch, and is rounded up.
+        """
         if not (stored := await self._objects.get_object(self._start_path)):
-            return None
-        return math.ceil(decode_object(self._start_path, stored.data, float) / HOUR_S)
+            return 0
+        return math.ceil(decode_object(self._start_path, stored.data, float) / unit_s)
 
     async def create_totals(self, log_range: LogRange, totals: RangeTotals) -> None:
         await self._objects.create_object(self._get_totals_path(log_range), encode_object(totals))

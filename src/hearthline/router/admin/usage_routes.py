@@ -88,7 +88,7 @@ def list_usage_routes(
         timeout_at = runtime.get_time() + _MAX_PAGE_DURATION_S
         archive, _ = await open_archive(store, objects)
         totals, hours = Totals(archive), range(query.start_hour, query.end_hour)
-        if query.cursor is None and (hour := await totals.read_first_hour()) and hours.start < hour:
+        if query.cursor is None and hours.start < (hour := await totals.read_start_time(HOUR_S)):
             start = datetime.fromtimestamp(hour * HOUR_S, UTC).isoformat(timespec="minutes")
             raise web.HTTPBadRequest(
                 text="the totals lack usage that was exported before the upgrade; start at "

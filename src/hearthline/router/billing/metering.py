@@ -3,12 +3,16 @@
 import asyncio
 import contextlib
 import math
+from datetime import UTC, datetime
+from typing import Annotated
 
 import msgspec
 
 from hearthline.archive.meter import UsageMeter
+from hearthline.archive.totals import Totals
 from hearthline.billing.buckets import (
     MAX_RESULT_COUNT,
+    MINUTE_S,
     Counts,
     Group,
     Row,
@@ -51,7 +55,13 @@ class _UsageCall(msgspec.Struct, frozen=True):
     query: UsageQuery
 
 
-_READ_USAGE = FirstRouterMethod[_UsageCall, list[Row]]("read_usage", _UsageCall, list[Row])
+class _UsageAnswer(msgspec.Struct, frozen=True):
+    rows: list[Row]
+    first_minute: Annotated[int, msgspec.Meta(ge=0, le=10**9)]
+    """The metro's log lacks usage of earlier minutes, which an old release has exported."""
+
+
+_READ_USAGE = FirstRouterMethod[_UsageCall, _UsageAnswer]("read_usage", _UsageCall, _UsageAnswer)
 _READ_COSTS = FirstRouterMethod[tuple[int, list[str]], list[int]](
     "read_costs", tuple[int, list[str]], list[int]
 )
@@ -91,12 +101,15 @@ class Metering:
     ) -> dict[Group, Counts]:
         """Return the whole fleet's sums, or raise `RequestError`. No result is partial."""
         sums: dict[Group, Counts] = {}
+        first_minutes = [0]
 
         async def add_metro(metro: str) -> None:
             try:
                 async with asyncio.timeout(QUERY_TIMEOUT_S):
                     call = _UsageCall(tenant, key, query)
-                    add_results(sums, await self._first_routers.call(metro, _READ_USAGE, call))
+                    answer = await self._first_routers.call(metro, _READ_USAGE, call)
+                add_results(sums, answer.rows)
+                first_minutes.append(answer.first_minute)
             except (PeerUnavailableError, TimeoutError):
                 message = f"The metro {metro}, which may have some of the usage, does not answer."
                 raise RequestError(Failure(503, "metro_unavailable", message)) from None
@@ -109,6 +122,8 @@ class Metering:
                     group.create_task(add_metro(metro))
         except ExceptionGroup as errors:
             raise errors.exceptions[0] from None
+        if query.start_minute < (first_minute := max(first_minutes)):
+            raise _create_incomplete_period_error(first_minute * MINUTE_S)
         return sums
 
     async def read_costs(self, metro: str, month: int, names: list[str]) -> list[int] | None:
@@ -118,12 +133,13 @@ class Metering:
             return costs if len(costs) == len(names) else None
         return None
 
-    async def _answer_usage(self, call: _UsageCall, caller_metro: str) -> list[Row]:
+    async def _answer_usage(self, call: _UsageCall, caller_metro: str) -> _UsageAnswer:
         self._tenants.check_key_proof(call.key, call.tenant, caller_metro, is_admin=True)
         meter = await self._wait_for_meter()
         try:
             async with self._query_slots.hold_slot(call.tenant):
-                return await meter.read_usage(call.tenant, call.query)
+                first_minute = await Totals(meter.archive).read_start_time(MINUTE_S)
+                return _UsageAnswer(await meter.read_usage(call.tenant, call.query), first_minute)
         except ObjectStoreUnavailableError:
             raise RequestError(failures.ARCHIVE_UNAVAILABLE) from None
         except TooManyResultsError:
@@ -162,3 +178,12 @@ class Metering:
         finally:
             self._meter = self._task = None
             self._refreshed_at, self._has_failed = -math.inf, False
+
+
+def _create_incomplete_period_error(start_time: int) -> RequestError:
+    date = datetime.fromtimestamp(start_time, UTC).isoformat(timespec="minutes")
+    message = (
+        f"`start_time` must be {start_time} ({date}) or later. Earlier usage is incomplete here, "
+        "because it was exported before an upgrade. The operator has its records."
+    )
+    return RequestError(Failure(400, "usage_incomplete", message, "start_time"))
