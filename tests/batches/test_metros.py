@@ -69,11 +69,18 @@ def test_lines_follow_their_key_and_tenant(cluster):
     batch = create_batch(client, [build_line(index, 10) for index in range(2000)])
     wait_for_progress(client, batch)
     other_key = administer_cluster(cluster, "key", "create", "fixed").stdout.split()[0]
-    administer_cluster(cluster, "key", "revoke", hash_secret(api_key)[:KEY_ID_LENGTH])
+    administer_cluster(cluster, "key", "revoke", key_id := hash_secret(api_key)[:KEY_ID_LENGTH])
     client = client.with_options(api_key=other_key)
     batch = wait_for_batch(client, batch)
-    errors = read_results(client, batch.error_file_id).values()
-    assert {each["response"]["body"]["error"]["code"] for each in errors} == {"invalid_api_key"}
+    (error,) = batch.errors.data
+    assert (batch.status, error.code) == ("failed", "invalid_api_key")
+    assert key_id in error.message
+    errors = read_results(client, batch.error_file_id)
+    assert {(each["error"]["code"], each["error"]["message"]) for each in errors.values()} == {
+        (error.code, error.message)
+    }
+    outputs = read_results(client, batch.output_file_id)
+    assert len(outputs) + len(errors) == len(outputs | errors) == 2000
     assert list_metros(client, batch) == {"west"}
     assert_billed_once(cluster, client, batch)
 

@@ -17,6 +17,7 @@ from hearthline.router.batches.pacing import CpuPacer
 from hearthline.router.batches.records import COMPLETION_WINDOW_S, MAX_RETENTION_S, Status
 from hearthline.router.batches.results import LineResponse
 from hearthline.router.batches.run import BatchRun, RunContext
+from hearthline.router.batches.runner import InvalidKeyError
 from hearthline.router.batches.store import OUTAGE_ERRORS, BatchStore
 from hearthline.router.batches.uploads import FileWriter
 from hearthline.router.batches.window import LineMemory
@@ -55,11 +56,14 @@ class World:
         self.runtime = self.scheduler.main_process.runtime
         self.operations = Operations(self.store, None, self.runtime, BatchLimits(100), print)
         self.skipped_s = 0
+        self.is_key_revoked = False
         self.billed_ids = set()
         self.feeders = []
 
     async def run_line(self, source, body, handle_start):
         await asyncio.sleep(self.rng.random())
+        if self.is_key_revoked:
+            raise InvalidKeyError(source.key.key_hash)
         handle_start()
         await asyncio.sleep(self.rng.random())
         request_id, body_text = self.rng.randbytes(8).hex(), body
@@ -129,6 +133,8 @@ async def run_faults(world, batch, ending):
         world.start_feeder(queue[0])
         if world.scheduler.now > ending_at and ending is Status.EXPIRED:
             world.skipped_s = COMPLETION_WINDOW_S
+        elif world.scheduler.now > ending_at and ending is Status.FAILED:
+            world.is_key_revoked = True
         elif world.scheduler.now > ending_at and ending is Status.CANCELLED:
             with contextlib.suppress(RequestError):
                 await world.operations.cancel_batch(TENANT, batch.key)
@@ -136,7 +142,9 @@ async def run_faults(world, batch, ending):
         await world.run_cleaner()
 
 
-@pytest.mark.parametrize("ending", [Status.COMPLETED, Status.CANCELLED, Status.EXPIRED])
+@pytest.mark.parametrize(
+    "ending", [Status.COMPLETED, Status.CANCELLED, Status.EXPIRED, Status.FAILED]
+)
 @pytest.mark.parametrize("seed", range(12))
 def test_each_line_has_one_result_and_one_bill_and_nothing_remains(seed, ending):
     world, lines = World(seed), [build_line(index, index % 20) for index in range(LINE_COUNT)]

@@ -34,7 +34,7 @@ from hearthline.router.batches.records import (
     Status,
 )
 from hearthline.router.batches.results import LineResponse, ResultBuffer, is_bit_set
-from hearthline.router.batches.runner import LineRunner, LineSource
+from hearthline.router.batches.runner import InvalidKeyError, LineRunner, LineSource
 from hearthline.router.batches.store import (
     OUTAGE_ERRORS,
     BatchStore,
@@ -153,6 +153,8 @@ class BatchRun:
                 errors = await self._process_input()
             except MissingPartError:
                 errors = [_INPUT_DELETED]
+            except InvalidKeyError as error:
+                errors = [error.batch_error]
             if self._is_stopping:
                 return
             await self._decide_ending(errors)
@@ -260,8 +262,8 @@ class BatchRun:
                     # The cache makes each call after the first do nothing.
                     release_slot = functools.cache(waiting_slots.release)
                     group.create_task(self._run_line(index, line, release_slot))
-        except* MissingPartError:
-            raise MissingPartError from None
+        except* (MissingPartError, InvalidKeyError) as errors:
+            raise errors.exceptions[0] from None
 
     async def _iterate_unanswered_lines(self) -> AsyncIterator[tuple[int, Line]]:
         """Yield each line without a result, with its index.
@@ -392,7 +394,10 @@ class BatchRun:
         ending = self._state.ending
         assert ending
         self._hold_bytes(-self._held_bytes)
-        if error := _UNRUN_LINE_ERRORS.get(ending.status):
+        error = _UNRUN_LINE_ERRORS.get(ending.status)
+        if ending.status is Status.FAILED and self._state.blocks:
+            error = self._state.batch.errors[0]
+        if error:
             with contextlib.suppress(MissingPartError):
                 await self._supervise_work(self._reject_lines(error))
         file_keys = {}

@@ -18,10 +18,11 @@ from hearthline.journal.records import Outcome, Receipt
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.registry.key_proofs import KeyProof
 from hearthline.registry.routing import Route
+from hearthline.registry.state import KEY_ID_LENGTH
 from hearthline.router import failures
 from hearthline.router.batches.dispatch import Dispatcher
 from hearthline.router.batches.pacing import CpuPacer
-from hearthline.router.batches.records import Endpoint
+from hearthline.router.batches.records import BatchError, Endpoint
 from hearthline.router.batches.results import LineResponse
 from hearthline.router.batches.window import Window
 from hearthline.router.core import Router
@@ -40,10 +41,26 @@ _MAX_PAUSE_S = 5.0
 _RERUN_CODES = frozenset(
     each.code for each in (failures.NO_CAPACITY, failures.NEVER_ACKNOWLEDGED, failures.CANCELLED)
 )
+_INVALID_KEY_CODE = failures.INVALID_API_KEY.code
 _METRO_CODES = (failures.UNSUPPORTED_CODE, "model_not_found", "context_length_exceeded")
 """The refusals after which another metro's homes may serve the line."""
 
 _logger = logging.getLogger(__name__)
+
+
+class InvalidKeyError(Exception):
+    """The batch's API key was revoked or has expired, so no further line can start.
+
+    A metro that accepted such a key's lines would accept a stolen router's too. See
+    journal/bugs/K1032.md.
+    """
+
+    def __init__(self, key_hash: str) -> None:
+        super().__init__(
+            f"The API key with the ID {key_hash[:KEY_ID_LENGTH]}, which created the batch, was "
+            "revoked or has expired. Submit the lines of the error file again with a valid key."
+        )
+        self.batch_error = BatchError(_INVALID_KEY_CODE, str(self))
 
 
 class LineSource(NamedTuple):
@@ -53,6 +70,11 @@ class LineSource(NamedTuple):
     key: KeyProof
     batch_id: str
     endpoint: Endpoint
+
+    @property
+    def has_proof(self) -> bool:
+        """Whether another metro can verify `key`."""
+        return bool(self.key.signature or self.key.api_key)
 
 
 class LineCodec(Protocol):
@@ -80,13 +102,18 @@ class LineRunner:
     async def run_line(
         self, source: LineSource, body: bytes, handle_start: Callable[[], None]
     ) -> LineResponse:
-        """Run one line to its result. `handle_start` is called whenever it enters a window."""
+        """Run one line to its result, or raise `InvalidKeyError`.
+
+        `handle_start` is called whenever the line enters a window.
+        """
         try:
             submission = await self._parse_body(source, body)
             outcome = await self._run_submission(source, submission, handle_start)
             completion = await self._codec.encode_completion(source, outcome)
         except RequestError as error:
             failure = error.failure
+            if failure.code == _INVALID_KEY_CODE and self._is_key_invalid(source):
+                raise InvalidKeyError(source.key.key_hash) from None
         except Exception:  # Otherwise every feeder would fail on this line.
             _logger.exception("a line of a batch failed", extra={"batch": source.batch_id})
             failure = failures.INTERNAL_FAILURE
@@ -146,7 +173,7 @@ class LineRunner:
                     is_line_at_fault = failure.status < HTTPStatus.INTERNAL_SERVER_ERROR
                     if is_line_at_fault or failure_count == _MAX_FAILURE_COUNT:
                         raise RequestError(failure)
-            elif self._should_repeat(result):
+            elif self._should_repeat(source, result):
                 window.pause_metro(metro, self._compute_pause_s(result))
             else:
                 incapable_metros.append(metro)
@@ -158,8 +185,17 @@ class LineRunner:
                 if set(window.list_metros()).issubset(incapable_metros):
                     raise RequestError(result)
 
-    def _should_repeat(self, failure: Failure) -> bool:
+    def _is_key_invalid(self, source: LineSource) -> bool:
+        try:
+            self._router.tenants.authenticate_hash(source.key.key_hash)
+        except RequestError as error:
+            return error.failure.code == _INVALID_KEY_CODE
+        return False
+
+    def _should_repeat(self, source: LineSource, failure: Failure) -> bool:
         """Return whether a call was refused for a time, or has lost its request."""
+        if failure.code == _INVALID_KEY_CODE:  # Another router's registry or clock may differ.
+            return source.has_proof and not self._is_key_invalid(source)
         is_lost = failure.status == HTTPStatus.GONE or failure.code == failures.NOT_FOUND.code
         is_outage = failure.status == HTTPStatus.SERVICE_UNAVAILABLE
         return is_lost or is_outage or self._codec.is_transient(failure)
@@ -178,8 +214,7 @@ class LineRunner:
             finish_submission()
 
     def _get_window(self, source: LineSource, model: str) -> Window:
-        has_proof = bool(source.key.signature or source.key.api_key)
-        key = source.tenant, model, has_proof
+        key = source.tenant, model, source.has_proof
         if not (window := self._windows.get(key)):
             count_slots = functools.partial(self._count_slots, *key)
             window = self._windows[key] = Window(count_slots, self._router.runtime.get_time)
