@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import math
-from datetime import UTC, datetime
 from typing import Annotated
 
 import msgspec
@@ -181,9 +180,8 @@ class Metering:
 
 
 def _create_incomplete_period_error(start_time: int) -> RequestError:
-    date = datetime.fromtimestamp(start_time, UTC).isoformat(timespec="minutes")
     message = (
-        f"`start_time` must be {start_time} ({date}) or later. Earlier usage is incomplete here, "
+        f"`start_time` must be {start_time} or later. Earlier usage is incomplete here, "
         "because it was exported before an upgrade. The operator has its records."
     )
     return RequestError(Failure(400, "usage_incomplete", message, "start_time"))
