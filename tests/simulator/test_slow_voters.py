@@ -148,3 +148,43 @@ def test_early_grant_stops_when_its_forwarded_call_gets_503(link_rtt_ms):
         assert run.intervals[-1][1] < call.ended_at + 0.1
 
     fleet.run(submit_beside_slow_journal)
+
+
+def test_owner_does_not_poll_the_fleet_after_a_repeat_of_another_metros_key():
+    fleet, pollers = Fleet(), set()
+    cluster, (request,) = fleet.cluster, create_requests(1, output_tokens=2)
+
+    async def repeat_in_another_metro():
+        first = await submit_once(cluster, request, idempotency_key="key")
+        await set_weights(cluster, east=0.0, north=1.0, west=1.0, south=1.0)
+        await asyncio.sleep(8)
+        repeat = await submit_once(cluster, request, idempotency_key="key")
+        assert repeat.request_id == first.request_id
+        await asyncio.sleep(3)
+        for name, simulated in cluster.routers.items():
+            remote = simulated.router.ingress.metros._routers
+            if any(each.is_polled for routers in remote.values() for each in routers.values()):
+                pollers.add(name)
+
+    fleet.run(repeat_in_another_metro)
+    assert not [name for name in pollers if name.startswith(VOTERS)]
+    assert ENTRY_ROUTER in pollers
+
+
+def test_polls_of_a_large_fleet_start_gradually_and_with_each_metro():
+    metros = [Metro(f"metro-{index}", nodes=1, routers=4) for index in range(12)]
+    cluster = create_cluster(metros=tuple(metros), forwarding=True)
+
+    async def count_polled_routers():
+        await cluster.wait_until_ready()
+        await asyncio.sleep(5)
+        remote = cluster.routers["metro-0-router-0"].router.ingress.metros
+        remote.used_at, counts = cluster.runtime.get_time(), []
+        for _ in range(5):
+            await asyncio.sleep(0.25)
+            groups = [routers.values() for routers in remote._routers.values()]
+            counts.append([sum(each.is_polled for each in group) for group in groups if group])
+        return counts
+
+    first, *_, last = cluster.scheduler.run(count_polled_routers())
+    assert (min(first), sum(first), last) == (1, 12, [4] * 11)

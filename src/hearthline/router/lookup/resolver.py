@@ -353,7 +353,6 @@ class Resolver:
         runtime, peers = self._runtime, self._peers
         if not (addresses := self._metros.list_addresses(metro)):
             raise RequestError(failures.NOT_FOUND)
-        self._metros.used_at = runtime.get_time()
         # A client's new call would wait in one of its tenant's few query slots.
         if not query.is_continuation and all(map(peers.has_dial_timed_out, addresses)):
             peers.start_dials(addresses)
@@ -361,7 +360,9 @@ class Resolver:
         timeout_at, failure = self._get_timeout_at(query), failures.METRO_UNAVAILABLE
         is_ready = functools.partial(self._metros.is_router_ready, metro)
         runtime.rng.shuffle(addresses)
-        addresses.sort(key=lambda each: (peers.is_unreachable(each), not is_ready(each)))
+        addresses.sort(
+            key=lambda a: (peers.is_unreachable(a), not is_ready(a), not peers.has_link(a))
+        )
         candidates = collections.deque(addresses)
         tries_left = max(_MAX_METRO_TRIES, len(addresses))
         while tries_left and candidates and not self._readiness.is_stopping:

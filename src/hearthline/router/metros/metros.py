@@ -36,6 +36,8 @@ from hearthline.runtime import Runtime
 _POLL_INTERVAL_S = 1.0
 _MAX_FIRST_POLL_COUNT = 64
 """Limit on the concurrent polls of routers without a status, each of which may need a dial."""
+_MAX_NEW_POLL_COUNT = 12
+"""Limit on the polls that start in a quarter of `_POLL_INTERVAL_S`. A dial takes 2 to 5 ms."""
 _IDLE_TIMEOUT_S = 600.0
 """A router with homes stops polling this long after it last forwarded. An entry always polls."""
 _DISCOVERY_INTERVAL_S = 60.0
@@ -112,7 +114,10 @@ class RemoteMetros:
         self.submission_count = 0
         """The `SUBMIT` calls in progress."""
         self.used_at = -math.inf
-        """When this router last got a client's request, or queried another metro."""
+        """When this router last got a client's submission.
+
+        Nothing else starts the polls, whose dials would stall every owner after a fault (K1082).
+        """
         self.needs_forwarding: Callable[[], bool] = lambda: False
         """Whether this router's readiness depends on polls, which no request would then start."""
 
@@ -270,12 +275,20 @@ class RemoteMetros:
         while True:
             if self._is_forwarding():
                 self._select_subsets()
-                for routers in self._routers.values():
-                    for router in routers.values():
-                        if not router.is_polled and self._should_poll(router):
-                            router.is_polled = True
-                            self._runtime.spawn_task(self._poll_router(router))
+                for router in self._list_unpolled_routers()[:_MAX_NEW_POLL_COUNT]:
+                    router.is_polled = True
+                    self._runtime.spawn_task(self._poll_router(router))
             await asyncio.sleep(_POLL_INTERVAL_S / 4)
+
+    def _list_unpolled_routers(self) -> list[RemoteRouter]:
+        """Return the routers whose polls must start, with the least polled metros' first."""
+        ranks: dict[RemoteRouter, int] = {}
+        for routers in self._routers.values():
+            unpolled = [r for r in routers.values() if not r.is_polled and self._should_poll(r)]
+            if unpolled:
+                polled_count = sum(router.is_polled for router in routers.values())
+                ranks.update((r, rank) for rank, r in enumerate(unpolled, polled_count))
+        return sorted(ranks, key=ranks.__getitem__)
 
     def _select_subsets(self) -> None:
         """Select the routers of each metro that this router polls.

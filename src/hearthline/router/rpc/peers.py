@@ -111,6 +111,9 @@ class Peers:
             address, method, request, lambda payload: handle_item(decode_item(payload))
         )
 
+    def has_link(self, address: str) -> bool:
+        return self._get_open_caller(address) is not None
+
     def is_silent(self, address: str) -> bool:
         caller = self._callers.get(address)
         return caller is not None and caller.is_open and caller.is_silent
