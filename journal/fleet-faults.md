@@ -32,3 +32,8 @@ The other 306 mostly waited for their placement, 570 to 690 ms where the median 
 
 **A wrong guess:** that placement ignores a part of the entry's hop. The same traffic in the simulator, on one metro behind an entry 45 ms away and with free CPU time, is 99.89% clean (one seed, no faults).
 Its placement takes 80 ms at the median. So the difference is the time that each hop waits for a core, which leaves a long prompt no slack. No parameter was changed.
+
+## The second question
+
+The first run of the whole fleet showed [K1082](bugs/K1082.md), which needs about 200 routers: three metros do not show it.
+Does its fix remove the stall, and what do the faults cost without it? The same scenario on the same number of machines answers that.
