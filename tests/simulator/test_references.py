@@ -95,10 +95,11 @@ def test_reference_to_text_whose_replay_broke_off_is_refused(monkeypatch):
         cluster.scheduler.run(refer_after_adoption())
 
 
+@pytest.mark.parametrize("seed", [1, 3])
 @pytest.mark.parametrize("state", ["waiting", "cancelled", "running", "completed"])
-def test_reference_after_a_move_has_the_text_that_was_streamed(monkeypatch, state):
+def test_reference_after_a_move_has_the_text_that_was_streamed(monkeypatch, state, seed):
     store_responses(monkeypatch)
-    cluster = create_cluster()
+    cluster = create_cluster(seed=seed)
     owner, other, _ = cluster.routers.values()
 
     def stop_attempt():

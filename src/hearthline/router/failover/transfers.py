@@ -145,7 +145,9 @@ class Transfers:
         return bool(self._fleet.nodes) and not self._readiness.is_withdrawn
 
     async def _report_homes(self, _: None) -> bool:
-        return self._can_take_requests
+        """If every home has gone, this router's idle links can outlast all of the caller's."""
+        nodes = self._fleet.nodes.values()
+        return self._can_take_requests and not all(node.health.is_unresponsive for node in nodes)
 
     async def _probe_home(self, node_id: str) -> bool:
         return self._can_take_requests and await self._recovery.probe_node(node_id)
