@@ -153,7 +153,7 @@ Each run checks that every completion is billed once, and that a sample of fetch
 |---|---|---|
 | The journal's size under stored responses * | `responses:3600` | About 200 MB, level from the third minute. 345 MB while starved cores kept the archiver 40 s behind |
 | The same with keys, and a full filter of claims * | `--full-filter keyed-responses:570` | 253 to 279 MB |
-| The same with conversations * | `--full-filter stored:570` | 645 MB and rising, because each conversation's copy stays for ten minutes. 97.9% were clean, beside a benchmark that saturated the machine |
+| The same with conversations * | `--full-filter stored:570` | 645 MB, because [each conversation's copy stays for ten minutes](stored-conversations.md#the-copies-share-of-the-journal). 97.9% were clean, beside a benchmark that saturated the machine |
 | The first token after a kill of all replicas | `responses:150 kill-replicas responses:40` | 4.8, 5.3 and 5.0 s. With the filter 6.9, 7.0 and 7.4 s. After an hour that included the outage below, 8.5 s * |
 | An outage of the store of 30 minutes, at 200 streams/s on four cores | `--requests-per-s 200 chat+keyed:30 stop-store chat+keyed:1800 start-store chat+keyed:150` | 99.1% of 359,632 streams were clean, and 99.98% outside two minutes in which other work had those cores. The journal reaches 1.3 GB of its 12 GiB |
 | Clean streams at that outage's end, half of them keyed | At 300 streams/s, with the backlog written beforehand | 100% of 35,204, and 99.99% of 44,826 while the archiver gained 8 s each second |

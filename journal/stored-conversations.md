@@ -62,3 +62,20 @@ Then the failing pattern was repeated on eight cores, with the filter and with p
 A read-ahead of the index was therefore not built.
 
 The first run with long pauses had no clean turn at all. That was the fake S3 server, which read a whole segment for each range. No valid run without the cache exists.
+
+## The copies' share of the journal
+
+Stored turns at 300 a second took the journal to 645 MB, against a goal of 300 MB. There is no leak: 50 chains a second each leave a copy for ten minutes, with an expiry key for each write.
+Above 375 MB the compactor also takes the journal for a backlog, and lets its history grow.
+
+We ran `scripts/archive-benchmark --full-filter` at an eighth of the size: 37 turns a second, 20 homes, and an eighth of the filter, of `TARGET_JOURNAL_BYTES` and of the copies' budget.
+The sizes below are the largest, times eight. Each figure is one run of 540 s on shared cores. The clean share with pauses is that of the last 150 s, in which a turn has three earlier ones.
+
+| Option | Turns 3 s apart | 130 s apart | Clean, 130 s apart |
+|---|---|---|---|
+| Ten minutes, as before | 608 MB | 792 MB | 99.5% |
+| From 200 MB a shorter lifetime, down to a minute at 250 MB (commit a731e499) | 296 MB, level | 352 MB | 94.3% |
+| **Ten minutes, and a compaction after a growth of a fifth instead of half** | 512 MB, and 584 MB at 780 s | 624 MB | 99.5% |
+
+Without its copy, a turn reads its parent and only then the earlier turns. That added 140 ms to the median first token, and emulated homes cache no prefix that could make up for it.
+The clean share matters more than the size, so the second option was reverted. A lifetime from each chain's own pauses was rejected on paper: it would shrink only the first column.

@@ -134,6 +134,25 @@ def test_idle_tenants_costs_still_count_while_their_metro_is_unreachable():
     assert 0.9 <= measure_share(fleet, "cents", send_load) <= 1.1
 
 
+def test_requests_that_run_for_minutes_keep_their_share_of_the_spend_limit():
+    fleet = LimitedFleet(2, tokens_per_s=2.5)
+    router_ids, tasks = fleet.list_router_ids(fleet.metros), []
+
+    async def send_load():
+        for index in range(150):
+            call = submit(fleet.cluster, router_ids[index % 2], index, token_count=250)
+            tasks.append(asyncio.create_task(call))
+            await asyncio.sleep(1)
+        await asyncio.gather(*tasks)
+
+    async def measure_cents():
+        await fleet.set_operator_limits(spend_limit_cents=4)
+        await send_load()
+        return (await fleet.sum_usage())[2]
+
+    assert 0.9 * 4 <= fleet.run(measure_cents()) <= 1.1 * 4
+
+
 def test_forged_hint_refuses_a_tenant_only_until_its_first_lease():
     fleet = LimitedFleet(2)
     router_id = fleet.list_router_ids(fleet.metros)[0]

@@ -32,11 +32,11 @@ _GPU_CLASS = GpuClass("fast", 1, 64, 50_000, 100, 0.0, 50, 4)
 class LimitedFleet:
     """Run its coroutines with `run`. A request has 20 to 400 tokens of input, and 5 to 100 more."""
 
-    def __init__(self, metro_count=13, router_count=1, seed=1):
+    def __init__(self, metro_count=13, router_count=1, seed=1, tokens_per_s=100):
         self.metros = [f"metro{index}" for index in range(metro_count)]
         self.cluster = create_cluster(
             metros=tuple(Metro(name, nodes=1, routers=router_count) for name in self.metros),
-            gpu_classes=(_GPU_CLASS,),
+            gpu_classes=(replace(_GPU_CLASS, decode_tokens_per_s=tokens_per_s),),
             links=Links(rtt_ms=(10, 30), uplink_mbit=100, inter_metro_rtt_ms=60),
             seed=seed,
         )

@@ -105,6 +105,10 @@ class MonthlySpend:
         self._estimate += amount
         self._recent.add_amount(amount, limit, now)
 
+    def extend_reservations(self, amount: float, now: float) -> None:
+        """Keep `amount` of the estimate for another `WINDOW_S`. A repeat does not raise it."""
+        self._recent.add_amount(amount, 0, now)
+
     def raise_estimate(self, used: float) -> None:
         self._estimate = max(self._estimate, used)
 

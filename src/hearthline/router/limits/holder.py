@@ -137,6 +137,13 @@ class LeaseHolder:
                 report.finished_count += 1
                 report.output_tokens += usage.completion_tokens
 
+    def extend_reservation(self, charge: Charge, output_tokens: int) -> None:
+        """Report that a request is still running, so that its spend stays reserved."""
+        for quota, _ in self._quotas.list_limits(charge):
+            if quota.unit is Unit.NANO_USD_PER_MONTH:
+                report = self._open_holding(quota).report
+                report.running += charge.compute_amount(quota.unit, output_tokens)
+
     def _check_holding(
         self, holding: Holding, limit: float, charge: Charge, amount: int, now: float
     ) -> Failure | None:
@@ -206,6 +213,7 @@ class LeaseHolder:
                 del self._holdings[quota]
             elif (
                 holding.report.finished_count
+                or holding.report.running
                 or holding.is_running_out
                 or (is_active and (is_full or holding.lease.is_provisional))
             ):

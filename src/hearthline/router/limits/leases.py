@@ -46,6 +46,8 @@ class Report(msgspec.Struct, array_like=True, gc=False):
     """The fleet's use by the last lease, from which a new coordinator continues."""
     known_expiry_s: tuple[float, float] = (0.0, 0.0)
     """The times until the first and the last of `known_used` leave a window."""
+    running: float = 0.0
+    """The spend that long requests of this router still reserve. It is not new use."""
 
 
 class Lease(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -191,6 +193,7 @@ class Holding:
         """Repeat a report without a reply. A bucket has refilled meanwhile, and needs none."""
         if self.quota.unit is not Unit.REQUESTS_PER_S:
             self.report.used += report.used
+            self.report.running += report.running
 
     def set_lease(self, lease: Lease, now: float) -> None:
         self.lease, self._leased_at, self._refilled_at = lease, now, now
@@ -266,6 +269,8 @@ class Ledger:
             self._continue_from(report, limit, now)
         self.reported_at = now
         self._counter.add_amount(report.used, limit, now)
+        if self.spend:
+            self.spend.extend_reservations(report.running, now)
         self._reported_use += report.used
         self._started_count += report.started_count
         if count := report.finished_count:

@@ -18,11 +18,13 @@ from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.registry.state import KEY_ID_LENGTH
 from hearthline.router import failures
+from hearthline.router.limits.counters import WINDOW_S
 from hearthline.router.limits.holder import Decision, LeaseHolder, RateStatus, build_status
 from hearthline.router.limits.quotas import Charge, Quota, Quotas, Unit
 from hearthline.router.rendezvous import rank_by_hash
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.interfaces import RequestHandle, Submission
+from hearthline.router.requests.table import RequestTable
 from hearthline.router.rpc.methods import Method, PeerUnavailableError
 from hearthline.router.rpc.peers import Peers
 from hearthline.router.submission.repeats import Repeats
@@ -31,6 +33,8 @@ _TIMEOUTS_S = (0.1, 0.04)
 """The timeouts of the holder and its standby. Together they are below `TARGET_BUSY_REPLY_S`."""
 _MAX_BLOCK_S = 0.2
 _MAX_STATUS_COUNT = 20_000
+_EXTENSION_INTERVAL_S = WINDOW_S / 3
+_REQUESTS_PER_STEP = 200
 _DECIDE = Method[tuple[Charge, int, int], Decision](
     "decide_request", tuple[Charge, int, int], Decision
 )
@@ -125,6 +129,18 @@ class TenantLimits:
             self._start_refund(address, charge, decision)
         return handle
 
+    async def extend_reservations(self, requests: RequestTable) -> None:
+        """Report this router's long requests, because a coordinator forgets a reservation."""
+        while True:
+            await asyncio.sleep(_EXTENSION_INTERVAL_S)
+            max_created_at = self._runtime.get_wall_time() - _EXTENSION_INTERVAL_S
+            for index, request in enumerate(list(requests.by_id.values()), 1):
+                work, info = request.context.work, request.info
+                if info.reserved_tokens and info.rates and info.created_at < max_created_at:
+                    self._holder.extend_reservation(_restore_charge(work), info.reserved_tokens)
+                if not index % _REQUESTS_PER_STEP:
+                    await asyncio.sleep(0)
+
     def _build_charge(self, submission: Submission) -> Charge:
         dependencies, key_hash = self._dependencies, submission.key.key_hash
         return Charge(
@@ -139,12 +155,7 @@ class TenantLimits:
         )
 
     def _correct_request(self, work: Work, usage: UsageRecord) -> None:
-        info = work.info
-        names = info.tenant, info.project_id, info.key_id, info.model
-        charge = Charge(
-            *names, work.prompt.token_count, info.rates, info.is_flex, bool(info.batch_id)
-        )
-        self._holder.correct_request(charge, info.reserved_tokens, usage)
+        self._holder.correct_request(_restore_charge(work), work.info.reserved_tokens, usage)
 
     def _remember_decision(self, submission: Submission, decision: Decision) -> None:
         now, key_hash = self._runtime.get_time(), submission.key.key_hash
@@ -209,3 +220,9 @@ class TenantLimits:
             if not self._peers.is_unreachable(member.link_address)
         }
         return rank_by_hash(tenant, addresses)
+
+
+def _restore_charge(work: Work) -> Charge:
+    info = work.info
+    names = info.tenant, info.project_id, info.key_id, info.model
+    return Charge(*names, work.prompt.token_count, info.rates, info.is_flex, bool(info.batch_id))

@@ -100,6 +100,7 @@ class Ingress:
         )
         holder = LeaseHolder(storage.link_address, runtime, quotas, first_routers, coordinator)
         limits = TenantLimits(storage.link_address, dependencies, peers, quotas, holder, repeats)
+        self._limits, self._requests = limits, execution.requests
         submitter = Submitter(dependencies, limits, forwarder, local)
         self.service = RouterService(
             dependencies, tenants, limits, submitter, forwarder, reader, repeats
@@ -110,6 +111,7 @@ class Ingress:
             self._claim_maintenance.follow_homes(),
             self._claim_maintenance.sweep_claims(),
             self._voting.keep_links_open(),
+            self._limits.extend_reservations(self._requests),
             self.metros.run(),
             self.metros.discover_routers(),
         ]
