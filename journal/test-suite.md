@@ -1,4 +1,6 @@
-# The suite on 2 cores
+# The duration and reliability of the test suite
+
+## On 2 cores
 
 `scripts/test` took 14:10 on 2 cores, and should take under 10 minutes. The first guess, that it mostly waits, was wrong: both cores
 were busy. In a profile, etcd had 26% of the samples and Python 63%, of which about 350 starts of routers and supervisors, at 0.5 s each,
@@ -42,3 +44,46 @@ replica of 0.6.0, and `journal status` found no leader if a follower answered 0.
 The suite grew from 2,200 to 3,500 tests, many of them on etcd replicas. On two pinned cores of a busy VM, three workers took 26 minutes, and six tests or
 fixtures failed while the cores were saturated. Two workers took 38 minutes, and two failed: the herd's overload, whose run `bench` itself called invalid, and the
 revoked router. Each passed three times of three alone on two cores, so both are now `exclusive`, and the minimum is two workers. No limit of a test changed.
+
+## On 32 cores
+
+With 6,357 tests, a fresh clone took 9:17. The tests on real processes needed about 4,000 worker-seconds, or 250 s on 16 workers, but took 512 s. There were three causes:
+
+- Workers took whole files, of up to 259 s, and `migrations` and `rollouts` started last.
+- Each of the three `exclusive` tests took a lock, so all workers waited for the slowest running test, and then for that one.
+- The simulations' longest group, of 170 s, started late.
+
+Workers now take single tests, except those that share a module fixture. The exclusive tests run first, in a pytest run of their own, side by side where each gets 8 cores.
+No test's limits, timing, workload or seed changed for this. The changes were measured together, so the gains by themselves come from replaying the recorded durations through a model of xdist's scheduler:
+
+| Arrangement | Tests on real processes | Whole script |
+|---|---|---|
+| Whole files, 16 workers, a lock for exclusive tests | 512 s | 9:17 |
+| Single tests, 16 workers, no lock (model) | 261 s, and 38 s for the exclusive ones | |
+| The same, 20 workers (model) | 215 s, and 38 s | |
+| The same, 24 workers (model) | 185 s, and 38 s | |
+| **20 workers, measured beside about 11 cores of other work** | **235 s, and 38 s** | **6:19** |
+
+In that run the simulations ended 64 s after the other tests, so their module fixtures now start first. 24 workers were not tried: the machine was already 70% busy, and a starved test fails.
+Starting the longest tests first was rejected for the same reason, since most of them run etcd replicas. Installation, lint and types take 35 to 45 s, and were left alone.
+
+On two pinned cores the same arrangement passed in 51 minutes: 39 for the tests on real processes, while the simulations used the idle time and then one core.
+A second worker for simulations would shorten that, but under a container's CPU quota their low priority protects nothing.
+
+`scripts/test --quick` runs the paths in `tests/quick_tier.txt`. A list stays quick when someone adds a slow file elsewhere, and it needs no marks on tests. It took 108 s and 270 CPU-seconds on four cores that other work shared.
+
+## Other random draws
+
+A simulation is deterministic, but any new draw in the production code shifts all later ones. So a test that fails for some seeds fails after an unrelated change. Running the tests with other seeds,
+or with a suffix on each purpose in `Scheduler.create_rng`, found two bugs that the default draws had hidden, [K1040](bugs/K1040.md) and [K1041](bugs/K1041.md), and three tests that were wrong:
+
+| Test | Its wrong assumption | Failing seeds |
+|---|---|---|
+| A gray home gets no work | No search asks it, although a second round does so by design | 4 of 60 |
+| A request fails after its total time | Journal time equals wall time, although it loses about 1% | 2 of 20 |
+| K14's expected failure | The fastest home gets one of eight requests | 7 of 20 |
+
+[K1042](bugs/K1042.md) lists the tests that remain sensitive.
+
+On real processes, a comparison of two replicas failed in 2 of 22 runs. The first guess was that a refused snapshot always makes the voters restart etcd, and the test was made to wait for that.
+In fact the helper `wait_for_voters` checked one replica after another, and returned while the first was restarting. It now needs all to vote at once, and the test has its original assertion.
