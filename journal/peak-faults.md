@@ -45,7 +45,7 @@ Links between homes and routers keep the host's choice of group, so the 5 ms of 
 - In a spike, the homes take up to 14.9 of their 15 cores, and each router over 0.9. Most refusals follow from the offered 900 requests/s, of which the GPUs serve about 700.
 - A killed replica votes again only after 20 s under load, with sites 30 ms apart: 2 s to start, 3 s for its log, 2 s for its scan, 9 s to catch up and compare its data, and 4 s to restart.
   `site-loss` silences the next site after 18 s, so its second event also loses the majority, for 1 to 6 s.
-- `long-site-loss` has not run at full size.
+- `long-site-loss` has not run at full size. Simulated at a quarter of the size, it lost 0.51 s, with no cut, SDK error or violation.
 
 ## The journal in a spike
 
