@@ -20,24 +20,10 @@ from hearthline.router.rpc.methods import PeerUnavailableError
 from hearthline.runtime import Runtime
 from hearthline.testbed.simulator.objects import MemoryObjectStore
 from tests.support.router_parts import connect_node
+from tests.support.virtual_loop import VirtualLoop
 
 LOSS_BOUND_S = 30
 """docs/billing.md states it."""
-
-
-class VirtualLoop(asyncio.SelectorEventLoop):
-    """Advances its clock instead of waiting."""
-
-    def __init__(self):
-        super().__init__()
-        self._now, self._selector.select = 0.0, self._advance_time
-
-    def time(self):
-        return self._now
-
-    def _advance_time(self, timeout_s):
-        self._now += timeout_s
-        return []
 
 
 class OutageStore(MemoryObjectStore):

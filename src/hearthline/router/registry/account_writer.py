@@ -11,7 +11,7 @@ from hearthline.registry.account_changes import AccountChange
 from hearthline.registry.changes import describe_change
 from hearthline.registry.entries import derive_account_key
 from hearthline.router.metros.first_routers import FirstRouterMethod, FirstRouters
-from hearthline.router.registry.follower import RegistryFollower
+from hearthline.router.registry.follower import MAX_READ_AGE_S, RegistryFollower
 from hearthline.router.rpc.methods import PeerUnavailableError
 from hearthline.router.tenant_slots import TenantSlots
 from hearthline.runtime import Runtime
@@ -56,12 +56,16 @@ class AccountWriter:
                 "registry changed", extra={"change": describe_change(change), "tenant": tenant}
             )
         number, metros = log.position.number, self._first_routers.list_metros()
-        await asyncio.gather(*(self._confirm_metro(metro, number) for metro in metros))
+        stale_at = self._runtime.get_time() + MAX_READ_AGE_S
+        if not all(await asyncio.gather(*(self._confirm_metro(each, number) for each in metros))):
+            # Until then, a router that cannot read the log would give a new key a final 401.
+            await asyncio.sleep(stale_at - self._runtime.get_time())
 
-    async def _confirm_metro(self, metro: str, number: int) -> None:
+    async def _confirm_metro(self, metro: str, number: int) -> bool:
         with contextlib.suppress(PeerUnavailableError, RequestError, TimeoutError):
             async with asyncio.timeout(_CONFIRMATION_TIMEOUT_S):
-                await self._first_routers.call(metro, _SYNCHRONIZE, number)
+                return await self._first_routers.call(metro, _SYNCHRONIZE, number)
+        return False
 
     async def _synchronize_metro(self, number: int, _: str) -> bool:
         with contextlib.suppress(StoreUnavailableError, ObjectStoreUnavailableError):
