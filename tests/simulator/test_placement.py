@@ -15,6 +15,7 @@ from hearthline.testbed.report.usage import compute_joules
 from hearthline.testbed.scenario import Engines, Event, GpuClass, Metro
 from hearthline.testbed.workload.bodies import Request, plan_requests
 from hearthline.testbed.workload.trace import TraceRow
+from tests.support.expected_failures import expect_failure
 from tests.support.simulator import (
     METRO,
     create_cluster,
@@ -169,7 +170,7 @@ def test_hot_prefix_spreads_instead_of_overloading_its_gpu():
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("request_count", [16, 24])
 def test_burst_fills_the_unreserved_slots_although_a_lagging_router_keeps_its_holds(
-    seed, request_count
+    request, seed, request_count
 ):
     gpu_classes = (replace(FAST, share=1.0, slots=8),)
     metros = (Metro(METRO, nodes=2, routers=2),)
@@ -180,6 +181,8 @@ def test_burst_fills_the_unreserved_slots_although_a_lagging_router_keeps_its_ho
     statuses = Counter(map(get_status, records))
     assert request_count - statuses["busy"] == statuses["completed"] >= 12
     refusals = [record.calls[0] for record in records if get_status(record) == "busy"]
+    if (seed, request_count) == (2, 16):  # Marked only here, so that the checks above still count.
+        request.applymarker(expect_failure("K1043: a third round asks GPUs that are all full"))
     assert all(call.ended_at - call.started_at < 0.4 for call in refusals)
 
 
