@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from http import HTTPStatus
 
 from msgspec.structs import replace
 
@@ -30,6 +31,7 @@ _CONTINUATIONS = (
     Operation.RELEASE,
 )
 _RELEASE_TIMEOUT_S = 15.0
+_RETRY_DELAY_S = 0.25
 
 
 class RequestReader:
@@ -108,9 +110,19 @@ class RequestReader:
         query, outcome = build_continuation(Operation.RELEASE, info, key), None
         with contextlib.suppress(RequestError, TimeoutError):
             async with asyncio.timeout(_RELEASE_TIMEOUT_S):
-                outcome = (await self._resolver.resolve_query(query, is_new_call=False)).outcome
+                outcome = (await self._retry_query(query)).outcome
         if outcome and was_refused(outcome):
             raise failures.create_client_error(failures.OWNER_UNREACHABLE, self._runtime.add_jitter)
+
+    async def _retry_query(self, query: Query) -> Answer:
+        """Repeat `query` after each 503, until the caller's timeout."""
+        while True:
+            try:
+                return await self._resolver.resolve_query(query, is_new_call=False)
+            except RequestError as error:
+                if error.failure.status != HTTPStatus.SERVICE_UNAVAILABLE:
+                    raise
+            await asyncio.sleep(self._runtime.add_jitter(_RETRY_DELAY_S))
 
     async def check_claim(self, tenant: str, request_id: str) -> RequestInfo | Outcome:
         """Act as `describe`, for a router that only got a proof. See `Operation.CHECK_CLAIM`."""

@@ -1,0 +1,17 @@
+# K1104: an acknowledged turn could fail as never acknowledged
+
+**Severity:** limit
+
+**Issue:** If its metro is unreachable for over 15 s just after accepting it, a conversation's turn without a key can get its ID, and then fail unbilled with `request_not_acknowledged`
+
+**Workaround:** Submit the turn again, or send an `Idempotency-Key`
+
+**Status:** partly fixed. An outage of 2.4 s used to suffice.
+
+**Found by:** an independent model-run check, which paused a metro's routers for 6 s
+
+**Cause:** Such a turn is held until its conversation lists it. The call that releases it gave up at the first 503, and is now repeated for 15 s.
+
+**Why it remains:** After that time the router cannot know whether the release has committed. With the ID, the client can read the outcome, which shows it.
+
+**Test:** `test_release_is_repeated_after_a_503_until_its_timeout`
