@@ -297,7 +297,7 @@ A tenant's share counts the slots and prefill time that it uses, not its request
 - The fuller the remaining slots are, the smaller a tenant must be to get one. While a large metro's load rises quickly, that begins earlier.
 - A running stream cannot give its slot back, so large tenants leave **reserves** for the others: up to 11% of every GPU's slots (5% on 400 homes), and a short prefill queue on up to 15% of the GPUs.
   Work from another metro leaves twice as much.
-- While over a fifth of a tenant's searches for one prompt size fail, the excess is refused at once.
+- While over a fifth of a tenant's searches for one prompt size fail, the excess is refused at once. While that many fail among many tenants, a round without an offer ends any new search ([K1021](bugs/K1021.md)).
 - Moved work skips the share, but not the reserves, and goes ahead of all new work. Many moves at once leave the reserves of one large tenant. After four failed searches it may use the reserved prefill time, and at least one slot, of an idle GPU or of one that is half free in a half-free metro.
 
 Refusing early has a price. At three times the peak load, goodput is 5 to 9% lower than without it (simulated, 100 homes, six seeds).

@@ -14,7 +14,7 @@ from hearthline.protocol.messages import Priority
 from hearthline.router.admission.flex import MAX_CONCURRENT_COMMITS, CommitTurns
 from hearthline.router.admission.permits import AdmissionPermit, TenantAllocations
 from hearthline.router.admission.rate_limits import HedgeBudget
-from hearthline.router.admission.refusals import MAX_RETRY_AFTER_S, RefusalHistory
+from hearthline.router.admission.refusals import MAX_RETRY_AFTER_S, RefusalHistory, SearchThrottle
 from hearthline.router.admission.saturation import WorkLimiter
 from hearthline.router.api.calls import CALL_COST_S
 from hearthline.router.api.organization.calls import AccountCall
@@ -274,3 +274,27 @@ def test_only_declines_lower_the_slot_limit_and_it_recovers(deadline_s, failed_a
         permit.release()
     assert shares.is_above_share("large", 100, lambda _: 1, 1.0) == is_lowered
     assert not shares.is_above_share("large", 100, lambda _: 1, 15.0)
+
+
+@pytest.mark.parametrize(
+    ("tenant_count", "failure_interval", "priority", "is_expected"),
+    [
+        (1000, 2, Priority.NEW, True),
+        (1000, 5, Priority.NEW, False),
+        (1000, 1, Priority.ACCEPTED, False),
+        (4, 1, Priority.NEW, False),
+    ],
+)
+def test_only_frequent_failures_of_many_tenants_congest_a_model(
+    tenant_count, failure_interval, priority, is_expected
+):
+    throttle, results = SearchThrottle(), []
+    for index in range(600):
+        now, tenant = index / 200, f"t{index % tenant_count}"
+        prompt = Prompt(body=b"", token_count=1 << index % 15, prefixes=[])
+        demand = Demand(tenant, "model", prompt, now, now + 0.8, priority, True)
+        throttle.record_search(demand, now, is_placed=index % failure_interval > 0)
+        results.append(throttle.is_congested("model", now))
+    assert any(results) == all(results[100:]) == is_expected
+    assert not throttle.is_congested("other-model", 3.0)
+    assert not throttle.is_congested("model", 4.0)

@@ -51,6 +51,23 @@ def test_hot_tenant_is_refused_at_once_and_costs_the_quiet_one_nothing():
     assert durations_s[int(0.99 * len(durations_s))] < 0.15
 
 
+def test_failing_searches_of_many_small_tenants_end_after_one_round():
+    """K1021. Prompts exhaust the prefill time while slots are free. No tenant sends twice."""
+    metros, links = (Metro(METRO, nodes=30, routers=1),), Links(rtt_ms=(80, 80))
+    cluster = create_cluster(gpu_classes=UNIFORM_GPUS, metros=metros, links=links)
+    requests = []
+    for index in range(450):
+        request = create_request(index, index / 0.15, output_tokens=1, prompt_tokens=3500)
+        row = msgspec.structs.replace(request.row, tenant=f"t{index}")
+        requests.append(msgspec.structs.replace(request, row=row))
+    run = run_requests(cluster, requests)
+    assert (run.violations, run.leaks) == ([], {})
+    calls = (record.calls[0] for record in run.history.requests)
+    durations_s = [call.ended_at - call.started_at for call in calls if call.http_status == 429]
+    assert len(durations_s) > 100
+    assert statistics.median(durations_s) <= 0.15
+
+
 def simulate_overload(seed):
     """Return the figures of three times the peak load on 60 homes with slow links."""
     scenario = load_scenario(Path(__file__).parents[2] / "scenarios/quarter/overload.toml", seed)

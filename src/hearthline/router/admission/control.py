@@ -259,6 +259,7 @@ class AdmissionControl:
             return failures.FLEET_BUSY
         shares = self._counters.shares_by_model[demand.model]
         demand.is_tenant_overloaded |= failure_count > MAX_FAILURE_COUNT / 2
+        demand.is_tenant_overloaded |= allocations.search_throttle.is_congested(demand.model, now)
         demand.is_tenant_overloaded |= shares.is_saturating(tenant, pool.local.slot_count, now)
         demand.is_above_share = self._is_above_share(tenant, demand.model, pool, 1.0, now)
         if demand.is_above_share:

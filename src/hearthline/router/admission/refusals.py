@@ -3,6 +3,7 @@
 import math
 
 from hearthline.protocol import parameters
+from hearthline.protocol.messages import Priority
 from hearthline.router.decay import DecayingSums
 from hearthline.router.placement.demand import Demand
 
@@ -11,6 +12,10 @@ MAX_RETRY_AFTER_S = 8.0
 """Both before a jitter of 50%."""
 
 MAX_FAILURE_COUNT = 5
+_MAX_MODEL_FAILURE_COUNT = 20
+"""The limit on a model's count over all tenants. Above half of it, the model is congested."""
+_MAX_TENANT_CONTRIBUTION = 2.0
+"""The limit on one tenant's part of that count, so that it cannot shorten the others' searches."""
 _RUN_GAP_S = 0.3
 """A run ends after this long without a refusal. It is less than any retry's delay."""
 
@@ -20,10 +25,18 @@ class SearchThrottle:
 
     Prompts can exhaust the fleet's prefill time while slots are free. A failed search is the most
     expensive kind, and its holds spoil other tenants' offers.
+
+    Small tenants never reach their own limits, so failures are also counted for each model.
     """
 
     def __init__(self) -> None:
         self._failure_counts = DecayingSums(1.0)
+        self._model_failure_counts = DecayingSums(1.0)
+        self._tenant_contributions = DecayingSums(1.0)
+
+    def is_congested(self, model: str, now: float) -> bool:
+        """Return whether many tenants' searches fail, so that more rounds would only add load."""
+        return self._model_failure_counts.get_value(model, now) > _MAX_MODEL_FAILURE_COUNT / 2
 
     def count_failures(self, demand: Demand, now: float) -> float:
         """Return about the last second's failed searches, less an allowance for successful ones."""
@@ -35,6 +48,22 @@ class SearchThrottle:
             self._failure_counts.add_amount(key, min(1.0, MAX_FAILURE_COUNT + 1 - count), now)
         elif count:
             self._failure_counts.add_amount(key, -min(count, parameters.FAILURES_PER_SUCCESS), now)
+        if demand.priority is Priority.NEW and not demand.is_above_share:
+            self._update_model_count(demand, now, is_placed=is_placed)
+
+    def _update_model_count(self, demand: Demand, now: float, *, is_placed: bool) -> None:
+        counts, contributions = self._model_failure_counts, self._tenant_contributions
+        count = counts.get_value(demand.model, now)
+        if not is_placed:
+            amount = min(
+                1.0,
+                _MAX_MODEL_FAILURE_COUNT - count,
+                _MAX_TENANT_CONTRIBUTION - contributions.get_value(demand.tenant, now),
+            )
+            contributions.add_amount(demand.tenant, amount, now)
+            counts.add_amount(demand.model, amount, now)
+        elif count:
+            counts.add_amount(demand.model, -min(count, parameters.FAILURES_PER_SUCCESS), now)
 
 
 class RefusalHistory:

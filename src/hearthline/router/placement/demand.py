@@ -48,7 +48,7 @@ class Demand:
     """Whether the tenant holds its fair share of this metro's slots, so only neighbours are asked.
     """
     is_tenant_overloaded: bool = False
-    """Whether the tenant is being refused, so that a round without an offer ends the search."""
+    """Whether the tenant, or many others, are refused. A round without an offer ends the search."""
     is_starved: bool = False
     """Whether several searches of this moved request have failed."""
     min_context_tokens: int = 0
