@@ -9,7 +9,7 @@ from click.testing import CliRunner
 
 from hearthline.cli import main
 from hearthline.testbed.compare.page import describe_capacity
-from hearthline.testbed.compare.results import Result, append_result, read_results
+from hearthline.testbed.compare.results import Result, append_result, create_result, read_results
 from hearthline.testbed.compare.suite import build_scenario_table, load_suite
 from hearthline.testbed.scenario import Scenario
 from tests.support.histories import create_scenario_table
@@ -26,9 +26,8 @@ def run_compare(tmp_path):
     columns = {"Clean": "clean_800_share", "After": "after_reclaim.clean_800_share"}
     (tmp_path / "scenario.toml").write_text(tomli_w.dumps(scenario))
     variant = case | {"name": "variant", "load_factors": {}}
-    (tmp_path / "suite.toml").write_text(
-        tomli_w.dumps({"seeds": [1], "columns": {"all": columns}, "cases": [case, variant]})
-    )
+    suite = {"seeds": [1], "columns": {"all": columns}, "cases": [case, variant], "appendix": "End"}
+    (tmp_path / "suite.toml").write_text(tomli_w.dumps(suite))
     arguments = [tmp_path / "suite.toml", tmp_path / "r.jsonl", "--page", tmp_path / "r.md"]
     return lambda *flags: CliRunner().invoke(main, ["compare", *map(str, arguments), *flags])
 
@@ -68,6 +67,14 @@ def test_cases_with_one_title_share_a_table(run_compare, tmp_path):
     page = (tmp_path / "r.md").read_text()
     assert "|c|p|1x|1|99.50%||0|\n|variant|p|1x|1|50.00%||0|" in page
     assert "|p|At least 1x|" in page
+    assert page.endswith("\n\nEnd\n")
+
+
+def test_figure_path_indexes_a_list():
+    events = [{"lost_traffic_s": 0.25}, {"lost_traffic_s": 2}]
+    report = {"per_event": events, "violation_counts": {}, "invalid_reasons": []}
+    paths = [f"per_event.{index}.lost_traffic_s" for index in (1, 2)]
+    assert create_result(("c", "p", 1, 1), "m", report, paths).figures == {paths[0]: 2}
 
 
 @pytest.mark.parametrize(

@@ -39,6 +39,7 @@ def write_page(suite: Suite, results: Sequence[Result], path: Path) -> None:
             section = {case.name: by_case[case.name] for case in cases}
             paragraphs.append(_format_figures(suite.columns[cases[0].columns], section))
             paragraphs.append(_format_notes(list(itertools.chain(*section.values()))))
+        paragraphs.append(suite.appendix.strip())
         path.write_text("\n\n".join(filter(None, paragraphs)) + "\n", "utf-8")
     except OSError as error:
         raise ConfigError(f"cannot write the page: {error}") from error

@@ -41,11 +41,13 @@ def get_result_key(run: PlannedRun, *, is_simulated: bool) -> ResultKey:
 
 
 def create_result(key: ResultKey, machine: str, report: Report, paths: Iterable[str]) -> Result:
-    """Keep the figures at `paths`, in which dots separate nested keys of `report`."""
+    """Keep the figures at `paths`, in which dots separate nested keys and indexes of `report`."""
     figures = {}
     for path in paths:
         value: Any = report
         for name in path.split("."):
+            if isinstance(value, list):
+                value = {str(index): item for index, item in enumerate(value)}
             value = value.get(name) if isinstance(value, dict) else None
         if isinstance(value, int | float):
             figures[path] = round(value, 5 if value < 1 else 2)

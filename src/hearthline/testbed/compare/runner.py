@@ -53,11 +53,8 @@ def _execute_run(suite: Suite, run: PlannedRun, is_simulated: bool) -> Result:
     key = get_result_key(run, is_simulated=is_simulated)
     description = "{}: {} at {:g}x, seed {}".format(*key)
     click.echo(f"Running {description}", err=True)
-    subcommand = (
-        ["simulate"]
-        if is_simulated
-        else ["bench", f"--homes-per-process={suite.homes_per_process}"]
-    )
+    home_count = run.case.homes_per_process or suite.homes_per_process
+    subcommand = ["simulate"] if is_simulated else ["bench", f"--homes-per-process={home_count}"]
     with tempfile.TemporaryDirectory(prefix="hearthline-compare-") as directory:
         scenario_path, report_path = (
             Path(directory, "scenario.toml"),

@@ -29,15 +29,19 @@ class Case(Config, frozen=True):
     """Replaces keys of the scenario. Tables merge."""
     scale: Positive = 1.0
     """Multiplies the homes and the load."""
+    homes_per_process: PositiveInt | None = None
+    """Replaces the suite's."""
 
 
 class Suite(Config, frozen=True):
     seeds: Annotated[tuple[int, ...], msgspec.Meta(min_length=1)]
     columns: dict[str, dict[str, str]]
-    """Each set maps a heading to a report key, in which dots separate nested keys."""
+    """Each set maps a heading to a report key, in which dots separate nested keys and indexes."""
     cases: Annotated[tuple[Case, ...], msgspec.Meta(min_length=1)]
     """The first one also gets the plot and the table of SLO capacities."""
     introduction: str = ""
+    appendix: str = ""
+    """Markdown that follows the last case's table."""
     homes_per_process: PositiveInt = 1
 
     def __post_init__(self) -> None:

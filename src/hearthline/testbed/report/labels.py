@@ -58,6 +58,10 @@ def format_figure(key: str, value: float | None) -> str:
         return f"{value:,.0f} J"
     if key.endswith("_per_s"):
         return f"{value:,.1f}/s"
+    if key.endswith("_s"):
+        return f"{value:.2f} s"
+    if key.endswith("_mb"):
+        return f"{value:,.0f} MB"
     return f"{value:,}" if isinstance(value, int) else f"{value:.3f}"
 
 

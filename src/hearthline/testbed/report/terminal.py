@@ -71,7 +71,7 @@ def describe_event(event: Report, figures: Report) -> str:
     causes = ", ".join(f"{count} {cause}" for cause, count in figures["unclean_streams"].items())
     return (
         f"{event['action']} of {event['role']} at {event['at_s']:g} s: "
-        f"{format_figure('lost_traffic_s', figures['lost_traffic_s'])} s of traffic lost "
+        f"{format_figure('lost_traffic_s', figures['lost_traffic_s'])} of traffic lost "
         f"({causes or 'all clean'}), {figures['sdk_errors']} SDK errors, "
         f"longest silence {figures['silence_max_s']:g} s"
     )
