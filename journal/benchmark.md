@@ -23,7 +23,7 @@ reclaim, no request had an idempotency key, and all tenants cost the same.
 
 Release 0.6.0 (commit 6a48a01) lacks this testbed. So the baseline is commit 4c5800e, which still has 0.6.0's placement and agent,
 plus the testbed's changes in commits 353d308, e2e1813, 791c5a6 and 1459415.
-It produced the rows of 0.6.0 and of the peers in [docs/results.md](../docs/results.md), one run each, except where that page names another commit.
+It produced the rows of 0.6.0 and of the peers in [earlier-results.md](earlier-results.md), one run each, except where that page names another commit.
 sglang-router at 1x was repeated on commit b8eac97, for its CPU time beside Hearthline's (88.12% clean and 10.2 ms before).
 
 | `realistic.toml`, worst phase | 1x | 1.2x | 1.3x | 1.4x | 1.5x | 1.6x | 1.8x |
@@ -67,3 +67,26 @@ Whatever the host prefers, the clients' TLS handshakes use P-256. Homes that sha
 
 `--load-factor X` multiplies the arrival rate and keeps the duration. In a trace it drops or copies whole conversations, so
 bursts stay where they are and turns keep their spacing.
+
+## Runs for release 0.9.0
+
+To save time, up to three runs shared a VM with 32 cores, on disjoint cores but one disk. That was a mistake below about 15 cores for a proxy, whose load generator
+gets at most one worker for two cores, and at 22 cores for `scenarios/peak`. These runs were invalid or replaced:
+
+| Run | Cores | Result | Why it does not count |
+|---|---|---|---|
+| HAProxy at 1x, three runs | 11 | 91.32, 98.18, 97.80% clean | The load generator lagged by 100 to 468 ms at p99. The hypervisor also withheld 1.5 cores in the first |
+| HAProxy at 0.6x; 0.75x | 9 | 94.68%; 98.55% | A lag of 463 ms; 93 ms |
+| sglang-router at 1x, three runs | 12 | 78.38, 85.45, 85.88% | A lag of 130 to 752 ms |
+| sglang-router, `assistants` at 1.2x | 11 | 68.77% | Saturated cores. Not repeated |
+| Release 0.1.0, two runs | 14 | 98.41, 99.59% within 800 ms | Saturated cores |
+| `conversations-sized` at 2x | 12 | 60.89% clean, 62.53% of long follow-ups | Saturated cores. Not repeated |
+| `router-loss` | 22 | 0.03 s lost; 0.69 s and 169 cut streams | A lag of 52 ms. Not repeated |
+| `link-loss` | 22 | 0.35 s lost, no cut | A lag of 61 ms. Not repeated |
+| `many-tenants` at commit b7387a6f | 32 | A goodput of 127/s, 308 late starts | Valid, but admission changed afterwards. The repeat was worse |
+
+Every invalid run of a proxy also had 2 to 20 violations of P3. Their homes cut streams up to 2.75 s after a notice, which leaves 0.25 s for any lag.
+
+`majority-loss` and `slow-disks` were valid on 22 cores beside a second run, and worse than [their earlier runs](peak-faults.md#at-full-size) on 32. We did not separate the machine's share from the code's.
+In `majority-loss`, about 1,940 of the unclean streams were busy replies to requests without a key, and they went on after the replicas' return.
+`assistants` had 12 late replies of 503, the first at second 150, and shared its disk with a second run. Their cause is unknown.

@@ -3,7 +3,7 @@
 ## Problem
 
 A router should cost half of what sglang-router does, and carry 300 requests/s on one core, in Python.
-It does neither. [docs/router-cost.md](../docs/router-cost.md) has the current figures, and its version at commit 6a48a01 the roofline.
+It does neither. [docs/results.md](../docs/results.md#what-a-router-costs) has the current figures, and `docs/router-cost.md` at commit 6a48a01 the roofline.
 
 ## Why this stack
 

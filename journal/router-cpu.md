@@ -3,7 +3,7 @@
 ## Problem
 
 A router should use 0.45 of sglang-router's CPU, and one core should sustain twice the rate of release 0.6.0. After the move to
-callbacks ([io-stack.md](io-stack.md)) it used 0.89 of 0.6.0's CPU. [docs/router-cost.md](../docs/router-cost.md) has the final figures.
+callbacks ([io-stack.md](io-stack.md)) it used 0.89 of 0.6.0's CPU. [earlier-results.md](earlier-results.md#what-a-router-cost-at-commit-adb08ee7) has the final figures.
 
 ## Method
 
@@ -191,7 +191,7 @@ Homes could send every 200 ms, and the router could hold half of each frame back
 
 ### What stands in the way
 
-[docs/router-cost.md](../docs/router-cost.md) has the final comparison, at commit adb08ee7. The routers cost as much as release 0.8.0's, with twice the chunks, so the whole gain is the journal's.
+[earlier-results.md](earlier-results.md#what-a-router-cost-at-commit-adb08ee7) has the final comparison, at commit adb08ee7. The routers cost as much as release 0.8.0's, with twice the chunks, so the whole gain is the journal's.
 New features on the request path took back about 3% while polling was built. The median first token is 281 ms against 257, and a router's memory 168 MB against 130. Asking one GPU instead of two explains about 20 ms.
 Imports alone take 86 MB against 61: 13 MB more for the S3 client, 7 MB for protobuf, and 5 MB for other modules. The other 13 MB, under load, were not isolated.
 

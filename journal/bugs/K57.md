@@ -8,7 +8,7 @@
 
 **Found by:** the project's records
 
-**Symptom:** [67% of the streams in conversations](../../docs/results.md#conversations) are clean, and 60% [on llama-server](../../docs/results.md#cache-size-and-engine). Single requests on it meet the target: the earlier miss came from a host cache that homes have turned off.
+**Symptom:** [67% of the streams in conversations](../earlier-results.md#conversations) are clean, and 60% [on llama-server](../earlier-results.md#cache-size-and-engine). Single requests on it meet the target: the earlier miss came from a host cache that homes have turned off.
 
 **Cause:** In conversations, 28% of the prompts are too long for any of the GPUs to start in time. The rest was not investigated further.
 

@@ -98,5 +98,5 @@ def test_shipped_suite_has_valid_scenarios():
     scenarios = {
         case.name: msgspec.convert(build_scenario_table(case), Scenario) for case in suite.cases
     }
-    engines = scenarios["small-cache"].engines
-    assert (engines.cache_tokens, engines.prefill_chunk_tokens) == (65_536, 512)
+    workload = scenarios["many-tenants"].workload
+    assert (workload.tenants, workload.requests_per_s) == (1800, 300)

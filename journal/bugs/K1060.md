@@ -1,0 +1,24 @@
+# K1060: Goodput collapses in a long spike from many tenants
+
+**Severity:** availability
+
+**Issue:** With 1,800 tenants, three times the peak load for 30 s saturates five routers. Almost no stream is clean until the spike ends, and some start after their deadline
+
+**Workaround:** Provide a router core for every 120 requests/s of a spike (not tested)
+
+**Status:** open
+
+**Found by:** the measurements for release 0.9.0
+
+**Symptom:** In two valid runs on 32 cores, the sustained goodput was 127 and 12 of 900 requests/s. The simulator has 664.
+In the second, about 90% were refused from the spike's fifth second on, 6.6% of the run's streams were cut, and 323 requests started late, which violates P4.
+The metro was 95% clean again 9 s after the spike. P1 to P3 held.
+
+**Cause:** Not isolated. Routers reached a full core, while the homes' processes stayed below 0.53. The simulator charges routers no CPU time.
+With 20 tenants, a spike of 5 s left 95% of its run clean, but it ended about when this collapse begins. So the number of tenants may not matter.
+
+**Fix:** None.
+
+**Test:** None: it needs 32 cores. Run the case `many-tenants` of `scenarios/suites/results.toml`.
+
+**Failed attempts:** None.
