@@ -2,7 +2,7 @@
 
 **Severity:** checks
 
-**Issue:** At least eight simulations can fail after an unrelated change that shifts the simulator's random draws
+**Issue:** At least ten simulations can fail after an unrelated change that shifts the simulator's random draws
 
 **Status:** open
 
@@ -20,5 +20,7 @@
 | `test_request_runs_once_if_its_refused_record_is_adopted` | For 2 of 8 suffixes the refused record never committed, so the fault was not injected |
 | `test_random_faults_expose_a_write_by_an_ended_session` | Its few seeds can miss the planted bug |
 | `test_flood_of_long_prompts_leaves_a_fast_gpu_of_a_small_fleet` | An expected failure of [K51](K51.md), which did not fail as expected for one suffix. That was not traced |
+| `test_retries_take_no_slots_from_first_attempts` | At one commit its shares differed by 2.1 and 2.6 points, against a limit of 2 |
+| `test_restored_journal_serves_no_older_outcome_while_the_object_store_is_down` | At one commit the deleted request got `request_deleted`, which is true, instead of `archive_unavailable` |
 
 **Failed attempts:** Partitioning whichever router creates the record made the fifth test miss its planted bug.
