@@ -234,7 +234,7 @@ gave [the run below](#power-loss-in-one-metro).
 
 ## Release 0.7.0
 
-[docs/fleet.md](../docs/fleet.md#results) has the full run. Four rehearsals came first. The first three had metros of 600, 400 and 150 homes
+[The last section](#the-figures-of-release-070) has the full run. Four rehearsals came first. The first three had metros of 600, 400 and 150 homes
 and one entry 48 ms away, on 25 machines. Each row is one run.
 
 | Rehearsal | Clean at 1x | At 1.67x | Busy p99 at 3x | P4 violations |
@@ -504,3 +504,52 @@ Each outage includes 4 to 6 s in which the harness and the processes start with 
 **Simulated**, at commit eaeab20: the first 30 s of `scenarios/fleet.toml`, with each reclaim spread over
 20 s and no fault from outside. Of 186,195 requests, 99.90% started within 800 ms, with a p99 of 554 ms,
 no busy reply and no violation. It took 31 minutes of one core.
+
+## The figures of release 0.7.0
+
+That release's scenario had 150 routers and no restarts.
+
+`scenarios/fleet.toml` ran once, at commit b8eac97, on 252 shared VMs with 8 cores each; screening had replaced 40 of them.
+It has 12,000 homes with the realistic engines and 2% gray links, in 30 metros with 150 routers. Tenants of unequal cost call three
+[entries](../docs/metros.md#forwarding), which have 120 more routers and are 30 to 70 ms away. Half of the requests have an idempotency key.
+Homes ran 15 to a process, without watchdogs, and clients used no load balancer.
+That commit precedes the last three fixes of release 0.7.0 and all later ones, and its checker allowed duplicate generations.
+
+The first step also had 1,700 flex requests/s, a reclaim in six metros and three power losses of 5 s. Two hit one machine with routers and a replica.
+The third hit all three of Denver's, and one of those never returned.
+
+| Requests/s, and duration | 9,000 for 60 s | 15,000 for 40 s | 27,000 for 20 s |
+|---|---|---|---|
+| Valid metros with homes | 29 | 30 | 30 |
+| [Clean](../docs/results.md) | 98.75% | **99.07%** (goal 99%) | 66.26% |
+| Without the invalid metro | 98.74% | | |
+| Without Denver, with or without the invalid metro | **99.36%** (goal 99.5%) | 99.06% | 66.26% |
+| Completed within the deadline | 10,383/s | 14,998/s | **18,918/s** |
+| Busy replies, and their p99 | 6; 461 ms | 14; 266 ms | 156,873; **360 ms** (goal 150) |
+
+All 1,607,534 requests acknowledged after the warm-up completed and were fetched again, and the checker found no violation of P1 to P3. The misses were these:
+
+- **P4 was violated 19 times,** all at 27,000/s: a request reached its engine 0.3 to 0.6 s after its deadline. All 19 ran on five of the eight busiest
+  machines with homes, so their agents or engines probably waited for a core.
+- At 9,000/s, three quarters of the late streams had 4,000 or more prompt tokens, and most of those also waited for their key's commit.
+  One metro, whose servers lost up to two cores to the hypervisor, had 96.0%. Without it and Denver the step has 99.51%.
+- Busy replies were slowest in the overload's first 4 s. Later, each second's p99 was 158 to 189 ms, including the hop.
+- Denver's requests with a key got 503 for 15 s. Four generations were duplicated in the two metros that lost one machine.
+
+### Smaller runs
+
+Each ran once, at the same commit, with 400 homes on 7 to 9 VMs and no load balancer. None had a violation. An asterisk marks a run that is invalid for a stalled machine. The conversations run with one URL also left its final fetches unfinished.
+
+| Clean streams | One URL | Each metro's own URL |
+|---|---|---|
+| `one-url.toml` at 1.6x, worst phase | 99.11% | 99.53% |
+| At 1.7x | 98.20% | 98.94%* |
+| With conversations | 64.29%* | 65.16%* |
+
+| Clean streams | 0.7.0 | 0.6.0 |
+|---|---|---|
+| `evening-reclaim.toml` | 99.66% | 99.34% |
+| `gray-links.toml`, while up to 4% are gray | 99.985% | 99.985% |
+| While every link is gray | 50.4% | 46.5% |
+
+When `realistic.toml`'s reclaim was announced 30 s ahead, it cut no stream.

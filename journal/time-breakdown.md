@@ -84,7 +84,7 @@ The measured run had a patch instead: one set of the 30 metros with homes from t
 
 ## What stands in the way
 
-The fleet has not run again since the table. These changes followed it: [the voters' sets](#the-first-run-refused-every-key), the reference cycle, [two routers of each metro](forwarding.md#two-routers-of-each-metro),
+[fleet-faults.md](fleet-faults.md) has the later runs, and the cause of the fall at second 33. These changes followed the table: [the voters' sets](#the-first-run-refused-every-key), the reference cycle, [two routers of each metro](forwarding.md#two-routers-of-each-metro),
 [polled links](router-cpu.md) and [a cheaper journal](journal-cpu.md).
 
 | Gap | What blocks it | The measurement |

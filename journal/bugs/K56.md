@@ -8,7 +8,7 @@
 
 **Found by:** the project's records
 
-**Symptom:** At 9,000 requests/s with power losses, [98.75% of the streams were clean](../../docs/fleet.md#results).
+**Symptom:** At 9,000 requests/s with power losses, [at most 97.95% of the streams were clean](../../docs/fleet.md#results).
 
 **Cause:** Not investigated beyond that page.
 
