@@ -38,6 +38,17 @@ Without that queue, the rule never applied in the same spike, in the spike with 
 
 Still open: no limit follows the agents' delay, so first rounds alone can saturate them. Late starts remain: 29, 19 and 37 before in the first three rows, and 12, 14 and 59 after. A home that runs its own agent gets a twentieth of that queue's messages.
 
+After the fix, the same scenario ran on real processes at a fifth of its size, with one router and 7 homes in a process, once for each row:
+
+| Cores; the agents' longest wait for one | Tenants | On time, of 180/s | First token's p99 | Late starts |
+|---|---|---|---|---|
+| 18; 2% | 1,800 | 135/s, and all of the small tenants' | 754 ms | 0 |
+| 7, shared; 39% | 1,800 | 84/s | 2,625 ms | 49 |
+| 7, shared; 28% | 20 | 134/s | 1,089 ms | 0 |
+
+So the collapse needs agents that lack CPU time. It has not run at full size since the fix.
+
 **Test:** `tests/simulator/test_overload.py::test_failing_searches_of_many_small_tenants_end_after_one_round`, and `tests/router/test_admission.py::test_only_frequent_failures_of_many_tenants_congest_a_model`
 
 **Failed attempts:** Without the limit on one tenant's part, the rows for seed 1 had 109 and 84 requests/s. But one tenant could then shorten all others' searches.
+Lowering the router's limit on starting work while a model is congested changed nothing: 84/s on the 7 cores.
