@@ -121,6 +121,10 @@ def check_items(verdicts, evidence, conversation, read):
     )
 
 
+def is_whole(call):
+    return call.outcome or not (call.error_code or call.transport_error)
+
+
 def check_turn(verdicts, evidence, conversation, addition):
     """Apply P1, P2 and the billing rule, with each delete of its text as a call of the turn."""
     turn, (started_at, confirmed_at) = addition.turn, find_removal_times(conversation, addition)
@@ -135,8 +139,10 @@ def check_turn(verdicts, evidence, conversation, addition):
         calls.append(Call("delete", "", started_at, end=confirmed_at, status=200))
     for check in TURN_CHECKS:
         check(verdicts, evidence, replace(turn, calls=calls))
-    # An ID in a 503 is no acknowledgement. Such a turn's bill can stay open for its retention.
-    if evidence.usage[turn.get_id()] or any(call.status == 200 for call in turn.calls):
+    # If the system has broken every call, the bill stays open until a delivery or the retention.
+    is_delivered = any(call.outcome or call.status == 200 for call in turn.calls if is_whole(call))
+    is_appended = any(addition.text in str(read.body) for read in conversation.reads)
+    if evidence.usage[turn.get_id()] or is_delivered or is_appended:
         billing.check_bill(verdicts, evidence, turn)
 
 
