@@ -4,7 +4,7 @@
 
 The testbed's load generator and checker were written with the system, and may share its blind spots. So the promises are checked
 again from outside, by a model that wrote none of the code under test, with a recorder and a checker that import nothing from it.
-Since release 0.7 they are `scripts/check-promises`. The sections from [Method](#method) on describe earlier checkers, which are not in the repository.
+Since release 0.7 they are `scripts/check-promises`. [promise-check.md](promise-check.md) has the check of release 0.9.0. The sections from [Method](#method) on describe earlier checkers, which are not in the repository.
 
 ## The check of release 0.7
 

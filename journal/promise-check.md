@@ -56,7 +56,8 @@ The `accounts-*` scenarios run an entry and two metros on SeaweedFS, with prices
 | [K1101](bugs/K1101.md) | Homes were paid for 112,009 output tokens, and tenants billed for 101,904 | Fixed |
 | [K1102](bugs/K1102.md) | A turn that got 404 was billed | Fixed |
 | [K1103](bugs/K1103.md) | A new key got a final 401 as the object store failed | Fixed |
-| [K1104](bugs/K1104.md) | An acknowledged turn failed as `request_not_acknowledged` after its metro's pause | K1104STATUS |
+| [K1104](bugs/K1104.md) | An acknowledged turn failed as `request_not_acknowledged` after its metro's pause | Partly fixed |
+| [K1105](bugs/K1105.md) | One forwarded call with a key started several unseen generations, where P2 allows one | Open |
 
 A first run on starved cores also crashed a router, with [K1011](bugs/K1011.md), which had just been fixed.
 
@@ -73,7 +74,7 @@ The 33 earlier scenarios ran at f65d1ddb. **26 passed, 7 failed, and none was in
 | `random`, `s3-deletes`, `old-homes` | [K440](bugs/K440.md), for one request each: its router was killed 10 to 50 ms after the reply, so its `store: false` text stayed until the next fetch's minute had passed |
 | `homes` | [K404](bugs/K404.md): a continued engine had two moved requests for at most 0.1 s |
 | `full-journal` | [K50](bugs/K50.md): for about a second, one router refused four calls of other tenants beside the flood |
-| `forwarding-random` | A wrong rule, see below. Two retries of one SDK call each started an unseen generation, of at most 0.03 s |
+| `forwarding-random` | Probably a wrong rule, see below. One SDK call that could retry started two unseen generations, of at most 0.03 s. The record lacks its retries, so K1105 is possible too |
 | `s3-disks` | A wrong rule, see below. Its record passes the corrected one |
 
 The others passed: `routers`, `stalls`, `crashes`, `disks`, `site-power`, `managed-engines`, `ignored-cancels`, `moves`, `graceful-stops`, `outages`, `clocks`, `sqlite`, `slow-paths`, `restores`, `archive`, `s3-crashes`, `s3-two-archivers`, `s3-random`,
@@ -83,10 +84,17 @@ The others passed: `routers`, `stalls`, `crashes`, `disks`, `site-power`, `manag
 |---|---|---|---|
 | ce5196b7, b7387a6f (shared cores) | Failed: K1100, K1101, a wrong rule | Failed: K1101 | |
 | dc42f4f2, f65d1ddb | Failed: K1102 | Failed: K1103, a wrong rule | Failed on a wrong rule. Its record passes the corrected one |
-| eff42c6b | Failed: K1103, K1104. Five late starts while processes waited for a core | Passed | Passed |
-LASTROWS
+| c62a89e1 | Failed: K1103, K1104. Three requests were late while processes waited for a core | Passed | Passed |
+| 967f6252, with the fix of K1103 | Passed, although K1104 was still open | Passed | |
+| 702d498f, with the fix of K1104 | Passed | | |
 
-REPEATS
+After each later change of the product, the nearest scenarios ran again. The others did not.
+
+| Product | Passed | Failed |
+|---|---|---|
+| c62a89e1 | `forwarding-metros` | `forwarding-random` and `forwarding-stalls`: K1105 |
+| 967f6252 | `forwarding-routers`, `forwarding-weights`, `forwarding-overload`, `overload`, `routers` | |
+| 702d498f | `stalls`, `restores`, `slow-paths`, `moves`, `overload`, `floods`, `forwarding-overload` | |
 
 `scripts/journal-faults` passed at f65d1ddb, and lost no write:
 
@@ -95,14 +103,14 @@ REPEATS
 | The defaults | 90 | 100 | 133,170 | 10.5 s | 21.2 s |
 | `--disk-faults`, seeds 0 to 11 | 180 | 203 | 300,631 | 9.0 s | 20.3 s |
 
-Before that, four scenarios tried the harness on shared cores, at ce5196b7 or b7387a6f. `restores`, `site-power` and `old-homes` passed, and `s3-disks` was inconclusive.
+Before all these runs, four scenarios tried the harness on shared cores, at ce5196b7 or b7387a6f. `restores`, `site-power` and `old-homes` passed, and `s3-disks` was inconclusive.
 A fifth, `forwarding-random`, failed while its processes waited for a core for up to 7 s: on K1011, time limits, late erasures and one extra generation. Only the crash was traced to its cause.
 
 ## Rules that changed after a failure
 
 | Rule | What was wrong | Now |
 |---|---|---|
-| Runs once per attempt | P2 allows one unseen generation for each call that loses its key, but the record showed an SDK's retries as one call | Each HTTP exchange is recorded and allows one. The guess that a slow reply was a retry is gone |
+| Runs once per attempt | P2 allows one unseen generation for each call that loses its key, but the record showed an SDK's retries as one call | Each HTTP exchange is recorded and allows one. The guess that a slow reply was a retry is gone. This is stricter than P2 for a generation that starts after its 503 |
 | A 503 has a cause | A recovered journal must read its keys' claims from the object store, which was down. Keys resumed 5.9 s after the store | Keyed submissions have the 15 s that fetches already had. That condition was undocumented, and is now in docs/journal.md |
 | Billed once, for turns (new) | If the system breaks every call, the `never_fetched` record is due only after the retention | A record is required after a delivery or an append |
 | A forwarded stream continues | It was applied to the loss of every disk, which loses running requests ([K6](bugs/K6.md)) | It applies to the same faults as before the new scenarios |

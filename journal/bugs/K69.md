@@ -2,7 +2,7 @@
 
 **Severity:** checks
 
-**Issue:** The black-box check [has gaps](../../docs/promises.md#the-black-box-check), and its latest full run failed on K404 and K440
+**Issue:** The black-box check [has gaps](../../docs/promises.md#the-black-box-check), and its latest full run failed on K50, K404, K440 and K1105
 
 **Status:** partly fixed
 
@@ -25,6 +25,8 @@ The run for release 0.8.0, with seed 1 at commits bfd6f0f and 9c68763, passed 24
 - `homes` failed on [K404](K404.md): a continued engine dropped its call 0.7 s after the next attempt had started.
 - `stalls` failed on K440: a router was killed 13 ms after a reply.
 - `forwarding-weights` was inconclusive: one 503 came while its processes waited for a core.
+
+[promise-check.md](../promise-check.md#runs) has the runs for release 0.9.0.
 
 **Test:** `scripts/check-promises crashes`
 
