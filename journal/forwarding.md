@@ -165,7 +165,7 @@ The first change was kept, because chunks leave 10 ms sooner. The second would d
 ## Two routers of each metro
 
 In [the run at full size](time-breakdown.md), each of 120 entry routers polled all 150 other routers every second, and each of those relayed to all 120.
-Now a router of a large entry polls and uses two of each metro, which cuts that entry's links to a metro's router from 60 to 24. At most 64 polls that may need a dial run at once. The gain in CPU time is not measured.
+Now a router of a large entry polls and uses two of each metro, which cuts that entry's links to a metro's router from 60 to 24. At most 64 polls that may need a dial run at once. [target.md](target.md#an-idle-router-among-60-metros) has the gain.
 
 | Choice of the two | Result |
 |---|---|

@@ -2,7 +2,7 @@
 
 **Severity:** limit
 
-**Issue:** The whole fleet applies about six registry changes a second. With 600 routers, their reads of the log then reach the rate that S3 guarantees for one prefix
+**Issue:** The whole fleet applies about six registry changes a second. With 600 routers, their reads of the log then exceed the rate that S3 guarantees for one prefix
 
 **Workaround:** Send many changes as one array
 
@@ -10,7 +10,7 @@
 
 **Found by:** `scripts/metros-benchmark shared 1 3 6`
 
-**Symptom:** With 60 metros and calls of 20 to 150 ms, six changes a second took 0.8 s at the median and up to 5.7 s, and each router made 9.3 reads a second, against 1.8 without changes.
+**Symptom:** With 60 metros and calls of 20 to 150 ms, six changes a second took 0.7 s at the median and up to 5.5 s, and each router made 9.8 reads a second, against 1.8 without changes.
 Every router also reads the whole last entry every 10 s, so one of 1 MiB costs 600 routers 60 MB/s until the next change.
 
 **Cause:** Entries are appended one at a time, and every router follows the store itself. See [target.md](../target.md#the-shared-parts).

@@ -10,11 +10,11 @@
 
 **Found by:** the project's records
 
-**Symptom:** `scripts/soak` last ran on 0.3.0, and no seed of random faults lasts until outcomes expire.
+**Symptom:** No seed of random faults lasts until outcomes expire.
 
 **Cause:** The run needs many idle cores.
 
-**Fix:** Three seeds run until their outcomes expire, with a retention of 400 s. `scripts/soak` passed 65 minutes at 30 requests/s at commit 0a55de3, but has not run at its full rate.
+**Fix:** Three seeds run until their outcomes expire, with a retention of 400 s. `scripts/soak` ran [an hour of half a metro](../target.md#one-metro-for-an-hour) with faults and lost nothing, but has not run at its full rate.
 
 **Test:** `tests/simulator/test_expiry_after_faults.py`
 
