@@ -114,3 +114,8 @@ A fifth, `forwarding-random`, failed while its processes waited for a core for u
 | A 503 has a cause | A recovered journal must read its keys' claims from the object store, which was down. Keys resumed 5.9 s after the store | Keyed submissions have the 15 s that fetches already had. That condition was undocumented, and is now in docs/journal.md |
 | Billed once, for turns (new) | If the system breaks every call, the `never_fetched` record is due only after the retention | A record is required after a delivery or an append |
 | A forwarded stream continues | It was applied to the loss of every disk, which loses running requests ([K6](bugs/K6.md)) | It applies to the same faults as before the new scenarios |
+
+## A second reader of the changed rules
+
+Another model read the changes without running them. It judged the rule for unseen generations and the exemption for lost disks justified by P2 and K6, although that exemption also skips the existing `bootstrap` faults.
+It judged two rules weaker: keyed 503s now get 15 s after a recovery, and a turn whose streams all broke no longer needs a usage record. The rules for batches and conversations also exempt a recovery's documented losses.

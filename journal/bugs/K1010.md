@@ -1,12 +1,12 @@
 # K1010: Rare cases in which a conversation does not have a turn
 
-**Severity:** limit
+**Severity:** wrong
 
-**Issue:** A turn is dropped if no call appends it and nobody reads its conversation within the retention. A keyed turn that got a 503 may still be appended, or in a rare case be missed by the conversation's delete
+**Issue:** After an outage and a router's exit, a turn is dropped if nobody reads its conversation within the retention, and a refused keyed turn can outlive the conversation's delete
 
 **Workaround:** Read a conversation within 30 days of its last turn. Repeat a keyed turn until it has an answer
 
-**Details:** No call appends a turn that nobody receives, or whose key is revoked while it runs in another metro. After an outage, the router retries an append ([K1012](K1012.md)), or a refused keyed turn's listing ([K1100](K1100.md)).
+**Details:** A keyed turn that got a 503 may still be appended. No call appends a turn that nobody receives, or whose key is revoked while it runs in another metro. After an outage, the router retries an append ([K1012](K1012.md)), or a refused keyed turn's listing ([K1100](K1100.md)).
 It has up to 10,000 such retries in memory, and its exit loses them. A refused keyed turn then expires as usual, unless a repeat erases it.
 
 **Status:** open

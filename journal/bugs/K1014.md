@@ -1,6 +1,6 @@
 # K1014: A spend limit does not count an unread answer for over a minute
 
-**Severity:** limit
+**Severity:** wrong
 
 **Issue:** A tenant that closes streams, and fetches their answers over a minute later, can exceed a spend limit by their costs
 

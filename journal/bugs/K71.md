@@ -2,7 +2,7 @@
 
 **Severity:** checks
 
-**Issue:** The published runs precede this release, and used neither a stock SDK at full load nor netem
+**Issue:** Most published figures are of one run, shortly before the release, and used neither a stock SDK at full load nor netem
 
 **Status:** partly fixed. The claim is corrected, but no run was repeated.
 

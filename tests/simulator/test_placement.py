@@ -181,6 +181,7 @@ def test_burst_fills_the_unreserved_slots_although_a_lagging_router_keeps_its_ho
     statuses = Counter(map(get_status, records))
     assert request_count - statuses["busy"] == statuses["completed"] >= 12
     refusals = [record.calls[0] for record in records if get_status(record) == "busy"]
+    assert all(call.ended_at - call.started_at < 0.42 for call in refusals)
     if (seed, request_count) == (2, 16):  # Marked only here, so that the checks above still count.
         request.applymarker(expect_failure("K1043: a third round asks GPUs that are all full"))
     assert all(call.ended_at - call.started_at < 0.4 for call in refusals)
