@@ -90,3 +90,8 @@ Every invalid run of a proxy also had 2 to 20 violations of P3. Their homes cut 
 `majority-loss` and `slow-disks` were valid on 22 cores beside a second run, and worse than [their earlier runs](peak-faults.md#at-full-size) on 32. We did not separate the machine's share from the code's.
 In `majority-loss`, about 1,940 of the unclean streams were busy replies to requests without a key, and they went on after the replicas' return.
 `assistants` had 12 late replies of 503, the first at second 150, and shared its disk with a second run. Their cause is unknown.
+
+Release 0.8.0 reports no server CPU time. Its figure is its router CPU per request, times the ratio of the routers' and the journal's CPU time to the routers'.
+In its first run the hypervisor withheld 4.2 cores, and the run was still valid. It is the worst of its three.
+`core-benchmark` ran while a cluster started on the other cores. At 380, 410, 440, 470 and 600 offered requests/s it refused 9, 31, 38, 42 and 50%, at 2.85 to 3.67 ms a served request.
+That is worse than [the earlier 400 requests/s](earlier-results.md#one-router) on a Xeon, and we did not find out why.

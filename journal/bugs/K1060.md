@@ -17,7 +17,7 @@ The metro was 95% clean again 9 s after the spike. P1 to P3 held.
 **Cause:** Not isolated. Routers reached a full core, while the homes' processes stayed below 0.53. The simulator charges routers no CPU time.
 With 20 tenants, a spike of 5 s left 95% of its run clean, but it ended about when this collapse begins. So the number of tenants may not matter.
 
-**Fix:** None.
+**Fix:** None confirmed. Both runs precede the change of [K1021](K1021.md), which has not run at full size.
 
 **Test:** None: it needs 32 cores. Run the case `many-tenants` of `scenarios/suites/results.toml`.
 
