@@ -95,3 +95,16 @@ Release 0.8.0 reports no server CPU time. Its figure is its router CPU per reque
 In its first run the hypervisor withheld 4.2 cores, and the run was still valid. It is the worst of its three.
 `core-benchmark` ran while a cluster started on the other cores. At 380, 410, 440, 470 and 600 offered requests/s it refused 9, 31, 38, 42 and 50%, at 2.85 to 3.67 ms a served request.
 That is worse than [the earlier 400 requests/s](earlier-results.md#one-router) on a Xeon, and we did not find out why.
+
+## Three repeats
+
+Three of the worst runs for release 0.9.0 were repeated once at commit 92374613, with seed 9301, on 20 cores of another VM with Intel Xeon processors. All three were valid.
+They were chosen because they had missed, and both the code and the machine differ, so the published table keeps the first runs.
+
+| Scenario | Homes in a process | First run | Repeat |
+|---|---|---|---|
+| `majority-loss`: seconds lost; SDK errors | 20 | 3.30 and 3.60; 1,155 | 0.43 and 0.36; 0 |
+| `slow-disks`: the same | 20 | 0.11 and 2.02; 77 | 0 and 0.09; 0 |
+| `many-tenants`: sustained goodput; cut; violations of P4 | 10 | 12/s; 6.6%; 323 late starts | 574/s; 0; 7 late refusals |
+
+The first two suggest that the first runs lacked CPU time. The third followed [K1021](bugs/K1021.md)'s change, and is 80% of what the GPUs can serve, against a goal of 92%.

@@ -119,3 +119,7 @@ A fifth, `forwarding-random`, failed while its processes waited for a core for u
 
 Another model read the changes without running them. It judged the rule for unseen generations and the exemption for lost disks justified by P2 and K6, although that exemption also skips the existing `bootstrap` faults.
 It judged two rules weaker: keyed 503s now get 15 s after a recovery, and a turn whose streams all broke no longer needs a usage record. The rules for batches and conversations also exempt a recovery's documented losses.
+
+## Simulated seeds and real engines
+
+`simulate-faults --seeds 0:10000` ran at commit 3f50c837: 9,999 passed, and seed 4627 failed ([K1084](bugs/K1084.md)). That seed passes at later commits only because its random draws have shifted.

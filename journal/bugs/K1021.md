@@ -46,7 +46,7 @@ After the fix, the same scenario ran on real processes at a fifth of its size, w
 | 7, shared; 39% | 1,800 | 84/s | 2,625 ms | 49 |
 | 7, shared; 28% | 20 | 134/s | 1,089 ms | 0 |
 
-So the collapse needs agents that lack CPU time. It has not run at full size since the fix.
+So the collapse needs agents that lack CPU time. [One run at full size](../benchmark.md#three-repeats) since the fix had 574/s of 900.
 
 **Test:** `tests/simulator/test_overload.py::test_failing_searches_of_many_small_tenants_end_after_one_round`, and `tests/router/test_admission.py::test_only_frequent_failures_of_many_tenants_congest_a_model`
 

@@ -2,7 +2,7 @@
 
 **Severity:** availability
 
-**Issue:** With 1,800 tenants, three times the peak load for 30 s saturates five routers. Almost no stream is clean until the spike ends, and some start after their deadline
+**Issue:** With 1,800 tenants, three times the peak load for 30 s saturated five routers in two of three runs. Few streams were then clean, and some started after their deadline
 
 **Workaround:** Provide a router core for every 120 requests/s of a spike (not tested)
 
@@ -17,7 +17,7 @@ The metro was 95% clean again 9 s after the spike. P1 to P3 held.
 **Cause:** Not isolated. Routers reached a full core, while the homes' processes stayed below 0.53. The simulator charges routers no CPU time.
 With 20 tenants, a spike of 5 s left 95% of its run clean, but it ended about when this collapse begins. So the number of tenants may not matter.
 
-**Fix:** None confirmed. Both runs precede the change of [K1021](K1021.md), which has not run at full size.
+**Fix:** None confirmed. Both runs precede the change of [K1021](K1021.md). [One run since](../benchmark.md#three-repeats) had 574/s, but on another machine and with fewer homes in a process.
 
 **Test:** None: it needs 32 cores. Run the case `many-tenants` of `scenarios/suites/results.toml`.
 
