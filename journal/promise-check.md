@@ -123,3 +123,5 @@ It judged two rules weaker: keyed 503s now get 15 s after a recovery, and a turn
 ## Simulated seeds and real engines
 
 `simulate-faults --seeds 0:10000` ran at commit 3f50c837: 9,999 passed, and seed 4627 failed ([K1084](bugs/K1084.md)). That seed passes at later commits only because its random draws have shifted.
+
+`scripts/test-engines` ran at commit a0b4c1b4, in four parts side by side: 1,017 tests passed, 13 were skipped and one failed as expected. The recordings that it rewrote were not committed.
