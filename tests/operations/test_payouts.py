@@ -27,7 +27,6 @@ from tests.support.operations import (
     TWO_METROS,
     administer_cluster,
     invoke_command,
-    list_home_states,
     read_metrics,
 )
 from tests.support.sdk import build_chat_request, build_response_request
@@ -38,15 +37,26 @@ EAST_HOME, WEST_HOME = "east-node-0", "west-node-0"
 OUTPUT_TOKENS = 150
 
 
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
+def start_fleet(directory):
     metros = (
         Metro(name="west", nodes=1, routers=1),
         Metro(name="east", nodes=1, routers=2),
         Metro(name="entry", nodes=0, routers=1),
     )
     scenario = replace(TWO_METROS, metros=metros, forwarding=True)
-    with start_cluster(tmp_path_factory.mktemp("ledger"), scenario=scenario) as cluster:
+    return start_cluster(directory, scenario=scenario)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with start_fleet(tmp_path_factory.mktemp("ledger")) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def unused_cluster(tmp_path_factory):
+    """The other tests' cancelled requests are billed, and so paid, only later."""
+    with start_fleet(tmp_path_factory.mktemp("unused")) as cluster:
         yield cluster
 
 
@@ -191,18 +201,14 @@ def test_status_shows_flex_work(cluster):
             client.responses.cancel(response_id)
 
 
-def test_router_that_stops_loses_nothing_and_one_that_is_killed_doubles_nothing(cluster):
-    wait_until(lambda: list_home_states(cluster, EAST_HOME) <= {"idle", None})
-    read_report(cluster)  # It starts the writes of earlier tests' work on a neighbour's home.
-    key = ("hearthline_ledger_unwritten_bytes",)
-    wait_until(lambda: not any(read_metrics(each)[key] for each in cluster.description.routers))
-    tokens = sum_column(read_report(cluster), "completion_tokens")
+def test_router_that_stops_loses_nothing_and_one_that_is_killed_doubles_nothing(unused_cluster):
+    cluster = unused_cluster
     run_streams(cluster, [EAST_INDEX, SECOND_EAST_INDEX] * 2)
     _, first, second, _ = cluster.description.routers
     process = cluster.find_router_process(second.id)
     process.send_signal(signal.SIGINT)
     cluster.wait_for_exit(process, 10)
-    expected_tokens = tokens + 4 * OUTPUT_TOKENS
+    expected_tokens = 4 * OUTPUT_TOKENS
     wait_until(lambda: sum_column(read_report(cluster), "completion_tokens") == expected_tokens)
     cluster.kill_member("router", first.id)
     cluster.restart_member("router", first.id)

@@ -17,8 +17,12 @@ from collections.abc import Callable
 from hearthline.protocol.addresses import split_address
 
 _BACKLOG = 4096
-_ABORT_DELAY_S = 0.01
-"""The time that the transports get to read the end of their streams."""
+_ABORT_DELAY_S = 0.002
+_ABORT_ITERATION_COUNT = 8
+"""The loop iterations in which the transports read the end of their streams, and close.
+
+One longer delay could expire during a stall, before those iterations have run.
+"""
 _ERROR_PAUSE_S = 0.1
 _LOG_INTERVAL_S = 1.0
 HANDSHAKE_TIMEOUT_S = 10.0
@@ -80,7 +84,8 @@ class Listener:
         for connection in list(self._connections):
             with contextlib.suppress(OSError):
                 connection.shutdown(socket.SHUT_RDWR)
-        await asyncio.sleep(_ABORT_DELAY_S)
+        for _ in range(_ABORT_ITERATION_COUNT):
+            await asyncio.sleep(_ABORT_DELAY_S)
 
     def _resume_accepting(self) -> None:
         if self._socket.fileno() >= 0:
