@@ -67,7 +67,7 @@ No test's limits, timing, workload or seed changed for this. The changes were me
 In that run the simulations ended 64 s after the other tests, so their module fixtures now start first. 24 workers were not tried: the machine was already 70% busy, and a starved test fails.
 Starting the longest tests first was rejected for the same reason, since most of them run etcd replicas. Installation, lint and types take 35 to 45 s, and were left alone.
 
-On 32 idle cores a clean clone took 6:09, which misses the goal of 6 minutes.
+On 32 idle cores a clean clone took 5:17. An earlier run took 6:09, with two failures: a race at a router's exit, and a test that counted an earlier test's pay and waited 60 s. Both are fixed.
 On two pinned cores the same arrangement passed in 51 minutes: 39 for the tests on real processes, while the simulations used the idle time and then one core.
 A second worker for simulations would shorten that, but under a container's CPU quota their low priority protects nothing.
 
