@@ -946,6 +946,11 @@ components:
       properties:
         position: {$ref: '#/components/schemas/Position'}
         wall_time: {type: number}
+        requested_position:
+          anyOf:
+          - {$ref: '#/components/schemas/Position'}
+          - {type: 'null'}
+          default: null
       required: [position, wall_time]
     LogRecord:
       type: object

@@ -1,15 +1,13 @@
-# K1080: a backup accepts another journal's embedded store
+# K1080: a backup accepted another journal's embedded store
 
-**Severity:** minor
+**Status:** fixed
 
-**Issue:** `journal backup` and `add-store` do not check that the embedded object store is the journal's own
+**Found by:** a model-run check of the operator's manual
 
-**Workaround:** Use the path in the routers' files
+**Symptom:** A wrong path gave a backup without the archive.
 
-**Status:** open
+**Cause:** `backup` and `add-store` did not compare the store with the journal.
 
-**Found by:** a model-run check of the operator's manual. No test shows it.
+**Fix:** Both compare the store's identity with the one in the journal's copy.
 
-**Cause:** Both commands copy the file that the replica's configuration or the operator names. Neither compares it with the journal.
-
-**Failed attempts:** None.
+**Test:** `tests/journal/test_object_backups.py`

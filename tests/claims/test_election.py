@@ -71,7 +71,8 @@ def test_hashes_never_change():
 
 
 def test_entry_votes_only_if_that_gives_a_majority():
-    assert plan_election(create_homes("a", entry=0.0)).first_metros == ["a"]
+    election = plan_election(create_homes("a", entry=0.0))
+    assert (election.ballots, election.first_metros) == ([(["a"], 1)], ["a", "entry"])
     assert sorted(plan_election(create_homes("a", "b", entry=0.0)).first_metros) == [*"ab", "entry"]
 
 

@@ -1,4 +1,4 @@
-"""Which existing object stores a restore accepts."""
+"""Which object stores a backup includes, and which existing ones a restore accepts."""
 
 import asyncio
 import contextlib
@@ -9,10 +9,16 @@ import pytest
 from hearthline.archive.log import Log, LogEntry
 from hearthline.archive.markers import create_marker
 from hearthline.config import ConfigError
+from hearthline.journal.config import JournalConfig
+from hearthline.journal.stores import open_store
 from hearthline.objects.identity import IDENTITY_PATH
 from hearthline.objects.sqlite import SqliteObjectStore
 from hearthline.registry.segments import get_entry_path
-from hearthline.replica.object_backups import add_objects, restore_objects
+from hearthline.replica.object_backups import add_objects, record_store_location, restore_objects
+from hearthline.store import keys
+from hearthline.store.interface import Transaction
+from hearthline.store.values import encode_value
+from tests.support.operations import invoke_command
 from tests.support.records import build_id
 
 
@@ -48,12 +54,45 @@ def write_store(path, log_numbers=(0, 1), cluster_id=1, entries=(b"a",), marker_
 )
 def test_existing_store_must_have_the_history_of_the_backup(tmp_path, differences, is_accepted):
     write_store(tmp_path / "original")
-    add_objects(tmp_path / "original", tmp_path / "backup")
+    add_objects(tmp_path / "original", tmp_path / "backup", b"identity")
     write_store(store_path := tmp_path / "existing", **differences)
     content = store_path.read_bytes()
     with (
         contextlib.closing(sqlite3.connect(tmp_path / "backup")) as backup,
         contextlib.nullcontext() if is_accepted else pytest.raises(ConfigError, match="move it"),
     ):
-        assert not restore_objects(backup, store_path, tmp_path / "temporary")
+        assert not restore_objects(backup, store_path)
     assert store_path.read_bytes() == content
+
+
+def write_journal(path, identity=b"identity"):
+    async def record_identity():
+        store = await open_store(JournalConfig(sqlite_path=path), "router")
+        await store.transact(Transaction(puts=[(keys.OBJECT_STORE, encode_value(identity))]))
+        await store.close()
+
+    asyncio.run(record_identity())
+    return path.with_name("backup"), "--sqlite-path", path
+
+
+def test_backup_finds_the_configured_store_and_a_restore_returns_it_there(tmp_path):
+    """K1379."""
+    arguments = write_journal(tmp_path / "journal.db")
+    write_store(store_path := tmp_path / "objects.db")
+    assert "--store-path" in invoke_command("journal", "backup", *arguments, exit_code=2).stderr
+    assert not arguments[0].exists()
+    invoke_command("journal", "backup", *arguments, "--s3")
+    record_store_location(arguments[2], store_path)
+    invoke_command("journal", "backup", *arguments)
+    store_path.unlink()
+    invoke_command("journal", "restore", *arguments, "--accept-data-loss")
+    assert store_path.exists()
+
+
+def test_backup_refuses_another_journals_store(tmp_path):
+    """K1080."""
+    arguments = write_journal(tmp_path / "journal.db", b"another")
+    write_store(tmp_path / "object-store.db")
+    assert (
+        "not this journal's" in invoke_command("journal", "backup", *arguments, exit_code=2).stderr
+    )

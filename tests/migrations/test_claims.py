@@ -73,3 +73,14 @@ async def test_later_migration_keeps_the_fleets_homes():
     objects = MemoryObjectStore()
     homes = await migrate_metro(objects, ROUTINGS, {})
     assert await migrate_metro(objects, {FIRST_ID: ROUTINGS[FIRST_ID]}, {}) == homes
+
+
+async def test_table_that_changed_during_the_upgrade_adds_its_voters():
+    """K1376."""
+    objects, names = MemoryObjectStore(), ("east", "west", "entry")
+    settled_ids = dict.fromkeys(names, FIRST_ID)
+    first = await migrate_metro(objects, {FIRST_ID: ROUTINGS[FIRST_ID]}, settled_ids)
+    homes = await migrate_metro(objects, ROUTINGS, dict.fromkeys(names, SECOND_ID))
+    assert homes.plan_election("east", b"key", "acme", Route()).first_metros == ["east", "west"]
+    assert homes.oldest_version > first.version
+    assert await migrate_metro(objects, ROUTINGS, settled_ids) == homes

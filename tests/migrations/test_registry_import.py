@@ -82,6 +82,13 @@ async def test_later_metro_undoes_nothing_that_the_log_has_changed(tmp_path):
         assert after[kind] == before[kind]
 
 
+async def test_drain_of_another_metros_home_is_left_to_that_metro():
+    """K1402."""
+    serial_numbers = {"east/own": "1", "west/other": "1"}
+    old = step._Registry(drained_homes={"own", "other"}, used_serial_numbers=serial_numbers)
+    assert step._convert_registry(old, "east").drained_homes == {"own": True}
+
+
 async def test_routers_log_revokes_keys_that_the_journal_lacks(tmp_path):
     migration, statuses = load_release(tmp_path, "0.8.0", objects := MemoryObjectStore())
     await step.upload_revocations(migration)

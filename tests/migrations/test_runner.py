@@ -9,9 +9,11 @@ import tempfile
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from hearthline.archive.encoding import decode_object
 from hearthline.archive.log import LogEntry
+from hearthline.journal.queue import StoredBill
 from hearthline.journal.records import Outcome
 from hearthline.migrations import journal as steps
 from hearthline.migrations.fence import FENCE_KEYS
@@ -340,6 +342,40 @@ def test_old_backup_that_is_restored_after_the_upgrade_adds_nothing():
 
     results = metro.cluster.scheduler.run(restore_backup())
     assert results == ["completed", "request_deleted", "completed"]
+
+
+def test_journal_that_has_served_since_a_rollback_is_refused_unchanged():
+    """K1378."""
+    metro = OldMetro("0.8.0")
+
+    async def roll_back():
+        await metro.wait_for_migration()
+        await asyncio.sleep(20)
+        for router in metro.routers.values():
+            router.kill()
+        await asyncio.sleep(10)
+        metro.load_old_values()
+        for router in metro.routers.values():
+            router.start()
+        await asyncio.sleep(30)
+
+    metro.cluster.scheduler.run(roll_back())
+    values = {key: entry.value for key, entry in metro.database.entries.items()}
+    assert metro.old_values.items() <= values.items()
+    assert all("After a rollback" in each.router.store._refusal for each in metro.routers.values())
+
+
+@pytest.mark.parametrize(("retention_s", "expected_s"), [(None, 3600), (86_400.0, 86_400)])
+def test_migrated_outcome_keeps_an_explicit_retention(retention_s, expected_s):
+    """K1380."""
+    metro = OldMetro("0.8.0")
+    for router in metro.routers.values():
+        router.kill()
+        journal = replace(router._config.journal, retention_s=retention_s)
+        router._config = replace(router._config, journal=journal)
+        router.start()
+    value = metro.run_migration()[keys.BILL + metro.request_ids["batched chat"].encode()]
+    assert decode_value(value, StoredBill).new_outcome.retention_s == expected_s
 
 
 def test_corrupt_format_is_written_again_without_a_migration():

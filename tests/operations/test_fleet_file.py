@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from hearthline.cli._admin import load_deployment
 from hearthline.config import ConfigError, load_config
 from hearthline.deployment import installer
 from hearthline.deployment.fleet_file import FleetFile
@@ -256,6 +257,36 @@ def test_machine_refuses_files_from_before_a_revocation(directory, tmp_path, mon
     regenerate_files(directory)
     invoke_command(*arguments)
     assert read_revocations(directory) == revoked
+
+
+def test_backup_of_both_directories_revives_no_replaced_token(directory, tmp_path, monkeypatch):
+    """K1375."""
+    monkeypatch.setattr(installer, "_run_command", lambda *command: None)
+    backup, root = shutil.copytree(directory, tmp_path / "backup"), tmp_path / "root"
+    (root / "etc/hearthline").mkdir(parents=True)
+    arguments = "deploy", "install", directory / "generated/machines/denver/r1", "--root", root
+    token_path = directory / "generated/operators/support/admin-token"
+    leaked_token = token_path.read_text()
+    token_path.unlink()
+    regenerate_files(directory)
+    invoke_command(*arguments)
+    restore_directory(backup, directory)
+    regenerate_files(directory)
+    assert "revocations of" in invoke_command(*arguments, exit_code=2).stderr
+    name = "router-0/credentials/trust.json"
+    shutil.copy(root / "etc/hearthline" / name, arguments[2] / name)
+    regenerate_files(directory)
+    invoke_command(*arguments)
+    assert token_path.read_text() != leaked_token
+
+
+def test_exporter_and_readers_send_each_metro_a_token_that_opens_no_other(example_directory):
+    """K1382."""
+    paths = list(example_directory.glob("generated/*/**/admin.toml"))
+    assert any(path.is_relative_to(example_directory / "generated/machines") for path in paths)
+    for path in paths:
+        tokens = [metro.token for metro in load_deployment(path)]
+        assert len({*tokens, path.with_name("admin-token").read_text().strip()}) == len(tokens) + 1
 
 
 @pytest.mark.parametrize("has_record", [True, False])

@@ -21,6 +21,7 @@ def record_use(registry, name, generation):
 def test_links_wait_without_work_until_the_registry_decides():
     fleet, registry = Fleet("boston", Runtime(), prefix_affinity=True), Registry()
     homes = Homes("boston", fleet)
+    homes.set_neighbours(["austin"])
     homes.is_trust_revoked = lambda home: homes.has_verified_registry and home.name == "forged"
     links = {name: create_link(name) for name in ("recorded", "forged", "superseded")}
     for link in links.values():
@@ -36,6 +37,7 @@ def test_links_wait_without_work_until_the_registry_decides():
 def test_open_link_outlasts_a_renewal_but_not_the_use_of_a_later_enrolment():
     fleet, registry = Fleet("boston", Runtime(), prefix_affinity=True), Registry()
     homes, link = Homes("boston", fleet), create_link("garage")
+    homes.set_neighbours(["austin"])
     homes.apply_registry(registry, None)
     fleet.nodes["garage"] = mock.Mock(node_id="garage", link=link)
     for generation, is_closed in ((5, False), (GENERATIONS_PER_ENROLMENT, True)):

@@ -27,6 +27,9 @@ class Fleet:
     def select_less_busy_router(self, router, model):
         return ROUTERS[router.metro][1]
 
+    def lacks_model(self, metro, model):
+        return False
+
     def is_busy(self, metro, model):
         return metro in self._busy_metros
 

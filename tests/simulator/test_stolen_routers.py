@@ -60,11 +60,11 @@ def get_address(cluster, metro):
 
 async def send_from_entry(cluster, query, metro=None):
     """Return the answer, or the code of the refusal."""
-    address = get_address(cluster, metro or parse_metro(query.request_id))
+    address = get_address(cluster, metro := metro or parse_metro(query.request_id))
 
     async def send_call(router):
         try:
-            return await send_query(router.peers, address, query, None)
+            return await send_query(router.peers, address, query, None, metro)
         except RequestError as error:
             return error.failure.code
 
@@ -157,7 +157,7 @@ def test_method_of_a_metro_refuses_another_metro():
         async def ask_for_homes(router):
             with contextlib.suppress(PeerUnavailableError):
                 return await router.peers.call(
-                    get_address(cluster, "east"), transfers._HAS_HOMES, None
+                    get_address(cluster, "east"), transfers._HAS_HOMES, None, metro="east"
                 )
 
         assert await call_router(cluster, "east-router-1", ask_for_homes) is True

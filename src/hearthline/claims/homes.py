@@ -84,6 +84,8 @@ class KeyHomes(Stored, frozen=True):
             # Of two metros, the second only keeps a copy, so that its outage blocks no key.
             ballots.append(Ballot(ranked, 2) if len(ranked) > 2 else Ballot(ranked[:1], 1))
             first_metros += (metro for metro in ranked if metro in self.metros)
+        if len(self.metros) < VOTER_COUNT:
+            first_metros += self.metros  # One without a weight may take over, so it keeps a copy.
         return Election(ballots, list(dict.fromkeys(first_metros)), self.metros)
 
     def list_unsettled_metros(self, routing: Routing) -> list[str]:
@@ -95,6 +97,14 @@ class KeyHomes(Stored, frozen=True):
             if version < self.version and len(home_set.metros) < VOTER_COUNT:
                 unsettled.update(home_set.metros)  # No other metro can stand in for them.
         return sorted(unsettled)
+
+    def keep_permanent_fields(self, known: "KeyHomes") -> "KeyHomes":
+        """Undo the changes since `known` that no correct metro makes.
+
+        Another salt would hide every stored claim, and a metro without a journal does not vote.
+        """
+        cluster_ids = self.first_cluster_ids | known.first_cluster_ids
+        return replace(self, salt=known.salt, first_cluster_ids=cluster_ids)
 
     def register_journal(self, metro: str, cluster_id: int) -> "KeyHomes":
         return replace(self, first_cluster_ids={metro: cluster_id} | self.first_cluster_ids)

@@ -29,6 +29,10 @@ from hearthline.store.values import CorruptValueError, Stored, encode_value
 _MAX_CACHED_LOOKUPS = 256
 
 
+class UnreadableClaimError(StoreUnavailableError):
+    """One key's claim is corrupt, or its archived version cannot be read. Other keys work."""
+
+
 class TableState(Stored, frozen=True):
     """The state of a metro's table of claims.
 
@@ -212,7 +216,7 @@ class ClaimTable:
             versions.append(latest)
         versions = [each for each in versions if time_s < each.expires_s]
         if not all(each.claim for each in versions):
-            raise CorruptValueError("the claim of the idempotency key is corrupt")
+            raise UnreadableClaimError("the claim of the idempotency key is corrupt")
         stored = max(versions, key=attrgetter("generation"), default=None)
         conditions = [(each, result.get_revision(each)) for each in checked_keys]
         has_hidden_entry = bool(latest and stored and stored.claim != latest.claim)
@@ -272,7 +276,7 @@ class ClaimTable:
                 claim_archive = archive.ClaimArchive.open(self._objects, result)
                 claims = await claim_archive.find_claims(digest, time_s)
             except ObjectStoreUnavailableError as error:
-                raise StoreUnavailableError(str(error)) from error
+                raise UnreadableClaimError(str(error)) from error
             if len(cache) >= _MAX_CACHED_LOOKUPS:
                 del cache[next(iter(cache))]
             cache[digest, bucket_version] = claims

@@ -118,6 +118,9 @@ def _rank_metros(metros: Sequence[MetroClient]) -> list[MetroClient]:
 
 
 def _confirm_metro(metro: MetroClient, expected: Position) -> None:
-    position = metro.call_any_router(f"/registry/head?number={expected.number}", LogHead).position
-    if position.is_disputed or (position.number == expected.number and position != expected):
+    head = metro.call_any_router(f"/registry/head?number={expected.number}", LogHead)
+    position = head.requested_position or head.position
+    if position.number != expected.number:
+        raise AdminError("its copy of the registry log has advanced too far for a comparison")
+    if head.position.is_disputed or position != expected:
         raise AdminError("its copy of the registry log differs; see `hearthline status`")

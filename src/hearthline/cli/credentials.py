@@ -28,7 +28,6 @@ from hearthline.protocol.pki.authority import AUTHORITY_KEY_FILE, Authority, Rot
 from hearthline.protocol.pki.credentials import generate_admin_token, hash_secret, read_admin_token
 from hearthline.protocol.pki.trust import TRUST_FILE
 from hearthline.registry.credentials import SIGNERS_FILE, sign_tokens
-from hearthline.registry.entries import OPERATOR_SCOPES
 from hearthline.registry.state import Scope
 from hearthline.replica.credentials import get_journal_authority_directory
 
@@ -169,10 +168,8 @@ def sign_admin_tokens(
     tokens: dict[str, tuple[str, Scope]] = {}
     with convert_errors("cannot sign the tokens"):
         for file_name, _, scope in (pair.rpartition("=") for pair in pairs):
-            if scope not in OPERATOR_SCOPES or not file_name:
-                raise ConfigError(
-                    f"expected FILE=SCOPE with one of {OPERATOR_SCOPES}, got {scope!r}"
-                )
+            if scope not in (scopes := get_args(Scope)) or not file_name:
+                raise ConfigError(f"expected FILE=SCOPE with one of {scopes}, got {scope!r}")
             token = read_admin_token(Path(file_name))
             tokens[token] = Path(file_name).name, cast(Scope, scope)
         authority = Authority.load(authority_directory)

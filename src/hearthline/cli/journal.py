@@ -36,6 +36,11 @@ _STORE_RESTORED = (
 _sqlite_option = click.option(
     "--sqlite-path", type=_FILE, help="An SQLite journal, instead of the replicas of --config."
 )
+_store_option = click.option(
+    "--store-path",
+    type=_FILE,
+    help="With --sqlite-path: the embedded object store.  [default: the one that its routers use]",
+)
 
 
 @click.group(invoke_without_command=True)
@@ -103,12 +108,23 @@ def print_status(load: _ConfigLoader, excluded_names: tuple[str, ...]) -> None:
 @command.command("backup")
 @click.argument("output_path", type=_FILE)
 @_sqlite_option
+@_store_option
+@click.option("--s3", "is_on_s3", is_flag=True, help="With --sqlite-path: the store is on S3.")
 @click.pass_obj
-def back_up_journal(load: _ConfigLoader, output_path: Path, sqlite_path: Path | None) -> None:
+def back_up_journal(
+    load: _ConfigLoader,
+    output_path: Path,
+    sqlite_path: Path | None,
+    store_path: Path | None,
+    is_on_s3: bool,
+) -> None:
     """Write a consistent copy of the running journal, with its prompts, to OUTPUT_PATH."""
+    if bool(store_path) + is_on_s3 > bool(sqlite_path):
+        raise click.UsageError("Pass either --store-path or --s3, and only with --sqlite-path.")
     try:
         if sqlite_path:
-            backups.back_up_sqlite(sqlite_path, output_path)
+            location = str(store_path) if store_path else "" if is_on_s3 else None
+            backups.back_up_sqlite(sqlite_path, output_path, location)
         elif not asyncio.run(backups.back_up_etcd(config := load(), output_path)) and not (
             config.object_store and config.object_store.endpoint
         ):
@@ -125,16 +141,23 @@ def back_up_journal(load: _ConfigLoader, output_path: Path, sqlite_path: Path | 
 @command.command("restore")
 @click.argument("backup_path", type=_EXISTING_FILE)
 @_sqlite_option
+@_store_option
 @click.option("--accept-data-loss", is_flag=True, help="Required unless the journal is empty.")
 @click.pass_obj
 def restore_journal(
-    load: _ConfigLoader, backup_path: Path, sqlite_path: Path | None, accept_data_loss: bool
+    load: _ConfigLoader,
+    backup_path: Path,
+    sqlite_path: Path | None,
+    store_path: Path | None,
+    accept_data_loss: bool,
 ) -> None:
     """Replace the journal with the backup at BACKUP_PATH. Routers may keep running."""
+    if store_path and not sqlite_path:
+        raise click.UsageError("--store-path needs --sqlite-path.")
     try:
         if sqlite_path:
             is_store_restored = backups.restore_sqlite(
-                backup_path, sqlite_path, accept_data_loss, is_backup_entry_intact
+                backup_path, sqlite_path, accept_data_loss, is_backup_entry_intact, store_path
             )
             click.echo(f"Restored {sqlite_path}")
         else:

@@ -41,8 +41,13 @@ from hearthline.protocol.pki.credentials import (
     hash_secret,
     read_admin_token,
 )
-from hearthline.protocol.pki.trust import TRUST_FILE
-from hearthline.registry.credentials import SIGNERS_FILE, sign_tokens, write_signer_list
+from hearthline.protocol.pki.trust import TRUST_FILE, derive_token_serial_number
+from hearthline.registry.credentials import (
+    SIGNERS_FILE,
+    read_signer_list,
+    sign_tokens,
+    write_signer_list,
+)
 from hearthline.registry.state import Scope
 from hearthline.replica.config import SupervisorConfig
 from hearthline.replica.credentials import (
@@ -110,11 +115,12 @@ class Generator:
         self._check_authorities()
         self._check_replica_ports()
         home_addresses = update_home_addresses(fleet, previous.home_addresses, updated_metros)
+        self._recover_authorities()
         self._add_configs()
         before = self._read_files(previous.paths)
-        self._recover_authorities()
         for machine_id in revoked_ids:
             self._revoke_machine(machine_id)
+        self._revoke_removed_tokens()
         self._write_credentials()
         self._write_signer_list(allows_import=allows_import)
         for path, content in self._files.items():
@@ -194,10 +200,6 @@ class Generator:
         return self._authority_directory
 
     def _revoke_machine(self, machine_id: str) -> None:
-        """Revoke a machine's credentials.
-
-        Its token is revoked by its absence from the routers' files.
-        """
         metro, _, name = machine_id.partition("/")
         paths = [
             path
@@ -216,12 +218,34 @@ class Generator:
         needs_record = bool(paths) or machine_id not in self._previous.machine_ids
         revoke_holder(self._authority_directory, metro, name, unrecorded, needs_record=needs_record)
 
+    def _revoke_removed_tokens(self) -> None:
+        """Revoke each token that a signer list has, and that the fleet no longer has.
+
+        The trust list keeps them, so that no backup of the output directory makes one valid again.
+        """
+        paths = (self.output_directory / name for name in self._previous.paths)
+        directories = [path.parent for path in paths if path.name == SIGNERS_FILE]
+        lists = filter(None, map(read_signer_list, [self._authority_directory, *directories]))
+        listed_hashes = {signer.token_hash for each in lists for signer in each.signers}
+        if removed_hashes := listed_hashes.difference(map(hash_secret, self._tokens)):
+            root = Authority.load(self._authority_directory)
+            root.revoke_numbers(map(derive_token_serial_number, removed_hashes))
+
+    def _read_valid_token(self, path: Path) -> str | None:
+        """Return None if the token is missing or revoked."""
+        if not path.exists():
+            return None
+        serial_number = derive_token_serial_number(hash_secret(token := read_admin_token(path)))
+        has_authority = (self._authority_directory / AUTHORITY_KEY_FILE).exists()
+        root = Authority.load(self._authority_directory) if has_authority else None
+        return None if root and root.is_number_revoked(serial_number) else token
+
     def _add_configs(self) -> None:
         fleet, tokens = self._fleet, []
         admin_config = configs.format_admin_config(fleet)
         for directory, (name, scope) in self._list_token_directories().items():
             path = self.output_directory / directory / ADMIN_TOKEN_FILE
-            secret = read_admin_token(path) if path.exists() else generate_admin_token()
+            secret = self._read_valid_token(path) or generate_admin_token()
             self._tokens[secret] = name, scope
             tokens.append(AdminToken(name, scope, hash_secret(secret)))
             self._files[f"{directory}/{ADMIN_TOKEN_FILE}"] = f"{secret}\n".encode()
@@ -284,7 +308,7 @@ class Generator:
     def _write_signer_list(self, *, allows_import: bool) -> None:
         root = Authority.load(self._authority_directory)
         signer_list = sign_tokens(root, self._tokens, time.time(), allows_import=allows_import)
-        directories = [f"operators/{name}" for name in self._fleet.admin_tokens]
+        directories = [*self._list_token_directories()]
         for machine_id, (_, machine) in self._fleet.machines.items():
             indexes = range(machine.router_count)
             directories += (f"machines/{machine_id}/router-{i}/credentials" for i in indexes)

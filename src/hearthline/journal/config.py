@@ -42,8 +42,8 @@ class JournalConfig(Config, frozen=True):
     router's own `credentials_directory`. The routers of one machine may share the directory, which
     also holds the newest trust lists and the mirror of the registry's log.
     """
-    retention_s: PositiveFloat = DEFAULT_RETENTION_S
-    """How long outcomes are kept."""
+    retention_s: PositiveFloat | None = None
+    """How long outcomes are kept. Defaults to 24 hours."""
     quota_bytes: PositiveInt = DEFAULT_QUOTA_BYTES
     """The journal's size limit. New requests are refused from 80 to 90% of it."""
     stored_retention_s: PositiveFloat | None = None
@@ -59,8 +59,11 @@ class JournalConfig(Config, frozen=True):
 
     @property
     def retention(self) -> Retention:
-        default_s = max(self.retention_s, DEFAULT_STORED_RETENTION_S)
-        durations_s = self.retention_s, self.stored_retention_s or default_s
+        outcome_s = self.retention_s or DEFAULT_RETENTION_S
+        durations_s = (
+            outcome_s,
+            self.stored_retention_s or max(outcome_s, DEFAULT_STORED_RETENTION_S),
+        )
         return Retention(*(min(each, _MAX_RETENTION_S) for each in durations_s))
 
     @property

@@ -124,11 +124,11 @@ async def migrate_claims(migration: Migration) -> None:
 
 
 async def _publish_homes(migration: Migration) -> KeyHomes:
-    """Create the fleet's value if it is absent. Only the first migrated table becomes its sets."""
+    """Create the fleet's value if it is absent, and add this metro's tables to it."""
     while True:
         stored, object_version = await read_homes(migration.objects, migration.runtime)
-        is_first = not stored.sets and migration.metro not in stored.first_cluster_ids
-        homes = await _add_old_tables(migration, stored) if is_first else stored
+        is_upgraded = migration.metro in stored.first_cluster_ids  # This journal is then a backup.
+        homes = stored if is_upgraded else await _add_old_tables(migration, stored)
         if object_version and homes == stored:
             return homes
         if await write_homes(migration.objects, homes, object_version):
@@ -146,11 +146,18 @@ async def _add_old_tables(migration: Migration, homes: KeyHomes) -> KeyHomes:
     settled_ids = {name: msgspec.msgpack.decode(each, type=str) for name, each in values.items()}
     oldest_id = min((settled_ids.get(metro, "") for metro in metros), default="")
     routings = [table.routings[each] for each in sorted(table.routings) if each >= oldest_id]
+    known_sets, old_sets = [*homes.sets.values()], [HomeSet((), r) for r in routings or [current]]
+    if not known_sets:
+        independent = tuple(m for m in metros if settled_ids.get(m, "") < min(table.routings))
+        homes = replace(homes, independent_metros=independent)
+    if not (new_sets := [each for each in old_sets if each not in known_sets]):
+        return homes
+    # The old metros have changed the table since the first migration. Every set gets a new version,
+    # so that this metro refuses the proposals of a router that lacks the new ones.
     return replace(
         homes,
-        metros=tuple(metros),
-        sets={i: HomeSet((), each) for i, each in enumerate(routings or [current], start=1)},
-        independent_metros=tuple(m for m in metros if settled_ids.get(m, "") < min(table.routings)),
+        metros=tuple(sorted({*homes.metros, *metros})),
+        sets=dict(enumerate(known_sets + new_sets, start=homes.version + 1)),
     )
 
 

@@ -10,7 +10,7 @@ from hearthline.migrations.migration import OLD_KEYS, Change, Migration
 from hearthline.migrations.outcomes import migrate_outcomes
 from hearthline.migrations.requests import migrate_requests
 from hearthline.migrations.router_files import upload_erasures
-from hearthline.migrations.usage import discard_superseded_requests, migrate_usage
+from hearthline.migrations.usage import check_log, discard_superseded_requests, migrate_usage
 from hearthline.store import keys
 from hearthline.store.interface import Entry
 from hearthline.store.values import encode_value
@@ -53,7 +53,7 @@ def _convert_remaining_entry(entry: Entry) -> list[tuple[bytes, bytes]]:
     return [(keys.CORRUPT + entry.key, entry.value)] if is_usage else []
 
 
-CHECKS: tuple[Step, ...] = (origin.check_metro, registry.check_import)
+CHECKS: tuple[Step, ...] = (origin.check_metro, check_log, registry.check_import)
 """Run before the fence. They change no journal, so old routers keep serving while one fails."""
 
 BLOCKING_STEPS: tuple[Step, ...] = (

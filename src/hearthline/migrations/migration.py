@@ -65,6 +65,8 @@ class Migration:
     state_directory: Path
     """The directory of this router's own files."""
     credentials: RouterCredentials
+    has_default_retention: bool = False
+    """Whether the router's file omits `retention_s`, whose default was shorter."""
     cluster_id: int = 0
     format_revision: int = ABSENT
     """The revision of this router's write of `FORMAT_KEY`, which fences each of its later writes.

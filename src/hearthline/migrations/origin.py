@@ -107,14 +107,25 @@ async def plan_generation(migration: Migration) -> list[tuple[bytes, bytes]]:
 
     The first session then registers the restore, after every migrated request has been written.
     """
-    result = await migration.transact(Transaction(reads=[keys.GENERATION]))
-    if is_registered(result):
+    if await is_fenced(migration):
         return []
+    cluster_id = migration.cluster_id if await is_live(migration) else 0
+    return [encode_generation(cluster_id, metro=migration.metro)]
+
+
+async def is_live(migration: Migration) -> bool:
+    """Return whether the old release has served from this journal since its latest restore."""
+    result = await migration.transact(Transaction(reads=[keys.GENERATION]))
+    if result.entries:
+        return is_registered(result)
     old = decode_old(await migration.read_entry(GENERATION), OldGeneration)
-    # A restore's marker, of either format, has no cluster ID.
-    is_changed = bool(result.entries) or bool(old and not old.cluster_id)
-    is_changed |= await read_old_cluster_id(migration) != migration.cluster_id
-    return [encode_generation(0 if is_changed else migration.cluster_id, metro=migration.metro)]
+    is_marked = old and not old.cluster_id  # A restore's marker has no cluster ID.
+    return not is_marked and await read_old_cluster_id(migration) == migration.cluster_id
+
+
+async def is_fenced(migration: Migration) -> bool:
+    """Return whether a migration has begun since the journal's latest restore."""
+    return is_registered(await migration.transact(Transaction(reads=[keys.GENERATION])))
 
 
 async def read_old_cluster_id(migration: Migration) -> int:
@@ -129,7 +140,7 @@ async def is_restored(migration: Migration) -> bool:
 
     Call it after the fence.
     """
-    return not is_registered(await migration.transact(Transaction(reads=[keys.GENERATION])))
+    return not await is_fenced(migration)
 
 
 async def _sample_metros(migration: Migration) -> set[str]:

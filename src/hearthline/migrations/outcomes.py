@@ -15,7 +15,6 @@ import msgspec
 from msgspec.structs import replace
 
 from hearthline.billing.usage import UsageRecord
-from hearthline.journal.config import DEFAULT_RETENTION_S
 from hearthline.journal.conversations import StoredTurn
 from hearthline.journal.expiry import encode_expiry
 from hearthline.journal.outcomes import (
@@ -205,7 +204,7 @@ class OutcomeConverter:
         if deferred := decode_old(entries.get(_DEFERRED + name), DeferredUsage):
             old_entries.append(entries[_DEFERRED + name])
         retention_s, time_s = self.migration.retention_s, self.time_s
-        if retention_s == DEFAULT_RETENTION_S:
+        if self.migration.has_default_retention:
             retention_s = _OLD_DEFAULT_RETENTION_S
         bill = convert_bill(outcome, unbilled, [*pending.values()], deferred, time_s, retention_s)
         if self.is_restored:

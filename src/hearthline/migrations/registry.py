@@ -10,7 +10,7 @@ from typing import Any
 
 import msgspec
 
-from hearthline.migrations import fence
+from hearthline.migrations import fence, origin
 from hearthline.migrations.migration import Migration
 from hearthline.migrations.old_values import OldValue, decode_old
 from hearthline.migrations.router_files import get_log_path, read_intact_rows
@@ -163,13 +163,14 @@ def _create_log(migration: Migration) -> RegistryLog:
 
 
 async def _open_log(migration: Migration) -> RegistryLog | None:
-    """Return None if the metro was imported earlier, so that this journal is an older backup."""
+    """Return None if this journal is a backup from before the metro's import."""
     log, metro = _create_log(migration), migration.metro
     try:
         await publish_lists(log, migration.credentials)
     except RegistryError as error:
         raise ImportRefusedError(str(error)) from error
-    if log.current.imports.get(metro, MetroImport()).has_journal:
+    is_imported = log.current.imports.get(metro, MetroImport()).has_journal
+    if is_imported and not await origin.is_live(migration):
         return None
     if not migration.credentials.select_import_key(log.current, metro):
         raise ImportRefusedError(
@@ -230,6 +231,8 @@ def _add_entries(old: _Registry, entries: Iterable[_Entry]) -> None:
 
 def _convert_registry(old: _Registry, metro: str) -> ImportEntries:
     homes = _convert_homes(old, metro)
+    # Their own metros import their drains and quarantines, which may have ended by then.
+    foreign_ids = {node_id for node_id, home in homes.items() if home.metro != metro}
     routings = [table.routings[max(table.routings)] for table in old.forwarding.values()]
     return ImportEntries(
         revoked_keys={name: True for name, key in old.api_keys.items() if key.is_revoked},
@@ -246,13 +249,8 @@ def _convert_registry(old: _Registry, metro: str) -> ImportEntries:
             token_hash: EnrolmentToken(token.node_id, metro, token.expires_at, token.public_key)
             for token_hash, token in old.tokens.items()
         },
-        drained_homes=dict.fromkeys(sorted(old.drained_homes), True),
-        # The home's own metro imports the others, so that a release since then stays in force.
-        quarantines={
-            node_id: quarantine
-            for node_id, quarantine in old.quarantined_homes.items()
-            if node_id not in homes or homes[node_id].metro == metro
-        },
+        drained_homes={i: True for i in sorted(old.drained_homes) if i not in foreign_ids},
+        quarantines={i: each for i, each in old.quarantined_homes.items() if i not in foreign_ids},
         models=old.models,
         routings={CURRENT: routings[0]} if routings else {},
     )

@@ -14,10 +14,24 @@ from hearthline.journal.archive_position import ArchivePosition
 from hearthline.migrations import origin
 from hearthline.migrations.migration import Change, Migration, call_concurrently
 from hearthline.store import keys
-from hearthline.store.interface import Entry, select_prefix
+from hearthline.store.interface import Entry, StoreUnavailableError, select_prefix
 from hearthline.store.values import encode_value
 
 _REQUEST_PREFIXES = (b"work/", b"text/", b"outcome/", b"pack/", b"receipt/", b"deferred-usage/")
+
+
+class EarlierUpgradeError(StoreUnavailableError):
+    """The old release has served since another copy of its journal was migrated."""
+
+
+async def check_log(migration: Migration) -> None:
+    """Refuse a journal in use whose metro has a log, which would supersede all of its requests."""
+    is_unmigrated = await origin.is_live(migration) and not await origin.is_fenced(migration)
+    if is_unmigrated and await _is_superseded(migration):
+        raise EarlierUpgradeError(
+            f"the object store has the archive of an earlier upgrade of {migration.metro}, which "
+            "lacks this journal's data; see `After a rollback` in docs/upgrading.md"
+        )
 
 
 async def discard_superseded_requests(migration: Migration) -> None:

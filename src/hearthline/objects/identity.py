@@ -7,6 +7,7 @@ store has a random identity, which the journal records at its first use.
 import asyncio
 import logging
 import math
+from collections.abc import Awaitable, Callable
 
 from hearthline.objects.atomicity import check_atomicity
 from hearthline.objects.interface import (
@@ -34,6 +35,10 @@ class WrongStoreError(ObjectStoreUnavailableError):
     """The store's identity differs from the journal's record of it."""
 
 
+async def _fetch_no_identities() -> dict[str, bytes]:
+    return {}
+
+
 class VerifiedObjectStore(ObjectStore):
     """Fails each call until the identity has been compared, and while it differs.
 
@@ -41,6 +46,12 @@ class VerifiedObjectStore(ObjectStore):
     """
 
     def __init__(self, objects: ObjectStore, journal: Store, runtime: Runtime) -> None:
+        self.fetch_other_identities: Callable[[], Awaitable[dict[str, bytes]]] = (
+            _fetch_no_identities
+        )
+        """Returns the identity of the store of each other metro that answers."""
+        self.found_identity = b""
+        """What the store had at the last comparison, also if the journal has not recorded it."""
         self._objects = objects
         self._journal = journal
         self._runtime = runtime
@@ -106,6 +117,8 @@ class VerifiedObjectStore(ObjectStore):
         read = await self._journal.transact(Transaction(reads=[keys.OBJECT_STORE]))
         if not (entry := read.find_entry(keys.OBJECT_STORE)):
             stored = stored or await self._create_identity()
+            self.found_identity = stored.data.strip()
+            await self._check_other_metros()
             write = Transaction(
                 [(keys.OBJECT_STORE, ABSENT)],
                 [(keys.OBJECT_STORE, encode_value(stored.data))],
@@ -118,7 +131,15 @@ class VerifiedObjectStore(ObjectStore):
             stored = await self._objects.get_object(IDENTITY_PATH)
         identity = decode_value(entry.value, bytes)
         _compare_identity(stored, identity)
-        self._identity = identity
+        self._identity, self.found_identity = identity, identity.strip()
+
+    async def _check_other_metros(self) -> None:
+        """Refuse a store's first use if other metros answer, and none of them uses it."""
+        identities = await self.fetch_other_identities()
+        if identities and self.found_identity not in identities.values():
+            raise WrongStoreError(
+                f"the metro {min(identities)} uses another one; give all the same `[object_store]`"
+            )
 
     async def _create_identity(self) -> StoredObject:
         identity = self._runtime.generate_secret(_IDENTITY_BYTES).hex()

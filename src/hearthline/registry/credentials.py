@@ -1,6 +1,6 @@
 """What a router and an operator's command need in order to write the log."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -15,9 +15,8 @@ from hearthline.protocol.pki.authority import (
 )
 from hearthline.protocol.pki.certificates import verify_signatures
 from hearthline.protocol.pki.credentials import CREDENTIAL_FILE, hash_secret
-from hearthline.protocol.pki.trust import TrustStore
+from hearthline.protocol.pki.trust import TrustList, TrustStore, derive_token_serial_number
 from hearthline.registry.entries import (
-    OPERATOR_SCOPES,
     create_certified_key,
     derive_signing_key,
     is_signed,
@@ -54,6 +53,10 @@ class FileCredentials(RouterCredentials):
     def list_trust_lists(self) -> list[bytes]:
         return [*self._trust.earlier_lists, self._trust.content] if self._trust.content else []
 
+    def list_rotations(self) -> Sequence[bytes]:
+        content = self._trust.content
+        return msgspec.json.decode(content, type=TrustList).rotations if content else ()
+
     def merge_trust_list(self, content: bytes) -> None:
         self._trust.merge_list(content)
 
@@ -88,11 +91,10 @@ def sign_tokens(
 
     The list is stored in the authority's directory, and reused while it is correct.
     """
-    signers = tuple(
-        build_signer(name, scope, token)
-        for token, (name, scope) in tokens.items()
-        if scope in OPERATOR_SCOPES
-    )
+    signers = tuple(build_signer(name, scope, token) for token, (name, scope) in tokens.items())
+    for signer in signers:
+        if authority.is_number_revoked(derive_token_serial_number(signer.token_hash)):
+            raise ValueError(f"the admin token {signer.name} was revoked; create a new one")
     previous = read_signer_list(authority.directory) or SignerList(0, FIRST_IMPORT_VERSION, ())
     if previous.signers == signers and not allows_import and _is_signed_by(previous, authority):
         return previous

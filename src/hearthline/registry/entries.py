@@ -18,6 +18,7 @@ from cryptography.hazmat.primitives.serialization import Encoding
 from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.pki.certificates import SIGNATURE_ALGORITHM, verify_chain
 from hearthline.protocol.pki.credentials import hash_secret
+from hearthline.protocol.pki.trust import derive_token_serial_number
 from hearthline.registry.account_changes import AccountChange, RecordReachedLimits
 from hearthline.registry.changes import Author, OperatorChange
 from hearthline.registry.home_changes import HomeChange
@@ -154,6 +155,9 @@ def find_author(signer: bytes, registry: Registry, wall_time: float) -> Author:
     signer_list, trust = registry.signer_list, registry.trust.get(CURRENT)
     if len(signer) == _PUBLIC_KEY_BYTES:
         if signer_list and (token := signer_list.find_signer(signer)):
+            serial_number = derive_token_serial_number(token.token_hash)
+            if f"{serial_number:x}" in registry.revoked_serial_numbers:
+                return Author(f"the revoked admin token {token.name}", (), "", wall_time)
             scopes = OPERATOR_SCOPES if token.scope == "all" else (token.scope,)
             return Author(token.name, scopes, "", wall_time)
         return Author("an admin token that is not in the signer list", (), "", wall_time)

@@ -81,6 +81,11 @@ class RegistryLog:
         self.recent_entries.clear()
         self._recent_byte_count, self._last_entry_checked_at = 0, -math.inf
 
+    def find_position(self, number: int) -> Position | None:
+        """Return this copy's position after `number` entries, if that is a recent one."""
+        positions = (self.position, *(before for before, _ in reversed(self.recent_entries)))
+        return next((each for each in positions if each.number == number), None)
+
     async def refresh(self) -> None:
         """Apply every entry that was created before this call. Concurrent calls share one read."""
         called_at = self._runtime.get_time()

@@ -45,6 +45,10 @@ class RouterCredentials:
     def list_trust_lists(self) -> list[bytes]:
         return []
 
+    def list_rotations(self) -> Sequence[bytes]:
+        """Return the lists that lead from each retired root to the present one."""
+        return ()
+
     def merge_trust_list(self, content: bytes) -> None:
         """Take over a list from the log. Raises `ValueError` for an invalid one."""
 
@@ -53,6 +57,7 @@ async def publish_lists(log: RegistryLog, credentials: RouterCredentials) -> Non
     """Start the log, or add newer lists. Raises `RegistryError` for the log of another fleet."""
     candidates: list[Change] = [
         StartLog(credentials.authority_pem),
+        *map(PublishTrustList, credentials.list_rotations()),
         *map(PublishTrustList, credentials.list_trust_lists()),
     ]
     if credentials.signer_list:

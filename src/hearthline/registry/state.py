@@ -147,7 +147,7 @@ class EnrolledHome(Stored, frozen=True):
 
 
 class Signer(Stored, frozen=True):
-    """An admin token that may sign changes."""
+    """An admin token. Its scope decides which changes it may sign."""
 
     name: str
     scope: Scope
@@ -156,7 +156,7 @@ class Signer(Stored, frozen=True):
 
 
 class SignerList(Stored, frozen=True):
-    """The admin tokens that may sign changes. The root signs it."""
+    """The admin tokens, with their public keys. The root signs it."""
 
     version: int
     import_version: int

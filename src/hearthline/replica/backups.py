@@ -21,16 +21,23 @@ from hearthline.protocol.files import sync_directory
 from hearthline.replica import operations
 from hearthline.replica.config import SupervisorConfig
 from hearthline.replica.data_check import DataCheck
+from hearthline.replica.database_file import find_value
 from hearthline.replica.database_scan import scan_file
 from hearthline.replica.group import Group
-from hearthline.replica.object_backups import add_objects, has_table, restore_objects
+from hearthline.replica.object_backups import (
+    add_objects,
+    has_table,
+    read_store_location,
+    restore_objects,
+)
 from hearthline.replica.programs import find_tool
 from hearthline.replica.restore_marker import encode_restore_marker
 from hearthline.replica.snapshots import save_snapshot
 from hearthline.store import keys
-from hearthline.store.checksums import has_checksum
+from hearthline.store.checksums import has_checksum, remove_checksum
 from hearthline.store.interface import StoreUnavailableError, select_prefix
 from hearthline.store.sqlite.file import replace_journal
+from hearthline.store.values import decode_value
 
 _BACKUP_APPLICATION_ID = int.from_bytes(b"HLBK")
 """A mark in the database header.
@@ -71,13 +78,10 @@ def add_store_to_backup(backup_path: Path, store_path: Path) -> None:
 def restore_store(backup_path: Path, store_path: Path) -> bool:
     """Restore only the embedded store of a backup. Return False if a later one exists."""
     _verify_backup(backup_path, has_checksum)
-    with (
-        tempfile.TemporaryDirectory(dir=store_path.parent, prefix=".restore-") as directory,
-        _open_database(backup_path, "rw") as backup,
-    ):
+    with _open_database(backup_path, "rw") as backup:
         if not has_table(backup, "objects"):
             raise ConfigError(f"{backup_path} has no object store")
-        return restore_objects(backup, store_path, Path(directory, "objects"))
+        return restore_objects(backup, store_path)
 
 
 def _pack_snapshot(snapshot_path: Path, store_path: Path, output_path: Path) -> None:
@@ -91,8 +95,16 @@ def _pack_snapshot(snapshot_path: Path, store_path: Path, output_path: Path) -> 
             backup.execute("BEGIN")
             backup.executemany("INSERT INTO snapshot VALUES (?, ?)", enumerate(chunks))
             backup.execute("COMMIT")
-        add_objects(store_path, path)
+        with snapshot_path.open("rb") as snapshot:
+            identity = _decode_identity(find_value(snapshot, keys.OBJECT_STORE))
+        add_objects(store_path, path, identity)
         _append_digest(path)
+
+
+def _decode_identity(stored: bytes | None) -> bytes | None:
+    """Return the object store's identity from the journal's stored bytes, if they are intact."""
+    value = remove_checksum(keys.OBJECT_STORE, stored) if stored else None
+    return decode_value(value, bytes) if value else None
 
 
 def _is_sqlite_file(path: Path) -> bool:
@@ -114,13 +126,13 @@ def restore_etcd(config: SupervisorConfig, backup_path: Path, may_replace: bool)
     store_path = config.embedded_store_path
     parent = (store_path or config.data_directory).parent
     with tempfile.TemporaryDirectory(dir=parent, prefix=".restore-") as directory:
-        snapshot_path, temporary_path = Path(directory, "snapshot"), Path(directory, "objects")
+        snapshot_path = Path(directory, "snapshot")
         with _open_database(backup_path, "rw") as backup, snapshot_path.open("wb") as snapshot:
             if not has_table(backup, "snapshot"):
                 raise ConfigError(f"{backup_path} is no backup of etcd; pass --sqlite-path")
             rows = backup.execute("SELECT data FROM snapshot ORDER BY number")
             snapshot.writelines(data for (data,) in rows)
-            is_restored = bool(store_path and restore_objects(backup, store_path, temporary_path))
+            is_restored = bool(store_path and restore_objects(backup, store_path))
         asyncio.run(operations.restore_group(config, snapshot_path, may_replace))
     return is_restored
 
@@ -147,16 +159,28 @@ async def _save_current_snapshot(config: SupervisorConfig, output_path: Path) ->
     raise ConfigError("; ".join(errors))
 
 
-def back_up_sqlite(sqlite_path: Path, output_path: Path) -> None:
-    """Copy the journal and the object store beside it. Append a digest, which SQLite ignores."""
-    store_path = sqlite_path.with_name(DEFAULT_SQLITE_NAME)
+def back_up_sqlite(sqlite_path: Path, output_path: Path, location: str | None = None) -> None:
+    """Copy the journal and its embedded object store. Append a digest, which SQLite ignores.
+
+    `location` replaces the result of `read_store_location`.
+    """
+    location = read_store_location(sqlite_path) if location is None else location
+    store_path = sqlite_path.parent / location
     for path, name in (sqlite_path, "journal"), (store_path, "object store"):
         if output_path.exists() and path.exists() and output_path.samefile(path):
             raise ConfigError(f"{output_path} is the {name} itself")
     with _create_atomically(output_path) as path:
         _copy_sqlite_journal(sqlite_path, path, _BACKUP_APPLICATION_ID)
-        if store_path.exists():
-            add_objects(store_path, path)
+        with _open_database(path) as copy:
+            query = "SELECT value FROM entries WHERE key = ?"
+            (stored,) = copy.execute(query, [keys.OBJECT_STORE]).fetchone() or (None,)
+            copy.execute("CREATE TABLE store_location AS SELECT ? AS path", [location])
+        if store_path.is_file():
+            add_objects(store_path, path, _decode_identity(stored))
+        elif location and stored:
+            raise ConfigError(
+                f"the journal's object store is not at {store_path}; pass --store-path, or --s3"
+            )
         _append_digest(path)
 
 
@@ -165,11 +189,13 @@ def restore_sqlite(
     sqlite_path: Path,
     may_replace: bool,
     is_entry_intact: _EntryCheck = has_checksum,
+    store_path: Path | None = None,
 ) -> bool:
     """Replace the journal's file, also a damaged one. Running routers then open the new one.
 
     A file without a digest, such as a copy of a closed journal, must pass `is_entry_intact`.
-    Return whether the object store was absent, and was restored too.
+    Return whether the object store was absent, and was restored too. `store_path` defaults to the
+    store's location at the time of the backup.
     """
     if sqlite_path.exists() and not may_replace:
         raise ConfigError(
@@ -180,10 +206,13 @@ def restore_sqlite(
         path = Path(directory) / "journal"
         _copy_sqlite_journal(backup_path, path, application_id=0)
         with _open_database(path) as copy:
-            store_path = sqlite_path.with_name(DEFAULT_SQLITE_NAME)
-            is_store_restored = False
+            location, is_store_restored = DEFAULT_SQLITE_NAME, False
+            if has_table(copy, "store_location"):
+                (location,) = copy.execute("SELECT path FROM store_location").fetchone()
+                copy.execute("DROP TABLE store_location")
             if has_table(copy, "objects"):
-                is_store_restored = restore_objects(copy, store_path, Path(directory) / "objects")
+                store_path = store_path or sqlite_path.parent / location
+                is_store_restored = restore_objects(copy, store_path)
                 copy.executescript("DROP TABLE objects; VACUUM")
             copy.execute("DROP TABLE IF EXISTS identity")
             copy.execute(f"CREATE TABLE identity AS SELECT {secrets.randbits(63)} AS cluster_id")

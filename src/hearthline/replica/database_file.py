@@ -83,6 +83,17 @@ def find_damage(file: BinaryIO, meta_page: bytes = b"") -> Damage:
     return damage
 
 
+def find_value(file: BinaryIO, key: bytes) -> bytes | None:
+    """Return the stored bytes of `key` in a database file that has no damage. Blocks."""
+    tree, prefix, value = _Tree(file.fileno()), b"\x0a" + encode_varint(len(key)) + key, None
+    buckets = dict(tree.list_items(tree.read_page(tree.root_id)))
+    for _, record in tree.list_bucket(buckets[b"key"]):
+        if record.startswith(prefix):
+            header = _VALUE_HEADER.match(record, len(prefix))
+            value = record[header.end() :] if header else None
+    return value
+
+
 def _check_entries(
     items: Iterator[tuple[bytes, bytes]], compacted_revision: int, output_damage: Damage
 ) -> None:

@@ -5,13 +5,15 @@ import contextlib
 import os
 import secrets
 import sqlite3
+import tempfile
 from pathlib import Path
 
 from hearthline.archive.usage import invalidate_cursors
 from hearthline.config import ConfigError
+from hearthline.objects.config import DEFAULT_SQLITE_NAME
 from hearthline.objects.identity import IDENTITY_PATH
 from hearthline.objects.sqlite import SqliteObjectStore
-from hearthline.protocol.files import sync_directory
+from hearthline.protocol.files import sync_directory, update_private_file
 
 _CONFLICT_QUERY = """
 SELECT path FROM main.objects AS saved
@@ -31,27 +33,56 @@ An absent log entry has expired if its log has a later one. ':' sorts directly a
 """
 
 
-def add_objects(store_path: Path, backup_path: Path) -> None:
-    """Call it after copying the journal, which must never be ahead of its object store."""
+def record_store_location(sqlite_path: Path, store_path: Path | None) -> None:
+    """Note beside an SQLite journal where its embedded store is. None stands for S3."""
+    location, directory = "", sqlite_path.resolve().parent
+    if store_path:
+        path = store_path.resolve()
+        location = str(path.relative_to(directory) if path.is_relative_to(directory) else path)
+    update_private_file(_get_location_path(sqlite_path), os.fsencode(location))
+
+
+def read_store_location(sqlite_path: Path) -> str:
+    """Return the store's path, which may be relative to the journal's directory, or "" for S3."""
+    path = _get_location_path(sqlite_path)
+    return os.fsdecode(path.read_bytes()) if path.exists() else DEFAULT_SQLITE_NAME
+
+
+def _get_location_path(sqlite_path: Path) -> Path:
+    return (path := sqlite_path.resolve()).with_name(f"{path.name}-store")
+
+
+def add_objects(store_path: Path, backup_path: Path, identity: bytes | None) -> None:
+    """Call it after copying the journal, which must never be ahead of its object store.
+
+    `identity` is the one that the journal has recorded for its store, if any.
+    """
     try:
         with contextlib.closing(sqlite3.connect(backup_path, isolation_level=None)) as backup:
             backup.execute("ATTACH ? AS store", [str(store_path)])
             backup.execute("CREATE TABLE main.objects AS SELECT * FROM store.objects")
+            query = "SELECT data FROM main.objects WHERE path = ?"
+            (stored,) = backup.execute(query, [IDENTITY_PATH]).fetchone() or (b"",)
     except sqlite3.Error as error:
         raise ConfigError(f"cannot copy the object store {store_path}: {error}") from error
+    if identity and stored.strip() != identity.strip():
+        raise ConfigError(f"{store_path} is not this journal's object store; see `[object_store]`")
 
 
 def has_table(database: sqlite3.Connection, name: str) -> bool:
     return bool(database.execute("SELECT 1 FROM sqlite_schema WHERE name = ?", [name]).fetchall())
 
 
-def restore_objects(backup: sqlite3.Connection, store_path: Path, temporary_path: Path) -> bool:
+def restore_objects(backup: sqlite3.Connection, store_path: Path) -> bool:
     """Create `store_path` from the objects of `backup` if it is absent. Return whether it was.
 
     An existing store is kept, because it has the deletes and revocations since the backup.
     """
-    if is_lost := not store_path.exists():
-        _write_store(backup, temporary_path)
+    if store_path.exists():
+        _check_history(backup, store_path)
+        return False
+    with tempfile.TemporaryDirectory(dir=store_path.parent, prefix=".restore-") as directory:
+        _write_store(backup, temporary_path := Path(directory, "objects"))
         if os.geteuid() == 0:  # The routers run as the directory's owner.
             directory_status = store_path.parent.stat()
             os.chown(temporary_path, directory_status.st_uid, directory_status.st_gid)
@@ -59,10 +90,8 @@ def restore_objects(backup: sqlite3.Connection, store_path: Path, temporary_path
             store_path.with_name(store_path.name + suffix).unlink(missing_ok=True)
         sync_directory(temporary_path)  # It syncs a regular file too.
         store_path.hardlink_to(temporary_path)
-        sync_directory(store_path.parent)
-    else:
-        _check_history(backup, store_path)
-    return is_lost
+    sync_directory(store_path.parent)
+    return True
 
 
 def _write_store(backup: sqlite3.Connection, path: Path) -> None:

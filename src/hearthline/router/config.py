@@ -52,7 +52,7 @@ class MetroConfig(Config, frozen=True):
     link_addresses: Annotated[tuple[Address, ...], msgspec.Meta(min_length=1)]
     """The link addresses of some of its routers."""
     is_neighbour: bool = False
-    """Whether this metro's homes also serve that metro."""
+    """Whether the two metros share their homes. Set it in the routers of both."""
 
     def __post_init__(self) -> None:
         check_addresses(*self.link_addresses)

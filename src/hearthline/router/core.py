@@ -89,6 +89,7 @@ class Router:
         self.ingress.metros.set_addresses(
             {each.name: each.link_addresses for each in config.metros}
         )
+        self.homes.set_neighbours([each.name for each in config.metros if each.is_neighbour])
         self._publish_directory()
 
     def start(self, *process_loops: Loop) -> None:
@@ -169,6 +170,7 @@ class Router:
                 continue
             pinged_at = now
             self.fleet.handle_tick(now)
+            self.homes.close_foreign_links()
             session_reports.publish_state(self.fleet.nodes.values(), now)
             self.placer.handle_tick()
             send_counters_to_successors(self.capacity.counters, self.membership, self.peers, now)

@@ -24,6 +24,7 @@ from hearthline.protocol.pki.trust_cache import attach_trust_cache
 from hearthline.protocol.tls_network import TlsNetwork
 from hearthline.registry.credentials import FileCredentials
 from hearthline.registry.mirror import LogMirror
+from hearthline.replica.object_backups import record_store_location
 from hearthline.router.admin.application import create_admin_application
 from hearthline.router.admin.enrolment import create_enrolment_application
 from hearthline.router.admin.views import Views
@@ -67,6 +68,8 @@ async def serve_router(
             stack.push_async_callback(objects.close)
             store = await open_store(config.journal, config.router_id)
             stack.push_async_callback(store.close)
+            if sqlite_path := config.journal.sqlite_path:
+                record_store_location(sqlite_path, config.resolve_object_store().sqlite_path)
             issuer_directory = config.enrolment.authority_directory if config.enrolment else None
             credentials = FileCredentials(
                 config.credentials_directory, network.trust, issuer_directory

@@ -19,6 +19,7 @@ import msgspec
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
+from msgspec.structs import replace
 
 from hearthline.protocol.files import update_private_file, write_private_file
 from hearthline.protocol.link import SERIAL_RANDOM_BITS, Identity, Role
@@ -140,11 +141,17 @@ class Authority:
         return certificate.subject != certificate.issuer and is_signed_by(certificate, roots)
 
     def is_revoked(self, certificate: x509.Certificate) -> bool:
+        return self.is_number_revoked(certificate.serial_number)
+
+    def is_number_revoked(self, serial_number: int) -> bool:
         trust_list = self._read_trust_list()
-        return trust_list is not None and f"{certificate.serial_number:x}" in trust_list.revoked
+        return trust_list is not None and f"{serial_number:x}" in trust_list.revoked
 
     def revoke_certificates(self, revoked: Iterable[x509.Certificate]) -> None:
-        if numbers := [f"{each.serial_number:x}" for each in revoked if not self.is_revoked(each)]:
+        self.revoke_numbers(each.serial_number for each in revoked)
+
+    def revoke_numbers(self, serial_numbers: Iterable[int]) -> None:
+        if numbers := [f"{each:x}" for each in serial_numbers if not self.is_number_revoked(each)]:
             self._publish_trust_list(numbers)
 
     def merge_trust_list(self, path: Path) -> None:
@@ -192,6 +199,10 @@ class Authority:
             write_private_file(previous_path, path.read_bytes())
             next_path.replace(path)
         else:
+            # A registry log from a backup trusts only the old root, which must name the new one.
+            previous = self._read_trust_list() or TrustList(0, "", ())
+            rotation = self._sign_trust_list(previous.version + 1, ())
+            self._publish_trust_list(seen_version=rotation.version, rotation=rotation)
             previous_path.unlink()
         self._publish_trust_list()
 
@@ -228,21 +239,27 @@ class Authority:
         return msgspec.json.decode(path.read_bytes(), type=TrustList) if path.exists() else None
 
     def _publish_trust_list(
-        self, added_revocations: Iterable[str] = (), seen_version: int = 0
+        self,
+        added_revocations: Iterable[str] = (),
+        seen_version: int = 0,
+        rotation: TrustList | None = None,
     ) -> None:
         self._check_root()
         self._key, self.certificate = _read_key_file(self.directory / AUTHORITY_KEY_FILE)
-        previous, roots = self._read_trust_list() or TrustList(0, "", ()), self._read_roots()
+        previous = self._read_trust_list() or TrustList(0, "", ())
         revoked = tuple(sorted({*previous.revoked, *added_revocations}))
         if len(revoked) > MAX_REVOCATION_COUNT:
             raise ValueError(f"a trust list holds at most {MAX_REVOCATION_COUNT} revocations")
         # With the time, a list from a restored backup of this directory is still the newest.
         version = max(previous.version + 1, seen_version + 1, int(time.time()))
-        authority_pem = encode_certificates(certificate for _, certificate in roots).decode()
-        fields = TrustList(version, authority_pem, revoked).encode_signed_fields()
-        signatures = self.sign_content(fields)
-        content = msgspec.json.encode(TrustList(version, authority_pem, revoked, signatures))
-        write_private_file(self.directory / TRUST_FILE, msgspec.json.format(content))
+        rotations = (*previous.rotations, *([msgspec.json.encode(rotation)] if rotation else []))
+        trust_list = replace(self._sign_trust_list(version, revoked), rotations=rotations)
+        content = msgspec.json.format(msgspec.json.encode(trust_list))
+        write_private_file(self.directory / TRUST_FILE, content)
+
+    def _sign_trust_list(self, version: int, revoked: tuple[str, ...]) -> TrustList:
+        unsigned = TrustList(version, encode_certificates(self.list_roots()).decode(), revoked)
+        return replace(unsigned, signatures=self.sign_content(unsigned.encode_signed_fields()))
 
 
 def generate_key() -> ec.EllipticCurvePrivateKey:

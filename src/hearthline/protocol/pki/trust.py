@@ -1,4 +1,4 @@
-"""The trust list: which authorities are trusted, and which certificates are revoked.
+"""The trust list: which authorities are trusted, and which certificates and tokens are revoked.
 
 Only a root key can sign a list. So a holder takes a newer one from any source, and a stolen router
 can neither undo its revocation nor revoke another.
@@ -20,6 +20,7 @@ TRUST_FILE = "trust.json"
 MAX_REVOCATION_COUNT = 10_000
 
 _MAX_EARLIER_LIST_COUNT = 16
+_TOKEN_SERIAL_DIGITS = 32
 _SerialNumber = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{1,40}\Z")]
 _logger = logging.getLogger(__name__)
 
@@ -31,10 +32,17 @@ class TrustList(msgspec.Struct, frozen=True):
     revoked: Annotated[tuple[_SerialNumber, ...], msgspec.Meta(max_length=MAX_REVOCATION_COUNT)]
     signatures: Annotated[tuple[bytes, ...], msgspec.Meta(max_length=4)] = ()
     """One by each authority, so that a holder needs to know only one of them."""
+    rotations: tuple[bytes, ...] = ()
+    """For each retired root, an encoded list in which it has signed its successor, oldest first."""
 
     def encode_signed_fields(self) -> bytes:
         fields = ("hearthline trust list", self.version, self.authorities, self.revoked)
         return msgspec.msgpack.encode(fields)
+
+
+def derive_token_serial_number(token_hash: str) -> int:
+    """Return the number under which a trust list revokes the admin token with this SHA-256."""
+    return int(token_hash[:_TOKEN_SERIAL_DIGITS], 16)
 
 
 class TrustStore:

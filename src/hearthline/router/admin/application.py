@@ -47,7 +47,7 @@ _logger = logging.getLogger(__name__)
 
 def create_admin_application(router: Router, views: Views, trust: TrustStore) -> web.Application:
     check_access = create_access_middleware(
-        lambda: router.config, _PUBLIC_PATHS, functools.partial(hash_admin_token, router)
+        lambda: router.config, _PUBLIC_PATHS, functools.partial(hash_admin_token, router, trust)
     )
     application = web.Application(
         middlewares=[check_access, convert_errors], client_max_size=MAX_ENTRY_BYTES

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from hearthline.journal.stores import get_witness
 from hearthline.protocol.pki.credentials import hash_secret
+from hearthline.protocol.pki.trust import TrustStore, derive_token_serial_number
 from hearthline.registry.changes import AddToken, OperatorChange, describe_change
 from hearthline.registry.credentials import verify_access_token
 from hearthline.registry.entries import Change, derive_signing_key, verify_entry
@@ -47,13 +48,17 @@ class _HeadQuery(msgspec.Struct):
     number: Annotated[int, msgspec.Meta(ge=0)] | None = None
 
 
-def hash_admin_token(router: Router, token: str) -> str:
-    """Return the hash of `token`, or of the admin token from which a command has derived it."""
-    registry = router.registry
+def hash_admin_token(router: Router, trust: TrustStore, token: str) -> str:
+    """Return the hash of `token`, or of the admin token from which a command has derived it.
+
+    Return "" if that token is revoked, although the router's file may be from a backup and list it.
+    """
+    registry, token_hash = router.registry, hash_secret(token)
     for signer_list in (registry.credentials.signer_list, registry.current.signer_list):
         if signer := verify_access_token(token, router.config.metro, signer_list):
-            return signer.token_hash
-    return hash_secret(token)
+            token_hash = signer.token_hash
+    is_revoked = derive_token_serial_number(token_hash) in trust.revoked_serial_numbers
+    return "" if is_revoked else token_hash
 
 
 class RegistryRoutes:
@@ -118,7 +123,7 @@ class RegistryRoutes:
             await follower.log.refresh()
         else:
             await follower.synchronize_metro(number)
-        return self._describe_head()
+        return self._describe_head(number)
 
     async def _sign_changes(self, request: web.Request) -> web.Response:
         """Append one change or an array of them, for a caller that does not sign by itself."""
@@ -172,10 +177,12 @@ class RegistryRoutes:
             raise RegistryError("the embedded object store has no mirror; restore a backup")
         return self._follower.mirror
 
-    def _describe_head(self) -> web.Response:
+    def _describe_head(self, number: int | None = None) -> web.Response:
         if problem := self._follower.log.failure:
             raise web.HTTPServiceUnavailable(text=f"the registry log cannot be read: {problem}")
-        head = LogHead(self._follower.log.position, self._router.runtime.get_wall_time())
+        log = self._follower.log
+        requested_position = None if number is None else log.find_position(number)
+        head = LogHead(log.position, self._router.runtime.get_wall_time(), requested_position)
         return web.json_response(body=msgspec.json.encode(head))
 
 

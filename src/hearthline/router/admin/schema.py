@@ -248,6 +248,8 @@ class LogHead(msgspec.Struct):
     position: Position
     wall_time: float
     """The router's clock, which dates a command because the operator's may be wrong."""
+    requested_position: Position | None = None
+    """The router's position after the requested `number` of entries, if it still knows that."""
 
 
 class TenantPage(msgspec.Struct):

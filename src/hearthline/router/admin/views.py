@@ -282,7 +282,7 @@ class Views:
             router.membership.is_journal_available,
             self._witness.replica_count,
             sum(status.phase is Phase.VOTER for status in self._witness.statuses.values()),
-            registry_problem=router.registry.find_problem(),
+            registry_problem=router.registry.find_problem() or _find_other_store(router),
             flex_request_count=monitor.count_flex_requests() if has_homes else 0,
             batch_line_count=monitor.count_batch_lines(),
             client_stream_count=monitor.count_client_streams(),
@@ -383,3 +383,9 @@ async def _try_call(call: Awaitable[_T], timeout_s: float | None = None) -> _T |
             return await call
     except (PeerUnavailableError, TimeoutError):
         return None
+
+
+def _find_other_store(router: Router) -> str:
+    own_identity, identities = router.objects.found_identity, router.ingress.metros.store_identities
+    metros = [metro for metro, each in identities.items() if own_identity not in (b"", each)]
+    return f"{min(metros)} uses another object store, and so has other keys" if metros else ""

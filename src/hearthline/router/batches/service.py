@@ -177,7 +177,9 @@ class BatchService:
             for address in sorted(addresses, key=router.peers.is_unreachable)[:_MAX_ROUTER_TRIES]:
                 remote = _RemoteCall(caller, argument)
                 try:
-                    return await router.peers.call_stream(address, method, remote, lambda _: None)
+                    return await router.peers.call_stream(
+                        address, method, remote, lambda _: None, metro=metro
+                    )
                 except PeerUnavailableError as error:
                     if reply_lost and isinstance(error, PeerReplyLostError):
                         raise RequestError(reply_lost) from None

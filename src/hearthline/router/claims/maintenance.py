@@ -166,8 +166,12 @@ class ClaimMaintenance:
         Every metro settles every version, so that write yields to the others after a conflict.
         """
         stored, object_version = await read_homes(self._objects, self._runtime)
-        homes = stored.register_journal(self._metro, cluster_id)
-        homes = homes.apply_routing(self._get_routing(), [self._metro, *self._list_known_metros()])
+        routing = self._get_routing()
+        if state and stored.routing_version > (routing.version if routing else 0):
+            return None  # The signed table must confirm the voters, since any metro can write them.
+        homes = stored.keep_permanent_fields(state.homes) if state else stored
+        homes = homes.register_journal(self._metro, cluster_id)
+        homes = homes.apply_routing(routing, [self._metro, *self._list_known_metros()])
         is_usable = homes == stored
         if is_usable and self._runtime.get_time() < self._next_settlement_at:
             return stored

@@ -12,7 +12,7 @@ import msgspec
 
 from hearthline.claims.election import Election
 from hearthline.claims.records import Claim, Vote
-from hearthline.claims.table import ClaimSlot, ClaimTable
+from hearthline.claims.table import ClaimSlot, ClaimTable, UnreadableClaimError
 from hearthline.journal.records import KeyStatus, Outcome
 from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.protocol.errors import RequestError
@@ -23,7 +23,7 @@ from hearthline.router.claims.collector import ELECTION_TIMEOUT_S, HEDGE_DELAY_S
 from hearthline.router.claims.voter_routers import VoterRouters
 from hearthline.router.metros.metros import RemoteMetros
 from hearthline.router.requests.dependencies import Dependencies
-from hearthline.router.rpc.methods import Method, PeerUnavailableError
+from hearthline.router.rpc.methods import IncomingCall, Method, PeerUnavailableError, StreamMethod
 from hearthline.router.rpc.peers import Peers
 from hearthline.store.interface import StoreUnavailableError
 
@@ -60,7 +60,9 @@ class _RequestStatus(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """None if the request is unfinished or gone."""
 
 
-_VOTE = Method[_Proposal, Vote]("vote", _Proposal, Vote, is_urgent=True, is_fleet_wide=True)
+_VOTE = StreamMethod[_Proposal, None, Vote](
+    "vote", _Proposal, None, Vote, is_urgent=True, is_fleet_wide=True
+)
 _GET_KEY_STATUS = Method[str, _RequestStatus](
     "get_key_status", str, _RequestStatus, is_urgent=True, is_fleet_wide=True
 )
@@ -90,7 +92,7 @@ class Voting:
         self._loop_lag = dependencies.fleet.loop_lag
         self._routers = VoterRouters(self._runtime, peers, metros)
         self._failed_at: dict[str, float] = {}
-        peers.register_handler(_VOTE, self._cast_vote)
+        peers.register_stream_handler(_VOTE, self._answer_proposal)
         peers.register_handler(_GET_KEY_STATUS, self._read_status)
 
     def can_decide(self, key: KeyAddress) -> bool:
@@ -209,9 +211,8 @@ class Voting:
             await asyncio.sleep(_LINK_CHECK_INTERVAL_S)
             if not (self._table.state and self._readiness.is_ready):
                 continue
-            for home_set in self._table.state.homes.sets.values():
-                for metro in home_set.metros:
-                    self._routers.keep_links_open(metro)
+            for metro in self._table.state.homes.metros:
+                self._routers.keep_links_open(metro)
 
     def _estimate_delays_s(self, election: Election) -> dict[str, float]:
         """Return the expected delay of each first metro's vote.
@@ -255,7 +256,7 @@ class Voting:
         metro, state = parse_metro(claim.request_id), self._table.state
         if state and state.homes.sets and metro not in (self._metro, *state.homes.metros):
             return _RequestStatus(has_ended=True)
-        with contextlib.suppress(TimeoutError):
+        with contextlib.suppress(TimeoutError, UnreadableClaimError):
             async with asyncio.timeout(ELECTION_TIMEOUT_S):
                 call = _GET_KEY_STATUS, self._read_status, claim.request_id
                 if metro and (status := await self._call_metro(metro, *call)):
@@ -267,7 +268,9 @@ class Voting:
             raise RequestError(failures.NOT_FOUND)
         try:
             found = await self._journal.read_request(request_id, "")
-        except (StoreUnavailableError, ObjectStoreUnavailableError):
+        except ObjectStoreUnavailableError:
+            raise RequestError(failures.ARCHIVE_UNAVAILABLE) from None
+        except StoreUnavailableError:
             raise RequestError(failures.JOURNAL_UNAVAILABLE) from None
         if isinstance(found, Outcome):
             return _RequestStatus(has_ended=True, key_status=found.key_status)
@@ -286,7 +289,11 @@ class Voting:
         return collector.collect_votes(needed_metros, hedge_s)
 
     async def _ask_metro(self, metro: str, proposal: _Proposal) -> Vote | None:
-        if vote := await self._call_metro(metro, _VOTE, self._cast_vote, proposal):
+        try:
+            vote = await self._call_metro(metro, _VOTE, self._cast_vote, proposal)
+        except UnreadableClaimError:
+            return None
+        if vote:
             self._failed_at.pop(metro, None)
         else:
             self._metrics.missing_votes.counts[metro] += 1
@@ -303,20 +310,29 @@ class Voting:
     ) -> _R | None:
         """Call `method` in `metro`, or return None.
 
-        `handler` answers for this router's own metro.
+        `handler` answers for this router's own metro. Raises `UnreadableClaimError` if the failure
+        concerns only this key, and so says nothing about the metro's other votes.
         """
         if metro == self._metro:
             with contextlib.suppress(RequestError):
                 return await handler(request)
             return None
+        is_unreadable = False
         for address in self._routers.rank_addresses(metro)[:_MAX_ROUTER_COUNT]:
             if not (self._peers.is_silent(address) or self._peers.has_dial_timed_out(address)):
                 called_at, response = self._runtime.get_time(), None
-                with contextlib.suppress(PeerUnavailableError, RequestError):
-                    response = await self._peers.call(address, method, request)
+                try:
+                    with contextlib.suppress(PeerUnavailableError):
+                        response = await self._peers.call(address, method, request, metro=metro)
+                except RequestError as error:
+                    if error.failure.code == failures.ARCHIVE_UNAVAILABLE.code:
+                        is_unreadable = True
+                        continue
                 self._record_response(address, called_at, response)
                 if response:
                     return response
+        if is_unreadable:
+            raise UnreadableClaimError(f"{metro} cannot read the claim or its request")
         return None
 
     def _record_response(self, address: str, called_at: float, response: object) -> None:
@@ -327,8 +343,34 @@ class Voting:
         elif isinstance(response, Vote) and not self._loop_lag.has_stalled_since(called_at, now):
             self._routers.record_delay(address, now - called_at)
 
-    async def _cast_vote(self, proposal: _Proposal) -> Vote:
-        with contextlib.suppress(StoreUnavailableError):
+    def _answer_proposal(self, proposal: _Proposal, call: IncomingCall[None]) -> Awaitable[Vote]:
+        return self._cast_vote(proposal, call.caller_metro)
+
+    async def _check_replacement(self, proposal: _Proposal, caller_metro: str) -> _Proposal:
+        """Keep `replaced_ids` only if the stored claim's own metro agrees that it may be replaced.
+
+        Otherwise a stolen router could free the key of any request, which would then run again.
+        """
+        if all(parse_metro(each) == caller_metro for each in proposal.replaced_ids):
+            return proposal
+        slot = await self._table.read_slot(proposal.key_hash)
+        replaced_ids = [each for each in proposal.replaced_ids if parse_metro(each) == caller_metro]
+        if (claim := slot.claim) and claim.request_id in {*proposal.replaced_ids} - {*replaced_ids}:
+            is_void = slot.build_vote(claim).is_past_retention
+            if not is_void:
+                status = await self._fetch_status(claim)
+                is_void = status.has_ended and status.key_status is not KeyStatus.WON
+            replaced_ids += [claim.request_id] * is_void
+        return msgspec.structs.replace(proposal, replaced_ids=tuple(replaced_ids))
+
+    async def _cast_vote(self, proposal: _Proposal, caller_metro: str | None = None) -> Vote:
+        try:
             if self._membership.is_journal_available:
+                if proposal.replaced_ids and caller_metro:
+                    proposal = await self._check_replacement(proposal, caller_metro)
                 return await self._table.cast_vote(*msgspec.structs.astuple(proposal))
+        except UnreadableClaimError:
+            raise RequestError(failures.ARCHIVE_UNAVAILABLE) from None
+        except StoreUnavailableError:
+            pass
         raise RequestError(failures.JOURNAL_UNAVAILABLE)

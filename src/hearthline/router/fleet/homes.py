@@ -10,6 +10,7 @@ from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.node_link import NodeLink
 
 _UNVERIFIED_REASON = "unverified"
+_FOREIGN_REASON = "foreign"
 
 _logger = logging.getLogger(__name__)
 
@@ -33,7 +34,7 @@ class HomeState(enum.StrEnum):
 
 
 class Homes:
-    """Applies the registry to links: it refuses revoked homes, and withholds drained ones."""
+    """Refuses the links of revoked and foreign homes, and withholds drained ones."""
 
     def __init__(self, metro: str, fleet: Fleet) -> None:
         self.metros: dict[str, str] = {}
@@ -41,6 +42,10 @@ class Homes:
         self._fleet = fleet
         self._drained_ids: set[str] = set()
         self._metro = metro
+        self._served_metros = {metro}
+        """The metros whose homes may work for this router: its own, and its neighbours."""
+        self._foreign_nodes: list[NodeLink] = []
+        """The links of a former neighbour's homes. Each closes when its work has ended."""
         self.revoked_ids: Collection[str] = ()
         self.enrolled_ids: set[str] = set()
         """The enrolled homes of this metro."""
@@ -53,7 +58,7 @@ class Homes:
 
         An earlier refusal could be wrong, and would make the home back off for minutes.
         """
-        fleet.node_listeners.append(self._check_open_link)
+        fleet.node_listeners += self._check_open_link, self._check_metro
         fleet.list_enrolled_ids = lambda: self.enrolled_ids
 
     def apply_registry(self, registry: Registry, changed_ids: Collection[str] | None) -> None:
@@ -76,6 +81,33 @@ class Homes:
                 self._check_open_link(node)
         self._check_early_links()
 
+    def set_neighbours(self, neighbours: Collection[str]) -> None:
+        self._served_metros = {self._metro, *neighbours}
+        self._foreign_nodes = []
+        for node in self._fleet.nodes.values():
+            self._check_metro(node)
+
+    def close_foreign_links(self) -> None:
+        """Close the idle links of homes whose metro is no neighbour."""
+        nodes, self._foreign_nodes = self._foreign_nodes, []
+        for node in nodes:
+            if node.receivers:
+                self._foreign_nodes.append(node)
+            else:
+                self.metros.pop(node.node_id, None)
+                node.link.close(self._describe_foreign_metro(node.link))
+
+    def _describe_foreign_metro(self, link: Link) -> str:
+        return f"{link.peer.metro} is not a neighbour of {self._metro}"
+
+    def _check_metro(self, node: NodeLink) -> None:
+        """Withhold a linked home whose metro is no longer a neighbour, so that its work ends."""
+        is_foreign = node.link.peer.metro not in self._served_metros
+        if is_foreign != (_FOREIGN_REASON in self._fleet.withholding_reasons.get(node.node_id, ())):
+            self._fleet.set_withheld(node.node_id, _FOREIGN_REASON, is_foreign)
+        if is_foreign:
+            self._foreign_nodes.append(node)
+
     @property
     def has_verified_registry(self) -> bool:
         return self._early_links is None
@@ -93,6 +125,8 @@ class Homes:
             self._early_links[link.peer.name] = link
             self._fleet.set_withheld(link.peer.name, _UNVERIFIED_REASON, True)
         try:
+            if link.peer.metro not in self._served_metros:
+                raise RegistryError(self._describe_foreign_metro(link))
             if self.is_trust_revoked(link.peer):
                 raise RegistryError(f"the issuer of {link.peer.name}'s certificate is revoked")
             self._registry.check_certificate(link.peer)

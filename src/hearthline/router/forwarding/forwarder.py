@@ -29,7 +29,7 @@ _MIN_CONFIRMATION_TIMEOUT_S = 0.5
 _UNREADY_CODES = frozenset(
     each.code for each in (failures.DRAINING, failures.NOT_READY, failures.JOURNAL_UNAVAILABLE)
 )
-"""The refusals after which a router is avoided until its next poll."""
+"""The refusals after which a router that reports itself unready is avoided until its next poll."""
 
 
 class _MayBeRunningError(RequestError):
@@ -114,9 +114,9 @@ class Forwarder:
         if self._metros.is_unused(parent_metro):
             has_other = any(self.select_target(each, model, ()) for each in weighted_metros)
             return None if has_other else parent_metro
-        return None if self._lacks_model(parent_metro, model) else parent_metro
+        return None if self.lacks_model(parent_metro, model) else parent_metro
 
-    def _lacks_model(self, metro: str, model: str) -> bool:
+    def lacks_model(self, metro: str, model: str) -> bool:
         if metro == self._metro:
             return not self._fleet.get_pool(model)
         return self._metros.lacks_model(metro, model)
@@ -143,7 +143,7 @@ class Forwarder:
         self._throttle.record_reply(router.metro, submission, answer.failure, get_time())
         if not answer.info:
             assert answer.failure
-            if answer.failure.code in _UNREADY_CODES:
+            if answer.failure.code in _UNREADY_CODES and not answer.report.is_ready:
                 router.is_ready = False
             raise RequestError(answer.failure)
         self._metrics.forwarded.labels(router.metro).inc()

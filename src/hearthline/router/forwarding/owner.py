@@ -46,7 +46,9 @@ class Owner:
         peers: Peers,
         local: LocalSubmitter,
         reader: RequestReader,
+        get_store_identity: Callable[[], bytes],
     ) -> None:
+        self._get_store_identity = get_store_identity
         self.load_meter = LoadMeter()
         self._dependencies = dependencies
         self._home_distance = HomeDistance(metro)
@@ -70,7 +72,9 @@ class Owner:
         try:
             handle = await self._local.submit(submission, handle_repeat)
         except RequestError as error:
-            meter.record_refusal(submission.model, error.failure, get_time())
+            pool = self._dependencies.fleet.get_pool(submission.model)
+            occupancy = pool.reference.get_occupancy(get_time()) if pool else 1.0
+            meter.record_refusal(submission, error.failure, occupancy, get_time())
             raise
         except asyncio.CancelledError:
             meter.record_answer(get_time() - started_at, get_time())
@@ -115,7 +119,14 @@ class Owner:
         self, forwarded: ForwardedSubmission, call: IncomingCall[SubmissionItem]
     ) -> SubmissionAnswer:
         """Run a forwarded submission in this metro. It is never forwarded again."""
-        submission = replace(forwarded.submission, needs_confirmation=True, is_forwarded=True)
+        # The caller's estimate of this router's clock is too high after a suspension.
+        received_at = min(forwarded.submission.received_at, self._dependencies.runtime.get_time())
+        submission = replace(
+            forwarded.submission,
+            received_at=received_at,
+            needs_confirmation=True,
+            is_forwarded=True,
+        )
         try:
             self._check_submission(submission, forwarded.clock_id, call.caller_metro)
             handle = await self.submit_request(submission, lambda: call.send_item(RepeatNotice()))
@@ -147,8 +158,11 @@ class Owner:
                 self._dependencies.fleet.nodes.values(), self._dependencies.runtime.get_time()
             ),
             {model: self._dependencies.fleet.count_slots(model) for model in models},
+            self._dependencies.membership.is_session_certain,
+            self._get_store_identity(),
         )
 
     def _build_report(self) -> RouterReport:
         now = self._dependencies.runtime.get_time()
-        return RouterReport(self._clock_id, now, self.load_meter.compute_load(now))
+        load = self.load_meter.compute_load(now)
+        return RouterReport(self._clock_id, now, load, self._dependencies.readiness.is_ready)

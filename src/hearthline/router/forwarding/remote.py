@@ -25,7 +25,7 @@ class ForwardedCall:
 
     def __init__(self, runtime: Runtime, metros: RemoteMetros, router: RemoteRouter) -> None:
         create_future = asyncio.get_running_loop().create_future
-        self.address = router.address
+        self.metro, self.address = router.metro, router.address
         self.confirmation: asyncio.Future[bool] = create_future()
         """False if the call has ended without one."""
         self._runtime = runtime
@@ -167,4 +167,6 @@ class RemoteHandle:
 
     def _query_owner(self, operation: Operation) -> Coroutine[Any, Any, Answer | None]:
         query = build_continuation(operation, self.info, self._key)
-        return self._reader.query_accepting_router(self._call.address, query, None)
+        return self._reader.query_accepting_router(
+            self._call.metro, self._call.address, query, None
+        )

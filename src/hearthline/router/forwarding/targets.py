@@ -30,6 +30,8 @@ _REFUSAL_STATUSES = (
     HTTPStatus.TOO_MANY_REQUESTS,
     HTTPStatus.SERVICE_UNAVAILABLE,
 )
+_METRO_LIMIT_CODES = (failures.UNSUPPORTED_CODE, "context_length_exceeded", "model_not_found")
+"""The final errors that describe one metro's GPUs, which may differ from another's."""
 _FINAL_FAILURES = (failures.CREATION_UNCONFIRMED, failures.KEY_UNAVAILABLE)
 """The request may be running, and another metro would compute it at the same time."""
 
@@ -65,6 +67,8 @@ class FleetView(Protocol):
 
     def is_busy(self, metro: str, model: str) -> bool: ...
 
+    def lacks_model(self, metro: str, model: str) -> bool: ...
+
 
 def decide_next_target(
     submission: Submission,
@@ -80,7 +84,8 @@ def decide_next_target(
         return target or fleet.select_target(ranked_metros[0], None, ())
     time_left_s = submission.received_at + MAX_SEARCH_S - now
     last = refusals[-1]
-    if time_left_s <= 0 or len(refusals) >= _MAX_TARGET_COUNT or _is_final(submission, last):
+    target_count = len(_list_counted_refusals(submission, refusals, fleet))
+    if time_left_s <= 0 or target_count >= _MAX_TARGET_COUNT or _is_final(submission, last):
         return None
     router, target = last.target.router, None
     if router and is_router_busy(last.failure):
@@ -109,8 +114,19 @@ def select_failure(ranked_metros: Sequence[str], refusals: Sequence[Refusal]) ->
             return failure
     # A metro that is only busy may serve what another does not support.
     codes = [failures.ROUTER_STALLED.code]
-    codes += [failures.FLEET_BUSY.code] if last.code == failures.UNSUPPORTED_CODE else []
+    codes += [failures.FLEET_BUSY.code] if last.code in _METRO_LIMIT_CODES else []
     return next((r.failure for code in codes for r in refusals if r.failure.code == code), last)
+
+
+def _list_counted_refusals(
+    submission: Submission, refusals: Sequence[Refusal], fleet: FleetView
+) -> list[Refusal]:
+    """Omit the refusals of metros that have turned out to lack the model, and so did no search."""
+    return [
+        each
+        for each in refusals
+        if each.is_router_failure or not fleet.lacks_model(each.target.metro, submission.model)
+    ]
 
 
 def _is_final(submission: Submission, refusal: Refusal) -> bool:
@@ -128,7 +144,7 @@ def _is_refusal(failure: Failure) -> bool:
     """Return whether another metro may accept the submission after `failure`."""
     if replace(failure, retry_after_ms=None) in _FINAL_FAILURES:
         return False
-    return failure.status in _REFUSAL_STATUSES or failure.code == failures.UNSUPPORTED_CODE
+    return failure.status in _REFUSAL_STATUSES or failure.code in _METRO_LIMIT_CODES
 
 
 def _select_target(
@@ -143,11 +159,12 @@ def _select_target(
     # Only the metro that may have created a keyed request can find it without starting another.
     metros = [each.target.metro for each in refusals if each.is_reply_lost][:1] or ranked_metros
     model = submission.model if len(metros) > 1 else None
-    for metro in metros if len(refusing_metros) < _MAX_METRO_COUNT else ():
+    searched_metros = [m for m in refusing_metros if not fleet.lacks_model(m, submission.model)]
+    for metro in metros if len(searched_metros) < _MAX_METRO_COUNT else ():
         if metro not in refusing_metros and (
             target := fleet.select_target(metro, model, failed_routers)
         ):
             # A second hop would only delay the refusal of an overloaded fleet, and double its work.
-            is_also_busy = refusing_metros and fleet.is_busy(metro, submission.model)
+            is_also_busy = searched_metros and fleet.is_busy(metro, submission.model)
             return None if is_also_busy else target
     return None

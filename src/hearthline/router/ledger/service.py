@@ -224,7 +224,7 @@ class LedgerService:
         metros = (metro for metro in router.config.metros if metro.name == delta.metro)
         for address in (address for metro in metros for address in metro.link_addresses):
             with contextlib.suppress(PeerUnavailableError):
-                await router.peers.call(address, _WRITE_DELTA, delta)
+                await router.peers.call(address, _WRITE_DELTA, delta, metro=delta.metro)
                 return
         raise PeerUnavailableError
 

@@ -146,13 +146,13 @@ class Resolver:
         return self._metros.is_lost(parse_metro(request_id))
 
     async def query_accepting_router(
-        self, address: str, query: Query, sink: Sink | None
+        self, metro: str, address: str, query: Query, sink: Sink | None
     ) -> Answer | None:
         """Ask the router that accepted a forwarded request. None means that it is not the owner."""
         self.active_count += 1
         try:
             return await send_query(
-                self._peers, address, replace(query, is_from_submitter=True), sink
+                self._peers, address, replace(query, is_from_submitter=True), sink, metro
             )
         except PeerUnavailableError:
             return None
@@ -364,17 +364,23 @@ class Resolver:
             key=lambda a: (peers.is_unreachable(a), not is_ready(a), not peers.has_link(a))
         )
         candidates = collections.deque(addresses)
-        tries_left = max(_MAX_METRO_TRIES, len(addresses))
+        tries_left = max_try_count = max(_MAX_METRO_TRIES, len(addresses))
         while tries_left and candidates and not self._readiness.is_stopping:
             started_at, forwarded = runtime.get_time(), self._shorten_wait(query, timeout_at)
             if query.operation is Operation.FOLLOW:
                 lost_addresses = tuple(filter(peers.is_unreachable, addresses))
                 forwarded = replace(forwarded, unreachable_addresses=lost_addresses)
+            start_sequence = query.cursor and query.cursor.next_sequence
             try:
-                answer = await send_query(peers, candidates[0], forwarded, sink)
+                answer = await send_query(peers, candidates[0], forwarded, sink, metro)
             except PeerUnavailableError:
+                has_relayed = query.cursor and query.cursor.next_sequence != start_sequence
+                if has_relayed or runtime.get_time() - started_at >= _ESTABLISHED_CALL_S:
+                    candidates.extend([each for each in addresses if each not in candidates])
+                    tries_left = max_try_count
+                else:
+                    tries_left -= 1
                 candidates.rotate(-1)
-                tries_left -= runtime.get_time() - started_at < _ESTABLISHED_CALL_S
             except RequestError as error:
                 if error.failure.code not in _UNREADY_CODES:
                     raise

@@ -35,6 +35,8 @@ class RouterReport(_Fields, frozen=True):
     sent_at: float
     """The time of sending, on the monotonic clock that `clock_id` names."""
     load: RouterLoad
+    is_ready: bool = False
+    """If so, a refusal that accompanies the report concerns only its own submission."""
 
 
 class RouterStatus(_Fields, frozen=True):
@@ -47,6 +49,10 @@ class RouterStatus(_Fields, frozen=True):
     home_rtt_s: float
     slot_counts: dict[str, int] = {}
     """The metro's slots, by model."""
+    has_session: bool = False
+    """Whether `link_addresses` is current, also if the router has no homes and so is unready."""
+    store_identity: bytes = b""
+    """The identity of the router's object store, if it has read that."""
 
 
 class ForwardedSubmission(_Fields, frozen=True):

@@ -101,7 +101,7 @@ class FirstRouters:
             with contextlib.suppress(PeerUnavailableError):
                 for _ in range(2):
                     redirect, result = await self._peers.call_stream(
-                        address, method.method, request, lambda _: None
+                        address, method.method, request, lambda _: None, metro=metro
                     )
                     if result is not None:
                         if not method.is_stateless:

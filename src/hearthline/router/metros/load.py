@@ -12,6 +12,12 @@ from hearthline.router.requests.interfaces import Submission
 
 _MAX_REFUSAL_COUNT = 2.0
 """A router is busy beyond this many recent busy replies for one model."""
+_MAX_TENANT_REFUSAL_COUNT = 0.5
+"""The limit on one tenant's part of that count, while the model has free slots.
+
+Such a refusal may be due to the tenant's own prompt, deadline or share.
+"""
+_FULL_OCCUPANCY = 0.9
 _REFUSALS_PER_ACCEPTANCE = 0.02
 """The refusals that are not counted, because some prompts fit no GPU at any load."""
 _REFUSAL_TIME_CONSTANT_S = 1.0
@@ -45,6 +51,7 @@ class LoadMeter:
     def __init__(self) -> None:
         self._refusal_counts = DecayingSums(_REFUSAL_TIME_CONSTANT_S)
         """The recent refusals, by model."""
+        self._tenant_refusal_counts = DecayingSums(_REFUSAL_TIME_CONSTANT_S)
         self._answer_count = DecayingSum(_ANSWER_TIME_CONSTANT_S)
         self._total_answer_s = DecayingSum(_ANSWER_TIME_CONSTANT_S)
 
@@ -61,13 +68,19 @@ class LoadMeter:
         if count := self._refusal_counts.get_value(model, now):
             self._refusal_counts.add_amount(model, -min(count, _REFUSALS_PER_ACCEPTANCE), now)
 
-    def record_refusal(self, model: str, failure: Failure, now: float) -> None:
-        """Count a refusal.
+    def record_refusal(
+        self, submission: Submission, failure: Failure, occupancy: float, now: float
+    ) -> None:
+        """Count a refusal. `occupancy` is the used share of the model's slots.
 
         A refusal that the router itself caused, and not the homes, counts as a late answer.
         """
         if failure.code == failures.FLEET_BUSY.code:
-            self._refusal_counts.add_amount(model, 1, now)
+            amount, tenant_counts = 1.0, self._tenant_refusal_counts
+            if occupancy < _FULL_OCCUPANCY and not is_router_busy(failure):
+                amount = _MAX_TENANT_REFUSAL_COUNT - tenant_counts.get_value(submission.tenant, now)
+                tenant_counts.add_amount(submission.tenant, amount, now)
+            self._refusal_counts.add_amount(submission.model, amount, now)
         if is_router_busy(failure) or failure.status == HTTPStatus.SERVICE_UNAVAILABLE:
             self.record_answer(TARGET_FIRST_TOKEN_S, now)
 

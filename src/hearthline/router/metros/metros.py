@@ -80,11 +80,13 @@ class RemoteRouter:
     def record_failure(self) -> None:
         self.is_ready, self.status, self.load = False, None, RouterLoad()
 
-    def record_report(self, report: RouterReport, now: float) -> None:
+    def record_report(self, report: RouterReport, called_at: float, now: float) -> None:
+        """Update the clock's offset from `report`, which was sent between `called_at` and `now`."""
         offset_s = report.sent_at - now
-        if report.clock_id == self.clock_id:
-            drift_s = _MAX_CLOCK_DRIFT * (now - self.clock_read_at)
-            offset_s = max(offset_s, self.clock_offset_s - drift_s)
+        earlier_offset_s = self.clock_offset_s - _MAX_CLOCK_DRIFT * (now - self.clock_read_at)
+        # A larger offset is impossible, unless a suspension has stopped the remote clock since.
+        if report.clock_id == self.clock_id and earlier_offset_s <= report.sent_at - called_at:
+            offset_s = max(offset_s, earlier_offset_s)
         self.clock_id, self.clock_offset_s, self.clock_read_at = report.clock_id, offset_s, now
         self.reply_delay_s = min(offset_s - (report.sent_at - now), _MAX_REPLY_DELAY_S)
         self.load = report.load
@@ -109,8 +111,12 @@ class RemoteMetros:
         self._get_routing = get_routing
         self._configured_addresses: Mapping[str, Sequence[str]] = {}
         self._reported_addresses: dict[str, Sequence[str]] = {}
+        self._reported_models: dict[str, Collection[str]] = {}
+        """The models in each metro's latest status from a ready router."""
         self._routers: dict[str, dict[str, RemoteRouter]] = {}
         """The routers by metro and address."""
+        self.store_identities: dict[str, bytes] = {}
+        """The identity of the object store in each metro's latest status."""
         self.submission_count = 0
         """The `SUBMIT` calls in progress."""
         self.used_at = -math.inf
@@ -140,12 +146,19 @@ class RemoteMetros:
     def set_addresses(self, addresses_by_metro: Mapping[str, Sequence[str]]) -> None:
         self._configured_addresses = addresses_by_metro
         self._routers = {metro: self._routers.get(metro, {}) for metro in addresses_by_metro}
+        self.store_identities = {
+            m: i for m, i in self.store_identities.items() if m in self._routers
+        }
         for metro in addresses_by_metro:
             self._update_routers(metro, self._reported_addresses.get(metro, ()))
 
     def list_addresses(self, metro: str) -> list[str]:
-        """Return the configured addresses, and those that a router of `metro` has reported."""
-        return list(self._routers.get(metro, ()))
+        """Return the configured addresses, and those that a router of `metro` has reported.
+
+        Those that have moved to another metro are omitted, unless all have.
+        """
+        addresses = list(self._routers.get(metro, ()))
+        return [a for a in addresses if not self._peers.is_other_metro(a, metro)] or addresses
 
     def is_router_ready(self, metro: str, address: str) -> bool:
         router = self._routers.get(metro, {}).get(address)
@@ -172,8 +185,14 @@ class RemoteMetros:
         A metro without homes has no ready router, but reports its models.
         """
         routers = self._routers.get(metro, {}).values()
-        statuses = [router.status for router in routers if router.status]
+        statuses = [router.status for router in routers if router.status and not router.is_spare]
         return bool(statuses) and all(model not in status.models for status in statuses)
+
+    def _may_serve(self, router: RemoteRouter, model: str) -> bool:
+        """Return whether `router` may have `model`. An unpolled one has the models of its metro."""
+        if router.status and not router.is_spare:
+            return model in router.status.models
+        return model in self._reported_models.get(router.metro, (model,))
 
     def select_router(
         self, metro: str, model: str | None, excluded: Collection[RemoteRouter | None]
@@ -188,12 +207,7 @@ class RemoteMetros:
             for router in self._routers.get(metro, {}).values()
             if router not in excluded and not is_silent(router.address)
         ]
-        candidates = [
-            router
-            for router in routers
-            if router.is_ready
-            and not (model and router.status and model not in router.status.models)
-        ]
+        candidates = [r for r in routers if r.is_ready and (not model or self._may_serve(r, model))]
         if not candidates and not model:
             candidates = [router for router in routers if router.status]
         candidates = list(filter(self._is_answering, candidates)) or candidates
@@ -229,7 +243,7 @@ class RemoteMetros:
 
         The deadline counts on the callee's clock, so it includes any delay on the way there.
         """
-        has_answer = False
+        has_answer, called_at = False, self._runtime.get_time()
         info: RequestInfo | None = None
 
         def receive_item(item: SubmissionItem) -> None:
@@ -241,7 +255,7 @@ class RemoteMetros:
                     item = SubmissionAnswer(item.report, failure)
                 info = info or item.info
                 has_answer = True
-                router.record_report(item.report, self._runtime.get_time())
+                router.record_report(item.report, called_at, self._runtime.get_time())
             handle_item(item)
 
         self.submission_count += 1
@@ -257,7 +271,7 @@ class RemoteMetros:
             )
             forwarded = ForwardedSubmission(submission, router.clock_id or 0)
             response = await self._peers.call_stream(
-                router.address, SUBMIT, forwarded, receive_item
+                router.address, SUBMIT, forwarded, receive_item, metro=router.metro
             )
         except PeerUnavailableError:
             if not has_answer:
@@ -327,6 +341,15 @@ class RemoteMetros:
                 failure_counts[metro] += 1
                 due_times[metro] = get_time() + _DISCOVERY_RETRY_S
 
+    async def fetch_store_identities(self) -> dict[str, bytes]:
+        """Ask one router of each of a few metros, and return the identities that are then known."""
+        rng = self._runtime.rng
+        metros = rng.sample([*self._routers], min(len(self._routers), _MAX_NEW_POLL_COUNT))
+        calls = (self._fetch_addresses(m, rng.choice(self.list_addresses(m))) for m in metros)
+        self.store_identities = {}
+        await asyncio.gather(*calls)
+        return self.store_identities
+
     def _needs_discovery(self, metro: str) -> bool:
         """Return whether `metro` must be asked for its addresses.
 
@@ -335,11 +358,10 @@ class RemoteMetros:
         return self.is_unused(metro) or not self._is_forwarding()
 
     async def _fetch_addresses(self, metro: str, address: str) -> bool:
-        """Return whether a router answered. Its status is not kept, as it would go stale."""
+        """Return whether a router answered. Its load is not kept, as it would go stale."""
         with contextlib.suppress(PeerUnavailableError):
-            status = await self._peers.call(address, GET_STATUS, None)
-            if status.is_ready:
-                self._update_routers(metro, status.link_addresses)
+            status = await self._peers.call(address, GET_STATUS, None, metro=metro)
+            self._record_metro_status(metro, status)
             return status.is_ready or self.is_unused(metro)
         return False
 
@@ -371,15 +393,22 @@ class RemoteMetros:
     async def _update_status(self, router: RemoteRouter) -> None:
         sent_at = self._runtime.get_time()
         try:
-            status = await self._peers.call(router.address, GET_STATUS, None)
+            status = await self._peers.call(router.address, GET_STATUS, None, metro=router.metro)
         except PeerUnavailableError:
             router.record_failure()
             raise
-        router.record_report(status.report, self._runtime.get_time())
+        router.record_report(status.report, sent_at, self._runtime.get_time())
         router.round_trip_s = self._runtime.get_time() - sent_at
         router.status, router.is_ready = status, status.is_ready
+        self._record_metro_status(router.metro, status)
+
+    def _record_metro_status(self, metro: str, status: RouterStatus) -> None:
+        if status.store_identity:
+            self.store_identities[metro] = status.store_identity
         if status.is_ready:
-            self._update_routers(router.metro, status.link_addresses)
+            self._reported_models[metro] = status.models
+        if status.is_ready or status.has_session:
+            self._update_routers(metro, status.link_addresses)
 
     def _update_routers(self, metro: str, reported_addresses: Sequence[str]) -> None:
         if (known := self._routers.get(metro)) is not None:

@@ -90,13 +90,19 @@ class Peers:
         return callee
 
     def call(
-        self, address: str, method: Method[Request, Response], request: Request
+        self,
+        address: str,
+        method: Method[Request, Response],
+        request: Request,
+        *,
+        metro: str | None = None,
     ) -> Awaitable[Response]:
         """Return the handler's result, or raise its `RequestError`, or `PeerUnavailableError`.
 
-        A cancellation also cancels the handler.
+        The callee's certificate must name `metro`, which defaults to this router's, because an
+        address can move to another metro. A cancellation also cancels the handler.
         """
-        return self._call_method(address, method, request, None)
+        return self._call_method(address, metro, method, request, None)
 
     def call_stream(
         self,
@@ -104,12 +110,19 @@ class Peers:
         method: StreamMethod[Request, Item, Response],
         request: Request,
         handle_item: Callable[[Item], None],
+        *,
+        metro: str | None = None,
     ) -> Awaitable[Response]:
         """Act as `call`. `handle_item` runs in the link's callback, so it must be quick."""
         decode_item = method.item_decoder.decode
         return self._call_method(
-            address, method, request, lambda payload: handle_item(decode_item(payload))
+            address, metro, method, request, lambda payload: handle_item(decode_item(payload))
         )
+
+    def is_other_metro(self, address: str, metro: str) -> bool:
+        """Return whether the open link to `address` has reached a router outside `metro`."""
+        caller = self._get_open_caller(address)
+        return caller is not None and caller.link.peer.metro != metro
 
     def has_link(self, address: str) -> bool:
         return self._get_open_caller(address) is not None
@@ -179,13 +192,15 @@ class Peers:
     async def _call_method(
         self,
         address: str,
+        metro: str | None,
         method: Method[Request, Response],
         request: Request,
         handle_item: Callable[[bytes], None] | None,
     ) -> Response:
         if not self._get_open_caller(address):
             await asyncio.shield(self._start_dial(address))
-        if not (caller := self._get_open_caller(address)):
+        caller = self._get_open_caller(address)
+        if not caller or caller.link.peer.metro != (metro or self._metro):
             raise PeerUnavailableError
         caller.awaited_since = caller.awaited_since or self._runtime.get_time()
         reply = await caller.call(method, encode_payload(request), handle_item)

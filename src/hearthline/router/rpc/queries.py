@@ -125,14 +125,19 @@ def build_continuation(
     )
 
 
-def send_query(peers: Peers, address: str, query: Query, sink: Sink | None) -> Awaitable[Answer]:
-    """Ask the router at `address`. The query's cursor advances with each relayed event."""
+def send_query(
+    peers: Peers, address: str, query: Query, sink: Sink | None, metro: str | None = None
+) -> Awaitable[Answer]:
+    """Ask the router at `address`, which must be of `metro`, or by default of this metro.
+
+    The query's cursor advances with each relayed event.
+    """
 
     def write_events(relayed: RelayedEvents) -> None:
         if sink and query.cursor:
             relayed.write_to(query.cursor, sink)
 
-    return peers.call_stream(address, QUERY, query, write_events)
+    return peers.call_stream(address, QUERY, query, write_events, metro=metro)
 
 
 def serve_queries(

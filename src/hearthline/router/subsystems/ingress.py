@@ -50,6 +50,7 @@ class Ingress:
         )
         self.metros = metros = RemoteMetros(metro, runtime, storage.membership, peers, get_routing)
         metros.needs_forwarding = capacity.readiness.needs_forwarding
+        storage.objects.fetch_other_identities = metros.fetch_store_identities
         capacity.catalogue.list_remote_models = metros.list_models
         self.resolver = Resolver(
             metro,
@@ -92,7 +93,15 @@ class Ingress:
         self.local_submitter = local = LocalSubmitter(
             dependencies, requests, reader, capacity.catalogue, repeats
         )
-        owner = Owner(metro, dependencies, tenants, peers, local, reader)
+        owner = Owner(
+            metro,
+            dependencies,
+            tenants,
+            peers,
+            local,
+            reader,
+            lambda: storage.objects.found_identity,
+        )
         forwarder = Forwarder(metro, dependencies, get_routing, metros, reader, owner)
         quotas = Quotas(tenants, storage.registry)
         coordinator = Coordinator(

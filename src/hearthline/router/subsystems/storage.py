@@ -53,6 +53,7 @@ class Storage:
                 config.router_id,
                 config.journal.state_directory or config.credentials_directory,
                 credentials,
+                has_default_retention=config.journal.retention_s is None,
             )
         )
         self.membership = membership = Membership(

@@ -225,7 +225,8 @@ class SimulatedLink:
         if self._is_open:
             self._is_open = False
             del self.owner.links[self]
-            self.owner.process.call_soon(self._handler.handle_close, reason)
+            # `create_handler` may close the link before it has returned the handler.
+            self.owner.process.call_soon(lambda: self._handler.handle_close(reason))
 
     def finish_handshake(self, listener: "_Listener") -> None:
         self._channel.transmit(0, self.remote.open, listener.create_handler)

@@ -1,0 +1,105 @@
+"""A key runs once with a standby metro, and whatever a metro that is not its voter does."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from hearthline.archive.encoding import encode_object
+from hearthline.claims.homes import HOMES_PATH, HomeSet
+from hearthline.claims.records import hash_idempotency_key
+from hearthline.registry.routing import Route
+from hearthline.router.claims.voting import KeyAddress
+from tests.support.expected_failures import expect_failure
+from tests.support.journal_simulation import call_router
+from tests.support.simulation.keys import REQUESTS, Fleet
+
+
+def test_standby_metro_knows_the_keys_of_the_lost_one():
+    """K1204."""
+    fleet = Fleet(2, listed_count=0)
+
+    async def run_steps():
+        await fleet.send_all_to("east")
+        await fleet.submit_new()
+        await fleet.kill("east")
+        await fleet.set_weights(lost_metros=("east",), east=0.0, north=1.0)
+        assert set(await fleet.submit(metro="north")) == {"request_expired"}
+
+    fleet.run(run_steps)
+
+
+def test_another_metro_cannot_withdraw_the_claim_of_a_request_that_has_won():
+    """K810."""
+    fleet = Fleet(4)
+
+    async def run_steps():
+        await fleet.send_all_to("east")
+        request_ids = await fleet.submit_new()
+        for request, request_id in zip(REQUESTS, request_ids, strict=True):
+            key = KeyAddress(hash_idempotency_key("tenant", request.label), "tenant", Route())
+            voting = fleet.cluster.routers["north-router-0"].router.ingress._voting
+            withdrawal = voting.withdraw_claims(key, None, (request_id,))
+            await call_router(fleet.cluster, "north-router-0", lambda _, call=withdrawal: call)
+        await fleet.kill("north")
+        assert await fleet.submit() == request_ids
+
+    fleet.run(run_steps)
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"salt": b"forged"},
+        {"sets": {99: HomeSet(("north",))}, "routing_version": 99},
+        {"sets": {99: HomeSet(("north",))}, "first_cluster_ids": {"north": 1}},
+    ],
+    ids=["salt", "table", "journals"],
+)
+def test_forged_list_of_voters_hides_no_claim(fields):
+    """K810."""
+    fleet = Fleet(3)
+
+    async def run_steps():
+        homes, database = fleet.get_homes(), fleet.cluster.object_service.database
+        await fleet.kill("north")
+        data = encode_object(replace(homes, **fields))
+        database.write_object(HOMES_PATH, data, database.objects[HOMES_PATH].version)
+        for _ in range(100):
+            await asyncio.sleep(0.1)
+            assert fleet.get_homes().salt == homes.salt
+            assert homes.sets[homes.version] in fleet.get_homes().sets.values()
+
+    fleet.run(run_steps)
+
+
+@expect_failure("K1600: a metro that was down never gets the copies of that time")
+def test_standby_metro_knows_the_keys_from_its_own_outage():
+    fleet = Fleet(2, listed_count=0)
+
+    async def run_steps():
+        await fleet.send_all_to("east")
+        await fleet.kill("north")
+        await fleet.submit_new(REQUESTS[:2])
+        fleet.cluster.routers["north-router-0"].start()
+        await asyncio.sleep(30)
+        await fleet.kill("east")
+        await fleet.set_weights(lost_metros=("east",), east=0.0, north=1.0)
+        assert set(await fleet.submit(REQUESTS[:2], "north")) == {"request_expired"}
+
+    fleet.run(run_steps)
+
+
+@expect_failure("K810: any metro can add voters to `claims/homes`")
+def test_forged_list_of_voters_fails_no_key():
+    fleet = Fleet(3)
+
+    async def run_steps():
+        homes, database = fleet.get_homes(), fleet.cluster.object_service.database
+        await fleet.kill("north")
+        data = encode_object(replace(homes, sets={99: HomeSet(("north",))}))
+        database.write_object(HOMES_PATH, data, database.objects[HOMES_PATH].version)
+        await asyncio.sleep(10)
+        await fleet.submit_new(REQUESTS[:2])
+
+    fleet.run(run_steps)
