@@ -72,6 +72,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The clock of router {{ $labels.instance }} is over 10 s from that of Prometheus"}
 
+      - alert: JobOverdue
+        expr: max by (metro, name) (hearthline_job_age_seconds > hearthline_job_max_age_seconds)
+        labels: {severity: warning}
+        annotations: {summary: "The background job {{ $labels.name }} in {{ $labels.metro }} has an overdue item"}
+
       - alert: ArchiveBehind
         expr: max by (metro) (hearthline_archive_lag_seconds) > 120
         labels: {severity: critical}

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from hearthline.archive import janitor
 from hearthline.archive.archive import Archive
+from hearthline.archive.encoding import DamagedObjectError
 from hearthline.archive.usage import UsageExport
 from hearthline.billing.usage import BillingCondition, Delivery, PayableWork
 from hearthline.journal import archiver as archiver_module
@@ -393,7 +394,7 @@ async def test_index_that_cannot_be_written_counts_as_lag_and_removes_nothing():
     request_ids.append(await metro.add_outcome())
     for duration_s in (40, 200, 1):
         await metro.add_outcome()
-        with pytest.raises(ObjectStoreUnavailableError, match="manifest is damaged"):
+        with pytest.raises(DamagedObjectError, match="manifest is damaged"):
             await metro.run_maintenance(duration_s)
     await metro.clean_stores(metro.client)
     assert (await read_journal_view(metro.client)).archive_lag_s > 200
@@ -458,7 +459,7 @@ async def test_object_store_that_was_rolled_back_is_refused():
     await metro.run_maintenance(0)
     metro.objects.delete_object(max(each for each in metro.objects.objects if each[:4] == "log/"))
     metro.recover_journal(metro.back_up_journal())
-    with pytest.raises(ObjectStoreUnavailableError, match="never be rolled back"):
+    with pytest.raises(DamagedObjectError, match="never be rolled back"):
         await metro.run_maintenance(0)
 
 

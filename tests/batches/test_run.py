@@ -115,7 +115,7 @@ class World:
 
     async def run_cleaner(self):
         for _ in range(2):
-            await BatchCleaner(self.store, None).run_checks()
+            await BatchCleaner(self.store).run_checks()
 
     def list_paths(self, directory=""):
         return [

@@ -32,6 +32,7 @@ CASES = {
     "JournalNearQuota": {"journal_used_bytes": (75, 70), "journal_quota_bytes": (100, 100)},
     "JournalValueCorrupt": {"journal_corrupt_values": (1, 0)},
     "ClockSkew": {"wall_time_seconds": ("15+60", "5+60")},
+    "JobOverdue": {"job_age_seconds": (130, 110), "job_max_age_seconds": (120, 120)},
     "ArchiveBehind": {"archive_lag_seconds": (130, 110)},
     "UsageNotExported": {"usage_unexported_age_seconds": (4000, 3000)},
     "SlowFirstTokens, all above 800 ms": {

@@ -97,7 +97,7 @@ def test_router_applies_a_revocation_before_it_serves_again():
 def test_outcomes_expire_although_another_step_always_fails(monkeypatch):
     """An unexpected exception in the journal's maintenance ends no router."""
     monkeypatch.setattr(journal_maintenance, "expire_texts", Mock(side_effect=ValueError))
-    monkeypatch.setattr(journal_maintenance, "_logger", logger := Mock(), raising=False)
+    monkeypatch.setattr("hearthline.jobs._logger", logger := Mock())
     cluster = create_cluster(journal=Journal(retention_s=8, stored_retention_s=8))
     router_id = next(iter(cluster.routers))
 
@@ -107,4 +107,4 @@ def test_outcomes_expire_although_another_step_always_fails(monkeypatch):
         assert await fetch_result(cluster, router_id, request_id) == "request_expired"
 
     run_script(cluster, check_expiry)
-    assert logger.exception.called
+    assert logger.error.called

@@ -6,7 +6,7 @@ from typing import TypeVar
 import msgspec
 import zstandard
 
-from hearthline.objects.interface import ObjectStoreUnavailableError
+from hearthline.storage_errors import DamagedDataError
 
 _MAX_DECODED_BYTES = 256 << 20
 _compressor = zstandard.ZstdCompressor(level=1, write_checksum=True)
@@ -16,8 +16,8 @@ _T = TypeVar("_T")
 _logger = logging.getLogger(__name__)
 
 
-class DamagedObjectError(ObjectStoreUnavailableError):
-    """An object is absent or cannot be decoded. Like an outage, that never gives an answer."""
+class DamagedObjectError(DamagedDataError):
+    """An object that must exist is absent, or cannot be decoded."""
 
 
 def encode_object(value: object) -> bytes:

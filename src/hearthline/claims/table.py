@@ -12,7 +12,8 @@ from hearthline.claims.records import RUN_MARGIN_S, Claim, StoredClaim, Vote
 from hearthline.journal.clock import decode_reading
 from hearthline.journal.requests import ClaimWrite
 from hearthline.journal.state import JournalState
-from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableError
+from hearthline.objects.interface import ObjectStore
+from hearthline.storage_errors import StorageError
 from hearthline.store import keys
 from hearthline.store.corruption import decode_entry
 from hearthline.store.interface import (
@@ -24,7 +25,7 @@ from hearthline.store.interface import (
     StoreUnavailableError,
     Transaction,
 )
-from hearthline.store.values import CorruptValueError, Stored, encode_value
+from hearthline.store.values import Stored, encode_value
 
 _MAX_CACHED_LOOKUPS = 256
 
@@ -130,7 +131,7 @@ def decode_journal_time(result: Result) -> float:
     A router's own copy is stale after an outage.
     """
     if not (reading := decode_reading(result.find_entry(keys.CLOCK))):
-        raise CorruptValueError("the journal's clock is corrupt")
+        raise StoreUnavailableError("the journal's clock is corrupt")
     return reading.time_s
 
 
@@ -275,7 +276,7 @@ class ClaimTable:
             try:
                 claim_archive = archive.ClaimArchive.open(self._objects, result)
                 claims = await claim_archive.find_claims(digest, time_s)
-            except ObjectStoreUnavailableError as error:
+            except StorageError as error:
                 raise UnreadableClaimError(str(error)) from error
             if len(cache) >= _MAX_CACHED_LOOKUPS:
                 del cache[next(iter(cache))]

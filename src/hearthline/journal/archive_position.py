@@ -11,9 +11,9 @@ from hearthline.journal.queue import Transactor
 from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableError
 from hearthline.store import keys
 from hearthline.store.corruption import decode_entry
-from hearthline.store.interface import Result, Store, Transaction
+from hearthline.store.interface import Result, Store, StoreUnavailableError, Transaction
 from hearthline.store.scans import has_any_request
-from hearthline.store.values import CorruptValueError, Stored
+from hearthline.store.values import Stored
 
 VIEW_KEYS = keys.ARCHIVE_POSITION, keys.CLOCK, keys.GENERATION, keys.MIGRATION
 
@@ -92,7 +92,7 @@ async def read_journal_view(store: Transactor) -> JournalView:
 def decode_journal_view(result: Result) -> JournalView:
     """Decode `result`, which has read `VIEW_KEYS`."""
     if not (clock := decode_reading(result.find_entry(keys.CLOCK))):
-        raise CorruptValueError("journal time is corrupt, and is being repaired")
+        raise StoreUnavailableError("journal time is corrupt, and is being repaired")
     entry = result.find_entry(keys.ARCHIVE_POSITION)
     return JournalView(
         result.cluster_id,

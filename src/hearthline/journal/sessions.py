@@ -53,6 +53,10 @@ _logger = logging.getLogger(__name__)
 class Member(Stored, frozen=True):
     router_id: str
     link_address: str
+    has_objects: bool | None = None
+    """Whether the router can use the object store, if it has said so."""
+    has_yielded: bool = False
+    """Whether it leaves the first member's work to a router that has the object store."""
 
 
 class Membership:
@@ -85,7 +89,8 @@ class Membership:
         """The last `ForeignJournalError` that was logged."""
         self._store = store
         self._runtime = runtime
-        self._member = member
+        self.member = member
+        """What the next heartbeat publishes."""
         self._handle_session_end = handle_session_end
         self._handle_member_change = handle_member_change
         self._next_session_id = self._create_session_id()
@@ -108,9 +113,16 @@ class Membership:
         return self._runtime.get_time() - self.journal_state.registry_read_at < SESSION_TIMEOUT_S
 
     @property
+    def first_session_id(self) -> str:
+        """The session that runs the metro's jobs: the first by ID, unless that one has yielded."""
+        first_id = next(iter(self.members), "")
+        if first_id and self.members[first_id].has_yielded:
+            return next((key for key, each in self.members.items() if each.has_objects), first_id)
+        return first_id
+
+    @property
     def is_first_member(self) -> bool:
-        """Whether this session sorts first, which assigns it the journal's maintenance."""
-        return self.session_id == next(iter(self.members), "")
+        return self.session_id == self.first_session_id
 
     def list_watchers(self) -> list[str]:
         """Return the sessions that notice a dead router first, and share its requests."""
@@ -147,7 +159,7 @@ class Membership:
 
     async def announce_takeover(self) -> None:
         """Have every router check that it still owns its requests."""
-        puts = [(keys.TAKEOVER, encode_value(self._member))]
+        puts = [(keys.TAKEOVER, encode_value(self.member))]
         with contextlib.suppress(StoreUnavailableError):
             await self._store.transact(Transaction(puts=puts, is_quota_exempt=True))
 
@@ -164,7 +176,7 @@ class Membership:
         result = await self._store.transact(
             Transaction(
                 conditions=[(key, PRESENT)] if known_id else [],
-                puts=[(key, encode_value(self._member))],
+                puts=[(key, encode_value(self.member))],
                 reads=[*_HEARTBEAT_KEYS, _SESSIONS] if should_read else _HEARTBEAT_KEYS,
                 max_delay_s=BATCH_DELAY_S,
                 is_quota_exempt=True,
@@ -228,7 +240,7 @@ class Membership:
                 _logger.warning("ended a silent session", extra={"session": repr(key)})
 
     def _create_session_id(self) -> str:
-        return f"{self._member.router_id}.{self._runtime.generate_secret(8).hex()}"
+        return f"{self.member.router_id}.{self._runtime.generate_secret(8).hex()}"
 
     def _drop_session(self) -> None:
         self.session_id, self.renewed_at = None, -math.inf

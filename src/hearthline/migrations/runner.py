@@ -17,7 +17,7 @@ from hearthline.config import ConfigError
 from hearthline.migrations import fence, journal, origin
 from hearthline.migrations.migration import FORMAT_KEY, Migration, MigrationConflictError
 from hearthline.migrations.outcomes import OutcomeConverter
-from hearthline.objects.interface import ObjectStoreUnavailableError
+from hearthline.storage_errors import StorageError
 from hearthline.store import keys
 from hearthline.store.commit_queue import TRANSACTION_TIMEOUT_S
 from hearthline.store.corruption import decode_entry
@@ -98,7 +98,7 @@ class MigratedStore:
             try:
                 self._needs_check.clear()
                 await self._update_format()
-            except (StoreUnavailableError, ObjectStoreUnavailableError) as error:
+            except StorageError as error:
                 self._set_refusal(error)
             if self._cluster_id is None or self._converter:
                 await asyncio.sleep(self._migration.runtime.add_jitter(_RETRY_INTERVAL_S))

@@ -8,6 +8,7 @@ import asyncio
 import logging
 import math
 from collections.abc import Awaitable, Callable
+from typing import TypeVar, TypeVarTuple
 
 from hearthline.objects.atomicity import check_atomicity
 from hearthline.objects.interface import (
@@ -18,8 +19,9 @@ from hearthline.objects.interface import (
     StoredObject,
 )
 from hearthline.runtime import Runtime
+from hearthline.storage_errors import StorageError
 from hearthline.store import keys
-from hearthline.store.interface import ABSENT, Store, StoreUnavailableError, Transaction
+from hearthline.store.interface import ABSENT, Store, Transaction
 from hearthline.store.values import decode_value, encode_value
 
 IDENTITY_PATH = "identity"
@@ -28,6 +30,8 @@ VERIFICATION_INTERVAL_S = 10.0
 _RETRY_INTERVAL_S = 0.5
 _IDENTITY_BYTES = 16
 
+_Arguments = TypeVarTuple("_Arguments")
+_T = TypeVar("_T")
 _logger = logging.getLogger(__name__)
 
 
@@ -52,6 +56,7 @@ class VerifiedObjectStore(ObjectStore):
         """Returns the identity of the store of each other metro that answers."""
         self.found_identity = b""
         """What the store had at the last comparison, also if the journal has not recorded it."""
+        self.failure_count = 0
         self._objects = objects
         self._journal = journal
         self._runtime = runtime
@@ -63,26 +68,31 @@ class VerifiedObjectStore(ObjectStore):
         self._verification_due_at = -math.inf
 
     async def write_object(self, path: str, data: bytes, version: str | None) -> bool:
-        await self._require_identity()
-        return await self._objects.write_object(path, data, version)
+        return await self._call(self._objects.write_object, path, data, version)
 
     async def get_object(self, path: str) -> StoredObject | None:
-        await self._require_identity()
-        return await self._objects.get_object(path)
+        return await self._call(self._objects.get_object, path)
 
     async def get_range(self, path: str, start: int, end: int) -> bytes | None:
-        await self._require_identity()
-        return await self._objects.get_range(path, start, end)
+        return await self._call(self._objects.get_range, path, start, end)
 
     async def list_objects(
         self, directory: str, after: str = "", limit: int = MAX_LIST_COUNT
     ) -> list[ObjectInfo]:
-        await self._require_identity()
-        return await self._objects.list_objects(directory, after, limit)
+        return await self._call(self._objects.list_objects, directory, after, limit)
 
     async def delete_object(self, path: str) -> None:
-        await self._require_identity()
-        await self._objects.delete_object(path)
+        await self._call(self._objects.delete_object, path)
+
+    async def _call(
+        self, method: Callable[[*_Arguments], Awaitable[_T]], *arguments: *_Arguments
+    ) -> _T:
+        try:
+            await self._require_identity()
+            return await method(*arguments)
+        except ObjectStoreUnavailableError:
+            self.failure_count += 1
+            raise
 
     async def _require_identity(self) -> None:
         if not self._verification and self._runtime.get_time() >= self._verification_due_at:
@@ -96,7 +106,7 @@ class VerifiedObjectStore(ObjectStore):
         try:
             await self._verify_identity()
             self._refusal = self._logged_error_type = None
-        except (ObjectStoreUnavailableError, StoreUnavailableError) as error:
+        except StorageError as error:
             # An outage does not undo an earlier verification.
             if self._refusal or isinstance(error, WrongStoreError):
                 self._refusal = f"the object store cannot be used: {error}"

@@ -8,13 +8,15 @@ import abc
 import re
 from typing import NamedTuple
 
+from hearthline.storage_errors import OutageError
+
 MAX_OBJECT_BYTES = 64 << 20
 MAX_LIST_COUNT = 1000
 
 _PATH = re.compile(r"(?!(.*/)?\.\.?(/|$))[\w.=-]{1,200}(/[\w.=-]{1,200}){0,8}", re.ASCII)
 
 
-class ObjectStoreUnavailableError(Exception):
+class ObjectStoreUnavailableError(OutageError):
     """The call has no result. A write may have been applied, and may still be applied later."""
 
 

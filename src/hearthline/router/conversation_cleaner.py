@@ -1,10 +1,7 @@
 """Erases the conversations of deleted tenants. Everything else that a tenant stores expires."""
 
-import asyncio
-
 from hearthline.archive.conversation_objects import ConversationObjects
-from hearthline.journal.sessions import Membership
-from hearthline.router.maintenance import contain_errors
+from hearthline.jobs import JobRunner, process_items
 from hearthline.router.registry.follower import RegistryFollower
 from hearthline.runtime import Runtime
 
@@ -16,33 +13,26 @@ _INTERVAL_S = 15.0
 
 class ConversationCleaner:
     def __init__(
-        self,
-        runtime: Runtime,
-        membership: Membership,
-        registry: RegistryFollower,
-        objects: ConversationObjects,
+        self, runtime: Runtime, registry: RegistryFollower, objects: ConversationObjects
     ) -> None:
         self._get_time = runtime.get_time
-        self._membership = membership
         self._registry = registry
         self._objects = objects
         self._erased_tenants: set[str] = set()
+        self._repeat_at = runtime.get_time() + REPEAT_INTERVAL_S
 
-    async def run(self) -> None:
-        repeat_at = self._get_time() + REPEAT_INTERVAL_S
-        while True:
-            await asyncio.sleep(_INTERVAL_S)
-            if self._get_time() >= repeat_at:
-                repeat_at = self._get_time() + REPEAT_INTERVAL_S
-                self._erased_tenants.clear()
-            if self._membership.is_first_member:
-                with contain_errors():
-                    await self._erase_tenants()
+    async def run(self, jobs: JobRunner) -> None:
+        await jobs.run_job("deleted_tenants", self._erase_tenants, _INTERVAL_S)
 
     async def _erase_tenants(self) -> None:
+        if self._get_time() >= self._repeat_at:
+            self._repeat_at = self._get_time() + REPEAT_INTERVAL_S
+            self._erased_tenants.clear()
         deleted_tenants = self._registry.current.deleted_tenants
-        if len(deleted_tenants) == len(self._erased_tenants):
-            return
-        for tenant in [each for each in deleted_tenants if each not in self._erased_tenants]:
-            await self._objects.erase_tenant(tenant)
-            self._erased_tenants.add(tenant)
+        if len(deleted_tenants) != len(self._erased_tenants):
+            tenants = [each for each in deleted_tenants if each not in self._erased_tenants]
+            await process_items(tenants, self._erase_tenant, concurrency=4)
+
+    async def _erase_tenant(self, tenant: str) -> None:
+        await self._objects.erase_tenant(tenant)
+        self._erased_tenants.add(tenant)

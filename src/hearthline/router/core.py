@@ -14,7 +14,7 @@ from hearthline.router.admission.readiness import RouterPhase
 from hearthline.router.config import RouterConfig
 from hearthline.router.fleet.fleet import SessionReports
 from hearthline.router.fleet.node_link import TICK_INTERVAL_S
-from hearthline.router.metrics import Metrics
+from hearthline.router.metrics import JobCollector, Metrics
 from hearthline.router.placement.placer import Placer
 from hearthline.router.registry.files import build_seeds
 from hearthline.router.rpc.peers import send_counters_to_successors
@@ -62,11 +62,13 @@ class Router:
         self.ingress = ingress = Ingress(
             storage, capacity, execution, lambda: [each.name for each in self.config.metros]
         )
+        self.metrics.registry.register(JobCollector(storage.jobs))
         storage.member_listeners.append(self._publish_directory)
         # The components that the ports and the simulator use.
         self.store, self.objects, self.journal = storage.store, storage.objects, storage.journal
         self.membership, self.peers = storage.membership, storage.peers
         self.registry, self.tenants = storage.registry, storage.tenants
+        self.jobs = storage.jobs
         self.get_routing = storage.get_routing
         self.fleet, self.homes, self.placer = capacity.fleet, capacity.homes, capacity.placer
         self.catalogue, self.auditor = capacity.catalogue, capacity.auditor

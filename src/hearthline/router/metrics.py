@@ -5,10 +5,11 @@ import enum
 from collections.abc import Iterator
 
 from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, Metric
-from prometheus_client.core import CounterMetricFamily
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 from prometheus_client.registry import Collector
 
 from hearthline.billing.usage import UsageRecord
+from hearthline.jobs import JobRunner
 from hearthline.protocol.errors import Failure
 
 MAX_TENANT_MODEL_PAIRS = 500
@@ -91,6 +92,34 @@ class TenantCounts(Collector):
                 for value in counts.keys() & values:
                     family.add_metric([*pair, value], counts[value])
             yield family
+
+
+class JobCollector(Collector):
+    def __init__(self, jobs: JobRunner) -> None:
+        self._jobs = jobs
+
+    def collect(self) -> Iterator[Metric]:
+        ages = GaugeMetricFamily(
+            "hearthline_job_age_seconds",
+            "How long the oldest item of a background job may have waited.",
+            labels=["name"],
+        )
+        max_ages = GaugeMetricFamily(
+            "hearthline_job_max_age_seconds",
+            "The age from which a background job is overdue.",
+            labels=["name"],
+        )
+        failures = CounterMetricFamily(
+            "hearthline_job_failures",
+            "Failed passes and items of a background job.",
+            labels=["name", "cause"],
+        )
+        for name, status in self._jobs.statuses.items():
+            ages.add_metric([name], status.measure_age_s())
+            max_ages.add_metric([name], status.max_age_s)
+            for cause, count in status.failure_counts.items():
+                failures.add_metric([name, cause], count)
+        yield from (ages, max_ages, failures)
 
 
 class Metrics:

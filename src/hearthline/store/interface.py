@@ -9,6 +9,8 @@ from typing import Protocol
 
 import msgspec
 
+from hearthline.storage_errors import OutageError
+
 MAX_TRANSACTION_OPERATIONS = 2048
 """Limit on each of the conditions, the writes (puts and deletes) and the reads."""
 
@@ -33,7 +35,7 @@ PRESENT = -1
 """The revision in a condition that the key exists, at any revision."""
 
 
-class StoreUnavailableError(Exception):
+class StoreUnavailableError(OutageError):
     """No answer came in time. A transaction may have committed, and may still commit later."""
 
 

@@ -9,7 +9,7 @@ from typing import TypeVar
 import msgspec
 import zstandard
 
-from hearthline.store.interface import StoreUnavailableError
+from hearthline.storage_errors import DamagedDataError
 
 _MAX_DECODED_BYTES = 1 << 30
 _VERSION = 1
@@ -32,8 +32,8 @@ _decompressor = zstandard.ZstdDecompressor()
 _T = TypeVar("_T")
 
 
-class CorruptValueError(StoreUnavailableError):
-    """A value cannot be decoded. By default that fails one call, like an outage, and no loop."""
+class CorruptValueError(DamagedDataError):
+    """A value cannot be decoded."""
 
 
 class Stored(msgspec.Struct, frozen=True, omit_defaults=True):

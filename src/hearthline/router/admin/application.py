@@ -27,6 +27,7 @@ from hearthline.router.admin.views import Views
 from hearthline.router.audit.auditor import AuditCollector
 from hearthline.router.core import Router
 from hearthline.router.rpc.methods import PeerUnavailableError
+from hearthline.storage_errors import DamagedDataError
 from hearthline.store.interface import StoreUnavailableError
 
 _MAX_SEARCH_LENGTH = 200
@@ -212,6 +213,8 @@ async def convert_errors(request: web.Request, handler: Handler) -> web.StreamRe
         raise web.HTTPConflict(text=str(error)) from error
     except StoreUnavailableError as error:
         raise web.HTTPServiceUnavailable(text=f"the journal is unavailable: {error}") from error
+    except DamagedDataError as error:
+        raise web.HTTPServiceUnavailable(text=str(error)) from error
     except ObjectStoreUnavailableError as error:
         raise web.HTTPServiceUnavailable(
             text=f"the object store is unavailable: {error}"

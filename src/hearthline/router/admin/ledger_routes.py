@@ -10,7 +10,6 @@ from aiohttp import web
 from hearthline.billing.totals import HOUR_S
 from hearthline.ledger.pay import MonthName, TermsChange, build_statements
 from hearthline.ledger.records import TICKS_PER_S, Counts, format_month, sum_labels
-from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.protocol.home_calls import MAX_LOG_TEXT_LENGTH, LogQuery, LogRecord
 from hearthline.router.admin.access import check_scope, describe_caller
 from hearthline.router.admin.monitor import Monitor, escape_text
@@ -30,7 +29,7 @@ from hearthline.router.fleet.node_link import Gpu
 from hearthline.router.ledger.home_calls import HomeCallError, HomeCalls
 from hearthline.router.ledger.recent import MAX_WINDOW_S, HomeStatistics
 from hearthline.router.ledger.service import LedgerService
-from hearthline.store.interface import StoreUnavailableError
+from hearthline.storage_errors import StorageError
 
 _HOURS_TIMEOUT_S = 5.0
 _T = TypeVar("_T")
@@ -92,7 +91,7 @@ class LedgerRoutes:
                 hours = range(end_hour - query.hours, end_hour)
                 totals = await store.read_home_hours(home.node_id, hours)
             details.hours = [_describe_hour(*key, totals[key]) for key in sorted(totals)]
-        except (ObjectStoreUnavailableError, StoreUnavailableError, TimeoutError) as error:
+        except (StorageError, TimeoutError) as error:
             details.ledger_error = str(error) or f"no answer within {_HOURS_TIMEOUT_S:g} s"
         return _create_response(details)
 

@@ -11,7 +11,6 @@ from prometheus_client.registry import Collector
 
 from hearthline.archive.usage import UsageBacklog
 from hearthline.journal.archive_position import open_usage_export, read_journal_view
-from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.protocol.messages import SlotLimit
 from hearthline.protocol.pki.authority import read_certificate
 from hearthline.router.admin.schema import (
@@ -25,6 +24,7 @@ from hearthline.router.core import Router
 from hearthline.router.fleet.homes import HomeState
 from hearthline.router.fleet.node_link import NodeLink
 from hearthline.runtime import get_release
+from hearthline.storage_errors import StorageError
 from hearthline.store.corruption import count_corrupt_values
 from hearthline.store.interface import StoreUnavailableError
 
@@ -94,7 +94,7 @@ class Monitor(Collector):
             return self._journal_usage
 
     async def _read_backlog(self) -> None:
-        with contextlib.suppress(StoreUnavailableError, ObjectStoreUnavailableError):
+        with contextlib.suppress(StorageError):
             export, view = await open_usage_export(self._router.store, self._router.objects)
             self._backlog = await export.measure_backlog(
                 view.require_position().next_number, view.convert_to_archive_time(view.time_s)

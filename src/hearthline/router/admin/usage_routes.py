@@ -12,7 +12,7 @@ from hearthline.archive.totals import Totals
 from hearthline.archive.usage import UsageReader
 from hearthline.billing.totals import HOUR_S
 from hearthline.journal.archive_position import open_archive, open_usage_export, read_journal_view
-from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableError
+from hearthline.objects.interface import ObjectStore
 from hearthline.router.admin.schema import (
     MAX_USAGE_PAGE_RECORDS,
     Acknowledgement,
@@ -20,6 +20,7 @@ from hearthline.router.admin.schema import (
     UsagePage,
 )
 from hearthline.runtime import Runtime
+from hearthline.storage_errors import StorageError
 from hearthline.store.interface import Store
 
 _MAX_PAGE_DURATION_S = 2.0
@@ -71,7 +72,7 @@ def list_usage_routes(
                     break
                 records = await reader.read_records()
             await response.write_eof(b"]," + _encode_page_end(reader, metro))
-        except (ObjectStoreUnavailableError, ConnectionError):
+        except (StorageError, ConnectionError):
             if request.transport:  # After the status, only a truncated body reports an error.
                 request.transport.abort()
         return response

@@ -18,7 +18,6 @@ from hearthline.billing.totals import HOUR_S
 from hearthline.journal.checked_store import CheckedStore
 from hearthline.journal.stores import get_witness
 from hearthline.ledger.records import format_month
-from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.router.admin import summaries
 from hearthline.router.admin.clean_share import (
     HISTORY_HOURS,
@@ -43,6 +42,7 @@ from hearthline.router.core import Router
 from hearthline.router.ledger.service import LedgerService
 from hearthline.router.rpc.methods import Method, PeerUnavailableError
 from hearthline.runtime import get_release
+from hearthline.storage_errors import StorageError
 from hearthline.store.interface import StoreUnavailableError
 from hearthline.store.witness.messages import Phase
 
@@ -190,7 +190,7 @@ class Views:
 
     async def describe_clean_history(self, metro: str) -> CleanHistory:
         async def fetch_streams(name: str) -> StreamsByHour | None:
-            with contextlib.suppress(StoreUnavailableError, ObjectStoreUnavailableError):
+            with contextlib.suppress(StorageError):
                 # A hedged call would start a second merge.
                 timeout_s = _ROUTER_TIMEOUT_S if name == self._metro else _HEDGE_DELAY_S / 2
                 query = _GetStreams(name, timeout_s)
@@ -343,7 +343,7 @@ class Views:
         self, method: Method[_Query, _T], handler: Callable[[_Query], Awaitable[_T]]
     ) -> None:
         async def answer_peer(query: _Query) -> _T:
-            with contextlib.suppress(StoreUnavailableError, ObjectStoreUnavailableError):
+            with contextlib.suppress(StorageError):
                 if query.metro == self._metro:
                     return await handler(query)
             raise PeerUnavailableError

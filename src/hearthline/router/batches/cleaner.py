@@ -1,37 +1,22 @@
 """Deletes expired files and batches, and erases the data that no file or batch refers to."""
 
-import asyncio
 from collections import defaultdict
 
-from hearthline.journal.sessions import Membership
+from hearthline.jobs import JobRunner, process_items
 from hearthline.router.batches import ids
 from hearthline.router.batches.ids import FileKind
 from hearthline.router.batches.store import BatchStore, Check
-from hearthline.router.maintenance import contain_errors
 
 _INTERVAL_S = 10.0
-_STANDBY_INTERVAL_S = 60.0
-"""How often the other routers clean too, in case the first cannot reach the object store.
-
-Every step can be repeated.
-"""
 _MAX_GROUPED_CHECK_COUNT = 1000
 
 
 class BatchCleaner:
-    def __init__(self, store: BatchStore, membership: Membership) -> None:
+    def __init__(self, store: BatchStore) -> None:
         self._store = store
-        self._membership = membership
 
-    async def run(self) -> None:
-        membership, waited_s = self._membership, 0.0
-        while True:
-            await asyncio.sleep(delay_s := membership.get_poll_delay_s(_INTERVAL_S))
-            waited_s += delay_s
-            if membership.is_first_member or waited_s > _STANDBY_INTERVAL_S:
-                waited_s = 0.0
-                with contain_errors():
-                    await self.run_checks()
+    async def run(self, jobs: JobRunner) -> None:
+        await jobs.run_job("file_cleanup", self.run_checks, _INTERVAL_S)
 
     async def run_checks(self) -> None:
         checks: list[Check] = []
@@ -46,8 +31,9 @@ class BatchCleaner:
         checks_by_tenant = defaultdict[str, list[Check]](list)
         for check in checks:
             checks_by_tenant[check.tenant].append(check)
-        for tenant, tenant_checks in checks_by_tenant.items():
-            await self._run_tenant_checks(tenant, tenant_checks)
+        await process_items(
+            checks_by_tenant, lambda each: self._run_tenant_checks(each, checks_by_tenant[each])
+        )
 
     async def _run_tenant_checks(self, tenant: str, checks: list[Check]) -> None:
         """Run one tenant's due checks.

@@ -17,7 +17,6 @@ from hearthline.router.batches.runner import LineCodec, LineRunner
 from hearthline.router.batches.store import OUTAGE_ERRORS, BatchStore, QueuedBatch
 from hearthline.router.batches.window import LineMemory
 from hearthline.router.core import Router
-from hearthline.router.maintenance import contain_errors
 from hearthline.router.rendezvous import rank_by_hash
 from hearthline.router.rpc.methods import Method, PeerUnavailableError
 from hearthline.router.tenant_slots import TenantSlots
@@ -25,8 +24,6 @@ from hearthline.router.tenant_slots import TenantSlots
 _POLL_INTERVAL_S = 5.0
 _MIN_POLL_INTERVAL_S = 0.1
 _DRAIN_CHECK_INTERVAL_S = 0.25
-_STORE_TIMEOUT_S = 20.0
-"""A router that cannot list the queue for this long leaves its batches to one that can."""
 _MAX_VALIDATION_COUNT = 4
 """Each holds up to about 15 MiB."""
 
@@ -69,7 +66,7 @@ class Feeder:
         )
         self._runs: dict[str, BatchRun] = {}
         self._wakeup = asyncio.Event()
-        self._listed_at = router.runtime.get_time()
+        self._polled_at = router.runtime.get_time()
         router.peers.register_handler(_GET_REPORT, self._build_report)
         router.peers.register_handler(_WAKE, self._wake_batch)
         router.storage.member_listeners.append(self._wakeup.set)
@@ -92,18 +89,23 @@ class Feeder:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._watch_drain())
-            while True:
-                with contextlib.suppress(TimeoutError):
-                    timeout_s = self._router.membership.get_poll_delay_s(_POLL_INTERVAL_S)
-                    await asyncio.wait_for(self._wakeup.wait(), timeout_s)
-                self._wakeup.clear()
-                with contain_errors():
-                    await self._claim_batches()
-                await asyncio.sleep(_MIN_POLL_INTERVAL_S)
+            await self._router.jobs.run_job(
+                "batch_claims",
+                self._poll_queue,
+                _POLL_INTERVAL_S,
+                is_assigned=lambda: True,
+                wakeup=self._wakeup,
+            )
+
+    async def _poll_queue(self) -> None:
+        delay_s = self._polled_at + _MIN_POLL_INTERVAL_S - self._runtime.get_time()
+        await asyncio.sleep(max(0.0, delay_s))
+        self._polled_at = self._runtime.get_time()
+        await self._claim_batches()
 
     @property
     def _is_fit(self) -> bool:
-        has_store = self._runtime.get_time() - self._listed_at < _STORE_TIMEOUT_S
+        has_store = self._router.membership.member.has_objects is not False
         return has_store and not self._router.readiness.is_withdrawn
 
     async def _watch_drain(self) -> None:
@@ -120,7 +122,6 @@ class Feeder:
         if not self._router.membership.is_session_certain:
             return
         queue = await self._store.list_queue()
-        self._listed_at = self._runtime.get_time()
         if not (candidates := [each for each in queue if each.key not in self._runs]):
             return
         addresses = self._list_other_addresses()

@@ -104,7 +104,7 @@ class BatchService:
         )
 
     def list_loops(self) -> list[Loop]:
-        return [self._feeder.run(), BatchCleaner(self.store, self._router.membership).run()]
+        return [self._feeder.run(), BatchCleaner(self.store).run(self._router.jobs)]
 
     async def list_locations(
         self, list_keys: RoutedCall[KeyQuery, list[str]], caller: Caller, query: KeyQuery

@@ -22,7 +22,7 @@ from typing import NamedTuple, TypeVar
 from hearthline.archive.concurrency import map_concurrently
 from hearthline.journal.archive_position import read_journal_view
 from hearthline.journal.state import JournalState
-from hearthline.objects.interface import MAX_LIST_COUNT, ObjectStore, ObjectStoreUnavailableError
+from hearthline.objects.interface import MAX_LIST_COUNT, ObjectStore
 from hearthline.router.batches import ids
 from hearthline.router.batches.records import (
     PART_BYTES,
@@ -32,10 +32,11 @@ from hearthline.router.batches.records import (
     PartId,
     QueueEntry,
 )
+from hearthline.storage_errors import StorageError
 from hearthline.store.interface import Store, StoreUnavailableError
 from hearthline.store.values import decode_value, encode_value
 
-OUTAGE_ERRORS = (ObjectStoreUnavailableError, StoreUnavailableError)
+OUTAGE_ERRORS = (StorageError,)
 
 _CONCURRENT_PART_COUNT = 4
 _A = TypeVar("_A")

@@ -21,7 +21,7 @@ from hearthline.billing.buckets import (
 )
 from hearthline.journal.archive_position import open_archive
 from hearthline.journal.sessions import Membership
-from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableError
+from hearthline.objects.interface import ObjectStore
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.registry.key_proofs import KeyProof
 from hearthline.router import failures
@@ -30,7 +30,8 @@ from hearthline.router.metros.first_routers import FirstRouterMethod, FirstRoute
 from hearthline.router.rpc.methods import PeerUnavailableError
 from hearthline.router.tenant_slots import TenantSlots
 from hearthline.runtime import Runtime
-from hearthline.store.interface import Store, StoreUnavailableError
+from hearthline.storage_errors import StorageError
+from hearthline.store.interface import Store
 
 QUERY_TIMEOUT_S = 30.0
 
@@ -139,7 +140,7 @@ class Metering:
             async with self._query_slots.hold_slot(call.tenant):
                 first_minute = await Totals(meter.archive).read_start_time(MINUTE_S)
                 return _UsageAnswer(await meter.read_usage(call.tenant, call.query), first_minute)
-        except ObjectStoreUnavailableError:
+        except StorageError:
             raise RequestError(failures.ARCHIVE_UNAVAILABLE) from None
         except TooManyResultsError:
             raise RequestError(_TOO_MANY_RESULTS) from None
@@ -171,7 +172,7 @@ class Metering:
                         self._meter = UsageMeter(archive, runtime.get_wall_time)
                     await self._meter.refresh()
                     self._refreshed_at, self._has_failed = runtime.get_time(), False
-                except (StoreUnavailableError, ObjectStoreUnavailableError):
+                except StorageError:
                     self._has_failed = True
                 await asyncio.sleep(_REFRESH_INTERVAL_S)
         finally:

@@ -1,10 +1,9 @@
 """Keeps a metro's table of claims usable: its copy of the key homes, its recovery and its size."""
 
 import asyncio
-import contextlib
 import logging
 import math
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Callable, Collection
 
 from msgspec.structs import replace
 
@@ -14,14 +13,15 @@ from hearthline.claims.rebuild import ClaimRebuild
 from hearthline.claims.records import MAX_LIFETIME_S, RUN_MARGIN_S
 from hearthline.claims.sweep import SWEEP_DURATION_S, ClaimSweeper
 from hearthline.claims.table import ClaimTable, TableState, decode_journal_time
+from hearthline.jobs import JobRunner, process_items
 from hearthline.journal.archive_position import JournalView, read_journal_view
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.sessions import Membership
-from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableError
+from hearthline.objects.interface import ObjectStore
 from hearthline.registry.routing import Routing
 from hearthline.runtime import Runtime
 from hearthline.store import keys
-from hearthline.store.interface import Result, Store, StoreUnavailableError, Transaction
+from hearthline.store.interface import Result, Store, Transaction
 from hearthline.store.values import encode_value
 
 _CHECK_INTERVAL_S = 0.1
@@ -62,38 +62,43 @@ class ClaimMaintenance:
         self._list_known_metros = list_known_metros
         self._rebuild: ClaimRebuild | None = None
         self._next_settlement_at = -math.inf
+        self._sweep_step_s = SWEEP_DURATION_S / SLICE_COUNT
+        self._next_step = -SLICE_COUNT
         self._sweeper = ClaimSweeper(store, objects, runtime)
 
-    async def follow_homes(self) -> None:
-        get_time, synced_at, changed_at = self._runtime.get_time, -math.inf, -math.inf
+    async def follow_homes(self, jobs: JobRunner) -> None:
+        changed = asyncio.Event()
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._watch_changes(changed))
+            await jobs.run_job(
+                "key_homes",
+                self._sync_state,
+                _SYNC_INTERVAL_S,
+                is_assigned=lambda: self._membership.session_id,
+                wakeup=changed,
+            )
+
+    async def sweep_claims(self, jobs: JobRunner) -> None:
+        await jobs.run_job("claim_sweep", self._sweep_due_slices, self._sweep_step_s)
+
+    async def _watch_changes(self, changed: asyncio.Event) -> None:
+        get_time, changed_at = self._runtime.get_time, -math.inf
         seen: object = None
         while True:
             cluster_id = self._membership.journal_state.cluster_id
             if (current := (self._table.state, self._get_routing(), cluster_id)) != seen:
                 seen, changed_at = current, get_time()
-            is_changing = get_time() < changed_at + _CHANGE_DURATION_S
-            if self._membership.session_id and (
-                is_changing or get_time() >= synced_at + _SYNC_INTERVAL_S
-            ):
-                await _try_step(self._sync_state())
-                synced_at = get_time()
+            if get_time() < changed_at + _CHANGE_DURATION_S:
+                changed.set()
             await asyncio.sleep(_CHECK_INTERVAL_S)
 
-    async def sweep_claims(self) -> None:
-        """Sweep the slices in turn, until cancelled.
-
-        Journal time selects the slice, so that a new first member continues the sweep.
-        """
-        step_s, next_step = SWEEP_DURATION_S / SLICE_COUNT, None
-        while True:
-            await asyncio.sleep(step_s)
-            due_step = int(self._membership.journal_state.time_s / step_s)
-            if next_step is None or not 0 <= due_step - next_step < SLICE_COUNT:
-                next_step = due_step
-            while next_step < due_step and self._is_in_charge and self._is_table_complete:
-                await _try_step(self._sweeper.sweep_slice(next_step % SLICE_COUNT))
-                next_step += 1
-            next_step = due_step
+    async def _sweep_due_slices(self) -> None:
+        """Journal time selects the slices, so that a new first member continues the sweep."""
+        due_step = int(self._membership.journal_state.time_s / self._sweep_step_s)
+        start_step, self._next_step = self._next_step, due_step
+        if due_step - start_step < SLICE_COUNT and self._is_in_charge and self._is_table_complete:
+            slices = (step % SLICE_COUNT for step in range(start_step, due_step))
+            await process_items(slices, self._sweeper.sweep_slice, concurrency=1)
 
     @property
     def _is_in_charge(self) -> bool:
@@ -203,8 +208,3 @@ class ClaimMaintenance:
             )
         await self._rebuild.run(read.get_revision(keys.CLAIM_STATE))
         self._rebuild = None
-
-
-async def _try_step(step: Awaitable[None]) -> None:
-    with contextlib.suppress(StoreUnavailableError, ObjectStoreUnavailableError):
-        await step

@@ -14,7 +14,6 @@ from hearthline.claims.election import Election
 from hearthline.claims.records import Claim, Vote
 from hearthline.claims.table import ClaimSlot, ClaimTable, UnreadableClaimError
 from hearthline.journal.records import KeyStatus, Outcome
-from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.request_ids import parse_metro
 from hearthline.registry.routing import Route
@@ -25,6 +24,7 @@ from hearthline.router.metros.metros import RemoteMetros
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.rpc.methods import IncomingCall, Method, PeerUnavailableError, StreamMethod
 from hearthline.router.rpc.peers import Peers
+from hearthline.storage_errors import StorageError
 from hearthline.store.interface import StoreUnavailableError
 
 _MAX_ROUTER_COUNT = 3
@@ -268,10 +268,10 @@ class Voting:
             raise RequestError(failures.NOT_FOUND)
         try:
             found = await self._journal.read_request(request_id, "")
-        except ObjectStoreUnavailableError:
-            raise RequestError(failures.ARCHIVE_UNAVAILABLE) from None
         except StoreUnavailableError:
             raise RequestError(failures.JOURNAL_UNAVAILABLE) from None
+        except StorageError:
+            raise RequestError(failures.ARCHIVE_UNAVAILABLE) from None
         if isinstance(found, Outcome):
             return _RequestStatus(has_ended=True, key_status=found.key_status)
         return _RequestStatus(has_ended=found is None)

@@ -8,14 +8,13 @@ import msgspec
 
 from hearthline.ledger.pay import Schedule, build_statements
 from hearthline.ledger.records import Month, format_month, format_previous_month
-from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.home_calls import READ_EARNINGS, READ_LOGS, Earnings, LogPage, LogQuery
 from hearthline.protocol.peer_messages import Call, Reply
 from hearthline.router.core import Router
 from hearthline.router.fleet.node_link import NodeLink
 from hearthline.router.ledger.service import LedgerService
-from hearthline.store.interface import StoreUnavailableError
+from hearthline.storage_errors import StorageError
 
 _LOGS_TIMEOUT_S = 5.0
 _MAX_EARNINGS_AGE_S = 30.0
@@ -81,7 +80,7 @@ class HomeCalls:
             if runtime.get_time() < self._expires_at:
                 return
             self._snapshot, now = None, runtime.get_wall_time()
-            with contextlib.suppress(ObjectStoreUnavailableError, StoreUnavailableError):
+            with contextlib.suppress(StorageError):
                 store = await self._ledger.open_current_store(0)
                 names = format_previous_month(now), format_month(now)
                 months = {name: await store.read_month(name) for name in names}

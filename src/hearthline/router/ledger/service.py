@@ -22,7 +22,7 @@ from hearthline.router.ledger.availability import AvailabilityMonitor
 from hearthline.router.ledger.recent import HomeStatistics
 from hearthline.router.ledger.recorder import Recorder
 from hearthline.router.rpc.methods import IncomingCall, Method, PeerUnavailableError, StreamMethod
-from hearthline.store.interface import StoreUnavailableError
+from hearthline.storage_errors import StorageError
 
 WRITE_INTERVAL_S = 30.0
 """A router's crash loses the observations of at most this long, while the store is available."""
@@ -33,7 +33,7 @@ _MERGE_INTERVAL_S = 300.0
 _ROUTER_TIMEOUT_S = 1.5
 _STOP_TIMEOUT_S = 2.0
 _STOP_RETRY_DELAY_S = 0.2
-_OUTAGES = (ObjectStoreUnavailableError, StoreUnavailableError, PeerUnavailableError)
+_OUTAGES = (StorageError, PeerUnavailableError)
 
 _T = TypeVar("_T")
 _logger = logging.getLogger(__name__)

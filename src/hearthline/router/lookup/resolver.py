@@ -19,7 +19,6 @@ from hearthline.journal.outcomes import LOST, build_unknown_info
 from hearthline.journal.records import LARGE_WORK_BYTES, Mode, Outcome, Receipt, RequestInfo
 from hearthline.journal.requests import OwnershipLostError, VersionedRecord
 from hearthline.journal.sessions import SESSION_TIMEOUT_S
-from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.request_ids import parse_metro, parse_request_id
 from hearthline.registry.key_proofs import NO_KEY
@@ -36,6 +35,7 @@ from hearthline.router.requests.table import RequestTable
 from hearthline.router.rpc.methods import PeerUnavailableError
 from hearthline.router.rpc.peers import Peers
 from hearthline.router.rpc.queries import Answer, Operation, Query, is_same_request, send_query
+from hearthline.storage_errors import StorageError
 from hearthline.store.interface import StoreUnavailableError
 
 _MIN_RETRY_DELAY_S = 0.15
@@ -133,8 +133,8 @@ class Resolver:
             if answer.outcome:
                 await self._erase_or_check_outcome(query, answer.outcome)
             return answer
-        except (RequestError, StoreUnavailableError, ObjectStoreUnavailableError) as error:
-            is_archive = isinstance(error, ObjectStoreUnavailableError)
+        except (RequestError, StorageError) as error:
+            is_archive = not isinstance(error, StoreUnavailableError)
             failure = failures.ARCHIVE_UNAVAILABLE if is_archive else failures.JOURNAL_UNAVAILABLE
             if isinstance(error, RequestError):
                 failure = error.failure
@@ -177,7 +177,7 @@ class Resolver:
         elif request := self._requests.by_id.get(query.request_id):
             answer = await self._query_owned_request(request, query, sink)
             # If this fails, the caller asks again by ID.
-            with contextlib.suppress(StoreUnavailableError, ObjectStoreUnavailableError):
+            with contextlib.suppress(StorageError):
                 if answer.outcome and query.is_from_submitter:
                     await self._erase_or_check_outcome(query, answer.outcome)
                 return answer
@@ -296,9 +296,7 @@ class Resolver:
 
         async def query_owner() -> None:
             try:
-                with contextlib.suppress(
-                    RequestError, StoreUnavailableError, ObjectStoreUnavailableError
-                ):
+                with contextlib.suppress(RequestError, StorageError):
                     description = Query(Operation.DESCRIBE, query.tenant, request_id)
                     await self._query_own_metro(description, None)
             finally:

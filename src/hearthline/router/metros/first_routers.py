@@ -112,6 +112,6 @@ class FirstRouters:
         raise PeerUnavailableError
 
     def _get_own_first_address(self) -> str:
-        for member in self._membership.members.values():
+        if member := self._membership.members.get(self._membership.first_session_id):
             return member.link_address
         raise PeerUnavailableError

@@ -1,15 +1,11 @@
 """Copies new entries and snapshots to the metro's cache. Its first router does so unasked."""
 
-import asyncio
-import contextlib
 from collections.abc import Callable
 
+from hearthline.jobs import JobRunner
 from hearthline.journal.sessions import Membership
-from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.registry.cache import CacheState, RegistryCache
 from hearthline.router.registry.cache_reader import CacheReader
-from hearthline.runtime import Runtime
-from hearthline.store.interface import StoreUnavailableError
 
 _TAIL_INTERVAL_S = 0.25
 _SNAPSHOT_CHECK_INTERVAL_S = 0.5
@@ -22,13 +18,11 @@ class CacheWriter:
         reader: CacheReader,
         compute_trust_hash: Callable[[], bytes],
         membership: Membership,
-        runtime: Runtime,
     ) -> None:
         self._cache = cache
         self._reader = reader
         self._compute_trust_hash = compute_trust_hash
         self._membership = membership
-        self._runtime = runtime
         self._needs_snapshot = False
 
     def request_snapshot(self) -> None:
@@ -48,27 +42,34 @@ class CacheWriter:
                 return state
             state = written
 
-    async def repeat_entry_writes(self, is_loaded: Callable[[], bool]) -> None:
-        while True:
-            await asyncio.sleep(_TAIL_INTERVAL_S)
-            if self._reader.state and is_loaded() and self._membership.is_first_member:
-                with contextlib.suppress(StoreUnavailableError):
-                    await self.write_entries(self._reader.state)
+    async def repeat_entry_writes(self, jobs: JobRunner, is_loaded: Callable[[], bool]) -> None:
+        async def write_new_entries() -> None:
+            if self._reader.state and is_loaded():
+                await self.write_entries(self._reader.state)
 
-    async def repeat_snapshots(self) -> None:
+        await jobs.run_job("registry_cache", write_new_entries, _TAIL_INTERVAL_S)
+
+    async def repeat_snapshots(self, jobs: JobRunner) -> None:
+        await jobs.run_job(
+            "registry_snapshots",
+            self._write_due_snapshot,
+            _SNAPSHOT_CHECK_INTERVAL_S,
+            is_assigned=lambda: True,
+        )
+
+    async def _write_due_snapshot(self) -> None:
         reader = self._reader
-        while True:
-            await asyncio.sleep(self._runtime.add_jitter(_SNAPSHOT_CHECK_INTERVAL_S))
-            # Only a copy that has read the log's end can tell that the cache's entries are wrong.
-            seen_at = reader.damage_seen_at
-            is_repair = seen_at is not None and reader.has_read_log_since(seen_at)
-            if not (is_repair or self._needs_snapshot):
-                continue
-            if (trust_hash := reader.snapshot_trust_hash) is None:
-                trust_hash = self._compute_trust_hash()
-            with contextlib.suppress(StoreUnavailableError, ObjectStoreUnavailableError):
-                await self._cache.write_snapshot(trust_hash, is_repair=is_repair)
-                if is_repair:
-                    reader.damage_seen_at = None
-                await reader.read_cache()
+        # Only a copy that has read the log's end can tell that the cache's entries are wrong.
+        seen_at = reader.damage_seen_at
+        is_repair = seen_at is not None and reader.has_read_log_since(seen_at)
+        if not (is_repair or self._needs_snapshot):
+            return
+        if (trust_hash := reader.snapshot_trust_hash) is None:
+            trust_hash = self._compute_trust_hash()
+        try:
+            await self._cache.write_snapshot(trust_hash, is_repair=is_repair)
+            if is_repair:
+                reader.damage_seen_at = None
+            await reader.read_cache()
+        finally:
             self._needs_snapshot = False

@@ -6,6 +6,7 @@ import hashlib
 import logging
 from collections.abc import Callable, Sequence
 
+from hearthline.jobs import JobRunner
 from hearthline.journal.sessions import SESSION_TIMEOUT_S, Membership, read_members
 from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableError
 from hearthline.registry.cache import RegistryCache
@@ -63,9 +64,7 @@ class RegistryFollower:
         self._reader = CacheReader(
             cache, log, self._notifier, self.files.has_published, membership, runtime
         )
-        self._writer = CacheWriter(
-            cache, self._reader, self._compute_trust_hash, membership, runtime
-        )
+        self._writer = CacheWriter(cache, self._reader, self._compute_trust_hash, membership)
         self._publication_error = ""
         log.observers.append(self._notifier.record_modifications)
         self.add_listener(self._merge_trust_lists)
@@ -132,14 +131,18 @@ class RegistryFollower:
                 if not all(await asyncio.gather(*calls)):
                     await asyncio.sleep(SESSION_TIMEOUT_S)
 
-    async def run(self) -> None:
+    async def run(self, jobs: JobRunner) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._reader.run())
             await self._reader.has_read.wait()
-            group.create_task(self._follow_log())
-            group.create_task(self._writer.repeat_entry_writes(lambda: self.is_loaded))
-            group.create_task(self._writer.repeat_snapshots())
-            group.create_task(self._write_segments())
+            group.create_task(
+                jobs.run_job(
+                    "registry_log", self._follow_log, POLL_INTERVAL_S, is_assigned=lambda: True
+                )
+            )
+            group.create_task(self._writer.repeat_entry_writes(jobs, lambda: self.is_loaded))
+            group.create_task(self._writer.repeat_snapshots(jobs))
+            group.create_task(self._write_segments(jobs))
             if self.mirror:
                 group.create_task(self.mirror.run())
             group.create_task(self._rebuild_after_revocations())
@@ -157,37 +160,38 @@ class RegistryFollower:
         return self.log.position.number >= number
 
     async def _follow_log(self) -> None:
-        while True:
-            try:
-                await self.log.refresh()
-                if await self.files.publish_files():
-                    self._reader.needs_read.set()
-                self._publication_error = ""
-            except ObjectStoreUnavailableError:
-                pass
-            except RegistryError as error:
-                if str(error) != self._publication_error:
-                    self._publication_error = str(error)
-                    _logger.error("registry was not written", extra={"error": str(error)})
-            await asyncio.sleep(self._runtime.add_jitter(POLL_INTERVAL_S))
+        try:
+            await self.log.refresh()
+            if await self.files.publish_files():
+                self._reader.needs_read.set()
+            self._publication_error = ""
+        except RegistryError as error:
+            if str(error) != self._publication_error:
+                self._publication_error = str(error)
+                _logger.error("registry was not written", extra={"error": str(error)})
 
-    async def _write_segments(self) -> None:
+    async def _write_segments(self, jobs: JobRunner) -> None:
         """Write the log's segments until cancelled.
 
         Only the latest segments are written, because other metros have had their turn.
         """
         next_index: int | None = None
-        while True:
-            await asyncio.sleep(self._runtime.add_jitter(_SEGMENT_CHECK_INTERVAL_S))
-            if not self.is_complete:
-                continue
+
+        async def write_new_segments() -> None:
+            nonlocal next_index
             count = self.log.position.number // SEGMENT_LENGTH
             if next_index is None or not self._membership.is_first_member:
                 next_index = max(0, count - 1)
-            with contextlib.suppress(ObjectStoreUnavailableError):
-                while self._membership.is_first_member and next_index < count:
-                    await write_segment(self._objects, next_index)
-                    next_index += 1
+            while self._membership.is_first_member and next_index < count:
+                await write_segment(self._objects, next_index)
+                next_index += 1
+
+        await jobs.run_job(
+            "registry_segments",
+            write_new_segments,
+            _SEGMENT_CHECK_INTERVAL_S,
+            is_assigned=lambda: self.is_complete,
+        )
 
     async def _rebuild_after_revocations(self) -> None:
         """Rebuild the copy from the log after each change of the trust list.

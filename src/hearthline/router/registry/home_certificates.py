@@ -1,10 +1,9 @@
 """Keeps the registry's entries about a metro's homes current."""
 
-import asyncio
 import contextlib
 
+from hearthline.jobs import JobRunner
 from hearthline.journal.sessions import Membership
-from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.registry.entries import Change
 from hearthline.registry.home_changes import (
     Certificate,
@@ -23,7 +22,12 @@ _MAX_ROWS_PER_ENTRY = 1000
 
 
 async def record_certificates(
-    metro: str, runtime: Runtime, fleet: Fleet, membership: Membership, follower: RegistryFollower
+    metro: str,
+    runtime: Runtime,
+    fleet: Fleet,
+    membership: Membership,
+    follower: RegistryFollower,
+    jobs: JobRunner,
 ) -> None:
     """Record the certificates with which homes link, and delete expired enrolment tokens."""
     tokens_due_at = runtime.get_time()
@@ -34,15 +38,18 @@ async def record_certificates(
         certificates = tuple(map(Certificate.from_identity, unrecorded[:_MAX_ROWS_PER_ENTRY]))
         return [RecordUses(certificates)] if certificates else []
 
-    while True:
-        await asyncio.sleep(runtime.add_jitter(_INTERVAL_S))
-        with contextlib.suppress(ObjectStoreUnavailableError, RegistryError):
-            if follower.is_complete and build_changes(follower.current):
+    async def update_registry() -> None:
+        nonlocal tokens_due_at
+        with contextlib.suppress(RegistryError):
+            if build_changes(follower.current):
                 await follower.append_changes(build_changes)
-            if follower.is_complete and membership.is_first_member:
-                while runtime.get_time() >= tokens_due_at:
-                    if not await _delete_tokens(metro, runtime.get_wall_time(), follower):
-                        tokens_due_at = runtime.get_time() + _TOKEN_CHECK_INTERVAL_S
+            while membership.is_first_member and runtime.get_time() >= tokens_due_at:
+                if not await _delete_tokens(metro, runtime.get_wall_time(), follower):
+                    tokens_due_at = runtime.get_time() + _TOKEN_CHECK_INTERVAL_S
+
+    await jobs.run_job(
+        "home_certificates", update_registry, _INTERVAL_S, is_assigned=lambda: follower.is_complete
+    )
 
 
 async def _delete_tokens(metro: str, now: float, follower: RegistryFollower) -> bool:

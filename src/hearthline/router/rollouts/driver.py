@@ -14,7 +14,6 @@ from dataclasses import dataclass, field
 import msgspec
 from msgspec.structs import replace
 
-from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.protocol.pki.trust import TrustStore
 from hearthline.release.messages import (
     LONG_POLL_S,
@@ -34,6 +33,7 @@ from hearthline.router.rollouts import records
 from hearthline.router.rollouts.gate import Measurement
 from hearthline.router.rollouts.phases import Coordinator, HomeView
 from hearthline.router.rollouts.records import Counts, FleetState, Progress, Speed
+from hearthline.storage_errors import StorageError
 
 _TICK_INTERVAL_S = 0.25
 _STATE_INTERVAL_S = 1.0
@@ -87,7 +87,6 @@ class RolloutDriver:
         self._directives: Mapping[str, Directive] = {}
         self._probes: dict[str, asyncio.Task[None]] = {}
         self._counting: asyncio.Task[None] | None = None
-        self._error = ""
 
     async def handle_check_in(self, node_id: str, check_in: CheckIn) -> CheckInReply:
         report = check_in.report
@@ -113,17 +112,19 @@ class RolloutDriver:
 
     async def run(self) -> None:
         await self._has_homes.wait()
-        while True:
-            try:
-                await self._run_tick()
-                self._error = ""
-            except ObjectStoreUnavailableError as error:
-                self._release_leadership()
-                if not self._error:
-                    _logger.warning("rollouts are suspended", extra={"error": str(error)})
-                self._error = str(error)
-                await asyncio.sleep(_STATE_INTERVAL_S)
-            await asyncio.sleep(_TICK_INTERVAL_S if self._is_active() else _STATE_INTERVAL_S)
+        await self._router.jobs.run_job(
+            "rollouts",
+            self._try_tick,
+            lambda: _TICK_INTERVAL_S if self._is_active() else _STATE_INTERVAL_S,
+            is_assigned=lambda: True,
+        )
+
+    async def _try_tick(self) -> None:
+        try:
+            await self._run_tick()
+        except StorageError:
+            self._release_leadership()
+            raise
 
     def _is_active(self) -> bool:
         progress = self._coordinator and self._coordinator.progress

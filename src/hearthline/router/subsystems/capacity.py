@@ -65,7 +65,12 @@ class Capacity:
             self.auditor.quarantines.run(),
             self.auditor.run(),
             record_certificates(
-                storage.metro, storage.runtime, self.fleet, storage.membership, storage.registry
+                storage.metro,
+                storage.runtime,
+                self.fleet,
+                storage.membership,
+                storage.registry,
+                storage.jobs,
             ),
             self.fleet.loop_lag.run(storage.runtime),
         ]

@@ -37,6 +37,7 @@ class Execution:
             storage.tenants,
             lambda *arguments: self.transfers.transfer_request(*arguments),
         )
+        self._jobs = storage.jobs
         self.requests = RequestTable(storage.metro, dependencies)
         self.recovery = Recovery(storage.metro, dependencies, self.requests)
         self.transfers: Transfers = Transfers(
@@ -55,4 +56,4 @@ class Execution:
         storage.member_listeners.append(self.recovery.request_sweep)
 
     def list_loops(self) -> list[Loop]:
-        return [self.recovery.run(), self.transfers.run(), self.maintenance.run()]
+        return [self.recovery.run(), self.transfers.run(), self.maintenance.run(self._jobs)]

@@ -109,6 +109,7 @@ class Ingress:
         )
         holder = LeaseHolder(storage.link_address, runtime, quotas, first_routers, coordinator)
         limits = TenantLimits(storage.link_address, dependencies, peers, quotas, holder, repeats)
+        self._jobs = storage.jobs
         self._limits, self._requests = limits, execution.requests
         submitter = Submitter(dependencies, limits, forwarder, local)
         self.service = RouterService(
@@ -117,8 +118,8 @@ class Ingress:
 
     def list_loops(self) -> list[Loop]:
         return [
-            self._claim_maintenance.follow_homes(),
-            self._claim_maintenance.sweep_claims(),
+            self._claim_maintenance.follow_homes(self._jobs),
+            self._claim_maintenance.sweep_claims(self._jobs),
             self._voting.keep_links_open(),
             self._limits.extend_reservations(self._requests),
             self.metros.run(),

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from hearthline.archive.conversation_objects import ConversationObjects
+from hearthline.jobs import JobRunner
 from hearthline.journal.checked_store import CheckedStore
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.sessions import Member, Membership
@@ -18,6 +19,7 @@ from hearthline.router.config import RouterConfig
 from hearthline.router.conversation_cleaner import ConversationCleaner
 from hearthline.router.registry.follower import RegistryFollower
 from hearthline.router.rpc.peers import Peers
+from hearthline.router.store_access import StoreAccessMonitor
 from hearthline.router.subsystems import Loop
 from hearthline.runtime import Runtime
 from hearthline.store.interface import Store
@@ -59,10 +61,13 @@ class Storage:
         self.membership = membership = Membership(
             self.store,
             runtime,
-            Member(config.router_id, self.link_address),
+            Member(config.router_id, self.link_address, has_objects=True),
             lambda: _call_listeners(self.session_end_listeners),
             lambda: _call_listeners(self.member_listeners),
             config.metro,
+        )
+        self.jobs = JobRunner(
+            runtime.get_time, membership.get_poll_delay_s, lambda: membership.is_first_member
         )
         state = membership.journal_state
         state.metro, state.router_id = config.metro, config.router_id
@@ -87,10 +92,15 @@ class Storage:
         self.journal.get_tenant_retention_s = self._get_tenant_retention_s
 
     def list_loops(self) -> list[Loop]:
-        cleaner = ConversationCleaner(
-            self.runtime, self.membership, self.registry, self.conversation_objects
-        )
-        return [self.store.run(), self.registry.run(), self.membership.run(), cleaner.run()]
+        cleaner = ConversationCleaner(self.runtime, self.registry, self.conversation_objects)
+        access = StoreAccessMonitor(self.runtime, self.membership, self.objects)
+        return [
+            self.store.run(),
+            self.registry.run(self.jobs),
+            self.membership.run(),
+            cleaner.run(self.jobs),
+            access.run(self.jobs),
+        ]
 
     def get_routing(self) -> Routing | None:
         """Return the forwarding table, if the fleet has one."""

@@ -1,0 +1,79 @@
+"""Moves the metro's jobs away from a first member that alone cannot use the object store."""
+
+import asyncio
+import logging
+
+from msgspec.structs import replace
+
+from hearthline.jobs import JobRunner
+from hearthline.journal.sessions import Membership
+from hearthline.objects.identity import VerifiedObjectStore
+from hearthline.runtime import Runtime
+from hearthline.storage_errors import OutageError
+
+YIELD_DELAY_S = 10.0
+"""How long another router must have the store before this one yields to it.
+
+It exceeds the time in which every router notices an outage of the store itself, which therefore
+moves nothing.
+"""
+
+_INTERVAL_S = 1.0
+_PROBE_TIMEOUT_S = 2.0
+_FAILED_PROBE_COUNT = 2
+
+_logger = logging.getLogger(__name__)
+
+
+class StoreAccessMonitor:
+    """Publishes in this router's session whether it can read and write the object store.
+
+    It probes only after a failed call, and while any member reports a failure.
+    """
+
+    def __init__(
+        self, runtime: Runtime, membership: Membership, objects: VerifiedObjectStore
+    ) -> None:
+        self._runtime = runtime
+        self._membership = membership
+        self._objects = objects
+        self._probe_name = runtime.generate_secret(8).hex()
+        self._seen_failure_count = 0
+        self._failed_probe_count = 0
+        self._outranked_since: float | None = None
+        """Since when this router has lacked the store while another had it."""
+
+    async def run(self, jobs: JobRunner) -> None:
+        await jobs.run_job(
+            "store_access", self._update_member, _INTERVAL_S, is_assigned=lambda: True
+        )
+
+    async def _update_member(self) -> None:
+        membership, member = self._membership, self._membership.member
+        others = [e for e in membership.members.values() if e.router_id != member.router_id]
+        has_failed = self._objects.failure_count != self._seen_failure_count
+        if has_failed or self._failed_probe_count or any(e.has_objects is False for e in others):
+            is_usable = await self._probe_store()
+            self._failed_probe_count = 0 if is_usable else self._failed_probe_count + 1
+            self._seen_failure_count = self._objects.failure_count
+        has_objects, now = self._failed_probe_count < _FAILED_PROBE_COUNT, self._runtime.get_time()
+        if has_objects or not any(each.has_objects for each in others):
+            self._outranked_since = None
+        elif self._outranked_since is None:
+            self._outranked_since = now
+        since = self._outranked_since
+        has_yielded = since is not None and now >= since + YIELD_DELAY_S
+        if has_yielded and not member.has_yielded:
+            _logger.warning("this router lacks the object store, and leaves its jobs to another")
+        membership.member = replace(member, has_objects=has_objects, has_yielded=has_yielded)
+
+    async def _probe_store(self) -> bool:
+        path = f"checks/access-{self._probe_name}"
+        try:
+            async with asyncio.timeout(_PROBE_TIMEOUT_S):
+                await self._objects.create_object(path, b"probe")
+                await self._objects.get_object(path)
+                await self._objects.delete_object(path)
+        except (OutageError, TimeoutError):
+            return False
+        return True
