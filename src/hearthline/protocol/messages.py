@@ -199,6 +199,9 @@ class StopReason(enum.IntEnum):
     """The sampled answer violates the request's schema. Sent as `Stopped.is_invalid_output`."""
 
 
+_UNCOUNTED_REASONS = StopReason.CANCELLED, StopReason.UNKNOWN, StopReason.SUPERSEDED
+
+
 class Hello(Fields, frozen=True, tag=1):
     """Node to router, first on a link. The node's ID and metro are in its certificate."""
 
@@ -432,6 +435,14 @@ class Stopped(Fields, frozen=True, tag=14):
     """Whether `ENGINE_FAILED` stands for `SHARED_CRASH`."""
     is_invalid_output: bool = False
     """Whether `INVALID_REQUEST` stands for `INVALID_OUTPUT`."""
+
+    def get_token_count(self) -> int | None:
+        """Return None if the node may not know the count.
+
+        It sends 0 for an attempt that it has lost in a restart, has forgotten, or still runs.
+        """
+        is_default = self.reason in _UNCOUNTED_REASONS and not self.token_count
+        return None if is_default else self.token_count
 
 
 class Adopt(Fields, frozen=True, tag=15):

@@ -222,8 +222,7 @@ class Attempt:
         self.end(AttemptLost(LossCause.LINK_CLOSED, reason))
 
     def _is_known_empty(self, stop: Stopped) -> bool:
-        """Return whether the attempt had no output. `SUPERSEDED` comes without a token count."""
-        return stop.reason is not StopReason.SUPERSEDED and not (stop.token_count or self.events)
+        return stop.get_token_count() == 0 and not self.events
 
     def _append_events(self, sequence: int, events: list[Event], token_count: int) -> None:
         """Validate and relay `events`, of which the first has the number `sequence`."""
