@@ -16,7 +16,7 @@ from hearthline.journal.state import JournalState
 from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.runtime import Runtime
 from hearthline.store import keys
-from hearthline.store.interface import Entry, StoreUnavailableError, Transaction
+from hearthline.store.interface import ABSENT, Entry, StoreUnavailableError, Transaction
 from hearthline.store.values import decode_value, encode_value
 from hearthline.testbed.simulator.database import MemoryDatabase
 from hearthline.testbed.simulator.objects import MemoryObjectStore
@@ -41,7 +41,9 @@ class Metro:
         self.rng, self.fault_probability, self.is_object_store_down = random.Random(seed), 0, False
         self.objects._run_call = self._call_object_store
         self.table = ClaimTable(self, self.objects, lambda: self.journal_state)
-        self.journal_state = JournalState(cluster_id=self.database.cluster_id)
+        self.journal_state = JournalState(
+            cluster_id=self.database.cluster_id, epoch=(keys.EPOCH, ABSENT)
+        )
         self.sweeper = ClaimSweeper(self, self.objects, Runtime())
         self.put(keys.CLAIM_STATE, encode_value(TableState(HOMES, self.database.cluster_id)))
         position = ArchivePosition("denver", self.database.cluster_id)

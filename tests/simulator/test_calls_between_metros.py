@@ -58,7 +58,7 @@ def test_fetch_avoids_a_router_without_its_journal(delay_s):
 
     async def fetch_beside_unready_router():
         record = await complete_in_east(cluster)
-        cluster.routers["east-router-0"].router.store.transact = fail_transaction
+        cluster.routers["east-router-0"].router.storage.migrated_store.transact = fail_transaction
         await asyncio.sleep(delay_s)
         return await fetch_repeatedly(cluster, record)
 

@@ -68,8 +68,8 @@ def create_stalling_cluster(monkeypatch, step, stall_s, **scenario_fields):
             try_stall("acceptance")
         handle_event(request, event)
 
-    async def create_with_stall(*arguments):
-        current = await create(*arguments)
+    async def create_with_stall(*arguments, **options):
+        current = await create(*arguments, **options)
         try_stall("commit")
         await asyncio.sleep(0)
         return current
@@ -166,9 +166,9 @@ def test_grant_after_a_long_stall_of_the_only_router_is_refused(
 def delay_creations(monkeypatch, delay_s):
     create = RequestJournal.create_request
 
-    async def create_slowly(*arguments):
+    async def create_slowly(*arguments, **options):
         await asyncio.sleep(delay_s)
-        return await create(*arguments)
+        return await create(*arguments, **options)
 
     monkeypatch.setattr(RequestJournal, "create_request", create_slowly)
 
@@ -226,7 +226,9 @@ def test_early_grant_is_stopped_without_a_commit_and_the_key_stays_usable(monkey
     monkeypatch.setattr(
         RequestJournal,
         "create_request",
-        lambda *arguments: (create_slowly if next(delays, False) else create_quickly)(*arguments),
+        lambda *arguments, **options: (create_slowly if next(delays, False) else create_quickly)(
+            *arguments, **options
+        ),
     )
     run, (first, repeat) = run_submissions(create_cluster(), "key", 0, 4, output_tokens=400)
     assert first.calls[0].error_code == "journal_unavailable"

@@ -41,7 +41,8 @@ def create_foreign_backup():
 
 
 def list_data_entries(database):
-    return [entry for key, entry in database.entries.items() if not key.startswith(keys.SESSION)]
+    session_prefixes = keys.SESSION, keys.EPOCH
+    return [each for each in database.entries.values() if not each.key.startswith(session_prefixes)]
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])

@@ -181,7 +181,7 @@ def test_only_the_deferral_keeps_a_refusal_from_being_billed(monkeypatch, has_bu
             journal_route.is_partitioned = True
 
     async def heal_partition():
-        monkeypatch.setattr(owner.router.store.inner_store, "_host", journal_route)
+        monkeypatch.setattr(owner.router.storage.migrated_store.inner_store, "_host", journal_route)
         await asyncio.sleep(8)
         journal_route.is_partitioned = False
 

@@ -10,11 +10,12 @@ from hearthline.claims import archive
 from hearthline.claims.archive import SLICE_COUNT, ClaimArchive, SliceSummary
 from hearthline.claims.records import MAX_LIFETIME_S, StoredClaim
 from hearthline.claims.table import decode_journal_time
+from hearthline.journal.epochs import end_older_epochs
 from hearthline.objects.interface import ObjectStore
 from hearthline.runtime import Runtime
 from hearthline.store import keys
 from hearthline.store.corruption import decode_entry
-from hearthline.store.interface import Entry, KeyRange, Result, Store, Transaction
+from hearthline.store.interface import ABSENT, Entry, KeyRange, Result, Store, Transaction
 from hearthline.store.values import encode_value
 
 SWEEP_DURATION_S = 420.0
@@ -54,6 +55,10 @@ class ClaimSweeper:
         claims = {each: decode_entry(each, StoredClaim) for each in entries}
         unknown = encode_value(StoredClaim(None, time_s + MAX_LIFETIME_S))
         ended = {e: each for e, each in claims.items() if not each or each.expires_s <= time_s}
+        movable = {e: each for e, each in claims.items() if each and self._is_old(each, time_s)}
+        revision = max((entry.revision for entry in (*ended, *movable)), default=ABSENT)
+        if revision and not await end_older_epochs(self._store, revision):
+            return
         if ended:
             write = Transaction(
                 [(entry.key, entry.revision) for entry in ended],
@@ -63,7 +68,6 @@ class ClaimSweeper:
                 is_bulk=True,
             )
             await self._store.transact(write)
-        movable = {e: each for e, each in claims.items() if each and self._is_old(each, time_s)}
         claim_archive = ClaimArchive.open(self._objects, result)
         summary_entry = result.find_entry(archive.get_summary_key(slice_number))
         first_expiry_s = (

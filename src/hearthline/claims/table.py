@@ -169,7 +169,7 @@ class ClaimTable:
         if not (state and entry and journal_state and journal_state.cluster_id == state.cluster_id):
             return None
         key = get_claim_key(digest := state.homes.compute_digest(key_hash))
-        conditions = [(key, ABSENT), (keys.CLAIM_STATE, entry.revision)]
+        conditions = [(key, ABSENT), (keys.CLAIM_STATE, entry.revision), journal_state.epoch]
         return ClaimSlot(None, state, journal_state.time_s, key, conditions, False, digest)
 
     async def is_probably_free(self, key_hash: bytes) -> bool:

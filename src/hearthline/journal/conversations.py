@@ -14,6 +14,7 @@ from typing import NamedTuple
 import msgspec
 
 from hearthline.journal.clock import ExpiryTime
+from hearthline.journal.epochs import end_older_epochs
 from hearthline.journal.generation import predates_restore
 from hearthline.journal.queue import Put, format_time_key, parse_time_s
 from hearthline.journal.records import Outcome
@@ -149,6 +150,9 @@ async def expire_copies(store: Store, time: ExpiryTime) -> None:
     end = format_time_key(keys.CONVERSATION_EXPIRY, math.floor(time.latest_s) + 1)
     async for page in read_pages(store, KeyRange(keys.CONVERSATION_EXPIRY, end, PAGE_SIZE)):
         due_entries = [each for each in page if time.is_due(parse_time_s(each), each.revision)]
+        revision = max((each.revision for each in due_entries), default=ABSENT)
+        if revision and not await end_older_epochs(store, revision, time.unwritten_s):
+            return
         deletes = [
             Transaction([(key, entry.revision)], deletes=[key], is_bulk=True)
             for entry in due_entries

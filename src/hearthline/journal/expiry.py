@@ -6,6 +6,7 @@ from collections.abc import Sequence
 
 from hearthline.journal.archive_position import read_journal_view
 from hearthline.journal.clock import ExpiryTime
+from hearthline.journal.epochs import end_older_epochs
 from hearthline.journal.generation import predates_restore
 from hearthline.journal.queue import BULK_KEY_COUNT, Put, format_time_key, parse_time_s
 from hearthline.store import keys
@@ -47,6 +48,8 @@ async def remove_archived_outcomes(store: Store, time: ExpiryTime) -> None:
     while entries := (await store.transact(Transaction(reads=[indexed], is_bulk=True))).entries:
         expiring = decode_entry(entries[0], ExpiringKeys) or ExpiringKeys([], 0.0)
         if not time.is_due(expiring.due_journal_s - advance_s, entries[0].revision):
+            return
+        if not await end_older_epochs(store, entries[0].revision, time.unwritten_s):
             return
         await _delete_keys(store, entries[0], expiring.keys)
 

@@ -2,7 +2,7 @@
 
 | Transition | Condition                                 | Writes                              |
 |------------|-------------------------------------------|-------------------------------------|
-| create     | session; no record, outcome or claim      | record, work, idempotency claim     |
+| create     | session; epoch; no record, outcome, claim | record, work, idempotency claim     |
 | update     | session; record's revision                | record; abandoned outputs at a move |
 | claim      | session; record's revision; owner is gone | record                              |
 | finalize   | session; record's revision                | outcome, bill; deletes the rest     |
@@ -42,6 +42,7 @@ from hearthline.store.interface import (
     LOOKUP_DELAY_S,
     MAX_BATCH_DELAY_FACTOR,
     PRESENT,
+    Condition,
     Entry,
     Result,
     Transaction,
@@ -104,9 +105,16 @@ class RequestJournal(OutcomeStore):
         record: Record,
         max_delay_s: float = 0.0,
         claim: ClaimWrite | None = None,
+        *,
+        epoch: Condition | None = None,
     ) -> asyncio.Future[VersionedRecord]:
-        """Commit a new request, with the claim of its idempotency key if it has one."""
-        return start_operation(self._store, self._create_request(work, record, max_delay_s, claim))
+        """Commit a new request, with the claim of its idempotency key if it has one.
+
+        A caller that repeats this must pass the `epoch` of its first try. The request may finish
+        elsewhere meanwhile, and its outcome outlasts only the epochs that precede it.
+        """
+        operation = self._create_request(work, record, max_delay_s, claim, epoch)
+        return start_operation(self._store, operation)
 
     def update_record(
         self, current: VersionedRecord, record: Record, *, is_forced: bool = False
@@ -219,13 +227,20 @@ class RequestJournal(OutcomeStore):
         return await self._store.transact(read)
 
     def _create_request(
-        self, work: Work, record: Record, max_delay_s: float, claim: ClaimWrite | None
+        self,
+        work: Work,
+        record: Record,
+        max_delay_s: float,
+        claim: ClaimWrite | None,
+        epoch: Condition | None,
     ) -> Operation[VersionedRecord]:
         info, value, work_value = work.info, encode_value(record), encode_value(work)
         name = info.request_id.encode()
         record_key, claim_conditions = keys.RECORD + name, claim.conditions if claim else ()
-        # The outcome's absence keeps a delayed copy of this write from reviving the request.
+        # A delayed copy fails on the record, then on the outcome, and then on the epoch.
         conditions = [(record_key, ABSENT), (keys.OUTCOME + name, ABSENT), _require_session(record)]
+        if epoch:
+            conditions.insert(0, epoch)
         puts = [(record_key, value), (keys.WORK + name, work_value)]
         claim_reads = claim.reads if claim else ()
         result = yield Transaction(

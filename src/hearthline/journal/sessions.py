@@ -14,8 +14,9 @@ import math
 from collections.abc import Callable, Sequence
 
 from hearthline.journal.clock import decode_reading
+from hearthline.journal.epochs import SessionEpochs, list_epoch_keys
 from hearthline.journal.generation import ForeignJournalError, is_registered, register_generation
-from hearthline.journal.state import JournalState
+from hearthline.journal.state import NO_EPOCH, JournalState
 from hearthline.runtime import Runtime
 from hearthline.store import keys
 from hearthline.store.corruption import decode_entry
@@ -25,6 +26,7 @@ from hearthline.store.interface import (
     Entry,
     Result,
     Store,
+    StoreFullError,
     StoreUnavailableError,
     Transaction,
     select_prefix,
@@ -95,6 +97,7 @@ class Membership:
         self._handle_member_change = handle_member_change
         self._next_session_id = self._create_session_id()
         """Kept until a write is confirmed, because each write that timed out may yet commit."""
+        self._epochs = self._create_epochs()
         self._read_at = -math.inf
         self._answered_at = -math.inf
         self._observed_s = 0.0
@@ -142,6 +145,7 @@ class Membership:
                 if isinstance(error, ForeignJournalError) and str(error) != self._refusal:
                     self._refusal = str(error)
                     _logger.warning("journal is refused", extra={"cause": self._refusal})
+                self._epochs.may_have_ended |= isinstance(error, StoreFullError)
                 self._unchanged_since.clear()
                 self._set_availability(False, str(error))
             is_healthy = self.is_journal_available and self.session_id
@@ -155,7 +159,7 @@ class Membership:
         if session_id := self.session_id:
             self._drop_session()
             with contextlib.suppress(StoreUnavailableError):
-                await self._store.transact(Transaction(deletes=[_get_key(session_id)]))
+                await self._store.transact(Transaction(deletes=_list_keys(_get_key(session_id))))
 
     async def announce_takeover(self) -> None:
         """Have every router check that it still owns its requests."""
@@ -164,6 +168,9 @@ class Membership:
             await self._store.transact(Transaction(puts=puts, is_quota_exempt=True))
 
     async def _send_heartbeat(self) -> None:
+        """Renew the session, or start one in an epoch that the session's end deletes."""
+        while self._epochs.may_have_ended:
+            await self._epochs.replace_epoch()
         started_at = self._runtime.get_time()
         known_id, state = self.session_id, self.journal_state
         session_id = known_id or self._next_session_id
@@ -175,7 +182,7 @@ class Membership:
         )
         result = await self._store.transact(
             Transaction(
-                conditions=[(key, PRESENT)] if known_id else [],
+                conditions=[(key, PRESENT)] if known_id else [self._epochs.latest],
                 puts=[(key, encode_value(self.member))],
                 reads=[*_HEARTBEAT_KEYS, _SESSIONS] if should_read else _HEARTBEAT_KEYS,
                 max_delay_s=BATCH_DELAY_S,
@@ -189,6 +196,9 @@ class Membership:
             _logger.warning("journal was restored or replaced", extra={"session": session_id})
             self._drop_session()
             return
+        if not (result.is_applied or known_id):
+            self._epochs.may_have_ended = True
+            raise StoreUnavailableError("the epoch of the first heartbeat has ended")
         if not result.is_applied:
             _logger.warning("session was ended by another router", extra={"session": session_id})
             self._drop_session()
@@ -197,7 +207,9 @@ class Membership:
             await register_generation(self._store, _SESSIONS, state.cluster_id, self._metro)
             await self._send_heartbeat()
             return
-        state.cluster_id = result.cluster_id
+        state.cluster_id, state.epoch = result.cluster_id, self._epochs.latest
+        if self._epochs.is_replacement_due:
+            self._runtime.spawn_task(self._replace_epoch())
         now = self._runtime.get_time()
         self._observed_s += min(now - self._answered_at, _MAX_OBSERVATION_STEP_S)
         self._answered_at = now
@@ -222,6 +234,14 @@ class Membership:
             for handle_takeover in self.takeover_listeners:
                 handle_takeover()
 
+    async def _replace_epoch(self) -> None:
+        """Run beside the heartbeat, whose repeated tries must each renew the session."""
+        epochs = self._epochs
+        with contextlib.suppress(StoreUnavailableError):
+            await epochs.replace_epoch()
+        if epochs is self._epochs:
+            self.journal_state.epoch = epochs.latest
+
     def _update_members(self, entries: Sequence[Entry]) -> None:
         now = self._observed_s
         versions = [(entry.key, entry.revision) for entry in entries]
@@ -235,15 +255,20 @@ class Membership:
 
     async def _expire_session(self, key: bytes, revision: int) -> None:
         with contextlib.suppress(StoreUnavailableError):
-            result = await self._store.transact(Transaction([(key, revision)], deletes=[key]))
+            write = Transaction([(key, revision)], deletes=_list_keys(key))
+            result = await self._store.transact(write)
             if result.is_applied:
                 _logger.warning("ended a silent session", extra={"session": repr(key)})
 
     def _create_session_id(self) -> str:
         return f"{self.member.router_id}.{self._runtime.generate_secret(8).hex()}"
 
+    def _create_epochs(self) -> SessionEpochs:
+        return SessionEpochs(self._store, _get_key(self._next_session_id), self._runtime.get_time)
+
     def _drop_session(self) -> None:
         self.session_id, self.renewed_at = None, -math.inf
+        self.journal_state.epoch, self._epochs = NO_EPOCH, self._create_epochs()
         self._handle_session_end()
 
     def _set_availability(self, is_available: bool, cause: str) -> None:
@@ -268,3 +293,7 @@ def _decode_members(entries: Sequence[Entry]) -> dict[str, Member]:
 
 def _get_key(session_id: str) -> bytes:
     return keys.SESSION + session_id.encode()
+
+
+def _list_keys(session_key: bytes) -> list[bytes]:
+    return [session_key, *list_epoch_keys(session_key)]

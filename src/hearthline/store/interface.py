@@ -5,7 +5,7 @@ store.
 """
 
 from collections.abc import Awaitable, Mapping, Sequence
-from typing import Protocol
+from typing import Protocol, TypeAlias
 
 import msgspec
 
@@ -33,6 +33,9 @@ ABSENT = 0
 
 PRESENT = -1
 """The revision in a condition that the key exists, at any revision."""
+
+Condition: TypeAlias = tuple[bytes, int]
+"""A key and its expected revision, `ABSENT` or `PRESENT`."""
 
 
 class StoreUnavailableError(OutageError):
@@ -65,8 +68,7 @@ class KeyRange(msgspec.Struct, frozen=True, gc=False):
 class Transaction(msgspec.Struct, frozen=True):
     """If every condition holds, apply the writes atomically. No key may be written twice."""
 
-    conditions: Sequence[tuple[bytes, int]] = ()
-    """Pairs of a key and its expected revision, `ABSENT` or `PRESENT`."""
+    conditions: Sequence[Condition] = ()
     puts: Sequence[tuple[bytes, bytes]] = ()
     deletes: Sequence[bytes] = ()
     reads: Sequence[bytes | KeyRange] = ()

@@ -7,6 +7,9 @@ PREFIX = b"3:"
 SESSION = PREFIX + b"session/"
 """A `Member`, by session ID. Every heartbeat rewrites it."""
 
+EPOCH = PREFIX + b"epoch/"
+"""Two keys for each session, by its ID. Only their revisions matter. See `epochs.py`."""
+
 ROSTER = PREFIX + b"roster"
 """One key: the `RosterEntry` of each router that the metro should have, by its ID."""
 

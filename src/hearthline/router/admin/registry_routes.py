@@ -106,7 +106,9 @@ class RegistryRoutes:
         self._follower.check_loaded()
         lists = [*self._follower.current.trust_lists.values()]
         lists += self._follower.credentials.list_trust_lists()
-        if (trust := get_witness(self._router.store.inner_store).trust) and trust.content:
+        if (
+            trust := get_witness(self._router.storage.migrated_store.inner_store).trust
+        ) and trust.content:
             lists += (*trust.earlier_lists, trust.content)
         return web.json_response(body=msgspec.json.encode([*dict.fromkeys(lists)]))
 

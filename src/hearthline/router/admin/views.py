@@ -119,7 +119,7 @@ class Views:
         self._started_at = self._get_time()
         self._viewed_at = -math.inf
         self._instance_id = router.runtime.generate_secret(8).hex()
-        self._witness = get_witness(router.store.inner_store)
+        self._witness = get_witness(router.storage.migrated_store.inner_store)
         address = config.advertised_link_address or config.link_address
         self._roster = Roster(config.router_id, address)
         checked_store = CheckedStore(router.store, router.membership.journal_state)

@@ -70,7 +70,8 @@ class NewClaim:
         self._due_at = due_at
         self._is_retry = is_retry
         self._vote_lookup: asyncio.Task[None] | None = None
-        self._is_probably_new = False
+        self._assumed_slot: ClaimSlot | None = None
+        """Set if the key is probably new. Its epoch precedes the read that missed any claim."""
         self._winner: Claim | None = None
         self._claim: Claim | None = None
         """Set once the record is committed."""
@@ -82,15 +83,17 @@ class NewClaim:
 
     def start_check(self, handle_result: Callable[[bool], None]) -> None:
         async def check_key() -> None:
+            is_probably_new = False
             with contextlib.suppress(StoreUnavailableError, TimeoutError):
                 async with asyncio.timeout(_CHECK_TIMEOUT_S):
                     arrival = self._runtime.spawn_task(self._arrivals.register_key(self.key_hash))
+                    slot = self._table.assume_free_slot(self.key_hash)
                     is_free = await self._table.is_probably_free(self.key_hash)
                     if is_free and (first_age_s := await arrival) is not None:
                         await asyncio.sleep(_HEAD_START_S - first_age_s)
-                    else:
-                        self._is_probably_new = is_free
-            handle_result(self._is_probably_new)
+                    elif is_free:
+                        is_probably_new, self._assumed_slot = True, slot
+            handle_result(is_probably_new)
 
         if not self._is_retry:
             self._runtime.spawn_task(check_key())
@@ -110,9 +113,8 @@ class NewClaim:
         claim, table = Claim(request_id, self.body_hash, self.retention_s), self._table
         read_slot = functools.partial(table.read_slot, self.key_hash)
         if not self._slot:  # Otherwise an earlier try may have committed.
-            self._slot = table.assume_free_slot(self.key_hash) if self._is_probably_new else None
             try:
-                self._slot = self._slot or await read_slot()
+                self._slot = self._assumed_slot or await read_slot()
             except StoreUnavailableError:
                 raise QueueTimeoutError("the request was not sent: its key is unread") from None
             if self._vote_lookup:

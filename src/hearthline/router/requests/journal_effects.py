@@ -135,8 +135,9 @@ class JournalEffects:
                 for due_at, event_type in due_events
                 if due_at < math.inf
             )
+        journal, record = context.dependencies.journal, context.state.record
         send: Callable[..., Awaitable[VersionedRecord]] = functools.partial(
-            context.dependencies.journal.create_request, context.work, context.state.record, delay_s
+            journal.create_request, context.work, record, delay_s, epoch=journal.state.epoch
         )
         if creation:
             send = functools.partial(creation.commit_record, context.work.info.request_id, send)

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from hearthline.archive.conversation_objects import ConversationObjects
 from hearthline.jobs import JobRunner
 from hearthline.journal.checked_store import CheckedStore
+from hearthline.journal.epochs import EpochStore
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.sessions import Member, Membership
 from hearthline.migrations.migration import Migration
@@ -45,7 +46,7 @@ class Storage:
         self.conversation_objects = ConversationObjects(
             self.objects, config.metro, config.conversation_limit_gib * 2**30, runtime
         )
-        self.store = MigratedStore(
+        self.migrated_store = migrated_store = MigratedStore(
             Migration(
                 store,
                 self.objects,
@@ -59,7 +60,7 @@ class Storage:
             )
         )
         self.membership = membership = Membership(
-            self.store,
+            migrated_store,
             runtime,
             Member(config.router_id, self.link_address, has_objects=True),
             lambda: _call_listeners(self.session_end_listeners),
@@ -71,9 +72,11 @@ class Storage:
         )
         state = membership.journal_state
         state.metro, state.router_id = config.metro, config.router_id
+        self.store = EpochStore(migrated_store, state)
+        """For every writer but the heartbeat and the registry's cache, which precede a session."""
         self.peers = Peers(config.metro, network, runtime)
         self.registry = RegistryFollower(
-            CheckedStore(self.store, state),
+            CheckedStore(migrated_store, state),
             self.objects,
             credentials,
             membership,
@@ -95,7 +98,7 @@ class Storage:
         cleaner = ConversationCleaner(self.runtime, self.registry, self.conversation_objects)
         access = StoreAccessMonitor(self.runtime, self.membership, self.objects)
         return [
-            self.store.run(),
+            self.migrated_store.run(),
             self.registry.run(self.jobs),
             self.membership.run(),
             cleaner.run(self.jobs),

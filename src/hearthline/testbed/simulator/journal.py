@@ -8,7 +8,7 @@ import asyncio
 import contextlib
 import itertools
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
 from typing import Any, TypeVar
@@ -75,6 +75,9 @@ class SimulatedJournal:
         self.reply_delay_s_by_host: dict[str, float] = {}
         self.observers: list[Callable[[Process, Transaction, Result], None]] = []
         """Called with its sender when a transaction has run, before the sender can know."""
+        self.held_copies: list[Callable[[], None]] = []
+        """The proposals that a hung replica has received too, and has yet to forward."""
+        self._is_holding_copies = False
         self.process = Process(scheduler, f"{hosts[0].metro}-journal")
         self._majority = count_majority(len(hosts))
         self._elected_at: float | None = None
@@ -101,12 +104,28 @@ class SimulatedJournal:
 
     def propose(self, commit: Callable[[], None]) -> None:
         """Call `commit` now if there is a leader. Otherwise call it later, or never."""
+        if self._is_holding_copies:
+            self.held_copies.append(commit)
         if delay_s := self.commit_delay_s:
             self.process.call_later(2 * delay_s - self.process.time() % delay_s, commit)
         elif self._has_quorum():
             commit()
         elif self.process.runtime.rng.random() < _HELD_PROPOSAL_SHARE:
             self._held_proposals.append(commit)
+
+    @contextlib.contextmanager
+    def hold_copies(self) -> Iterator[None]:
+        """Keep a copy of each proposal until `release_copies`."""
+        self._is_holding_copies = True
+        try:
+            yield
+        finally:
+            self._is_holding_copies = False
+
+    def release_copies(self) -> None:
+        copies, self.held_copies = self.held_copies, []
+        for commit in copies:
+            self.process.call_soon(self.propose, commit)
 
     def _draw_link_delay_s(self, host: Host) -> float:
         is_lost = host.loss and self.process.runtime.rng.random() < host.loss

@@ -83,8 +83,10 @@ class RandomClient:
         if self._rng.random() < 0.2:
             self._attempt, self._next_sequence = None, 0
         call = self._create_call("resume")
+        # A stock SDK names no attempt, which can work only until the first abandonment.
+        omits_attempt = self._attempt == 1 and self._rng.random() < 0.5
         cursor = call.requested_attempt, call.requested_sequence = (
-            self._attempt,
+            None if omits_attempt else self._attempt,
             self._next_sequence,
         )
         arguments = call.router_id, self._record.tenant, request_id, *cursor

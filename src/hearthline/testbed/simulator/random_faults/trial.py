@@ -32,6 +32,7 @@ from hearthline.testbed.simulator.random_faults.generator import (
     generate_settings,
 )
 from hearthline.testbed.simulator.random_faults.internal_faults import InternalFaults
+from hearthline.testbed.simulator.random_faults.long_faults import LongFaults
 from hearthline.testbed.simulator.scheduler import START_TIME_S, WALL_TIME_OFFSET_S
 from hearthline.testbed.workload.bodies import Request
 from hearthline.testbed.workload.trace import TraceRow
@@ -87,6 +88,7 @@ class _Trial:
         self._cluster = cluster
         self._audit = Audit(cluster)
         self._internal_faults = InternalFaults(cluster)
+        self._long_faults = LongFaults(cluster)
 
     async def run_and_check(self) -> tuple[History, list[Violation]]:
         history = await self.run_phases()
@@ -106,7 +108,9 @@ class _Trial:
         random_clients = [
             start_task(run_random_clients(cluster, request)) for request in requests[1::2]
         ]
-        await asyncio.gather(faults.run(started_at), self._internal_faults.run())
+        await asyncio.gather(
+            faults.run(started_at), self._internal_faults.run(), self._long_faults.run()
+        )
 
         await self._recover()
         probes = await client.replay(self._create_probes(), cluster.runtime.get_wall_time())
@@ -124,7 +128,7 @@ class _Trial:
         await client.fetch_again(records)
         await asyncio.sleep(RECEIPT_DELAY_S)
         self._audit.check_usage()
-        fault_records = faults.records + self._internal_faults.records
+        fault_records = faults.records + self._internal_faults.records + self._long_faults.records
         return cluster.collect_history(started_at, records, fault_records)
 
     def _find_violations(self, history: History) -> Iterator[Violation]:
@@ -144,6 +148,7 @@ class _Trial:
         counts = self._internal_faults.counts + Counter(
             f"{fault.event.action}_{fault.event.role}" for fault in self._cluster.plan.faults
         )
+        counts += self._long_faults.counts
         counts = Counter({f"fault {name}": count for name, count in counts.items()})
         for trace in self._audit.traces.values():
             failure = trace.outcome and trace.outcome.failure
