@@ -100,8 +100,8 @@ paths:
       description: |
         A foreground call that fails gives the HTTP error of its outcome.
         A turn of a conversation is reported as `completed` only after its items are appended,
-        unless its API key was revoked meanwhile. If that takes over 10 s, the call gets 503 or an
-        `error` event instead.
+        or a later read would append them. If that takes over 10 s, the call gets 503 or an `error`
+        event instead, and the turn is appended after the outage.
       parameters: *creation_headers
       requestBody: &responses_request
         required: true
@@ -138,7 +138,6 @@ paths:
     get:
       operationId: retrieveResponse
       summary: Fetch the response in its current status, or read one attempt as a stream.
-      description: A fetch also appends a completed turn that its conversation lacks.
       parameters:
         - $ref: "#/components/parameters/Stream"
         - $ref: "#/components/parameters/Attempt"
@@ -1384,10 +1383,10 @@ components:
         conversation:
           type: [string, object]
           description: |
-            The ID of a conversation, or an object with that `id`. Input that repeats the latest
-            system messages, or stored items before a tool's result, is not appended again. A turn
-            is dropped if its response expires before any call has received its completion or read
-            the conversation.
+            The ID of a conversation, or an object with that `id`. An input item is not appended
+            again if it has a stored item's `id` and content. Nor is the start of the input, if it
+            repeats the latest system messages, or the end of the conversation up to the model's
+            last output or that output's tool results.
         previous_response_id:
           type: string
           description: |
@@ -1500,7 +1499,7 @@ components:
       type: object
       description: |
         It has the effective sampling fields, and repeats another setting of its request only if
-        that has at most 2 KiB of JSON. Only `completed` and `incomplete` have output.
+        that has at most 2 KiB of JSON. A larger `text.format` has an empty `schema`. Only `completed` and `incomplete` have output.
       required: [id, object, created_at, model, status, output, error, usage]
       properties:
         id: {type: string}

@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import json
 import math
 import random
 
@@ -17,8 +16,7 @@ from hearthline.objects.sqlite import SqliteObjectStore
 from hearthline.protocol.errors import RequestError
 from hearthline.router import failures
 from hearthline.router.api.conversations import access
-from hearthline.router.api.conversations.document import MAX_RUNNING_TURNS, Document
-from hearthline.router.api.conversations.resent_items import count_resent_items
+from hearthline.router.api.conversations.document import MAX_RUNNING_TURNS, Document, Size
 from hearthline.runtime import Runtime
 from tests.support.api import MODEL
 from tests.support.sdk import expect_error
@@ -183,6 +181,14 @@ async def test_turn_completes_only_once_its_conversation_has_it(
         ({"role": "robot", "content": "a"}, "items[1].role"),
         ({"role": "user"}, "items[1].content"),
         ({"type": "web_search_call", "id": "a"}, "items[1].type"),
+        (
+            {"type": "function_call_output", "call_id": 257 * "a", "output": ""},
+            "items[1].tool_call_id",
+        ),
+        (
+            {"role": "user", "content": 1025 * [{"type": "input_text", "text": ""}]},
+            "items[1].content",
+        ),
     ],
 )
 async def test_invalid_item_is_named_and_nothing_is_added(sdk, conversation_id, item, param):
@@ -199,29 +205,6 @@ async def test_full_conversation_refuses_items_until_one_is_deleted(sdk, convers
         await add_text(sdk, conversation_id, "b" * 200_000)
     await sdk.conversations.items.delete(pages[0].first_id, conversation_id=conversation_id)
     assert await add_text(sdk, conversation_id, "b" * 200_000)
-
-
-@pytest.mark.parametrize(
-    ("stored", "sent", "expected_count"),
-    [
-        ("system1 user1 call1", "system1 user1 result1", 2),
-        ("user1 call1 result1 call2", "user1 result1 result2", 2),
-        ("system1 user1", "system1 user1", 1),
-        ("user1", "user1", 0),
-        ("user1 call1", "user1 user2 result1", 0),
-        ("system1 user1", "system1", 0),
-        ("system1 user1 system2 user2", "system1 user3", 0),
-    ],
-)
-def test_only_a_clients_resent_items_are_dropped(stored, sent, expected_count):
-    def encode_items(names):
-        types = {"call": "function_call", "result": "function_call_output"}
-        return [
-            json.dumps({"type": types.get(name[:-1]), "role": name[:-1], "name": name}).encode()
-            for name in names.split()
-        ]
-
-    assert count_resent_items(encode_items(stored), encode_items(sent)) == expected_count
 
 
 @pytest.mark.usefixtures("finished_service")
@@ -258,10 +241,11 @@ async def test_fetch_of_a_turn_does_not_need_its_conversation(
 def test_running_turns_are_bounded_but_a_repeat_is_free():
     document = Document(0)
     for index in range(MAX_RUNNING_TURNS):
-        document = document.begin_turn(str(index))
-    assert document.begin_turn("0") is document
+        document = document.begin_turn(str(index), Size(), "lost".__eq__)
+    assert document.begin_turn("0", Size(), "lost".__eq__) is document
+    assert document.begin_turn("new", Size(), is_in_lost_metro="0".__eq__).pending_ids[-1] == "new"
     with pytest.raises(RequestError, match="in progress"):
-        document.begin_turn("new")
+        document.begin_turn("new", Size(), "lost".__eq__)
 
 
 async def test_sampled_size_enforces_the_tenants_quota(sdk, objects, conversation_id, monkeypatch):
@@ -279,3 +263,32 @@ async def test_sampled_size_enforces_the_tenants_quota(sdk, objects, conversatio
         for _ in range(100):
             await add_text(sdk, conversation_id, "a")
     assert (await sdk.conversations.delete(conversation_id)).deleted
+
+
+async def test_keyed_repeat_of_an_addition_may_order_its_keys_differently(sdk, conversation_id):
+    keyed = {"extra_headers": {"Idempotency-Key": "key"}}
+    page = await add_text(sdk, conversation_id, "a", **keyed)
+    items = [{"content": "a", "role": "user"}]
+    repeat = await sdk.conversations.items.create(conversation_id, items=items, **keyed)
+    assert repeat.first_id == page.first_id
+    assert await list_texts(sdk, conversation_id) == ["a"]
+
+
+async def test_retry_after_a_refusal_is_not_taken_for_an_equal_earlier_call(sdk, conversation_id):
+    """Its connection is still open. The fault sweep has the retry after a lost reply."""
+    await add_text(sdk, conversation_id, "yes")
+    await add_text(sdk, conversation_id, "yes", extra_headers={"x-stainless-retry-count": "1"})
+    assert await list_texts(sdk, conversation_id) == ["yes", "yes"]
+
+
+@pytest.mark.parametrize("order", ["asc", "desc"])
+async def test_pages_continue_after_deleted_items(sdk, conversation_id, order):
+    items = [{"role": "user", "content": str(index)} for index in range(12)]
+    await sdk.conversations.items.create(conversation_id, items=items)
+    numbers = []
+    async for item in sdk.conversations.items.list(conversation_id, limit=3, order=order):
+        numbers.append(number := int(item.content[0].text))
+        if number % 5:
+            await sdk.conversations.items.delete(item.id, conversation_id=conversation_id)
+    assert numbers == sorted(range(12), reverse=order == "desc")
+    assert await list_texts(sdk, conversation_id) == ["10", "5", "0"]

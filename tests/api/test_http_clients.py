@@ -24,7 +24,7 @@ BODIES = {
 
 @pytest.fixture(autouse=True)
 def short_backoff(monkeypatch):
-    monkeypatch.setattr(calls, "_MAX_RETRY_DELAY_S", 0.001)
+    monkeypatch.setattr(calls, "MAX_RETRY_DELAY_S", 0.001)
 
 
 class CutStream(httpx2.SyncByteStream, httpx2.AsyncByteStream):
@@ -264,3 +264,64 @@ def test_long_call_leaves_its_router_only_if_the_probe_fails(probe_status, expec
     with ResumingHttpClient(BASE_URLS, transport=httpx2.MockTransport(handle_request)) as client:
         assert client.post(f"{BASE_URLS[0]}/responses", json={}).status_code == 200
     assert received_calls == expected_calls
+
+
+def create_sdk_with_failing_router(error):
+    """Return an SDK whose own router raises `error`, and the requests of both routers."""
+    requests = []
+
+    def handle_request(request):
+        requests.append(request)
+        request.read()
+        if str(request.url).startswith(BASE_URLS[0]):
+            raise error
+        return httpx2.Response(200, json={"data": []})
+
+    http_client = ResumingHttpClient(BASE_URLS, transport=httpx2.MockTransport(handle_request))
+    options = {"api_key": API_KEY, "http_client": http_client, "max_retries": 0}
+    return openai.OpenAI(base_url=BASE_URLS[0], **options), requests
+
+
+BATCH_FIELDS = {"input_file_id": "f", "endpoint": "/v1/responses", "completion_window": "24h"}
+KEYED_CALLS = [
+    lambda sdk: sdk.conversations.items.create("conv_a", items=MESSAGES),
+    lambda sdk: sdk.batches.create(**BATCH_FIELDS),
+]
+UNREPEATABLE_CALLS = [
+    lambda sdk: sdk.conversations.create(items=MESSAGES),
+    lambda sdk: sdk.files.create(file=("a.jsonl", b"{}"), purpose="batch"),
+]
+OTHER_CALLS = [
+    lambda sdk: sdk.conversations.items.list("conv_a", limit=3),
+    lambda sdk: sdk.conversations.delete("conv_a"),
+    lambda sdk: sdk.responses.input_tokens.count(model=MODEL, input="a"),
+    lambda sdk: sdk.files.content("f"),
+    lambda sdk: sdk.batches.cancel("b"),
+]
+
+
+@pytest.mark.parametrize("make_call", [*KEYED_CALLS, *UNREPEATABLE_CALLS, *OTHER_CALLS])
+def test_every_route_changes_to_the_next_router(make_call):
+    sdk, requests = create_sdk_with_failing_router(httpx2.ConnectError("refused"))
+    make_call(sdk)
+    first, second = requests
+    assert str(second.url) == str(first.url).replace(*BASE_URLS[:2])
+    assert (second.content, second.headers["Host"]) == (first.content, second.url.netloc.decode())
+
+
+@pytest.mark.parametrize("make_call", KEYED_CALLS)
+def test_creation_is_repeated_with_its_key_after_a_lost_reply(make_call):
+    sdk, requests = create_sdk_with_failing_router(httpx2.ReadError("reset"))
+    make_call(sdk)
+    make_call(sdk)
+    first, repeat, other = (each.headers["Idempotency-Key"] for each in requests)
+    assert first == repeat != other
+
+
+@pytest.mark.parametrize("make_call", UNREPEATABLE_CALLS)
+def test_creation_without_a_key_is_left_to_the_sdk_after_a_lost_reply(make_call):
+    sdk, requests = create_sdk_with_failing_router(httpx2.ReadError("reset"))
+    with pytest.raises(openai.APIConnectionError):
+        make_call(sdk)
+    make_call(sdk)
+    assert len(requests) == 2

@@ -202,3 +202,10 @@ def test_truncated_messages_keep_the_question_and_each_results_call(seed):
         assert all(each["role"] != "tool" for each in selected[:3])
         assert last_question in selected
         assert selected[-1] is messages[-1]
+
+
+def test_truncation_does_not_start_between_a_call_and_its_result():
+    call = {"role": "assistant", "tool_calls": [{"id": "a"}]}
+    question, result = {"role": "user", "content": "a"}, {"role": "tool", "tool_call_id": "a"}
+    messages = [question, call, question, result, question]
+    assert set(list_start_indexes(messages, 1)) == {1, 4}

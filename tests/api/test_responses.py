@@ -483,3 +483,11 @@ def test_system_messages_that_form_a_turn_keep_their_position(roles, expected):
     """A turn without a user's message is no prefill."""
     messages = [{"role": ROLES[key], "content": str(index)} for index, key in enumerate(roles)]
     assert " ".join(m["role"][0] + m["content"] for m in merge_messages(messages)) == expected
+
+
+async def test_large_format_is_repeated_without_its_schema(sdk, service):
+    schema = {"type": "object", "description": 3000 * "a"}
+    text_format = {"type": "json_schema", "name": "invoice", "schema": schema}
+    response = await sdk.responses.create(model=MODEL, input="a", text={"format": text_format})
+    assert (response.text.format.type, response.text.format.name) == ("json_schema", "invoice")
+    assert len(service.submissions[0].api_context) < 1000

@@ -10,6 +10,7 @@ import openai
 import pytest
 from msgspec.structs import replace
 
+from hearthline.archive.conversation_objects import TOMBSTONE
 from hearthline.objects.config import DEFAULT_SQLITE_NAME
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.scenario import Metro
@@ -132,8 +133,9 @@ def test_other_tenant_gets_404_from_every_call(cluster, clients):
 def test_each_delete_erases_the_other_copy(cluster, clients, engine):
     def count_objects():
         with closing(sqlite3.connect(cluster.state_directory / DEFAULT_SQLITE_NAME)) as database:
-            query = "SELECT COUNT(*) FROM objects WHERE path LIKE 'conversations/%'"
-            return database.execute(query).fetchone()[0]
+            query = "SELECT COUNT(*) FROM objects WHERE path GLOB 'conversations/*' AND data != ?"
+            query += " AND path NOT GLOB '*/=*'"  # Markers and links have only IDs.
+            return database.execute(query, (TOMBSTONE,)).fetchone()[0]
 
     object_count, conversation_id = count_objects(), clients[0].conversations.create().id
     set_answer(engine, "yes")

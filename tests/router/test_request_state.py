@@ -279,7 +279,7 @@ class RandomDriver:
         self.rng = rng = random.Random(seed)
         names = ("is_keyed", "is_background", "is_flex", "needs_confirmation")
         flags = {name: rng.random() < 0.3 for name in names}
-        self.state = create_state(is_held=is_held and not flags["is_keyed"], **flags)
+        self.state = create_state(is_held=is_held, **flags)
         self.possible_events = {"start": [events.Submitted()]}
         self.now = 0.0
         self.committed = self.written = self.outcome = None
@@ -362,6 +362,8 @@ class RandomDriver:
                 self.answers.append(effect.refusal)
                 if record.is_held:
                     possible["release"] = [events.Released(), events.Tick(self.now, True)]
+                    if self.state.policy.is_keyed:
+                        possible["election"] = [events.KeyDecided(True)]
             case events.PublishOutcome():
                 assert self.committed is self.outcome
             case events.Close():

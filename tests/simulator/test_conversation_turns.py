@@ -20,7 +20,6 @@ from hearthline.router.api.calls import Call
 from hearthline.router.api.connection import Request
 from hearthline.router.api.messages import RequestHead
 from hearthline.router.api.response import create_error_response
-from hearthline.router.api.server import ApiServer
 from hearthline.store import keys
 from hearthline.store.corruption import decode_entry
 from hearthline.testbed.fake_engine.config import MODEL
@@ -31,6 +30,7 @@ from tests.support.journal_simulation import run_script
 from tests.support.registry import apply_directly
 from tests.support.simulation.bills import ENTRY_ROUTER, OWNER_ROUTER, RETENTION_S, create_fleet
 from tests.support.simulator import METRO
+from tests.support.sweep.http import start_api_server
 
 TURN_COUNT = 12
 CONNECTION = types.SimpleNamespace(is_reused=False, measure_input_wait_s=lambda: 0.0)
@@ -94,9 +94,7 @@ class Api:
         router = self.cluster.routers[router_id].router
         if router not in self._servers:
             self._inject_faults(router_id, router.service)
-            self._servers[router] = ApiServer(
-                router.service, router.catalogue, router.runtime, 100, 128 << 20
-            )
+            self._servers[router] = start_api_server(router)
         return self._servers[router]
 
     def _inject_faults(self, router_id, service):
@@ -232,10 +230,11 @@ def test_refused_keyed_turn_is_appended_only_by_its_repeat_and_erased_by_a_delet
             await api.call_until_success(OWNER_ROUTER, "POST", *creation, "key")
             assert await api.list_inputs(OWNER_ROUTER, conversation_id) == ["a"]
         await api.call_until_success(OWNER_ROUTER, "DELETE", f"conversations/{conversation_id}")
-        if not delay_s:
-            assert (await api.call(OWNER_ROUTER, "POST", *creation, "key")).status in (404, 410)
-            await asyncio.sleep(2)
-        assert [each.is_deleted for each in list_stored_outcomes(cluster)] == [True]
+        assert (await api.call(OWNER_ROUTER, "POST", *creation, "key")).status in (404, 410)
+        outcomes = list_stored_outcomes(cluster)
+        assert sum(each.is_deleted for each in outcomes) == (not is_deleted)
+        for outcome in outcomes:
+            assert not (outcome.conversation_state or outcome.events or outcome.info.api_context)
 
     run_script(cluster, run_steps)
 
@@ -260,7 +259,7 @@ def test_delete_does_not_bill_a_running_turn_that_was_refused(is_background):
 
     run_script(cluster, run_steps)
     (record,) = list_written_usage(cluster, METRO)
-    assert (record.status, record.has_counts) == ("request_cancelled", False)
+    assert (record.status, record.has_counts) == ("request_not_acknowledged", False)
 
 
 def test_turn_that_is_fetched_in_an_outage_outlasts_its_response():

@@ -13,7 +13,7 @@ from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.events import Chunk, Event
 from hearthline.registry.key_proofs import NO_KEY, KeyProof
 from hearthline.router import failures
-from hearthline.router.requests.interfaces import Cursor, Sink, Submission
+from hearthline.router.requests.interfaces import Cursor, Sink, Submission, TurnCall
 from hearthline.router.requests.readers import write_new_events
 
 API_KEY = "test-key"
@@ -149,8 +149,13 @@ class ScriptedService:
     async def release_request(self, info: RequestInfo, key: KeyProof) -> None:
         self.is_released = True
 
-    def is_in_lost_metro(self, request_id: str) -> bool:
+    def is_in_lost_metro(self, target_id: str) -> bool:
         return False
+
+    async def call_turn(
+        self, tenant: str, target_id: str, call: TurnCall, key: KeyProof
+    ) -> RequestInfo | Outcome:
+        return await self.describe(tenant, target_id, key=key, is_poll=True)
 
     def report_delivery(self, info: RequestInfo, receipt: Receipt, key: KeyProof) -> None:
         self.receipts.append(receipt)

@@ -23,17 +23,7 @@ OPERATIONS = [
     conversations.DeleteItem,
     conversations.DeleteConversation,
 ]
-OPEN_BUGS = {
-    conversations.CreateConversation: (Fault.REPEATED_WRITE, "K1234: it returns after a delete"),
-    conversations.CreateTurn: (Fault.EXIT_AFTER, "K1233: a retry appends the turn again"),
-    conversations.CreateKeyedStream: (Fault.DISCONNECT_AFTER, "K1010: it outlives the delete"),
-    conversations.CreateBackgroundTurn: (Fault.DAMAGED_OBJECT, "K1231: no delete succeeds"),
-    conversations.AddItem: (Fault.CONCURRENT_CALL_AND_LOST_REPLY, "K1235: the item returns"),
-    conversations.AddKeyedItem: (Fault.DAMAGED_OBJECT, "K1231: no delete succeeds"),
-    conversations.DeleteResponse: (Fault.EXIT_WITHOUT_RETRY, "K1221: the turn is detached"),
-    conversations.DeleteItem: (Fault.DAMAGED_OBJECT, "K1231: no delete succeeds"),
-    conversations.DeleteConversation: (Fault.EXIT_WITHOUT_RETRY, "K1226: nothing finishes it"),
-}
+OPEN_BUGS: dict[type, tuple[Fault, str]] = {}
 """An operation in this table runs only with the fault that shows its bug, at every call."""
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")

@@ -1,21 +1,40 @@
-"""The objects of one metro's `/v1/conversations`. Their content is opaque here."""
+"""The objects of one metro's `/v1/conversations`. A document's content is opaque here.
+
+| Path below `conversations/METRO/`  | Content                                                  |
+|------------------------------------|----------------------------------------------------------|
+| `TENANT/HASH`                      | A document, or its tombstone, which stops a late creation |
+| `=erasing/TENANT/ID=NONCE`         | A marker: the document may list responses to erase       |
+| `=turns/TENANT/RESPONSE_ID`        | The conversation of a turn that has run in this metro    |
+"""
 
 import contextlib
 import enum
 import hashlib
+from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import NamedTuple
 
 import msgspec
 
 from hearthline.archive.concurrency import map_concurrently
-from hearthline.objects.interface import MAX_LIST_COUNT, ObjectStore, ObjectStoreUnavailableError
+from hearthline.archive.encoding import decode_object, encode_object
+from hearthline.objects.interface import (
+    MAX_LIST_COUNT,
+    ObjectInfo,
+    ObjectStore,
+    ObjectStoreUnavailableError,
+)
 from hearthline.runtime import Runtime
 
 DIRECTORY = "conversations"
 MIN_COUNTED_BYTES = 4096
 """The minimum size that each object counts towards the quota."""
 ESTIMATE_INTERVAL_S = 60.0
+TOMBSTONE = encode_object({"created_at": 0, "is_deleted": True})
+"""Every other document is larger, so a listing tells them apart."""
 
+_MARKERS = "=erasing"
+_TURN_LINKS = "=turns"
+"""No tenant's name has a `=`."""
 _NAME_BYTES = 16
 _NAME_COUNT = 1 << 8 * _NAME_BYTES
 _MIN_SAMPLED_SHARE = 1 / 64
@@ -26,12 +45,21 @@ class Action(enum.IntEnum):
     CREATE = 1
     REPLACE = 2
     DELETE = 3
+    """Only a router of release 0.9.0 sends it."""
 
 
 class ObjectCall(msgspec.Struct, frozen=True):
     action: Action
     data: bytes = b""
     version: str = ""
+    owes_erasure: bool = False
+    """Whether a `REPLACE` lists further responses to erase, so that a marker must precede it."""
+
+
+class ErasureMarker(NamedTuple):
+    tenant: str
+    conversation_id: str
+    nonce: str
 
 
 class ObjectReply(msgspec.Struct, frozen=True):
@@ -66,9 +94,15 @@ class ConversationObjects:
         name = hashlib.blake2s(conversation_id.encode(), digest_size=_NAME_BYTES).hexdigest()
         objects, path = self._objects, f"{self._directory}/{tenant}/{name}"
         if call.action is Action.DELETE:
-            await objects.delete_object(path)
+            if stored := await objects.get_object(path):
+                await objects.replace_object(path, TOMBSTONE, stored.version)
             return ObjectReply()
         if call.action is Action.REPLACE:
+            if call.owes_erasure:
+                nonce = self._runtime.generate_secret(8).hex()
+                marker_id = conversation_id.replace("req_", "conv_", 1)
+                marker_path = self._get_marker_path(ErasureMarker(tenant, marker_id, nonce))
+                await objects.create_object(marker_path, b"erasing\n")
             is_written = await objects.replace_object(path, call.data, call.version)
             return ObjectReply(is_written=is_written)
         is_over_quota = self._check_quota(tenant)
@@ -78,14 +112,57 @@ class ConversationObjects:
         stored = await objects.get_object(path)
         return ObjectReply(*stored, is_over_quota=is_over_quota) if stored else ObjectReply()
 
-    async def erase_tenant(self, tenant: str) -> None:
-        while page := await self._objects.list_objects(f"{self._directory}/{tenant}"):
-            await map_concurrently(self._objects.delete_object, (each.path for each in page))
+    async def list_markers(self, max_count: int) -> list[ErasureMarker]:
+        markers: list[ErasureMarker] = []
+        async for info in self._scan_objects(f"{self._directory}/{_MARKERS}"):
+            *_, tenant, name = info.path.split("/")
+            conversation_id, _, nonce = name.partition("=")
+            markers.append(ErasureMarker(tenant, conversation_id, nonce))
+            if len(markers) == max_count:
+                break
+        return markers
+
+    async def delete_marker(self, marker: ErasureMarker) -> None:
+        await self._objects.delete_object(self._get_marker_path(marker))
+
+    async def create_turn_link(self, tenant: str, response_id: str, conversation_id: str) -> None:
+        path = self._get_link_path(tenant, response_id)
+        await self._objects.create_object(path, encode_object(conversation_id))
+
+    async def read_turn_link(self, tenant: str, response_id: str) -> str | None:
+        stored = await self._objects.get_object(path := self._get_link_path(tenant, response_id))
+        return decode_object(path, stored.data, str) if stored else None
+
+    async def erase_tenant(
+        self, tenant: str, reduce_document: Callable[[str, bytes], Awaitable[bytes | None]]
+    ) -> bool:
+        """Replace each document with what `reduce_document` leaves. Return whether none remains."""
+        objects, after, is_erased = self._objects, "", True
+
+        async def erase_document(info: ObjectInfo) -> bool:
+            stored = await objects.get_object(info.path)
+            if stored and (remainder := await reduce_document(tenant, stored.data)):
+                await objects.replace_object(info.path, remainder, stored.version)
+                return False
+            await objects.delete_object(info.path)
+            return True
+
+        while page := await objects.list_objects(f"{self._directory}/{tenant}", after):
+            is_erased &= all(await map_concurrently(erase_document, page))
+            after = page[-1].path
+        while page := await objects.list_objects(f"{self._directory}/{_TURN_LINKS}/{tenant}"):
+            await map_concurrently(objects.delete_object, (each.path for each in page))
+        return is_erased
 
     async def has_objects(self) -> bool:
         """Return whether the metro stores any conversation, and True if the store is down."""
+        links, after = f"{self._directory}/{_TURN_LINKS}/", ""
         with contextlib.suppress(ObjectStoreUnavailableError):
-            return bool(await self._objects.list_objects(self._directory, limit=1))
+            while page := await self._objects.list_objects(self._directory, after):
+                if not all(each.path.startswith(links) or _is_tombstone(each) for each in page):
+                    return True
+                after = f"{links}~" if page[-1].path.startswith(links) else page[-1].path
+            return False
         return True
 
     async def estimate_bytes(self, tenant: str) -> float:
@@ -98,8 +175,26 @@ class ConversationObjects:
         page = await self._objects.list_objects(directory, f"{directory}/{start:032x}")
         is_full = len(page) == MAX_LIST_COUNT
         end = int(page[-1].path.rpartition("/")[2], 16) if is_full else _NAME_COUNT
-        sampled_bytes = sum(max(each.size_bytes, MIN_COUNTED_BYTES) for each in page)
+        sampled_bytes = sum(
+            max(each.size_bytes, MIN_COUNTED_BYTES) for each in page if not _is_tombstone(each)
+        )
         return sampled_bytes * _NAME_COUNT / (end - start)
+
+    async def _scan_objects(self, directory: str, after: str = "") -> AsyncIterator[ObjectInfo]:
+        while True:
+            page = await self._objects.list_objects(directory, after)
+            for info in page:
+                yield info
+            if len(page) < MAX_LIST_COUNT:
+                return
+            after = page[-1].path
+
+    def _get_marker_path(self, marker: ErasureMarker) -> str:
+        name = f"{marker.conversation_id}={marker.nonce}"
+        return f"{self._directory}/{_MARKERS}/{marker.tenant}/{name}"
+
+    def _get_link_path(self, tenant: str, response_id: str) -> str:
+        return f"{self._directory}/{_TURN_LINKS}/{tenant}/{response_id}"
 
     def _check_quota(self, tenant: str) -> bool:
         """Return whether the last estimate exceeds the quota. No call waits for a new one."""
@@ -113,3 +208,7 @@ class ConversationObjects:
     async def _update_estimate(self, tenant: str, started_at: float) -> None:
         with contextlib.suppress(ObjectStoreUnavailableError):
             self._estimates[tenant] = _Estimate(started_at, await self.estimate_bytes(tenant))
+
+
+def _is_tombstone(info: ObjectInfo) -> bool:
+    return info.size_bytes == len(TOMBSTONE)

@@ -18,7 +18,7 @@ import openai
 RECONNECTIONS_EXTENSION = "hearthline_reconnections"
 """The key in a stream's `Response.extensions` of a list with each new connection's base URL."""
 
-_CONNECT_TIMEOUT_S = 2.0
+CONNECT_TIMEOUT_S = 2.0
 _STREAM_TIMEOUT_S = 15.0
 """A healthy router sends a keep-alive comment after at most 10 s of silence."""
 _FIRST_PROBE_TIMEOUT_S = 2.0
@@ -30,8 +30,8 @@ _DEFAULT_WAIT_S = 30.0
 """How long a router may hold a fetch, a cancel or a delete that has no `wait`."""
 _ESTABLISHED_S = 30.0
 """A connection that lasted this long counts as progress, even without a token."""
-_FIRST_RETRY_DELAY_S = 0.05
-_MAX_RETRY_DELAY_S = 2.0
+FIRST_RETRY_DELAY_S = 0.05
+MAX_RETRY_DELAY_S = 2.0
 
 _URL = re.compile(r"(?P<base>.+?)/(?P<api>chat/completions|responses)(?P<suffix>/req_.+)?")
 _MODELS_URL = re.compile(r"(?P<base>.+?/v1)/(?P<api>models)(?P<suffix>/.+)?")
@@ -61,10 +61,14 @@ class Routers:
         self.current_index = 0
 
     def create_call(self, request: httpx2.Request) -> "Call | None":
-        """Return None for a request that no idempotency key makes safe to repeat."""
+        """Return None for a request that concerns neither a generation nor the models."""
         url = str(request.url.copy_with(query=None))
         match = _URL.fullmatch(url) or _MODELS_URL.fullmatch(url)
         return Call(self, request, match) if match else None
+
+    def select_successor(self, failed_url: str) -> None:
+        if failed_url in self.base_urls:
+            self.current_index = (self.base_urls.index(failed_url) + 1) % len(self.base_urls)
 
 
 class StreamInterruptedError(Exception):
@@ -91,7 +95,7 @@ class Call:
         self._headers = request.headers.copy()
         self._is_creation = request.method == "POST" and not url["suffix"]
         if self._is_creation:
-            self._headers.setdefault("Idempotency-Key", _select_idempotency_key(request))
+            self._headers.setdefault("Idempotency-Key", select_idempotency_key(request))
         body = _decode_object(request.content)
         self._is_streaming = self._query.get("stream") == "true" or bool(body.get("stream"))
         options = body.get("stream_options")
@@ -120,7 +124,7 @@ class Call:
             self._base_url = base_urls[index % len(base_urls)]
             self._headers.pop("Host", None)
         timeouts = dict(self._original.extensions.get("timeout", {}))
-        timeouts["connect"] = min(timeouts.get("connect") or math.inf, _CONNECT_TIMEOUT_S)
+        timeouts["connect"] = min(timeouts.get("connect") or math.inf, CONNECT_TIMEOUT_S)
         self._partial_frame, self._sent_at = b"", time.monotonic()
         timeouts["read"] = min(self._get_silence_timeout_s(), self._get_callers_timeout_s())
         self._is_callers_read_timeout = timeouts["read"] < self._get_silence_timeout_s()
@@ -292,16 +296,16 @@ class Call:
             return timeout_s
         if timeout_s >= _BLOCKING_TIMEOUT_S:
             return math.inf
-        return max(_FIRST_RETRY_DELAY_S, self._started_at + timeout_s - self._sent_at)
+        return max(FIRST_RETRY_DELAY_S, self._started_at + timeout_s - self._sent_at)
 
     def _reset_backoff(self) -> None:
-        self._timeout_at, self._delay_s = math.inf, _FIRST_RETRY_DELAY_S
+        self._timeout_at, self._delay_s = math.inf, FIRST_RETRY_DELAY_S
 
     def _select_next_router(self) -> None:
         if self._router_offset:
             self._router_offset += 1
-        elif self._base_url in (base_urls := self._routers.base_urls):
-            self._routers.current_index = (base_urls.index(self._base_url) + 1) % len(base_urls)
+        else:
+            self._routers.select_successor(self._base_url)
 
     def _record_failure(self, *, has_timed_out: bool, keeps_router: bool = False) -> float | None:
         """Select the next router. Return the backoff, or None after the recovery timeout."""
@@ -311,7 +315,7 @@ class Call:
         self._timeout_at = min(self._timeout_at, now + routers.recovery_timeout_s)
         if not keeps_router or now >= self._timeout_at:
             self._select_next_router()
-        self._delay_s = min(2 * self._delay_s, _MAX_RETRY_DELAY_S)
+        self._delay_s = min(2 * self._delay_s, MAX_RETRY_DELAY_S)
         return random.uniform(0.1, 1) * self._delay_s if now < self._timeout_at else None
 
 
@@ -322,7 +326,7 @@ def render_error_frame(response: httpx2.Response) -> bytes:
     return b"event: error\ndata: %b\n\n" % json.dumps(fields).encode()
 
 
-def _select_idempotency_key(request: httpx2.Request) -> str:
+def select_idempotency_key(request: httpx2.Request) -> str:
     """Return a new key, or that of the call which the SDK is retrying."""
     digest = hashlib.sha256(str(request.url).encode() + request.content).digest()
     latest_digest, key = _latest_creation.get((b"", ""))

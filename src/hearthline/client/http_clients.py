@@ -10,6 +10,7 @@ import httpx2
 import openai
 
 from hearthline.client.calls import Call, Routers, StreamInterruptedError, render_error_frame
+from hearthline.client.resource_calls import ResourceCall, create_resource_call
 
 DEFAULT_RECOVERY_TIMEOUT_S = 60.0
 
@@ -44,6 +45,8 @@ class ResumingHttpClient(_WithRouters, openai.DefaultHttpxClient):
     def send(
         self, request: httpx2.Request, *, stream: bool = False, **options: Any
     ) -> httpx2.Response:
+        if resource_call := create_resource_call(self._routers, request):
+            return self._send_resource_call(resource_call, {**options, "stream": stream})
         if not (call := self._routers.create_call(request)):
             return super().send(request, stream=stream, **options)
         response, is_stream = self._send_with_retries(call, options)
@@ -53,6 +56,18 @@ class ResumingHttpClient(_WithRouters, openai.DefaultHttpxClient):
             if not stream:
                 response.read()
         return response
+
+    def _send_resource_call(self, call: ResourceCall, options: Any) -> httpx2.Response:
+        while True:
+            try:
+                response = super().send(call.build_request(), **options)
+            except _CONNECTION_ERRORS as error:
+                delay_s = call.check_exception(error)
+            else:
+                if not (delay_s := call.check_response(response)):
+                    return response
+                response.close()
+            time.sleep(delay_s)
 
     def _send_with_retries(self, call: Call, options: Any) -> tuple[httpx2.Response, bool]:
         """Return an open stream and True, or a complete response and False."""
@@ -109,6 +124,8 @@ class AsyncResumingHttpClient(_WithRouters, openai.DefaultAsyncHttpxClient):
     async def send(
         self, request: httpx2.Request, *, stream: bool = False, **options: Any
     ) -> httpx2.Response:
+        if resource_call := create_resource_call(self._routers, request):
+            return await self._send_resource_call(resource_call, {**options, "stream": stream})
         if not (call := self._routers.create_call(request)):
             return await super().send(request, stream=stream, **options)
         response, is_stream = await self._send_with_retries(call, options)
@@ -118,6 +135,18 @@ class AsyncResumingHttpClient(_WithRouters, openai.DefaultAsyncHttpxClient):
             if not stream:
                 await response.aread()
         return response
+
+    async def _send_resource_call(self, call: ResourceCall, options: Any) -> httpx2.Response:
+        while True:
+            try:
+                response = await super().send(call.build_request(), **options)
+            except _CONNECTION_ERRORS as error:
+                delay_s = call.check_exception(error)
+            else:
+                if not (delay_s := call.check_response(response)):
+                    return response
+                await response.aclose()
+            await asyncio.sleep(delay_s)
 
     async def _send_with_retries(self, call: Call, options: Any) -> tuple[httpx2.Response, bool]:
         while True:

@@ -19,6 +19,7 @@ from hearthline.journal.config import Retention
 from hearthline.journal.conversations import ConversationCopies
 from hearthline.journal.expiry import encode_expiry
 from hearthline.journal.generation import predates_restore
+from hearthline.journal.owed_turns import OwedTurns, encode_owed_turn
 from hearthline.journal.queue import (
     TEXT_RETENTION_S,
     NewOutcome,
@@ -145,6 +146,7 @@ class OutcomeStore:
         self.unwritten_s = 0.0
         """The time for which a full disk has stopped journal time. Outcomes expire meanwhile."""
         self.conversations = ConversationCopies(store, state)
+        self.owed_turns = OwedTurns(store)
         self._store = store
         self._objects = objects
         self._index_cache = IndexCache()
@@ -248,7 +250,8 @@ class OutcomeStore:
         bill = Bill(summary, time_s + _MAX_TIME_LAG_S + open_s)
         if outcome.conversation_state:
             outcome = replace(outcome, retention_s=int(retention_s))
-        return encode_outcome(outcome, bill, retention_s + MAX_STEP_S, time_s)
+        puts = encode_outcome(outcome, bill, retention_s + MAX_STEP_S, time_s)
+        return puts + encode_owed_turn(outcome, time_s) if info.is_turn else puts
 
     async def _read_archived_outcome(
         self, unknown_info: RequestInfo, restored: Outcome | None, read: Result

@@ -61,6 +61,8 @@ class RequestInfo(Stored, frozen=True):
     batch_id: str = ""
     reserved_tokens: int = 0
     """The output tokens reserved against a token or spend limit, or 0 without a limit."""
+    is_turn: bool = False
+    """Whether a completion owes an append to the conversation that `api_context` names."""
 
 
 class Prompt(Stored, frozen=True):

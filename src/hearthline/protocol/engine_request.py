@@ -306,6 +306,11 @@ def rebuild_request(
     return rebuilt
 
 
+def check_message(message: dict[str, Any], path: str) -> None:
+    """Raise the 400 that a request with `message` would get. `path` names it in the error."""
+    validate_fields(message, _Message, path=path)
+
+
 def decode_granted_request(body: bytes) -> dict[str, Any]:
     """Decode and check a grant's body in the agent. Only routers know the catalogue's patterns."""
     return rebuild_request(decode_object(body), ("*",))

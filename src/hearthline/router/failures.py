@@ -58,6 +58,9 @@ ARCHIVE_UNAVAILABLE = Failure(
     "The object store that this call needs is unavailable, or a restored journal has not yet "
     "caught up with it.",
 )
+ARCHIVE_DAMAGED = replace(
+    ARCHIVE_UNAVAILABLE, message="The stored data that this call needs is damaged."
+)
 METRO_UNAVAILABLE = Failure(
     503, "metro_unavailable", "No router of the metro that accepted this request is reachable."
 )
@@ -137,6 +140,19 @@ def create_client_error(failure: Failure, add_jitter: Callable[[float], float]) 
     return RequestError(failure)
 
 
+def is_absence(error: RequestError) -> bool:
+    """Return whether the metro that owns an ID has answered that it is gone, or has never existed.
+
+    Only the registry answers for a metro that has been removed. Any other router gives a 503.
+    """
+    return error.failure.status in (404, 410)
+
+
+def is_damage(error: RequestError) -> bool:
+    """Return whether a store has answered with damaged data, so that no retry helps."""
+    return error.failure.message == ARCHIVE_DAMAGED.message
+
+
 def describe_abandonment(request_id: str, attempt: int | None, next_attempt: int) -> Failure:
     """Return the `attempt_abandoned` error.
 
@@ -153,6 +169,13 @@ def describe_unavailable_metro(metro: str) -> Failure:
     return replace(
         METRO_UNAVAILABLE,
         message=f"This request needs the metro {metro}, and none of its routers answers.",
+    )
+
+
+def describe_unlisted_metro(metro: str) -> Failure:
+    return replace(
+        METRO_UNAVAILABLE,
+        message=f"This ID belongs to the metro {metro}, which this router's `metros` lacks.",
     )
 
 

@@ -29,6 +29,7 @@ from hearthline.router.admin.application import create_admin_application
 from hearthline.router.admin.enrolment import create_enrolment_application
 from hearthline.router.admin.views import Views
 from hearthline.router.api.batches.endpoints import serve_batches
+from hearthline.router.api.conversations.jobs import serve_conversations
 from hearthline.router.api.organization.routes import build_organization_routes
 from hearthline.router.api.server import ApiServer
 from hearthline.router.api.standby import StandbyClient
@@ -105,6 +106,7 @@ async def serve_router(
             manage_garbage(router.requests.__len__),
             views.run(),
             *serve_batches(api_server, router),
+            *serve_conversations(router),
             views.ledger.run(),
             views.ledger.availability.run(),
             driver.run(),

@@ -73,6 +73,12 @@ CONVERSATION_BLOCK = PREFIX + b"conversation-block/"
 CONVERSATION_EXPIRY = PREFIX + b"conversation-expiry/"
 """A copy's or a block's key, to be deleted unless it was written again, by journal time."""
 
+OWED_TURN = PREFIX + b"owed-turn/"
+"""The `OwedTurn` of a completed turn that its conversation may still lack, by request ID."""
+
+OWED_OUTCOME = PREFIX + b"owed-outcome/"
+"""A copy of an owed turn's `Outcome`, which does not expire, by request ID."""
+
 BILL = PREFIX + b"bill/"
 """The `StoredBill` of a finished request until it is closed, by request ID."""
 

@@ -29,7 +29,7 @@ class ConversationOperation(Operation):
 
     call_pattern = (
         r"objects (get|write|delete) (conversations|eras)|router (submit|query (?!RECORD_RECEIPT))"
-        r"|journal write .*(conversation|erasure|record)"
+        r"|journal write .*(conversation|erasure|record|owed)"
     )
     has_concurrent_call = True
     router_id = ENTRY_ROUTER

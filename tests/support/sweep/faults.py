@@ -126,9 +126,9 @@ class Injector:
             apply = bind(store._apply_transaction, transaction)
             return await self._run_call(_Call(_describe_transaction(transaction), send, apply))
 
-        async def call_router(peers, address, method, request, handle_item):
+        async def call_router(peers, address, metro, method, request, handle_item):
             operation = getattr(getattr(request, "operation", None), "name", "")
-            send = bind(call_method, peers, address, method, request, handle_item)
+            send = bind(call_method, peers, address, metro, method, request, handle_item)
             return await self._run_call(_Call(f"router {method.name} {operation}".strip(), send))
 
         with (

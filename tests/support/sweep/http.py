@@ -11,6 +11,7 @@ import httptools
 from hearthline.router.api.batches.endpoints import serve_batches
 from hearthline.router.api.channel import _TcpInfo
 from hearthline.router.api.connection import ClientConnection
+from hearthline.router.api.conversations.jobs import serve_conversations
 from hearthline.router.api.organization.routes import build_organization_routes
 from hearthline.router.api.server import ApiServer
 
@@ -58,7 +59,7 @@ def start_api_server(router) -> ApiServer:
     """Start the public port's handlers and loops. Call this in the router's process."""
     server = ApiServer(router.service, router.catalogue, router.runtime, 1000, 128 << 20)
     server.application.add_routes(build_organization_routes(router))
-    for loop in server.start(), *serve_batches(server, router):
+    for loop in server.start(), *serve_batches(server, router), *serve_conversations(router):
         router.runtime.spawn_task(loop)
     return server
 

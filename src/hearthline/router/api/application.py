@@ -42,9 +42,11 @@ class Application:
             **ModelEndpoints(gate.service, catalogue, int(runtime.get_wall_time())).get_routes(),
             **conversation_endpoints.get_routes(),
         }
-        for path in self.endpoints:
+        for path, endpoints in self.endpoints.items():
             handlers = routes[f"{path}/{REQUEST_ID_PATTERN}"]
-            handlers[b"DELETE"] = conversation_endpoints.wrap_deletion(handlers[b"DELETE"])
+            handlers[b"DELETE"] = conversation_endpoints.wrap_deletion(
+                handlers[b"DELETE"], endpoints.deleted_object
+            )
         self._routes: list[tuple[re.Pattern[str], dict[bytes, Handler]]] = []
         self._literal_routes: dict[bytes, dict[bytes, Handler]] = {}
         self.add_routes(routes)

@@ -27,6 +27,7 @@ from hearthline.router.api.submissions import (
     BuildSubmission,
     ParseResult,
     Refusal,
+    Repeat,
     SubmissionBuilder,
     check_framing,
 )
@@ -102,7 +103,7 @@ class Endpoints(abc.ABC):
     @abc.abstractmethod
     async def _parse_request(
         self, request: Request, tenant: str, build: BuildSubmission
-    ) -> ParseResult:
+    ) -> ParseResult | Repeat:
         """Return the result of `build` for the request's body, and charge the CPU time."""
 
     @abc.abstractmethod
@@ -141,7 +142,9 @@ class Endpoints(abc.ABC):
         build = functools.partial(
             self._builder.build_submission, request, tenant, headers, now, 0.0
         )
-        return await self._parse_request(request, tenant, build)
+        parsed = await self._parse_request(request, tenant, build)
+        assert not isinstance(parsed, Repeat), "a batch's line has no conversation"
+        return parsed
 
     async def encode_batch_result(self, outcome: Outcome) -> bytes:
         return await self._encode_completion(outcome)
@@ -162,7 +165,9 @@ class Endpoints(abc.ABC):
             self._service.count_refusal(error.failure)
             raise
         try:
-            if isinstance(parsed, Refusal):
+            if isinstance(parsed, Repeat):
+                handle, is_streaming = parsed
+            elif isinstance(parsed, Refusal):
                 handle = await self._open_repeat(request, tenant, headers.idempotency_key, parsed)
                 is_streaming = parsed.is_streaming
             else:

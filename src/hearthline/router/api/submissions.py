@@ -18,6 +18,7 @@ from hearthline.router.api.parsing import ParsedRequest, build_engine_request, l
 from hearthline.router.catalogue import Catalogue
 from hearthline.router.placement.prompts import build_prompt
 from hearthline.router.requests.interfaces import (
+    RequestHandle,
     RequestService,
     Submission,
 )
@@ -49,6 +50,13 @@ class Refusal(NamedTuple):
     failure: Failure
     hashes: BodyHashes
     route: Route
+    is_streaming: bool
+
+
+class Repeat(NamedTuple):
+    """A call without an idempotency key that retries the request of `handle`."""
+
+    handle: RequestHandle
     is_streaming: bool
 
 

@@ -153,7 +153,7 @@ class BatchService:
     ) -> RoutedCall[_A, _R]:
         """Return a call that runs `operation` in any metro.
 
-        An operation with `reply_lost` is not repeated. `not_found` is for an unknown metro.
+        An operation with `reply_lost` is not repeated. `not_found` is for a removed metro.
         """
         router, name = self._router, f"batches.{operation.__name__}"
         method = StreamMethod[_RemoteCall[_A], None, _R](
@@ -171,7 +171,9 @@ class BatchService:
                 with self.guard_local_call():
                     return await operation(caller.tenant, argument)
             if not (addresses := router.ingress.metros.list_addresses(metro)):
-                raise RequestError(not_found)
+                raise RequestError(
+                    router.ingress.resolver.describe_unlisted_metro(metro, not_found)
+                )
             self.runtime.rng.shuffle(addresses)
             failure = failures.describe_unavailable_metro(metro)
             for address in sorted(addresses, key=router.peers.is_unreachable)[:_MAX_ROUTER_TRIES]:

@@ -17,7 +17,7 @@ from hearthline.router import failures
 from hearthline.router.admission.tenants import Tenants
 from hearthline.router.lookup.resolver import Resolver
 from hearthline.router.requests.dependencies import Dependencies
-from hearthline.router.requests.interfaces import Cursor, PartialOutput, Sink
+from hearthline.router.requests.interfaces import Cursor, PartialOutput, Sink, TurnCall, TurnStep
 from hearthline.router.requests.outcomes import was_refused
 from hearthline.router.requests.readers import find_cursor_conflict
 from hearthline.router.rpc.queries import Answer, Operation, Query, build_continuation
@@ -30,6 +30,8 @@ _CONTINUATIONS = (
     Operation.ABANDON,
     Operation.RELEASE,
 )
+_KEYLESS_STEPS = (TurnStep.READ, TurnStep.ERASE, TurnStep.SETTLE)
+"""Each reaches only a turn whose conversation or response is in the caller's metro."""
 _RELEASE_TIMEOUT_S = 15.0
 _RETRY_DELAY_S = 0.25
 
@@ -41,7 +43,6 @@ class RequestReader:
         self, metro: str, dependencies: Dependencies, tenants: Tenants, resolver: Resolver
     ) -> None:
         self.query_accepting_router = resolver.query_accepting_router
-        self.is_in_lost_metro = resolver.is_in_lost_metro
         self.answer_submitter = resolver.answer_peer
         """Acts as `answer_peer`, within a `SUBMIT` call whose key has been checked."""
         self._metro = metro
@@ -62,8 +63,16 @@ class RequestReader:
         if query.operation is Operation.CHECK_CLAIM:
             query = Query(Operation.DESCRIBE, query.tenant, query.request_id)
             return _redact_answer(await self._resolver.answer_peer(query, sink, peer_metro))
+        call = query.turn_call
+        if call and query.key == NO_KEY:
+            other_metro = parse_metro(_convert_to_request_id(call.other_id))
+            if call.step not in _KEYLESS_STEPS or other_metro != peer_metro:
+                raise RequestError(failures.INVALID_API_KEY)
+            query = Query(Operation.POLL, query.tenant, query.request_id, turn_call=call)
+            return await self._resolver.answer_peer(query, sink, peer_metro)
+        has_other_call = query.conversation or query.turn_call
         is_continuation = (
-            query.is_continuation and query.operation in _CONTINUATIONS and not query.conversation
+            query.is_continuation and query.operation in _CONTINUATIONS and not has_other_call
         )
         try:
             self._tenants.check_key_proof(
@@ -158,11 +167,29 @@ class RequestReader:
     ) -> ObjectReply:
         if not conversation_id.startswith("conv_"):
             raise RequestError(failures.NOT_FOUND)
-        request_id = conversation_id.replace("conv_", "req_", 1)
+        request_id = _convert_to_request_id(conversation_id)
         query = Query(Operation.CALL_CONVERSATION, tenant, request_id, key=key, object_call=call)
         if not (reply := (await self._resolver.resolve_query(query)).object_reply):
             raise RequestError(failures.METRO_UNAVAILABLE)
         return reply
+
+    async def call_turn(
+        self, tenant: str, target_id: str, call: TurnCall, key: KeyProof
+    ) -> RequestInfo | Outcome:
+        is_erasure = call.step is TurnStep.ERASE
+        query = Query(
+            Operation.DELETE if is_erasure else Operation.POLL,
+            tenant,
+            _convert_to_request_id(target_id) if call.step is TurnStep.SETTLE else target_id,
+            key=key,
+            is_indirect=is_erasure,
+            turn_call=call,
+        )
+        answer = await self._resolver.resolve_query(query)
+        return answer.outcome or answer.info
+
+    def is_in_lost_metro(self, target_id: str) -> bool:
+        return self._resolver.is_in_lost_metro(_convert_to_request_id(target_id))
 
     async def follow(
         self, tenant: str, request_id: str, cursor: Cursor, sink: Sink, key: KeyProof
@@ -190,11 +217,8 @@ class RequestReader:
     async def cancel(self, tenant: str, request_id: str, key: KeyProof = NO_KEY) -> Outcome:
         return await self._resolve_outcome(Query(Operation.CANCEL, tenant, request_id, key=key))
 
-    async def delete(
-        self, tenant: str, request_id: str, key: KeyProof = NO_KEY, *, is_indirect: bool = False
-    ) -> None:
-        query = Query(Operation.DELETE, tenant, request_id, key=key, is_indirect=is_indirect)
-        await self._resolver.resolve_query(query)
+    async def delete(self, tenant: str, request_id: str, key: KeyProof = NO_KEY) -> None:
+        await self._resolver.resolve_query(Query(Operation.DELETE, tenant, request_id, key=key))
 
     async def fetch_for_submitter(self, info: RequestInfo, key: KeyProof) -> Outcome:
         """Wait for the outcome. If this is cancelled, abandon a request that has no key."""
@@ -219,6 +243,11 @@ class RequestReader:
         answer = await self._resolver.resolve_query(query, sink, is_new_call=is_new_call)
         assert answer.outcome, f"{query.operation.name} was answered without an outcome"
         return answer.outcome
+
+
+def _convert_to_request_id(target_id: str) -> str:
+    """A conversation's ID is a request's with another prefix."""
+    return f"req_{target_id.removeprefix('conv_')}" if target_id.startswith("conv_") else target_id
 
 
 def _redact_answer(answer: Answer) -> Answer:

@@ -9,6 +9,7 @@ import collections
 import contextlib
 import functools
 import math
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
@@ -19,12 +20,14 @@ from hearthline.journal.outcomes import LOST, build_unknown_info
 from hearthline.journal.records import LARGE_WORK_BYTES, Mode, Outcome, Receipt, RequestInfo
 from hearthline.journal.requests import OwnershipLostError, VersionedRecord
 from hearthline.journal.sessions import SESSION_TIMEOUT_S
-from hearthline.protocol.errors import RequestError
+from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.request_ids import parse_metro, parse_request_id
 from hearthline.registry.key_proofs import NO_KEY
+from hearthline.registry.routing import Routing
 from hearthline.router import failures
 from hearthline.router.billing.receipts import ReceiptSender
 from hearthline.router.failover.recovery import Recovery
+from hearthline.router.lookup.turns import TurnLookup
 from hearthline.router.metros.metros import RemoteMetros
 from hearthline.router.requests import events
 from hearthline.router.requests.dependencies import Dependencies
@@ -35,7 +38,7 @@ from hearthline.router.requests.table import RequestTable
 from hearthline.router.rpc.methods import PeerUnavailableError
 from hearthline.router.rpc.peers import Peers
 from hearthline.router.rpc.queries import Answer, Operation, Query, is_same_request, send_query
-from hearthline.storage_errors import StorageError
+from hearthline.storage_errors import DamagedDataError, StorageError
 from hearthline.store.interface import StoreUnavailableError
 
 _MIN_RETRY_DELAY_S = 0.15
@@ -84,6 +87,7 @@ class Resolver:
         metros: RemoteMetros,
         recovery: Recovery,
         conversation_objects: ConversationObjects,
+        get_routing: Callable[[], Routing | None],
     ) -> None:
         self.active_count = 0
         self._waiting_count = 0
@@ -100,6 +104,13 @@ class Resolver:
         self._metros = metros
         self._recovery = recovery
         self._call_conversation = conversation_objects.run_call
+        self._get_routing = get_routing
+        self._catalogue = dependencies.catalogue
+        self.turns = TurnLookup(
+            functools.partial(self.resolve_query, is_new_call=False),
+            self._journal.owed_turns,
+            conversation_objects,
+        )
         self.receipts = ReceiptSender(metro, dependencies, self._resolve_receipt)
 
     async def resolve_query(
@@ -118,6 +129,8 @@ class Resolver:
                 return await self._query_other_metro(origin.metro, query, sink)
             if is_new_call and not self._membership.is_registry_current:
                 raise RequestError(failures.JOURNAL_UNAVAILABLE)
+            if query.turn_call:
+                return await self.turns.answer_query(query, query.turn_call)
             if query.receipt:
                 await self.receipts.commit_receipt(query.request_id, query.receipt)
                 return Answer(build_unknown_info(query.request_id, query.tenant), None)
@@ -138,12 +151,23 @@ class Resolver:
             failure = failures.ARCHIVE_UNAVAILABLE if is_archive else failures.JOURNAL_UNAVAILABLE
             if isinstance(error, RequestError):
                 failure = error.failure
+            elif is_archive and isinstance(error, DamagedDataError):
+                failure = failures.ARCHIVE_DAMAGED
             raise failures.create_client_error(failure, self._runtime.add_jitter) from None
         finally:
             self.active_count -= 1
 
     def is_in_lost_metro(self, request_id: str) -> bool:
         return self._metros.is_lost(parse_metro(request_id))
+
+    def describe_unlisted_metro(self, metro: str, absence: Failure) -> Failure:
+        """Return the failure for an ID of a metro that this router has no address of.
+
+        That is `absence` only if the registry shows that the fleet has no such metro.
+        """
+        routing = self._get_routing()
+        is_removed = routing and metro not in routing.weights and self._catalogue.is_complete()
+        return absence if is_removed else failures.describe_unlisted_metro(metro)
 
     async def query_accepting_router(
         self, metro: str, address: str, query: Query, sink: Sink | None
@@ -350,7 +374,7 @@ class Resolver:
     async def _query_other_metro(self, metro: str, query: Query, sink: Sink | None) -> Answer:
         runtime, peers = self._runtime, self._peers
         if not (addresses := self._metros.list_addresses(metro)):
-            raise RequestError(failures.NOT_FOUND)
+            raise RequestError(self.describe_unlisted_metro(metro, failures.NOT_FOUND))
         # A client's new call would wait in one of its tenant's few query slots.
         if not query.is_continuation and all(map(peers.has_dial_timed_out, addresses)):
             peers.start_dials(addresses)

@@ -59,6 +59,8 @@ class Demand:
     """The part of `waited_s` that a stall of the router caused."""
     reply_delay_s: float = 0.0
     """See `Submission.reply_delay_s`."""
+    history_ms: int = 0
+    """See `Submission.history_ms`."""
     grant_delay_s: float = 0.0
     """The expected duration of a commit that must precede the grant."""
     excluded_node_ids: tuple[str, ...] = ()

@@ -4,6 +4,7 @@ Every method raises `RequestError` for an error that the client should see. A ca
 disconnects cancels its task.
 """
 
+import enum
 from collections.abc import Sequence
 from typing import Protocol
 
@@ -68,8 +69,12 @@ class Submission(msgspec.Struct, frozen=True):
     is_held: bool = False
     """Whether the request must wait for `RequestService.release_request` before it completes.
 
-    Not for a keyed request.
+    Not for a keyed request, which an owner of release 0.9.0 would run while it is held.
     """
+    history_ms: int = 0
+    """The time before `received_at` in which earlier turns were read. The deadline includes it."""
+    names_conversation: bool = False
+    """Whether a conversation must list the request, which is therefore held, also with a key."""
 
     @property
     def policy(self) -> RequestPolicy:
@@ -100,6 +105,26 @@ class PartialOutput(msgspec.Struct, frozen=True):
     """The attempt of `events`, or 0 if the answer did not come from the owner and has none."""
     events: list[Event]
     abandoned_outputs: tuple[AttemptOutput, ...] = ()
+
+
+class TurnStep(enum.IntEnum):
+    """What a conversation needs from a response's metro, or that metro from the conversation's."""
+
+    FIND = enum.auto()
+    """Return the response's state. A turn that is gone gives a tombstone with its conversation."""
+    READ = enum.auto()
+    """Return the state for an append, also after the expiry, and keep its tie for `FIND`."""
+    ERASE = enum.auto()
+    CONFIRM = enum.auto()
+    """The conversation has the turn, so nothing more is owed."""
+    SETTLE = enum.auto()
+    """Addressed to the conversation: append the response `other_id`, if that is pending."""
+
+
+class TurnCall(msgspec.Struct, frozen=True):
+    step: TurnStep
+    other_id: str = ""
+    """The conversation of the addressed response, or the response of the addressed conversation."""
 
 
 def get_info(state: RequestInfo | Outcome) -> RequestInfo:
@@ -189,6 +214,9 @@ class RequestService(Protocol):
         It creates nothing, and reads neither `model`, `prompt` nor `mode`.
         """
 
+    def open_repeat(self, state: RequestInfo | Outcome, key: KeyProof) -> RequestHandle:
+        """Return a handle of an accepted request, for a call that repeats its creation."""
+
     async def release_request(self, info: RequestInfo, key: KeyProof) -> None:
         """Commit the end of the hold of `Submission.is_held`, or raise the request's refusal.
 
@@ -229,8 +257,13 @@ class RequestService(Protocol):
     ) -> None:
         """Start to replace that copy. A failure only makes the next turn read more outcomes."""
 
-    def is_in_lost_metro(self, request_id: str) -> bool:
-        """Return whether the operator has declared the request's metro lost."""
+    def is_in_lost_metro(self, target_id: str) -> bool:
+        """Return whether the operator has declared a request's or a conversation's metro lost."""
+
+    async def call_turn(
+        self, tenant: str, target_id: str, call: TurnCall, key: KeyProof
+    ) -> RequestInfo | Outcome:
+        """Run `call` in the metro of `target_id`. The metro of `call.other_id` needs no `key`."""
 
     def create_conversation_id(self, tenant: str) -> str:
         """Return an ID for `/v1/conversations`, which names this metro."""
@@ -258,7 +291,5 @@ class RequestService(Protocol):
     async def cancel(self, tenant: str, request_id: str, key: KeyProof = NO_KEY) -> Outcome:
         """Make cancellation the outcome unless there is one, and return the outcome."""
 
-    async def delete(
-        self, tenant: str, request_id: str, key: KeyProof = NO_KEY, *, is_indirect: bool = False
-    ) -> None:
-        """Cancel the request if it is unfinished, and erase its text. See `Query.is_indirect`."""
+    async def delete(self, tenant: str, request_id: str, key: KeyProof = NO_KEY) -> None:
+        """Cancel the request if it is unfinished, and erase its text."""

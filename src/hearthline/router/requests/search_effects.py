@@ -109,7 +109,7 @@ class SearchEffects:
         """Copy the deadline, which the search may have extended, into the uncommitted `Work`."""
         work, deadline_ms = (
             self.context.work,
-            round(1000 * (demand.deadline_at - demand.started_at)),
+            round(1000 * (demand.deadline_at - demand.started_at)) + demand.history_ms,
         )
         if deadline_ms != work.info.deadline_ms:
             self.context.work = replace(work, info=replace(work.info, deadline_ms=deadline_ms))

@@ -442,7 +442,7 @@ def _apply_key_decision(state: RequestState, decision: events.KeyDecided, now: f
     if not decision.has_won:
         return state.handle_event(events.Failed(failures.NEVER_ACKNOWLEDGED), now)
     state.needs_confirmation = False
-    return _run_attempt(state, now) if state.phase is Phase.CONFIRMING else ()
+    return _confirm_request(state, decision, now) if state.phase is Phase.CONFIRMING else ()
 
 
 def _run_attempt(state: RequestState, now: float) -> Effects:
@@ -594,7 +594,8 @@ def _keep_failure(state: RequestState, event: events.Failed, now: float) -> Effe
 def _handle_departure(state: RequestState, event: events.ClientLeft, now: float) -> Effects:
     if state.policy.is_keyed and state.has_uncommitted_grant:
         return _refuse_stalled_creation(state, event, now)
-    if state.policy.is_keyed and state.phase is not Phase.PLACING:
+    is_held = state.record.is_held and state.phase is Phase.CONFIRMING
+    if state.policy.is_keyed and state.phase is not Phase.PLACING and not is_held:
         return ()  # A repeat can still find the request.
     return state.handle_event(events.Failed(failures.CLIENT_GONE), now)
 

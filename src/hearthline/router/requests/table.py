@@ -78,13 +78,15 @@ class RequestTable:
         if isinstance(permit, Failure):
             return permit
         permit.demand.reply_delay_s = submission.reply_delay_s
+        permit.demand.history_ms = submission.history_ms
         created_at, secret = runtime.get_wall_time(), runtime.generate_secret(SECRET_BYTES)
         info = RequestInfo(
             format_request_id(self._metro, created_at, secret, tenant),
             tenant,
             submission.model,
             created_at,
-            round(1000 * (permit.demand.deadline_at - permit.demand.started_at)),
+            round(1000 * (permit.demand.deadline_at - permit.demand.started_at))
+            + submission.history_ms,
             submission.mode,
             submission.include_usage,
             submission.api_context,
@@ -100,6 +102,7 @@ class RequestTable:
             project_id=dependencies.tenants.get_project_id(submission.key.key_hash),
             batch_id=submission.batch_id,
             reserved_tokens=submission.reserved_tokens,
+            is_turn=submission.names_conversation and not submission.prompt.features.is_prewarm,
         )
         record = Record(
             dependencies.membership.session_id or "",
@@ -107,7 +110,7 @@ class RequestTable:
             None,
             started_count=0,
             large_work_bytes=byte_count if byte_count > LARGE_WORK_BYTES else 0,
-            is_held=submission.is_held,
+            is_held=submission.is_held or submission.names_conversation,
         )
         state = RequestState(
             record,

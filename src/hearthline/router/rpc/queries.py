@@ -13,7 +13,7 @@ from hearthline.journal.records import Outcome, Receipt, RequestInfo
 from hearthline.journal.requests import OwnershipLostError
 from hearthline.protocol.events import Event
 from hearthline.registry.key_proofs import NO_KEY, KeyProof
-from hearthline.router.requests.interfaces import Cursor, PartialOutput, Sink
+from hearthline.router.requests.interfaces import Cursor, PartialOutput, Sink, TurnCall
 from hearthline.router.rpc.methods import IncomingCall, PeerUnavailableError, StreamMethod
 from hearthline.router.rpc.peers import Peers
 
@@ -67,6 +67,8 @@ class Query(msgspec.Struct):
     object_call: ObjectCall | None = None
     is_indirect: bool = False
     """Whether a `DELETE` has its ID from a conversation, and so shows no client to bill."""
+    turn_call: TurnCall | None = None
+    """Replaces `operation`, which is then the nearest one that release 0.9.0 knows."""
 
 
 class Answer(msgspec.Struct, frozen=True):

@@ -60,6 +60,7 @@ class Ingress:
             metros,
             execution.recovery,
             storage.conversation_objects,
+            get_routing,
         )
         first_routers = FirstRouters(
             metro, storage.membership, peers, metros, list_metro_names, get_routing

@@ -17,7 +17,6 @@ from hearthline.registry.publisher import RouterCredentials
 from hearthline.registry.routing import Routing
 from hearthline.router.admission.tenants import Tenants
 from hearthline.router.config import RouterConfig
-from hearthline.router.conversation_cleaner import ConversationCleaner
 from hearthline.router.registry.follower import RegistryFollower
 from hearthline.router.rpc.peers import Peers
 from hearthline.router.store_access import StoreAccessMonitor
@@ -95,13 +94,11 @@ class Storage:
         self.journal.get_tenant_retention_s = self._get_tenant_retention_s
 
     def list_loops(self) -> list[Loop]:
-        cleaner = ConversationCleaner(self.runtime, self.registry, self.conversation_objects)
         access = StoreAccessMonitor(self.runtime, self.membership, self.objects)
         return [
             self.migrated_store.run(),
             self.registry.run(self.jobs),
             self.membership.run(),
-            cleaner.run(self.jobs),
             access.run(self.jobs),
         ]
 

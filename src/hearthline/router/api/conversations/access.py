@@ -1,11 +1,11 @@
-"""One call's reads and conditional writes of a conversation, whichever metro stores it.
+"""The steps that move a conversation's turns through the states of `document.py`.
 
-A turn's outcome alone decides whether it belongs to its conversation, so any call can append it:
+A turn's outcome alone decides whether it belongs to its conversation, so any router can append it:
 
-1. The conversation lists a turn as pending before any client learns its ID.
-2. A turn without an idempotency key is held until then. So if that write fails, whether or not it
-   has taken effect, the outcome is a refusal without any text. A keyed turn runs for its repeat.
-3. A read returns only after it has appended every pending turn that has completed.
+1. A turn is held until its conversation lists it as pending. So if that write fails, whether or not
+   it has taken effect, the outcome is a refusal without any text.
+2. A read returns only after it has appended every pending turn that has completed.
+3. `jobs.py` takes the steps that a client's call has left undone.
 
 So a turn that any call has reported as completed is in every later read, and a retry never
 doubles a turn. See journal/conversations-api.md.
@@ -13,370 +13,331 @@ doubles a turn. See journal/conversations-api.md.
 
 import asyncio
 import contextlib
-import copy
-import functools
 import weakref
-from collections.abc import Awaitable, Callable
-from dataclasses import dataclass, field
+from collections.abc import Callable, Sequence
 from http import HTTPStatus
+from typing import TypeAlias, TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
-from hearthline.archive.concurrency import map_concurrently
-from hearthline.archive.conversation_objects import Action, ObjectCall, ObjectReply
-from hearthline.archive.encoding import DamagedObjectError, decode_object, encode_object
+from hearthline.archive.concurrency import MAX_CONCURRENT_CALLS, map_concurrently
 from hearthline.journal.conversations import StoredTurn
 from hearthline.journal.records import Outcome, RequestInfo
 from hearthline.protocol.errors import Failure, RequestError
+from hearthline.registry.key_proofs import NO_KEY, KeyProof
 from hearthline.router import failures
 from hearthline.router.api.connection import Request
-from hearthline.router.api.conversations.document import Document, Item, create_size_error
-from hearthline.router.api.conversations.retries import RetryQueue
+from hearthline.router.api.conversations.document import (
+    MAX_ITEM_COUNT,
+    Document,
+    Item,
+    TurnState,
+    create_size_error,
+)
+from hearthline.router.api.conversations.store import OVER_QUOTA, DocumentStore, UpdateQueue
 from hearthline.router.api.handlers import authenticate, hold_state, prove_key
 from hearthline.router.api.responses.input_list import assign_input_ids
 from hearthline.router.api.responses.rendering import render_outcome
 from hearthline.router.requests.deliveries import build_receipt
-from hearthline.router.requests.interfaces import RequestHandle, RequestService
+from hearthline.router.requests.interfaces import (
+    RequestHandle,
+    RequestService,
+    TurnCall,
+    TurnStep,
+)
 from hearthline.router.requests.outcomes import was_refused
 from hearthline.runtime import Runtime
 
-WRITE_TIMEOUT_S = 20.0
-"""The timeout of a change, with its wait behind other writers of the same conversation."""
 APPEND_TIMEOUT_S = 10.0
 """How long a completion waits for its items to be added to its conversation."""
 
 _FETCH_TIMEOUT_S = 2.0
 """The same for a fetch, which answers either way."""
 _RETRY_DELAY_S = 0.5
-_MAX_FAILED_WRITES = 4
-"""S3 can refuse a conditional write beside a concurrent one, which looks like an outage."""
-_MAX_RETRY_DELAY_S = 0.2
-_TOO_MANY_WRITERS = Failure(
-    429, "rate_limit_exceeded", "Too many other calls are changing this conversation."
-)
-_OVER_QUOTA = Failure(
-    400,
-    "storage_limit_exceeded",
-    "The tenant's conversations exceed their storage limit. Delete some.",
-    "conversation",
-)
+_ERASURE_GROUP_SIZE = 4 * MAX_CONCURRENT_CALLS
+"""The document records the progress of a delete after this many responses."""
 
-
-@dataclass(eq=False, slots=True)
-class _Update:
-    change: Callable[[Document], Document]
-    allows_deleted: bool
-    is_sent: bool = False
-    result: Document | Failure | None = None
-
-
-@dataclass
-class _UpdateQueue:
-    """One router's calls that wait to change a conversation. The lock's holder writes for all."""
-
-    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
-    updates: list[_Update] = field(default_factory=list)
+_T = TypeVar("_T")
+_TurnResult: TypeAlias = RequestInfo | Outcome | Failure
+"""A response's state, or its metro's answer that it is absent or damaged."""
 
 
 class Conversations:
     def __init__(self, service: RequestService, runtime: Runtime) -> None:
         self._service = service
         self._runtime = runtime
-        self._queues = weakref.WeakValueDictionary[tuple[str, str], _UpdateQueue]()
-        self._retries = RetryQueue(runtime)
+        self._queues = weakref.WeakValueDictionary[tuple[str, str], UpdateQueue]()
 
     def open_conversation(self, request: Request, conversation_id: str) -> "ConversationAccess":
         tenant = request.call.tenant or authenticate(self._service, request)
-        queue = self._queues.setdefault((tenant, conversation_id), _UpdateQueue())
-        return ConversationAccess(
-            self._service,
-            self._runtime,
-            request,
-            tenant,
-            conversation_id,
-            queue,
-            self._retries,
-        )
+        return self._open(tenant, conversation_id, prove_key(self._service, request), request)
+
+    def open_own_conversation(self, tenant: str, conversation_id: str) -> "ConversationAccess":
+        """Open a conversation of this metro, without a client."""
+        return self._open(tenant, conversation_id, NO_KEY, None)
+
+    def _open(
+        self, tenant: str, conversation_id: str, key: KeyProof, request: Request | None
+    ) -> "ConversationAccess":
+        service, runtime = self._service, self._runtime
+        queue = self._queues.setdefault((tenant, conversation_id), UpdateQueue())
+        call = request.call if request else None
+        store = DocumentStore(service, runtime, tenant, conversation_id, key, call, queue)
+        return ConversationAccess(service, runtime, tenant, key, request, store)
 
 
 class ConversationAccess:
-    """Reads and changes one conversation for one call. Each method raises `RequestError`."""
+    """Reads and changes one conversation for one call or job. Each method raises `RequestError`."""
 
     def __init__(
         self,
         service: RequestService,
         runtime: Runtime,
-        request: Request,
         tenant: str,
-        conversation_id: str,
-        queue: _UpdateQueue,
-        retries: RetryQueue,
+        key: KeyProof,
+        request: Request | None,
+        store: DocumentStore,
     ) -> None:
-        self.conversation_id = conversation_id
-        self.has_uncertain_write = False
-        """Whether the last update has failed, but may have taken effect."""
+        self.conversation_id = store.conversation_id
+        self.store = store
         self._service = service
         self._runtime = runtime
-        self._request: Request | None = request
-        """The call that holds what is read, or None in a background retry."""
         self._tenant = tenant
-        self._key = prove_key(service, request)
-        self._queue = queue
-        self._retries = retries
-        self._snapshot: tuple[Document, str] | None = None
-        """The last read and its version, with which the next update starts."""
-        self._held_bytes = 0
-        self._is_over_quota = self._is_full = False
-
-    async def create_document(self, document: Document) -> None:
-        if not (await self._call_store(Action.CREATE, encode_object(document))).is_written:
-            raise RequestError(_OVER_QUOTA)
+        self._key = key
+        self._request = request
 
     async def read_document(self) -> Document:
-        """Return the conversation with every turn that has completed."""
-        document, _ = self._snapshot = await self._load_document()
-        for response_id in document.pending_ids:
-            document = await self._end_turn(response_id) or document
-        return document
+        """Return the conversation with every turn that has completed.
+
+        A turn stays pending while its metro is lost or its outcome is damaged. Either may pass.
+        """
+        document = await self.store.load_document()
+        is_lost = self._service.is_in_lost_metro
+        response_ids = [each for each in document.pending_ids if not is_lost(each)]
+        results = await map_concurrently(self._read_turn, response_ids)
+        return await self._end_turns(dict(zip(response_ids, results, strict=True))) or document
+
+    async def read_for_addition(self) -> Document:
+        """Act as `read_document`, but refuse a tenant whose conversations may not grow."""
+        document = await self.read_document()
+        if self.store.is_over_quota:
+            raise RequestError(OVER_QUOTA)
+        if len(document.unused_ids) < MAX_ITEM_COUNT:
+            return document
+        oldest_ids = document.unused_ids[:MAX_CONCURRENT_CALLS]
+        results = await map_concurrently(self._read_turn, oldest_ids)
+        expired_ids = [i for i, each in zip(oldest_ids, results, strict=True) if _is_absent(each)]
+        return await self.store.update_document(lambda each: each.forget_turns(expired_ids))
+
+    async def begin_turn(
+        self, handle: RequestHandle, list_turn: Callable[[Document], Document]
+    ) -> None:
+        """List an accepted request, and release it. If that fails, its client never gets the ID."""
+        try:
+            await self.store.update_document(list_turn)
+            if isinstance(handle.state, RequestInfo):
+                await self._service.release_request(handle.info, self._key)
+        except BaseException:
+            handle.abandon()
+            raise
 
     async def append_turn(self, response_id: str, *, is_required: bool) -> None:
-        """Copy a completed turn's items before it expires.
-
-        In an outage, that continues in the background, and only `is_required` raises. After a
-        revocation of this call's key, the next read does it.
-        """
+        """Append a completed turn now. Only `is_required` raises if that fails."""
         failure = failures.ARCHIVE_UNAVAILABLE
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(APPEND_TIMEOUT_S if is_required else _FETCH_TIMEOUT_S):
                 while True:
                     try:
-                        await self._try_append(response_id)
-                        return
+                        state = await self.settle_turn(response_id, expects_pending=is_required)
                     except RequestError as error:
-                        if is_absence(error) or error.failure.status == HTTPStatus.UNAUTHORIZED:
-                            return
                         failure = error.failure
-                    await asyncio.sleep(self._runtime.add_jitter(_RETRY_DELAY_S))
-        self._retry_later(ConversationAccess._try_append, response_id)
+                        if failures.is_absence(error) or failure.status == HTTPStatus.UNAUTHORIZED:
+                            return
+                        await asyncio.sleep(self._runtime.add_jitter(_RETRY_DELAY_S))
+                    else:
+                        if state is not TurnState.UNUSED:
+                            return
+                        failure = create_size_error().failure
+                        break
         if is_required:
             raise RequestError(failure)
 
-    async def read_for_addition(self) -> Document:
-        """Act as `read_document`, but refuse a conversation that may not grow."""
+    async def settle_turn(self, response_id: str, *, expects_pending: bool = False) -> TurnState:
+        """End a finished turn unless that has happened, and return its new state."""
+        early_read = self._read_turn(response_id) if expects_pending else asyncio.sleep(0)
+        loaded, early_result = await asyncio.gather(
+            self.store.load_document(), early_read, return_exceptions=True
+        )
+        if (state := _unwrap(loaded).get_turn_state(response_id)) is not TurnState.PENDING:
+            return state
+        result = _unwrap(early_result) or await self._read_turn(response_id)
+        if not (document := await self._end_turns({response_id: result})):
+            # The outcome is damaged, or a restore has lost it.
+            raise RequestError(
+                result if isinstance(result, Failure) else failures.JOURNAL_UNAVAILABLE
+            )
+        return document.get_turn_state(response_id)
+
+    async def delete_item(self, item_id: str) -> Document | None:
+        """Delete the item, and then the response that has its text. Return None if it is absent."""
         document = await self.read_document()
-        if self._is_full:
-            raise create_size_error()
-        if self._is_over_quota:
-            raise RequestError(_OVER_QUOTA)
+        if item := next((each for each in document.items if each.item_id == item_id), None):
+            document = await self.store.update_document(lambda each: each.delete_item(item))
+            await self._erase_responses([i for i in document.erasing_ids if i == item.response_id])
+        elif document.erasing_ids and document.find_removed_index(item_id) is not None:
+            await self._erase_responses(document.erasing_ids)  # It may repeat a failed delete.
+        else:
+            return None
         return document
 
-    async def update_document(
-        self, change: Callable[[Document], Document], *, allows_deleted: bool = False
-    ) -> Document:
-        """Apply `change` to the current document until its result is stored, and return that."""
-        queue, update = self._queue, _Update(change, allows_deleted)
-        if queue.updates:
-            self._snapshot = None
-        queue.updates.append(update)
-        try:
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(WRITE_TIMEOUT_S), queue.lock:
-                    await self._write_updates(update)
-        finally:
-            queue.updates.remove(update)
-            self.has_uncertain_write = update.is_sent and not update.result
-        if isinstance(update.result, Document):
-            return update.result
-        raise RequestError(update.result or _TOO_MANY_WRITERS)
+    async def delete_turn(self, response_id: str) -> bool:
+        """Remove the turn's items, and return whether there were any.
 
-    async def begin_turn(self, handle: RequestHandle) -> None:
-        """Record an accepted request as pending. If that fails, its client never gets the ID."""
-        info = handle.info
+        From then on the response is erased even if this call ends.
+        """
         try:
-            await self.update_document(lambda each: each.begin_turn(info.request_id))
-            if not info.idempotency_hash:
-                await self._service.release_request(info, self._key)
-        except BaseException:
-            handle.abandon()
-            if info.idempotency_hash:
-                self._retry_later(ConversationAccess._list_refused_turn, info.request_id)
-            raise
-
-    async def remove_turn(self, response_id: str) -> None:
-        try:
-            await self.update_document(lambda each: each.remove_turn(response_id))
+            document = await self.store.load_document()
+            await self.store.update_document(lambda each: each.delete_turn(response_id))
         except RequestError as error:
-            if not is_absence(error):
+            # No call can read the items of a damaged conversation.
+            if not (failures.is_absence(error) or failures.is_damage(error)):
                 raise
+            return False
+        return any(item.response_id == response_id for item in document.items)
 
     async def delete_conversation(self) -> None:
-        """Delete the items, and then the responses.
-
-        A repeat after an error finds those that remain.
-        """
-        document = await self.update_document(Document.mark_deleted, allows_deleted=True)
-        await map_concurrently(self.delete_response, document.pending_ids)
-        await self._call_store(Action.DELETE)
-
-    async def delete_response(self, response_id: str) -> None:
+        """Delete the items, and then the responses. A repeat finds those that remain."""
         try:
-            await self._service.delete(self._tenant, response_id, self._key, is_indirect=True)
+            document = await self.store.load_document(allows_deleted=True)
         except RequestError as error:
-            if not (is_absence(error) or self._service.is_in_lost_metro(response_id)):
+            if not failures.is_damage(error):
                 raise
+            await self.store.discard_damaged_document()
+            return
+        if document.is_deleted and not document.list_erasing_ids():
+            raise RequestError(self.store.describe_absence())
+        document = await self.store.update_document(Document.mark_deleted, allows_deleted=True)
+        await self._erase_responses(document.list_erasing_ids())
 
-    def _retry_later(
-        self, step: Callable[["ConversationAccess", str], Awaitable[None]], response_id: str
-    ) -> None:
-        async def run_step(detached: ConversationAccess) -> None:
-            await step(copy.copy(detached), response_id)  # No snapshot stays in the queue.
+    async def continue_erasures(self, max_count: int) -> bool:
+        """Erase up to `max_count` responses. Return whether no write that was sent owes more."""
+        document = await self.store.load_document(allows_deleted=True)
+        is_lost = self._service.is_in_lost_metro
+        if document.list_erasing_ids() and all(map(is_lost, document.list_erasing_ids())):
+            return False
+        if not document.is_deleted:
+            # The write that follows an erasure marker may be late, and fails after this one.
+            document = await self.store.update_document(replace, allows_deleted=True)
+        response_ids = document.list_erasing_ids()
+        due_ids = [each for each in response_ids if not is_lost(each)]
+        self._runtime.rng.shuffle(due_ids)  # Those that fail must not use up every pass.
+        return await self._erase_responses(due_ids[:max_count]) == len(response_ids)
 
-        detached = copy.copy(self)
-        detached._request = detached._snapshot = None
-        self._retries.add_step((step.__name__, response_id), functools.partial(run_step, detached))
+    async def _erase_responses(self, response_ids: Sequence[str]) -> int:
+        """Return how many were erased. A failure stops no other, and a lost metro causes none."""
+        errors: list[RequestError] = []
 
-    async def _try_append(self, response_id: str) -> None:
-        document, _ = self._snapshot = await self._load_document()
-        if response_id in document.pending_ids and not await self._end_turn(response_id):
-            raise RequestError(failures.JOURNAL_UNAVAILABLE)  # A restore has lost its outcome.
+        async def erase_response(response_id: str) -> bool:
+            try:
+                await self._call_turn(TurnStep.ERASE, response_id)
+            except RequestError as error:
+                if failures.is_absence(error):
+                    return True
+                if not self._service.is_in_lost_metro(response_id):
+                    errors.append(error)
+                return False
+            return True
 
-    async def _list_refused_turn(self, response_id: str) -> None:
-        """Make the conversation's delete reach a keyed turn, which runs despite its refusal."""
-        # Unlike a deleted conversation, a metro that this router does not know raises here.
-        read = ObjectCall(Action.READ)
-        await self._service.call_conversation(self._tenant, self.conversation_id, read, self._key)
-        try:
-            await self.update_document(lambda each: each.add_unused_turn(response_id))
-        except RequestError as error:
-            if not is_absence(error):
-                raise
-            await self.delete_response(response_id)
+        async def erase_group(group_ids: Sequence[str]) -> int:
+            results = await map_concurrently(erase_response, group_ids)
+            erased_ids = [i for i, is_erased in zip(group_ids, results, strict=True) if is_erased]
+            if erased_ids:
+                await self.store.update_document(
+                    lambda each: each.finish_erasures(erased_ids), allows_deleted=True
+                )
+            return len(erased_ids)
 
-    async def _end_turn(self, response_id: str) -> Document | None:
-        """Return None if the response is unfinished. If its state is unknown, this raises."""
-        try:
-            state = await self._read_response(response_id)
-        except RequestError:
-            if not self._service.is_in_lost_metro(response_id):
-                raise
-            return await self.update_document(lambda each: each.skip_turn(response_id))
-        if isinstance(state, RequestInfo):
+        erased_count = 0
+        for index in range(0, len(response_ids), _ERASURE_GROUP_SIZE):
+            count = await erase_group(response_ids[index : index + _ERASURE_GROUP_SIZE])
+            erased_count += count
+            if errors and not count and self._request:
+                break  # A client need not wait for each failure of an outage.
+        if errors:
+            raise errors[0]
+        return erased_count
+
+    async def _end_turns(self, results: dict[str, _TurnResult]) -> Document | None:
+        """Write the ends of the turns that have one. Return None if none has."""
+        items_by_id = {
+            response_id: await _list_turn_items(result) if isinstance(result, Outcome) else []
+            for response_id, result in results.items()
+            if isinstance(result, Outcome) or _is_absent(result)
+        }
+
+        def end_turns(document: Document) -> Document:
+            for response_id, items in items_by_id.items():
+                document = document.end_turn(response_id, items)
+            return document
+
+        if not items_by_id:
             return None
-        if not state or was_refused(state):
-            return await self.update_document(lambda each: each.append_turn(response_id, ()))
-        if state.failure:
-            return await self.update_document(lambda each: each.skip_turn(response_id))
-        items = await _list_turn_items(state)
-        document = await self.update_document(lambda each: each.append_turn(response_id, items))
-        if response_id in document.pending_ids:
-            self._is_full = True
-        elif receipt := build_receipt(state):
-            self._service.report_delivery(state.info, receipt, self._key)
+        document = await self.store.update_document(end_turns)
+        for response_id, result in results.items():
+            if isinstance(result, Outcome) and not result.failure:
+                self._confirm_turn(result, document.get_turn_state(response_id))
         return document
 
-    async def _write_updates(self, own_update: _Update) -> None:
-        """Write every waiting update with `own_update`. After an error, the next caller retries."""
-        get_time, failure_count = self._runtime.get_time, 0
-        while not own_update.result:
-            # A snapshot may be older than the other updates.
-            snapshot, self._snapshot = self._snapshot, None
-            updates = [own_update] if snapshot else [u for u in self._queue.updates if not u.result]
-            document, version = snapshot or await self._load_document(allows_deleted=True)
-            changed, results = self._apply_updates(document, updates)
-            sent_at = get_time()
-            try:
-                is_stored = changed is document or await self._write_document(
-                    replace(changed, revision=document.revision + 1), version, updates
-                )
-            except RequestError as error:
-                is_stored, failure_count = False, failure_count + 1
-                is_outage = error.failure.code == failures.ARCHIVE_UNAVAILABLE.code
-                if not is_outage or failure_count == _MAX_FAILED_WRITES:
-                    raise
-            if is_stored:
-                for update, result in zip(updates, results, strict=True):
-                    update.result = result
-            elif not snapshot:
-                delay_s = min(get_time() - sent_at, _MAX_RETRY_DELAY_S)
-                await asyncio.sleep(self._runtime.rng.uniform(0, delay_s))
+    def _confirm_turn(self, outcome: Outcome, state: TurnState) -> None:
+        info = outcome.info
+        if info.is_turn and self._request:
+            self._runtime.spawn_task(self._remove_owed_turn(info.request_id))
+        elif (
+            not info.is_turn and state is TurnState.APPENDED and (receipt := build_receipt(outcome))
+        ):
+            # Release 0.9.0 accepted it, so its commit has not billed it.
+            self._service.report_delivery(info, receipt, self._key)
 
-    def _apply_updates(
-        self, document: Document, updates: list[_Update]
-    ) -> tuple[Document, list[Document | Failure]]:
-        results: list[Document | Failure] = []
-        for update in updates:
-            if document.is_deleted and not update.allows_deleted:
-                results.append(self._describe_absence())
-                continue
-            try:
-                results.append(document := update.change(document))
-            except RequestError as error:
-                results.append(error.failure)
-        return document, results
+    async def _remove_owed_turn(self, response_id: str) -> None:
+        with contextlib.suppress(RequestError):  # It only saves the job a read.
+            await self._call_turn(TurnStep.CONFIRM, response_id)
 
-    async def _write_document(
-        self, document: Document, version: str, updates: list[_Update]
-    ) -> bool:
-        for update in updates:
-            update.is_sent = True
-        return (await self._call_store(Action.REPLACE, encode_object(document), version)).is_written
-
-    async def _load_document(self, *, allows_deleted: bool = False) -> tuple[Document, str]:
-        reply = await self._call_store(Action.READ)
+    async def _read_turn(self, response_id: str) -> _TurnResult:
         try:
-            document = reply.data and decode_object(self.conversation_id, reply.data, Document)
-        except DamagedObjectError:
-            raise RequestError(failures.ARCHIVE_UNAVAILABLE) from None
-        if not isinstance(document, Document) or (document.is_deleted and not allows_deleted):
-            raise RequestError(self._describe_absence())
-        self._is_over_quota, size_bytes = reply.is_over_quota, document.size_bytes
-        if self._request:
-            self._request.call.hold_outcome(max(0, size_bytes - self._held_bytes))
-            self._request.call.release_query_slot()
-        self._held_bytes = max(size_bytes, self._held_bytes)
-        return document, reply.version
-
-    async def _read_response(self, response_id: str) -> RequestInfo | Outcome | None:
-        try:
-            state = await self._service.describe(
-                self._tenant, response_id, key=self._key, is_poll=True
-            )
+            state = await self._call_turn(TurnStep.READ, response_id)
         except RequestError as error:
-            if not is_absence(error):
+            if not (failures.is_absence(error) or failures.is_damage(error)):
                 raise
-            return None
+            return error.failure
         if self._request:
             hold_state(self._request, state)
         return state
 
-    async def _call_store(
-        self, action: Action, data: bytes = b"", version: str = ""
-    ) -> ObjectReply:
-        call = ObjectCall(action, data, version)
-        try:
-            return await self._service.call_conversation(
-                self._tenant, self.conversation_id, call, self._key
-            )
-        except RequestError as error:
-            raise RequestError(self._describe_absence()) if is_absence(error) else error from None
-
-    def _describe_absence(self) -> Failure:
-        message = f"The conversation {self.conversation_id!r} does not exist."
-        return Failure(404, "conversation_not_found", message, "conversation")
+    async def _call_turn(self, step: TurnStep, response_id: str) -> RequestInfo | Outcome:
+        call = TurnCall(step, self.conversation_id)
+        return await self._service.call_turn(self._tenant, response_id, call, self._key)
 
 
-def is_absence(error: BaseException) -> bool:
-    statuses = HTTPStatus.NOT_FOUND, HTTPStatus.GONE
-    return isinstance(error, RequestError) and error.failure.status in statuses
+def _is_absent(result: _TurnResult) -> bool:
+    return isinstance(result, Failure) and failures.is_absence(RequestError(result))
 
 
-async def _list_turn_items(outcome: Outcome) -> list[Item]:
-    response_id = outcome.info.request_id
-    own_input = msgspec.json.decode(outcome.conversation_state, type=StoredTurn).input
+def _unwrap(result: _T | BaseException) -> _T:
+    if isinstance(result, BaseException):
+        raise result
+    return result
+
+
+async def _list_turn_items(result: Outcome) -> list[Item] | None:
+    """Return the argument of `Document.end_turn`."""
+    if result.failure:
+        return [] if was_refused(result) else None
+    response_id = result.info.request_id
+    own_input = msgspec.json.decode(result.conversation_state, type=StoredTurn).input
     items = [
         Item(item_id, item, response_id)
         for item_id, item in assign_input_ids(response_id, own_input, keeps_ids=False).items()
     ]
-    output = (await render_outcome(outcome))["output"]
+    output = (await render_outcome(result))["output"]
     return items + [Item(item["id"], msgspec.json.encode(item), response_id) for item in output]

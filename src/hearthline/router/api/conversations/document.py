@@ -1,10 +1,27 @@
 """What is stored of a conversation, and each change to it.
 
-A change may be applied again to its own result, because a write's reply can be lost. It returns
-the document itself if there is nothing to write.
+The document has the state of each response that names it. Whoever causes an event writes the
+change. The last column says where the next step is recorded, so that any router can take it.
+
+| State    | Event                                | Next state | The next step is owed by         |
+|----------|--------------------------------------|------------|----------------------------------|
+| UNLISTED | accepted                             | PENDING    | the request, which is held until |
+| UNLISTED | accepted as a prewarm                | UNUSED     | this write, or else refused      |
+| UNUSED   | repeated with its idempotency key    | PENDING    |                                  |
+| PENDING  | completed                            | APPENDED   | the outcome's `OwedTurn`         |
+| PENDING  | failed, or too large                 | UNUSED     | the next read                    |
+| PENDING  | refused, or absent from its metro    | UNLISTED   | the next read                    |
+| any      | it, an item or everything is deleted | ERASING    | an erasure marker                |
+| ERASING  | its metro has erased it              | ERASED     |                                  |
+
+A turn whose outcome cannot be read keeps its state. ERASED is final, and so is a deleted document.
+A change returns the document itself if there is nothing to write.
 """
 
-from collections.abc import Sequence
+import enum
+import hashlib
+from collections.abc import Callable, Collection, Iterable, Sequence
+from typing import TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -14,13 +31,23 @@ from hearthline.protocol.validation import create_invalid_request_error
 from hearthline.router import failures
 
 MAX_ITEM_BYTES = 4 << 20
-"""The limit on the items with their IDs. A document then fits a link's frame uncompressed."""
+"""The limit on the items with their IDs, and with the inputs of the running turns."""
 MAX_ITEM_COUNT = 8192
+MAX_APPENDED_BYTES = 21 << 18
+"""The limit for answers, whose size no turn knows when it begins.
+
+The largest answer fits after the largest history, and the document still fits a link's frame.
+"""
 
 MAX_RUNNING_TURNS = 16
 MAX_KEY_COUNT = 1024
 """A repeat of an older idempotency key is recognized only by its items' IDs."""
 
+_MAX_CHANGE_COUNT = 512
+"""It exceeds the writes that one object can get within the timeout of a change."""
+_MAX_REMOVED_COUNT = 256
+_MAX_RECENT_CALL_COUNT = MAX_RUNNING_TURNS
+_ID_HASH_BYTES = 8
 _TOO_MANY_TURNS = Failure(
     429,
     "rate_limit_exceeded",
@@ -28,12 +55,37 @@ _TOO_MANY_TURNS = Failure(
     "conversation",
 )
 
+_T = TypeVar("_T")
+
+
+class TurnState(enum.Enum):
+    UNLISTED = enum.auto()
+    PENDING = enum.auto()
+    APPENDED = enum.auto()
+    UNUSED = enum.auto()
+    """It adds no items, but a delete must erase its text."""
+    ERASING = enum.auto()
+    ERASED = enum.auto()
+
 
 class Item(msgspec.Struct, frozen=True, array_like=True, gc=False):
     item_id: str
     json: bytes
     response_id: str = ""
     """The response whose turn has added the item, and which has a copy of it."""
+
+
+class Size(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    item_count: int = 0
+    size_bytes: int = 0
+
+
+class RecentCall(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A turn or an addition without an idempotency key, which an SDK may retry."""
+
+    result_id: str
+    """The response's ID, or the prefix of the items' IDs."""
+    wall_time: float
 
 
 class Document(msgspec.Struct, frozen=True):
@@ -46,107 +98,211 @@ class Document(msgspec.Struct, frozen=True):
     revision: int = 0
     """Makes each write's content new, so that no version of the object returns."""
     unused_ids: tuple[str, ...] = ()
-    """The responses that have failed or were refused. A delete must erase their text."""
     addition_digests: dict[bytes, bytes] = {}
-    """The digest of each addition's items, by the hash of its idempotency key, oldest first."""
+    """Two entries for each keyed addition, oldest first. See `append_keyed_items`."""
+    erasing_ids: tuple[str, ...] = ()
+    reserved_sizes: dict[str, Size] = {}
+    """The size of each pending turn's input."""
+    change_ids: tuple[bytes, ...] = ()
+    """The latest changes that must not apply twice, and the hashes of the latest erased turns."""
+    removed_indexes: dict[bytes, int] = {}
+    """The index that each of the latest removed items would have, by the hash of its ID."""
+    recent_calls: dict[bytes, RecentCall] = {}
+    """By the hash of their bodies, oldest first."""
 
     @property
     def size_bytes(self) -> int:
-        return _count_bytes(self.items)
+        return measure_items(self.items).size_bytes
 
-    def has_capacity(self, items: Sequence[Item]) -> bool:
-        has_count = len(self.items) + len(items) <= MAX_ITEM_COUNT
-        return has_count and self.size_bytes + _count_bytes(items) <= MAX_ITEM_BYTES
+    def get_turn_state(self, response_id: str) -> TurnState:
+        if response_id in self.list_erasing_ids():
+            return TurnState.ERASING
+        if self.is_deleted or _hash_id(response_id) in self.change_ids:
+            return TurnState.ERASED
+        if response_id in self.pending_ids:
+            return TurnState.PENDING
+        if response_id in self.unused_ids:
+            return TurnState.UNUSED
+        is_appended = any(item.response_id == response_id for item in self.items)
+        return TurnState.APPENDED if is_appended else TurnState.UNLISTED
 
-    def list_response_ids(self) -> tuple[str, ...]:
-        added_ids = (item.response_id for item in self.items if item.response_id)
-        return tuple(dict.fromkeys([*added_ids, *self.pending_ids, *self.unused_ids]))
+    def list_erasing_ids(self) -> tuple[str, ...]:
+        return self.pending_ids if self.is_deleted else self.erasing_ids
+
+    def find_removed_index(self, item_id: str) -> int | None:
+        return self.removed_indexes.get(_hash_id(item_id))
+
+    def apply_once(
+        self, change_id: bytes, change: Callable[["Document"], "Document"]
+    ) -> "Document":
+        """Apply `change`, unless an earlier write has, whose reply was lost."""
+        return self if change_id in self.change_ids else change(self)._record_changes([change_id])
+
+    def record_call(self, body_hash: bytes, call: RecentCall) -> "Document":
+        calls = _add_entry(self.recent_calls, body_hash, call, _MAX_RECENT_CALL_COUNT)
+        return replace(self, recent_calls=calls)
 
     def append_items(self, items: Sequence[Item]) -> "Document":
         new_ids = {item.item_id for item in items}
         if not items or any(item.item_id in new_ids for item in self.items):
             return self
-        if not self.has_capacity(items):
-            raise create_size_error()
+        self._check_capacity(measure_items(items))
         return replace(self, items=(*self.items, *items))
 
     def append_keyed_items(
-        self, items: Sequence[Item], key_hash: bytes, digest: bytes
+        self, items: Sequence[Item], key_hash: bytes, body_hash: bytes, id_digest: bytes
     ) -> "Document":
-        """A repeat adds nothing, also after a delete of its items."""
+        """A repeat adds nothing, also after a delete of its items.
+
+        `key_hash` leads to a digest of the items' IDs. `body_hash` covers the key and the body as
+        JSON, and leads to `id_digest`, from which those IDs are made.
+        """
+        if body_hash in self.addition_digests:
+            return self
+        digest = compute_digest(*(item.item_id.encode() for item in items))
         if known_digest := self.addition_digests.get(key_hash):
             if known_digest != digest:
                 raise RequestError(failures.KEY_REUSED)
             return self
-        digests = [*self.addition_digests.items(), (key_hash, digest)][-MAX_KEY_COUNT:]
-        return replace(self.append_items(items), addition_digests=dict(digests))
+        entries = [*self.addition_digests.items(), (key_hash, digest), (body_hash, id_digest)]
+        digests = dict(entries[-2 * MAX_KEY_COUNT :])
+        return replace(self.append_items(items), addition_digests=digests)
 
-    def remove_item(self, item_id: str) -> "Document":
-        items = tuple(item for item in self.items if item.item_id != item_id)
-        return self if len(items) == len(self.items) else replace(self, items=items)
-
-    def check_turn_limit(self) -> None:
-        if len(self.pending_ids) >= MAX_RUNNING_TURNS:
+    def check_new_turn(self, input_size: Size, is_in_lost_metro: Callable[[str], bool]) -> None:
+        if sum(not is_in_lost_metro(each) for each in self.pending_ids) >= MAX_RUNNING_TURNS:
             raise RequestError(_TOO_MANY_TURNS)
-        if len(self.unused_ids) >= MAX_ITEM_COUNT:
-            message = f"The conversation has had {MAX_ITEM_COUNT} failed turns. Start a new one."
-            raise create_invalid_request_error(message, "conversation")
+        self._check_unused_count()
+        self._check_capacity(input_size)
 
-    def begin_turn(self, response_id: str) -> "Document":
-        """Return the document with a pending turn, unless it has the turn's items already."""
-        is_unused = response_id in self.unused_ids
-        if response_id in self.list_response_ids() and not is_unused:
+    def begin_turn(
+        self, response_id: str, input_size: Size, is_in_lost_metro: Callable[[str], bool]
+    ) -> "Document":
+        if self.get_turn_state(response_id) not in (TurnState.UNLISTED, TurnState.UNUSED):
             return self
-        document = self.remove_turn(response_id)
-        document.check_turn_limit()
-        return replace(document, pending_ids=(*self.pending_ids, response_id))
+        document = self._unlist_turn(response_id)
+        document.check_new_turn(input_size, is_in_lost_metro)
+        return replace(
+            document,
+            pending_ids=(*self.pending_ids, response_id),
+            reserved_sizes=self.reserved_sizes | {response_id: input_size},
+        )
 
-    def append_turn(self, response_id: str, items: Sequence[Item]) -> "Document":
-        """Return the document with the turn's `items`.
-
-        A turn whose `items` do not fit stays pending.
-        """
-        if not (response_id in self.pending_ids and self.has_capacity(items)):
+    def begin_prewarm(self, response_id: str) -> "Document":
+        if self.get_turn_state(response_id) is not TurnState.UNLISTED:
             return self
-        return replace(self.remove_turn(response_id), items=(*self.items, *items))
-
-    def add_unused_turn(self, response_id: str) -> "Document":
-        if response_id in self.list_response_ids():
-            return self
+        self._check_unused_count()
         return replace(self, unused_ids=(*self.unused_ids, response_id))
 
-    def skip_turn(self, response_id: str) -> "Document":
-        if response_id not in self.pending_ids:
+    def end_turn(self, response_id: str, items: Sequence[Item] | None) -> "Document":
+        """Append a pending turn's `items`. They are None if it has failed, and empty if absent."""
+        if self.get_turn_state(response_id) is not TurnState.PENDING:
             return self
-        return replace(self.remove_turn(response_id), unused_ids=(*self.unused_ids, response_id))
+        document = self._unlist_turn(response_id)
+        if items is None or self.size_bytes + measure_items(items).size_bytes > MAX_APPENDED_BYTES:
+            return replace(document, unused_ids=(*self.unused_ids, response_id))
+        return replace(document, items=(*self.items, *items))
 
-    def remove_turn(self, response_id: str) -> "Document":
-        if response_id not in self.list_response_ids():
-            return self
-        return replace(
-            self,
-            items=tuple(item for item in self.items if item.response_id != response_id),
-            pending_ids=_remove_id(self.pending_ids, response_id),
-            unused_ids=_remove_id(self.unused_ids, response_id),
-        )
+    def forget_turns(self, response_ids: Collection[str]) -> "Document":
+        """Unlist the unused turns whose responses have expired."""
+        unused_ids = _remove_ids(self.unused_ids, response_ids)
+        return self if unused_ids == self.unused_ids else replace(self, unused_ids=unused_ids)
+
+    def delete_item(self, item: Item) -> "Document":
+        document = self._remove_items(lambda each: each.item_id == item.item_id)
+        return document._begin_erasure(item.response_id) if item.response_id else document
+
+    def delete_turn(self, response_id: str) -> "Document":
+        document = self._remove_items(lambda item: item.response_id == response_id)
+        return document._begin_erasure(response_id)
 
     def mark_deleted(self) -> "Document":
         if self.is_deleted:
             return self
-        return Document(self.created_at, {}, (), self.list_response_ids(), is_deleted=True)
+        added_ids = (item.response_id for item in self.items if item.response_id)
+        response_ids = [*added_ids, *self.pending_ids, *self.unused_ids, *self.erasing_ids]
+        return Document(self.created_at, {}, (), tuple(dict.fromkeys(response_ids)), True)
+
+    def finish_erasures(self, response_ids: Collection[str]) -> "Document":
+        if not set(response_ids).intersection(self.list_erasing_ids()):
+            return self
+        if self.is_deleted:
+            return replace(self, pending_ids=_remove_ids(self.pending_ids, response_ids))
+        document = replace(self, erasing_ids=_remove_ids(self.erasing_ids, response_ids))
+        return document._record_changes(map(_hash_id, response_ids))
+
+    def _begin_erasure(self, response_id: str) -> "Document":
+        if self.get_turn_state(response_id) in (TurnState.ERASING, TurnState.ERASED):
+            return self
+        return replace(self._unlist_turn(response_id), erasing_ids=(*self.erasing_ids, response_id))
+
+    def _unlist_turn(self, response_id: str) -> "Document":
+        pending_ids = _remove_ids(self.pending_ids, [response_id])
+        sizes = {key: size for key, size in self.reserved_sizes.items() if key in pending_ids}
+        unused_ids = _remove_ids(self.unused_ids, [response_id])
+        return replace(self, pending_ids=pending_ids, unused_ids=unused_ids, reserved_sizes=sizes)
+
+    def _remove_items(self, is_removed: Callable[[Item], bool]) -> "Document":
+        kept_items: list[Item] = []
+        new_indexes, removed_indexes = [], {}
+        for item in self.items:
+            new_indexes.append(len(kept_items))
+            if is_removed(item):
+                removed_indexes[_hash_id(item.item_id)] = len(kept_items)
+            else:
+                kept_items.append(item)
+        if not removed_indexes:
+            return self
+        earlier = {
+            id_hash: new_indexes[index] if index < len(new_indexes) else len(kept_items)
+            for id_hash, index in self.removed_indexes.items()
+        }
+        indexes = dict(list((earlier | removed_indexes).items())[-_MAX_REMOVED_COUNT:])
+        return replace(self, items=tuple(kept_items), removed_indexes=indexes)
+
+    def _record_changes(self, change_ids: Iterable[bytes]) -> "Document":
+        return replace(self, change_ids=(*self.change_ids, *change_ids)[-_MAX_CHANGE_COUNT:])
+
+    def _check_unused_count(self) -> None:
+        if len(self.unused_ids) >= MAX_ITEM_COUNT:
+            message = (
+                f"The conversation has {MAX_ITEM_COUNT} failed responses that have not expired. "
+                "Delete some, or start a new conversation."
+            )
+            raise create_invalid_request_error(message, "conversation")
+
+    def _check_capacity(self, addition: Size) -> None:
+        sizes = [measure_items(self.items), addition, *self.reserved_sizes.values()]
+        has_count = sum(each.item_count for each in sizes) <= MAX_ITEM_COUNT
+        if not has_count or sum(each.size_bytes for each in sizes) > MAX_ITEM_BYTES:
+            raise create_size_error()
 
 
 def create_size_error() -> RequestError:
     message = (
-        f"The conversation would exceed {MAX_ITEM_BYTES} bytes or {MAX_ITEM_COUNT} items. "
-        "Delete items, or start a new one."
+        f"With its running turns, the conversation would exceed {MAX_ITEM_BYTES} bytes or "
+        f"{MAX_ITEM_COUNT} items. Delete items, or start a new one."
     )
     return create_invalid_request_error(message, "conversation", "context_length_exceeded")
 
 
-def _count_bytes(items: Sequence[Item]) -> int:
-    return sum(len(item.json) + len(item.item_id) + len(item.response_id) for item in items)
+def measure_items(items: Sequence[Item]) -> Size:
+    size_bytes = sum(len(item.json) + len(item.item_id) + len(item.response_id) for item in items)
+    return Size(len(items), size_bytes)
 
 
-def _remove_id(response_ids: tuple[str, ...], removed_id: str) -> tuple[str, ...]:
-    return tuple(each for each in response_ids if each != removed_id)
+def compute_digest(*parts: bytes) -> bytes:
+    return hashlib.blake2s(b"\n".join(parts), digest_size=16).digest()
+
+
+def _hash_id(name: str) -> bytes:
+    return compute_digest(name.encode(errors="replace"))[:_ID_HASH_BYTES]
+
+
+def _add_entry(entries: dict[bytes, _T], key: bytes, value: _T, limit: int) -> dict[bytes, _T]:
+    others = [each for each in entries.items() if each[0] != key]
+    return dict([*others, (key, value)][-limit:])
+
+
+def _remove_ids(response_ids: tuple[str, ...], removed_ids: Collection[str]) -> tuple[str, ...]:
+    removed = set(removed_ids)
+    return tuple(each for each in response_ids if each not in removed)

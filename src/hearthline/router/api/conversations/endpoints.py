@@ -1,21 +1,20 @@
 """The handlers of `/v1/conversations`."""
 
-import hashlib
+import functools
 from typing import Annotated, TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
-from hearthline.protocol.engine_request import MAX_MESSAGE_COUNT
+from hearthline.journal.owed_turns import parse_conversation_id
+from hearthline.protocol.engine_request import MAX_MESSAGE_COUNT, check_message
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.validation import validate_fields
+from hearthline.router import failures
 from hearthline.router.api.connection import Request
-from hearthline.router.api.conversations.access import (
-    ConversationAccess,
-    Conversations,
-    is_absence,
-)
-from hearthline.router.api.conversations.document import Document, Item
+from hearthline.router.api.conversations.access import ConversationAccess, Conversations
+from hearthline.router.api.conversations.document import Document, Item, RecentCall, compute_digest
+from hearthline.router.api.conversations.sdk_retries import find_retried_call, hash_call, is_recent
 from hearthline.router.api.handlers import (
     REQUEST_ID_PATTERN,
     Handler,
@@ -35,14 +34,13 @@ from hearthline.router.api.responses.input_list import (
     render_list,
     render_page,
 )
-from hearthline.router.api.responses.rendering import find_conversation_id
 from hearthline.router.api.responses.tools import JsonObject
-from hearthline.router.requests.interfaces import RequestService, get_info
+from hearthline.router.requests.interfaces import RequestService, TurnCall, TurnStep, get_info
 from hearthline.runtime import Runtime
 
 _PATH = "/v1/conversations"
 _SEGMENT = "[^/]{1,200}"
-_ITEM_ID_BYTES = 16
+_CHANGE_ID_BYTES = 8
 _Items = Annotated[list[JsonObject], msgspec.Meta(max_length=MAX_MESSAGE_COUNT)]
 _T = TypeVar("_T")
 
@@ -90,27 +88,30 @@ class ConversationEndpoints:
             },
         }
 
-    def wrap_deletion(self, delete_request: Handler) -> Handler:
+    def wrap_deletion(self, delete_request: Handler, deleted_object: str) -> Handler:
         """Return a handler that also removes a response's items from its conversation."""
 
         async def delete_turn(request: Request) -> Response | None:
             tenant, response_id = authenticate(self._service, request), request.path_parameter
             key, conversation_id = prove_key(self._service, request), None
             try:
-                state = await self._service.describe(tenant, response_id, key=key, is_poll=True)
-                conversation_id = find_conversation_id(get_info(state))
+                call = TurnCall(TurnStep.FIND)
+                info = get_info(await self._service.call_turn(tenant, response_id, call, key))
+                conversation_id = parse_conversation_id(info) if info.is_stored else None
             except RequestError as error:
-                if not is_absence(error):
+                if not (failures.is_absence(error) or failures.is_damage(error)):
                     raise
             if not conversation_id:
                 return await delete_request(request)
-            # A deleted response no longer names its conversation, so the items go first. A repeat
-            # of its idempotency key can add them again until it is deleted.
             access = self._conversations.open_conversation(request, conversation_id)
-            await access.remove_turn(response_id)
-            response = await delete_request(request)
-            await access.remove_turn(response_id)
-            return response
+            had_items = await access.delete_turn(response_id)
+            try:
+                return await delete_request(request)
+            except RequestError as error:
+                if not (had_items and failures.is_absence(error)):
+                    raise
+            fields = {"id": response_id, "object": deleted_object, "deleted": True}
+            return Response(msgspec.json.encode(fields))
 
         return delete_turn
 
@@ -118,10 +119,11 @@ class ConversationEndpoints:
         tenant = authenticate(self._service, request)
         fields = _parse_body(request, _Creation)
         conversation_id = self._service.create_conversation_id(tenant)
-        items = await self._build_items(request, fields.items or [], conversation_id.encode())
+        encoded = await self._encode_items(request, fields.items or [])
+        items = _build_items(encoded, compute_digest(conversation_id.encode(), *encoded))
         document = Document(int(self._runtime.get_wall_time()), fields.metadata or {})
         access = self._conversations.open_conversation(request, conversation_id)
-        await access.create_document(document.append_items(items))
+        await access.store.create_document(document.append_items(items))
         return _render_conversation(access, document)
 
     async def _retrieve_conversation(self, request: Request) -> Response:
@@ -130,7 +132,9 @@ class ConversationEndpoints:
 
     async def _update_conversation(self, request: Request) -> Response:
         access, metadata = self._open_conversation(request), _parse_body(request, _Update).metadata
-        document = await access.update_document(lambda each: replace(each, metadata=metadata or {}))
+        change_id = self._runtime.generate_secret(_CHANGE_ID_BYTES)
+        change = functools.partial(replace, metadata=metadata or {})
+        document = await access.store.update_document(lambda e: e.apply_once(change_id, change))
         return _render_conversation(access, document)
 
     async def _delete_conversation(self, request: Request) -> Response:
@@ -141,67 +145,106 @@ class ConversationEndpoints:
 
     async def _list_items(self, request: Request) -> Response:
         access, query = self._open_conversation(request), parse_query(request.query, ListQuery)
-        items = {item.item_id: item.json for item in (await access.read_document()).items}
-        return Response(msgspec.json.encode(render_page(items, query, access.conversation_id)))
+        document = await access.read_document()
+        items = {item.item_id: item.json for item in document.items}
+        removed_index = document.find_removed_index(query.after) if query.after else None
+        page = render_page(items, query, access.conversation_id, removed_index)
+        return Response(msgspec.json.encode(page))
 
     async def _add_items(self, request: Request) -> Response:
-        """Append the body's items to the conversation.
-
-        With an `Idempotency-Key`, a repeat gives its items the same IDs, and adds none.
-        """
+        """Append the body's items. A repeat gives its items the same IDs, and adds none."""
         access = self._open_conversation(request)
         key = parse_create_headers(request.call.head.headers).idempotency_key
-        seed = key.encode() if key else self._runtime.generate_secret(_ITEM_ID_BYTES)
-        items = await self._build_items(request, _parse_body(request, _Addition).items, seed)
-        digest = _compute_digest(*(item.item_id.encode() for item in items))
-
-        def append_items(document: Document) -> Document:
-            if key:
-                return document.append_keyed_items(items, _compute_digest(seed), digest)
-            return document.append_items(items)
-
-        await access.read_for_addition()
+        encoded, body_hash = await self._parse_addition(request, key)
+        document = await access.read_for_addition()
         try:
-            await access.update_document(append_items)
+            if key:
+                id_digest = await _add_keyed_items(access, encoded, key, body_hash)
+            else:
+                id_digest = await self._add_unkeyed_items(
+                    access, encoded, body_hash, find_retried_call(request, document, body_hash)
+                )
         except RequestError as error:
-            may_retry = bool(key) or not access.has_uncertain_write
+            may_retry = bool(key) or not access.store.has_uncertain_write
             return create_error_response(error.failure, may_retry=may_retry)
-        rendered = [render_item(item.json, item.item_id) for item in items]
+        rendered = [render_item(e.json, e.item_id) for e in _build_items(encoded, id_digest)]
         return Response(msgspec.json.encode(render_list(rendered, has_more=False)))
 
+    async def _parse_addition(self, request: Request, key: str | None) -> tuple[list[bytes], bytes]:
+        items = _parse_body(request, _Addition).items
+        body_hash = request.call.run_parser(lambda: hash_call({"items": items}, key))
+        return await self._encode_items(request, items), body_hash
+
+    async def _add_unkeyed_items(
+        self,
+        access: ConversationAccess,
+        encoded: list[bytes],
+        body_hash: bytes,
+        retried: RecentCall | None,
+    ) -> bytes:
+        """Return the digest from which the items' IDs are made."""
+        now = self._runtime.get_wall_time()
+        if retried and is_recent(retried.wall_time, now):
+            return bytes.fromhex(retried.result_id)
+        change_id = self._runtime.generate_secret(_CHANGE_ID_BYTES)
+        id_digest = compute_digest(change_id, *encoded)
+        items, call = _build_items(encoded, id_digest), RecentCall(id_digest.hex(), now)
+
+        def append_items(document: Document) -> Document:
+            return document.append_items(items).record_call(body_hash, call)
+
+        await access.store.update_document(lambda each: each.apply_once(change_id, append_items))
+        return id_digest
+
     async def _retrieve_item(self, request: Request) -> Response:
-        item = await _read_item(self._open_conversation(request), request)
+        document, item_id = (
+            await self._open_conversation(request).read_document(),
+            _get_item_id(request),
+        )
+        if not (item := next((each for each in document.items if each.item_id == item_id), None)):
+            raise _create_missing_item_error(item_id)
         return Response(msgspec.json.encode(render_item(item.json, item.item_id)))
 
     async def _delete_item(self, request: Request) -> Response:
-        access = self._open_conversation(request)
-        item = await _read_item(access, request)
-        if item.response_id:
-            await access.delete_response(item.response_id)
-        document = await access.update_document(lambda each: each.remove_item(item.item_id))
+        access, item_id = self._open_conversation(request), _get_item_id(request)
+        if not (document := await access.delete_item(item_id)):
+            raise _create_missing_item_error(item_id)
         return _render_conversation(access, document)
 
     def _open_conversation(self, request: Request) -> ConversationAccess:
         conversation_id = request.path_parameter.partition("/")[0]
         return self._conversations.open_conversation(request, conversation_id)
 
-    async def _build_items(
-        self, request: Request, items: list[JsonObject], seed: bytes
-    ) -> list[Item]:
-        """Refuse an item that no turn could use. The IDs depend on `seed` and on all items."""
+    async def _encode_items(self, request: Request, items: list[JsonObject]) -> list[bytes]:
+        """Refuse an item that no turn could use."""
         call = request.call
         reader = CallTurnReader(self._service, request, call.tenant, self._runtime)
         conversation = call.run_parser(lambda: Conversation(None, items, reader))
         conversation.refuse_references("items")
         resolved = await conversation.resolve_items()
-        call.run_parser(lambda: [translate_item(e, f"items[{i}]") for i, e in enumerate(resolved)])
-        encoded = [bytes(item) for item in conversation.own_items]
-        prefix = f"item_{_compute_digest(seed, *encoded).hex()}"
-        return [Item(f"{prefix}_{index}", item) for index, item in enumerate(encoded)]
+
+        def check_items() -> None:
+            for index, item in enumerate(resolved):
+                check_message(translate_item(item, path := f"items[{index}]"), path)
+
+        call.run_parser(check_items)
+        return [bytes(item) for item in conversation.own_items]
 
 
-def _compute_digest(*parts: bytes) -> bytes:
-    return hashlib.blake2s(b"\n".join(parts), digest_size=_ITEM_ID_BYTES).digest()
+async def _add_keyed_items(
+    access: ConversationAccess, encoded: list[bytes], key: str, body_hash: bytes
+) -> bytes:
+    """Return the digest from which the items' IDs are made, which is the first call's."""
+    id_digest, key_hash = compute_digest(key.encode(), *encoded), compute_digest(key.encode())
+    items = _build_items(encoded, id_digest)
+    document = await access.store.update_document(
+        lambda each: each.append_keyed_items(items, key_hash, body_hash, id_digest)
+    )
+    return document.addition_digests.get(body_hash, id_digest)
+
+
+def _build_items(encoded: list[bytes], id_digest: bytes) -> list[Item]:
+    return [Item(f"item_{id_digest.hex()}_{index}", item) for index, item in enumerate(encoded)]
 
 
 def _parse_body(request: Request, body_type: type[_T]) -> _T:
@@ -210,13 +253,13 @@ def _parse_body(request: Request, body_type: type[_T]) -> _T:
     )
 
 
-async def _read_item(access: ConversationAccess, request: Request) -> Item:
-    item_id = request.path_parameter.rpartition("/")[2]
-    for item in (await access.read_document()).items:
-        if item.item_id == item_id:
-            return item
+def _get_item_id(request: Request) -> str:
+    return request.path_parameter.rpartition("/")[2]
+
+
+def _create_missing_item_error(item_id: str) -> RequestError:
     message = f"The conversation has no item {item_id!r}."
-    raise RequestError(Failure(404, "item_not_found", message))
+    return RequestError(Failure(404, "item_not_found", message))
 
 
 def _render_conversation(access: ConversationAccess, document: Document) -> Response:

@@ -117,6 +117,8 @@ class Conversation:
         """Known after `resolve_items`. Empty if the request starts a conversation."""
         self._parent_id = parent_id
         self.own_items = list(map(_encode_item, own_items))
+        self.own_ids = [each if isinstance(each := item.get("id"), str) else None for item in items]
+        """The IDs that the client has sent with `own_items`."""
         self._reader = reader
         self._turns: dict[str, _Turn] = {}
         self._ancestor_ids: list[str] = []

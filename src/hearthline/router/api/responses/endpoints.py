@@ -18,8 +18,9 @@ from hearthline.router.api.accounts import MAX_CONCURRENT_READS
 from hearthline.router.api.body_hashes import hash_body
 from hearthline.router.api.calls import Call
 from hearthline.router.api.connection import Request
-from hearthline.router.api.conversations.access import ConversationAccess, Conversations
-from hearthline.router.api.conversations.resent_items import count_resent_items
+from hearthline.router.api.conversations.access import Conversations
+from hearthline.router.api.conversations.new_turn import NewTurn
+from hearthline.router.api.conversations.sdk_retries import hash_call
 from hearthline.router.api.endpoints import Endpoints
 from hearthline.router.api.errors import attribute_failure
 from hearthline.router.api.handlers import (
@@ -50,16 +51,18 @@ from hearthline.router.api.responses.translation import (
     parse_options,
     translate_request,
 )
-from hearthline.router.api.submissions import BuildSubmission, ParseResult, Refusal
+from hearthline.router.api.submissions import BuildSubmission, ParseResult, Refusal, Repeat
 from hearthline.router.catalogue import Catalogue
 from hearthline.router.requests.interfaces import (
     Cursor,
     PartialOutput,
     RequestHandle,
     RequestService,
+    Submission,
 )
 from hearthline.runtime import Runtime
 
+_MAX_ORDINARY_READ_COUNT = MAX_CONCURRENT_READS // 2
 _INPUT_NOT_STORED = Failure(
     404, "item_not_found", "The request's input was not stored, as with `store: false`."
 )
@@ -78,15 +81,27 @@ class CallTurnReader:
         self._tenant = tenant
         self._get_time = runtime.get_time
         self._started_at = runtime.get_time()
+        self._read_count = 0
         self._own_slots = asyncio.Semaphore(MAX_CONCURRENT_READS)
         """The request's own read slots, with which only other requests' reads can get it refused.
         """
 
+    @property
+    def is_rebuilding(self) -> bool:
+        """Whether no copy has the history, so that its reads can take longer than a deadline."""
+        return self._read_count > _MAX_ORDINARY_READ_COUNT
+
+    def measure_read_s(self) -> float:
+        return self._get_time() - self._started_at
+
     @contextlib.asynccontextmanager
     async def hold_read_slot(self) -> AsyncIterator[None]:
-        call = self._request.call
-        async with self._own_slots, call.hold_read_slot(self._started_at, is_flex=self.is_flex):
-            yield
+        """Each read of a rebuild has its own timeout, and so follows earlier requests' reads."""
+        self._read_count += 1
+        async with self._own_slots:
+            started_at = self._get_time() if self.is_rebuilding else self._started_at
+            async with self._request.call.hold_read_slot(started_at, is_flex=self.is_flex):
+                yield
 
     async def read_state(self, response_id: str) -> PartialOutput | Outcome:
         key = prove_key(self._service, self._request)
@@ -101,7 +116,7 @@ class CallTurnReader:
         return content
 
     def write_copies(self, root_id: str, contents: dict[str, bytes]) -> None:
-        if self._get_time() - self._started_at < MAX_COPY_AGE_S:
+        if self.measure_read_s() < MAX_COPY_AGE_S:
             for response_id, content in contents.items():
                 copy, key = (
                     ConversationCopy(root_id, content),
@@ -124,9 +139,10 @@ class _Input:
         reader.is_flex = options.service_tier == "flex"
         self.is_streaming = bool(options.stream)
         self.is_truncated = options.truncation == "auto"
-        self.adds_turn = options.store is not False and not options.is_prewarm
+        self.is_stored, self.is_prewarm = options.store is not False, options.is_prewarm
         self.conversation_id = options.conversation_id
         self.conversation = Conversation(options.previous_response_id, options.list_items(), reader)
+        self.body_hash = hash_call(fields) if options.conversation_id else b""
         self.has_reads = self.conversation.has_references or self.conversation_id is not None
         self._body = body if self.has_reads or self.is_truncated else fields
 
@@ -171,8 +187,8 @@ class ResponsesEndpoints(Endpoints):
         call, tenant = request.call, authenticate(self._service, request)
         reader = CallTurnReader(self._service, request, tenant, self._runtime)
         own_input = _Input(call, reader)
-        own_input.adds_turn = False
-        items = await _resolve_items(own_input, reader, self._open_conversation(request, own_input))
+        turn = self._open_turn(request, reader, own_input)
+        items = await _resolve_items(own_input, turn)
         parsed = call.run_parser(lambda: self._translate_input(own_input.decode_fields(), items))
         if own_input.is_truncated:
             await self._prompt_sizes.truncate_messages(call, parsed)
@@ -182,14 +198,17 @@ class ResponsesEndpoints(Endpoints):
 
     async def _parse_request(
         self, request: Request, tenant: str, build: BuildSubmission
-    ) -> ParseResult:
+    ) -> ParseResult | Repeat:
         call, reader = request.call, CallTurnReader(self._service, request, tenant, self._runtime)
         own_input = _Input(call, reader)
-        conversation, access = own_input.conversation, self._open_conversation(request, own_input)
-        if access and own_input.adds_turn:
-            request.handle_acceptance = access.begin_turn
+        conversation, turn = own_input.conversation, self._open_turn(request, reader, own_input)
+        listed_turn = turn if own_input.is_stored else None
+        if listed_turn:
+            request.handle_acceptance = listed_turn.begin_turn
         try:
-            items = await _resolve_items(own_input, reader, access)
+            if listed_turn and (handle := await listed_turn.find_retried_request()):
+                return Repeat(handle, own_input.is_streaming)
+            items = await _resolve_items(own_input, turn, is_listed=bool(listed_turn))
             kept_messages = await self._truncate_input(call, reader, own_input, items)
         except RequestError as error:
             failure = failures.create_client_error(error.failure, self._runtime.add_jitter).failure
@@ -212,17 +231,22 @@ class ResponsesEndpoints(Endpoints):
         result = call.run_parser(build_submission)
         if own_input.has_reads and not isinstance(result, Refusal):
             submission, is_streaming = result
-            if access and own_input.adds_turn and submission.idempotency_key is None:
-                result = replace(submission, is_held=True), is_streaming
+            if listed_turn:
+                is_held = submission.idempotency_key is None
+                result = replace(submission, is_held=is_held, names_conversation=True), is_streaming
             copies = (
-                conversation.encode_copies() if submission.conversation_state and not access else {}
+                conversation.encode_copies() if submission.conversation_state and not turn else {}
             )
             call.replace_held_bytes(len(submission.prompt.body) + sum(map(len, copies.values())))
 
             async def write_copies(_: RequestHandle) -> None:
                 reader.write_copies(conversation.root_id, copies)
 
-            if copies:
+            if reader.is_rebuilding:  # After a refusal, a retry must not repeat those reads.
+                reader.write_copies(conversation.root_id, copies)
+                if not (submission.deadline_ms or submission.is_flex):
+                    result = _extend_deadline(result[0], reader.measure_read_s()), is_streaming
+            elif copies:
                 request.handle_acceptance = write_copies
         return result
 
@@ -265,10 +289,21 @@ class ResponsesEndpoints(Endpoints):
             access = self._conversations.open_conversation(request, conversation_id)
             await access.append_turn(info.request_id, is_required=not is_replay)
 
-    def _open_conversation(self, request: Request, own_input: _Input) -> ConversationAccess | None:
+    def _open_turn(
+        self, request: Request, reader: CallTurnReader, own_input: _Input
+    ) -> NewTurn | None:
         if own_input.conversation_id is None:
             return None
-        return self._conversations.open_conversation(request, own_input.conversation_id)
+        access = self._conversations.open_conversation(request, own_input.conversation_id)
+        return NewTurn(
+            self._service,
+            request,
+            reader,
+            access,
+            own_input.conversation,
+            own_input.body_hash,
+            is_prewarm=own_input.is_prewarm,
+        )
 
     async def _truncate_input(
         self, call: Call, reader: CallTurnReader, own_input: _Input, items: list[JsonObject]
@@ -323,17 +358,14 @@ class ResponsesEndpoints(Endpoints):
         return await self._create_state_response(state)
 
 
+def _extend_deadline(submission: Submission, read_s: float) -> Submission:
+    """Add the time in which a history was rebuilt to the default deadline, like a long prefill."""
+    received_at = submission.received_at + read_s
+    return replace(submission, received_at=received_at, history_ms=round(1000 * read_s))
+
+
 async def _resolve_items(
-    own_input: _Input, reader: CallTurnReader, access: ConversationAccess | None
+    own_input: _Input, turn: NewTurn | None, *, is_listed: bool = False
 ) -> list[JsonObject]:
-    conversation = own_input.conversation
-    if not access:
-        return await conversation.resolve_items()
-    async with reader.hold_read_slot():
-        document = await access.read_for_addition()
-    if own_input.adds_turn:
-        conversation.refuse_references("input")
-        document.check_turn_limit()
-    stored_items, own_items = [item.json for item in document.items], conversation.own_items
-    del own_items[: count_resent_items(stored_items, list(map(bytes, own_items)))]
-    return await conversation.resolve_items(stored_items)
+    stored_items = await turn.read_history(is_listed=is_listed) if turn else []
+    return await own_input.conversation.resolve_items(stored_items)

@@ -44,12 +44,23 @@ def assign_input_ids(
     return items_by_id
 
 
-def render_page(items_by_id: Mapping[str, bytes], query: ListQuery, owner_id: str) -> JsonObject:
-    ordered_ids = list(items_by_id) if query.order == "asc" else list(items_by_id)[::-1]
-    if query.after is not None:
-        if query.after not in items_by_id:
-            raise create_invalid_request_error(f"`after` is no item of {owner_id}.", "after")
+def render_page(
+    items_by_id: Mapping[str, bytes],
+    query: ListQuery,
+    owner_id: str,
+    removed_index: int | None = None,
+) -> JsonObject:
+    """`removed_index` is the index that `query.after` would have, if that item was deleted."""
+    is_ascending = query.order == "asc"
+    ordered_ids = list(items_by_id) if is_ascending else list(items_by_id)[::-1]
+    if query.after and query.after in items_by_id:
         del ordered_ids[: ordered_ids.index(query.after) + 1]
+    elif removed_index is not None:
+        del ordered_ids[
+            : removed_index if is_ascending else max(0, len(ordered_ids) - removed_index)
+        ]
+    elif query.after is not None:
+        raise create_invalid_request_error(f"`after` is no item of {owner_id}.", "after")
     items = [render_item(items_by_id[each], each) for each in ordered_ids[: query.limit]]
     return render_list(items, has_more=len(ordered_ids) > query.limit)
 

@@ -103,14 +103,26 @@ def list_start_indexes(messages: list[JsonObject], step_tokens: float) -> Iterat
     A tool's result is never separated from its call.
     """
     sizes = (estimate_text_tokens(msgspec.json.encode(each).decode()) for each in messages)
-    next_offset, last_index = step_tokens, 0
+    next_offset, last_index, can_start = step_tokens, 0, _find_possible_starts(messages)
     for index, offset in enumerate(itertools.accumulate(sizes, initial=0)):
-        if index < len(messages) and messages[index]["role"] != "tool":
+        if index < len(messages) and can_start[index]:
             last_index = index
             if offset >= next_offset:
                 next_offset = offset + step_tokens
                 yield index
     yield last_index
+
+
+def _find_possible_starts(messages: list[JsonObject]) -> list[bool]:
+    """Return for each message whether every later result has its call from there on."""
+    call_ids = {call["id"] for each in messages for call in each.get("tool_calls", ())}
+    can_start, open_ids = [], set()
+    for message in reversed(messages):
+        if message.get("tool_call_id") in call_ids:
+            open_ids.add(message["tool_call_id"])
+        open_ids -= {call["id"] for call in message.get("tool_calls", ())}
+        can_start.append(not open_ids and message["role"] != "tool")
+    return can_start[::-1]
 
 
 def select_messages(messages: list[JsonObject], start: int) -> list[JsonObject]:

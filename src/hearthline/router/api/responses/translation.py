@@ -224,6 +224,11 @@ def _encode_context(context: Context) -> bytes:
     encoded = msgspec.json.encode(context)
     if len(encoded) <= MAX_ECHO_BYTES:
         return encoded
+    text = context.text or {}
+    if "schema" in (text.get("format") or ()) and len(msgspec.json.encode(text)) > MAX_ECHO_BYTES:
+        # A client parses the answer by the format's type.
+        kept = {k: v for k, v in text["format"].items() if k in ("type", "name", "strict")}
+        context.text = text | {"format": kept | {"schema": {}}}
     for name in ("instructions", "reasoning", "text", "tool_choice", "tools"):
         if len(msgspec.json.encode(getattr(context, name))) > MAX_ECHO_BYTES:
             setattr(context, name, None)

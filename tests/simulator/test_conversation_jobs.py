@@ -1,0 +1,311 @@
+"""Turns and deletes that end without their clients, over HTTP on simulated routers."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from hearthline.archive.encoding import decode_object, encode_object
+from hearthline.protocol.errors import RequestError
+from hearthline.registry.changes import DeleteTenant
+from hearthline.registry.key_proofs import NO_KEY
+from hearthline.registry.state import CURRENT
+from hearthline.router.api.conversations import document
+from hearthline.router.requests.interfaces import TurnCall, TurnStep
+from hearthline.store import keys
+from hearthline.testbed.fake_engine.config import MODEL
+from hearthline.testbed.scenario import Journal
+from hearthline.testbed.simulator.usage import list_written_usage
+from tests.support.journal_simulation import call_router
+from tests.support.registry import apply_directly
+from tests.support.simulator import METRO
+from tests.support.sweep.conversations import SECRET, build_turn, describe_items
+from tests.support.sweep.fleet import ENTRY_ROUTER, METRO_ROUTERS, Fleet
+
+SHORT_RETENTION = Journal(retention_s=10, stored_retention_s=10)
+EXPIRY_S = 60
+TURN = [SECRET, "answer"]
+
+pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+
+
+class Client:
+    """The entry stores the conversation, and its turns run in the other metro."""
+
+    def __init__(self, **scenario_fields):
+        self.fleet = Fleet(**scenario_fields)
+        self.cluster = self.fleet.cluster
+
+    def run(self, run_steps):
+        async def run_with_conversation():
+            created = await self.fleet.call_until_success(ENTRY_ROUTER, "POST", "conversations")
+            self.conversation_id, self.path = created["id"], f"conversations/{created['id']}"
+            await run_steps()
+
+        self.fleet.run(run_with_conversation)
+
+    async def create_turn(self, text=SECRET, key=None, **fields):
+        body = build_turn(self.conversation_id, text, **fields)
+        return await self.fleet.call(ENTRY_ROUTER, "POST", "responses", body, key=key)
+
+    async def list_texts(self):
+        path = f"{self.path}/items?order=asc&limit=100"
+        return describe_items(
+            (await self.fleet.call_until_success(ENTRY_ROUTER, "GET", path))["data"]
+        )
+
+    async def call(self, method, path, router_id=ENTRY_ROUTER):
+        return (await self.fleet.call(router_id, method, path)).status
+
+    def set_lost_metros(self, *metros):
+        registry = self.cluster.routers[ENTRY_ROUTER].router.registry.current
+        weights = {"entry": len(metros), METRO: 1 - len(metros)}
+        routing = replace(registry.routing, weights=weights, lost_metros=metros)
+        registry.routings.load_value(CURRENT, routing)
+
+    def cut_off_entry(self, is_partitioned=True):
+        self.cluster.hosts[ENTRY_ROUTER].is_partitioned = is_partitioned
+
+    def list_owed_keys(self):
+        entries = self.cluster.journals[METRO].database.entries
+        objects = self.cluster.object_service.database.objects
+        prefixes = keys.OWED_TURN, keys.OWED_OUTCOME
+        return [k for k in entries if k.startswith(prefixes)] + [p for p in objects if "=eras" in p]
+
+
+@pytest.mark.parametrize("is_partitioned", [False, True])
+def test_unread_turn_is_appended_and_billed_and_outlasts_its_response(is_partitioned):
+    client = Client(journal=SHORT_RETENTION)
+
+    async def run_steps():
+        reply = await client.create_turn(key="key", background=True, max_output_tokens=60)
+        client.cut_off_entry(is_partitioned)
+        await asyncio.sleep(EXPIRY_S)
+        assert await client.call("GET", f"responses/{reply.body['id']}", METRO_ROUTERS[0]) == 410
+        client.cut_off_entry(False)
+        await asyncio.sleep(15)
+        assert client.list_owed_keys() == []
+        assert await client.list_texts() == TURN
+
+    client.run(run_steps)
+    assert [each.completion_tokens for each in list_written_usage(client.cluster, METRO)] == [60]
+
+
+def test_turn_is_billed_whole_although_its_stream_was_closed():
+    client = Client()
+
+    async def run_steps():
+        turn = client.create_turn(key="key", stream=True, max_output_tokens=60)
+        turn = asyncio.ensure_future(turn)
+        await asyncio.sleep(1)
+        turn.cancel()
+        await asyncio.sleep(EXPIRY_S)
+
+    client.run(run_steps)
+    assert sum(each.completion_tokens for each in list_written_usage(client.cluster, METRO)) == 60
+
+
+def test_delete_of_an_expired_response_removes_its_items():
+    client = Client(journal=SHORT_RETENTION)
+
+    async def run_steps():
+        path = f"responses/{(await client.create_turn()).body['id']}"
+        await asyncio.sleep(EXPIRY_S)
+        assert await client.call("GET", path) == 410
+        assert [await client.call("DELETE", path) for _ in range(2)] == [200, 410]
+        assert await client.list_texts() == []
+        await client.fleet.wait_for_erasure(SECRET)
+
+    client.run(run_steps)
+
+
+def test_router_that_lacks_a_metro_takes_no_turn_for_absent():
+    client = Client()
+
+    async def run_steps():
+        path = f"responses/{(await client.create_turn(background=True)).body['id']}"
+        router = client.cluster.routers[ENTRY_ROUTER].router
+        config = router.config
+        router.apply_config(replace(config, metros=()))
+        assert await client.call("GET", f"{client.path}/items") == 503
+        router.apply_config(config)
+        await asyncio.sleep(5)
+        assert await client.list_texts() == TURN
+        router.apply_config(replace(config, metros=()))
+        assert await client.call("DELETE", client.path) == 503
+        router.apply_config(config)
+        await client.fleet.wait_for_erasure(SECRET)
+        assert await client.call("GET", path) == 410
+
+    client.run(run_steps)
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_metro_that_returns_after_it_was_declared_lost_gets_what_is_owed(is_deleted):
+    client = Client()
+
+    async def run_steps():
+        await client.create_turn(background=True)
+        for router_id in METRO_ROUTERS:
+            client.cluster.routers[router_id].pause()
+        client.set_lost_metros(METRO)
+        assert await client.list_texts() == []
+        if is_deleted:
+            assert await client.call("DELETE", client.path) == 200
+        await asyncio.sleep(4)
+        for router_id in METRO_ROUTERS:
+            client.cluster.routers[router_id].resume()
+        client.set_lost_metros()
+        await asyncio.sleep(30)
+        if is_deleted:
+            await client.fleet.wait_for_erasure(SECRET)
+        else:
+            assert await client.list_texts() == TURN
+        assert client.list_owed_keys() == []
+
+    client.run(run_steps)
+
+
+def test_running_turns_reserve_their_space_and_refused_keyed_ones_do_not_run(monkeypatch):
+    monkeypatch.setattr(document, "MAX_ITEM_BYTES", 5000)
+    client = Client()
+
+    async def run_steps():
+        turns = (client.create_turn(2000 * each, key=each, max_output_tokens=90) for each in "abc")
+        assert sorted(each.status for each in await asyncio.gather(*turns)) == [200, 200, 400]
+        assert len(await client.list_texts()) == 4
+        await asyncio.sleep(10)
+
+    client.run(run_steps)
+    statuses = sorted(each.status for each in list_written_usage(client.cluster, METRO))
+    assert statuses == ["completed", "completed", "request_not_acknowledged"]
+
+
+def test_answer_that_does_not_fit_is_reported_as_an_error(monkeypatch):
+    monkeypatch.setattr(document, "MAX_APPENDED_BYTES", 100)
+    client = Client()
+
+    async def run_steps():
+        assert (await client.create_turn()).body["error"]["code"] == "context_length_exceeded"
+        assert await client.call("DELETE", client.path) == 200
+        await client.fleet.wait_for_erasure(SECRET)
+
+    client.run(run_steps)
+
+
+def test_delete_erases_a_prewarm_and_leaves_nothing_that_keeps_the_metro():
+    client = Client()
+
+    async def has_conversations(router):
+        return await router.storage.conversation_objects.has_objects()
+
+    async def run_steps():
+        assert (await client.create_turn(prompt_cache_options={"prewarm": True})).status == 200
+        await client.create_turn("other")
+        assert await client.list_texts() == ["other", "answer"]
+        assert await call_router(client.cluster, ENTRY_ROUTER, has_conversations)
+        assert await client.call("DELETE", client.path) == 200
+        await client.fleet.wait_for_erasure(SECRET)
+        await asyncio.sleep(15)
+        for router_id in ENTRY_ROUTER, METRO_ROUTERS[0]:
+            assert not await call_router(client.cluster, router_id, has_conversations)
+
+    client.run(run_steps)
+
+
+def test_delete_of_a_tenant_erases_the_responses_of_its_conversations():
+    client = Client()
+
+    async def run_steps():
+        await client.create_turn()
+        for simulated in client.cluster.routers.values():
+            apply_directly(simulated.router.registry.current, DeleteTenant("tenant"))
+        await client.fleet.wait_for_erasure(SECRET)
+
+    client.run(run_steps)
+
+
+def test_expired_failures_do_not_end_a_conversation(monkeypatch):
+    monkeypatch.setattr(document, "MAX_ITEM_COUNT", 3)
+    monkeypatch.setattr("hearthline.router.api.conversations.access.MAX_ITEM_COUNT", 3)
+    client = Client(journal=SHORT_RETENTION)
+
+    async def run_steps():
+        for _ in range(3):
+            reply = await client.create_turn(background=True, max_output_tokens=900)
+            await client.call("POST", f"responses/{reply.body['id']}/cancel")
+        assert (await client.create_turn()).status == 400
+        await asyncio.sleep(EXPIRY_S)
+        assert (await client.create_turn()).status == 200
+
+    client.run(run_steps)
+
+
+def test_document_of_release_0_9_0_opens_with_its_pending_turn():
+    client = Client()
+    database = client.cluster.object_service.database
+    old_fields = "created_at metadata items pending_ids is_deleted revision unused_ids"
+
+    async def run_steps():
+        await client.create_turn(background=True)
+        ((path, stored),) = (
+            each for each in database.objects.items() if "conversations/" in each[0]
+        )
+        fields = decode_object(path, stored.data, dict)
+        assert fields["pending_ids"]
+        old_data = encode_object({name: fields[name] for name in old_fields.split()})
+        database.write_object(path, old_data, stored.version)
+        await asyncio.sleep(5)
+        assert await client.list_texts() == TURN
+
+    client.run(run_steps)
+
+
+def test_metro_without_an_api_key_reaches_only_the_turns_of_its_own_conversations():
+    client = Client()
+
+    async def call_without_key(step, response_id, conversation_id):
+        async def call_turn(router):
+            try:
+                await router.service.call_turn(
+                    "tenant", response_id, TurnCall(step, conversation_id), NO_KEY
+                )
+            except RequestError as error:
+                return error.failure.status
+            return 200
+
+        return await call_router(client.cluster, ENTRY_ROUTER, call_turn)
+
+    async def run_steps():
+        call = client.fleet.call_until_success
+        foreign_id = (await call(METRO_ROUTERS[0], "POST", "conversations"))["id"]
+        response_id = (await call(ENTRY_ROUTER, "POST", "responses", build_turn(foreign_id, "a")))[
+            "id"
+        ]
+        for step in TurnStep.READ, TurnStep.ERASE:
+            assert await call_without_key(step, response_id, foreign_id) == 401
+            assert await call_without_key(step, response_id, client.conversation_id) == 404
+        for step in TurnStep.FIND, TurnStep.CONFIRM:
+            assert await call_without_key(step, response_id, client.conversation_id) == 401
+        assert await client.call("GET", f"responses/{response_id}") == 200
+
+    client.run(run_steps)
+
+
+def test_long_chain_continues_after_its_copy_is_gone():
+    fleet = Fleet()
+
+    async def run_steps():
+        body, response_ids = {"model": MODEL, "input": "a", "max_output_tokens": 16}, [None]
+        for _ in range(201):
+            body["previous_response_id"] = response_ids[-1]
+            created = await fleet.call_until_success(METRO_ROUTERS[0], "POST", "responses", body)
+            response_ids.append(created["id"])
+        await asyncio.sleep(170)
+        await fleet.call_until_success(METRO_ROUTERS[0], "DELETE", f"responses/{response_ids[-1]}")
+        calls = (fleet.call(METRO_ROUTERS[1], "POST", "responses", body) for _ in range(2))
+        for reply in await asyncio.gather(*calls):
+            assert reply.status == 200, reply.content
+            assert int(reply.headers["hearthline-deadline-ms"]) > 1500
+
+    fleet.run(run_steps)
