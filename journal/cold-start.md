@@ -43,3 +43,8 @@ Release 0.8.0 ranked the replicas by a commit index that was up to 0.4 s old, wh
 - One supervisor has stayed up, and its replica lagged. The journal then has an ordinary majority after the loss of a minority, and cannot wait for the absent replica, or it would tolerate no failure.
 
 In both, a disk must lose synced writes at the moment at which the only other holder and the routers that saw them fail.
+
+## A majority is enough again
+
+Release 0.9.0 waited for an operator, against the brief's promise of a majority ([K1212](bugs/K1212.md)). The third option above is now the default, with 30 s.
+Its loss needs a disk that ignores fsync, which the fault model excludes, and the routers' synced revision still reveals any rollback of more than 0.2 s.

@@ -1,5 +1,6 @@
 """The manual's links and commands exist."""
 
+import codeop
 import re
 import subprocess
 import sys
@@ -83,3 +84,13 @@ def test_every_command_and_flag_exists(path):
                 assert command, line
                 flags |= {flag for parameter in command.params for flag in parameter.opts}
             previous_word = word
+
+
+def test_tutorial_can_be_pasted_into_the_interactive_interpreter():
+    """K1403. There, only a blank line ends a compound statement."""
+    text = (Path(__file__).parents[1] / "docs/tutorial.md").read_text()
+    for block in re.findall(r"```python\n(.*?)```", text, re.DOTALL):
+        lines = []
+        for line in [*block.splitlines(), ""]:
+            lines.append(line)
+            lines = [] if codeop.compile_command("\n".join(lines)) else lines

@@ -340,6 +340,20 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/LogHead"}
         default: {$ref: "#/components/responses/Error"}
+  /registry/revocations:
+    post:
+      operationId: revokeKeyInMetro
+      summary: Revoke an API key in this metro without the object store. The log gets it later.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/RevokeKey"}
+          application/octet-stream: {}
+      responses:
+        "200":
+          description: Every router of the metro refuses the key.
+        default: {$ref: "#/components/responses/Error"}
   /registry/tables/{kind}:
     get:
       operationId: listRegistryRows
@@ -383,6 +397,22 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/MirrorRange"}
+        default: {$ref: "#/components/responses/Error"}
+  /log-mirror/position:
+    post:
+      operationId: leaveFork
+      summary: Make this router follow the store's log, which has this position.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Position"}
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/LostChanges"}
         default: {$ref: "#/components/responses/Error"}
   /usage:
     get:
@@ -960,6 +990,13 @@ components:
         level: {type: string, maxLength: 20}
         text: {type: string, maxLength: 500}
       required: [wall_time, process, level, text]
+    LostChanges:
+      type: object
+      properties:
+        changes:
+          type: array
+          items: {type: object}
+      required: [changes]
     MetroStatus:
       type: object
       properties:
@@ -1628,6 +1665,11 @@ components:
         has_more: {type: boolean}
         corrupt_batch_count: {type: integer, default: 0}
         journal_id: {type: string, default: ''}
+        was_restored:
+          anyOf:
+          - {type: boolean}
+          - {type: string}
+          default: false
       required: [metro, records, next_cursor, has_more]
     UsageRecord:
       type: object

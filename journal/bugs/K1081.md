@@ -1,13 +1,13 @@
-# K1081: `registry restore` repeats its message
+# K1081: `registry restore` printed its message once for each router
 
-**Severity:** minor
+**Status:** fixed
 
-**Issue:** `registry restore` prints its message once for each router
+**Found by:** a model-run check of the operator's manual
 
-**Workaround:**
+**Symptom:** The message that the embedded store has no mirror was repeated.
 
-**Status:** open
+**Cause:** Each router's error was printed.
 
-**Found by:** a model-run check of the operator's manual. No test shows it.
+**Fix:** Every router has a mirror, and equal errors are printed once.
 
-**Failed attempts:** None.
+**Test:** None.

@@ -1,21 +1,15 @@
-# K1105: One forwarded call with a key can start several unseen generations
+# K1105: one forwarded call with a key started several unseen generations
 
-**Severity:** availability
+**Status:** fixed
 
-**Issue:** While journals or routers fail, one forwarded call with an `Idempotency-Key` can start an unseen, unbilled generation at each router that it tries. P2 allows one
+**Found by:** an independent model-run check of `scripts/check-promises`
 
-**Workaround:** None needed. It costs only GPU time
+**Symptom:** With one voter down, 36 of 60 keys with two concurrent calls started up to six generations, and 25 had no winner.
 
-**Status:** open
+**Cause:** The votes tied, both requests were refused, and each call then started up to three requests, each with a grant. A forwarder's next target did the same.
 
-**Found by:** an independent model-run check: `forwarding-random` and `forwarding-stalls` of `scripts/check-promises`, seed 1
+**Fix:** In a tie the oldest request keeps proposing for 0.5 s, while the others are refused and free their votes. A call that may have started a generation holds its next grant until that request has won.
 
-**Symptom:** With one voter's journal cut off, three concurrent calls with one key started seven generations in two metros. The six extra ones took at most 0.04 s each.
-In the other run, a call got its key at a second router while the first was paused. The first then resumed, and ran its copy 1.5 s after the reply. Each key had one ID, one answer and one bill.
+**Test:** `tests/simulator/test_key_voters.py`
 
-**Cause:** By reading: `Forwarder.submit` tries the next target after a 503 or a lost reply, and each target grants before its vote ends.
-
-**Test:** None in the suite. The scenarios' rule "runs once per attempt" finds it in some runs.
-That rule also reports a losing call's one generation if it starts after the call's 503, which P2 allows. Two such generations started 0.2 and 1.0 s after their replies.
-
-**Failed attempts:** None was tried. A repeated forward could make its grant wait for the vote, at the cost of a later first token.
+**Cost:** Such a second request starts one election later.

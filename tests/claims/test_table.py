@@ -274,3 +274,15 @@ async def test_key_has_one_claim_beside_two_sweepers_and_lost_replies(seed):
     metro.fault_probability = 0
     assert len(metro.objects.database.objects) > 5
     assert {each: await metro.vote(each, "last") for each in request_ids} == request_ids
+
+
+async def test_claim_that_is_archived_as_its_predecessor_expires_holds():
+    """K1505. The bucket's bytes stay the same."""
+    metro, key_hash = Metro(), HASHES[0]
+    metro.set_time(0)
+    await metro.vote(key_hash, "first")
+    await metro.sweep_at(MIN_ARCHIVED_AGE_S + 1)
+    metro.set_time(expiry_s := Claim("first", b"", 60.0).lifetime_s + 1)
+    assert await metro.vote(key_hash, "second") == "second"
+    await metro.sweep_at(expiry_s + MIN_ARCHIVED_AGE_S + 1)
+    assert await metro.vote(key_hash, "third") == "second"

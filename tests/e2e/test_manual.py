@@ -216,8 +216,8 @@ def test_admin_replies_match_the_description(api, cluster):
         request_id = api.call("POST /v1/chat/completions", json=CHAT)["id"]
         admin.path_values = {"request_id": request_id, "node_id": "local-node-0", "kind": "tenants"}
         for path, method in sorted(list_operations("admin")):
-            if method == "GET":  # The embedded object store has no mirror.
-                admin.call(f"GET {path}", 409 if path == "/log-mirror" else 200)
+            if method == "GET":
+                admin.call(f"GET {path}")
         admin.call("GET /fleet", 404, params={"metro": "unknown"})
         admin.call("GET /fleet", 401, headers={"Authorization": "Bearer unknown"})
         wait_until(lambda: admin.call("GET /usage", params={"limit": 10})["records"])
@@ -229,7 +229,11 @@ def test_admin_replies_match_the_description(api, cluster):
         admin.call("POST /payout-rates", json={"available_hour": "0.01"})
         admin.call("POST /rollouts/pause", json={"number": 1, "is_paused": False})
         admin.call("POST /rollouts/chunks", content=b"chunk")
-        admin.call("POST /log-mirror", 409, json={"end_number": 1})
+        admin.call("POST /log-mirror", json={"end_number": 1})
+        admin.call("POST /log-mirror/position", json=admin.call("GET /registry/head")["position"])
+        admin.call(
+            "POST /registry/revocations", 409, json={"type": "RevokeKey", "key_id": "0" * 12}
+        )
         admin.call("POST /rollouts/plan", 400, content=b"{}")
         admin.call("POST /registry/entries", 409, content=b"unsigned")
         assert admin.called_operations == list_operations("admin")

@@ -6,7 +6,6 @@ import json
 import signal
 from pathlib import Path
 
-import httpx2
 import openai
 import psutil
 import pytest
@@ -107,6 +106,20 @@ def test_stream_outlasts_a_stop_without_a_drain(cluster):
     cluster.wait_for_exit(process, 30)
 
 
+def test_stream_of_a_revoked_key_continues(cluster):
+    """K1214."""
+    administer_cluster(cluster, "tenant", "create", "rotated")
+    api_key = administer_cluster(cluster, "key", "create", "rotated").stdout.strip()
+    with cluster.create_client() as default_client:
+        client = default_client.with_options(api_key=api_key)
+        chunks, stream = start_chat(client, 2 * TOKEN_COUNT)
+        administer_cluster(cluster, "key", "rotate", "rotated")
+        with pytest.raises(openai.AuthenticationError):
+            client.models.list(extra_headers={"x-hearthline-standby": "guess"})
+        kill_router(cluster)
+        assert_single_run(join_text([*chunks, *stream]), 2 * TOKEN_COUNT)
+
+
 def test_stream_outlasts_a_second_death_and_waits_for_a_restart(cluster):
     with cluster.create_client() as client:
         chunks, stream = start_chat(client, 2 * TOKEN_COUNT)
@@ -125,9 +138,10 @@ def test_stream_whose_home_dies_too_fails_instead_of_continuing_another_attempt(
         cluster.kill_member("agent", node.id)
         cluster.restart_member("agent", node.id)
         kill_router(cluster)
-        with pytest.raises((openai.APIError, httpx2.TransportError)):
+        with pytest.raises(openai.APIError) as raised:
             for chunk in stream:
                 chunks.append(chunk)
+    assert raised.value.code in ("attempt_abandoned", "router_draining")
     text = join_text(chunks)
     assert_single_run(text, text.count(" "))
 

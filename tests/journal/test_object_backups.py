@@ -15,6 +15,7 @@ from hearthline.objects.identity import IDENTITY_PATH
 from hearthline.objects.sqlite import SqliteObjectStore
 from hearthline.registry.segments import get_entry_path
 from hearthline.replica.object_backups import add_objects, record_store_location, restore_objects
+from hearthline.replica.scratch import create_scratch_directory
 from hearthline.store import keys
 from hearthline.store.interface import Transaction
 from hearthline.store.values import encode_value
@@ -96,3 +97,14 @@ def test_backup_refuses_another_journals_store(tmp_path):
     assert (
         "not this journal's" in invoke_command("journal", "backup", *arguments, exit_code=2).stderr
     )
+
+
+def test_backup_removes_the_copy_that_a_killed_command_has_left(tmp_path):
+    """K1543."""
+    arguments = write_journal(tmp_path / "journal.db")
+    (abandoned := tmp_path / ".backup-12345678").mkdir()
+    (abandoned / "backup").touch()
+    with create_scratch_directory(tmp_path, ".backup-") as running:
+        (running / "backup").touch()
+        invoke_command("journal", "backup", *arguments, "--s3")
+        assert list(tmp_path.glob(".backup-*")) == [running]

@@ -177,7 +177,7 @@ def test_at_most_a_majority_starts_an_election_and_includes_the_most_advanced(se
         (3, 2, {"has_voted": True}, rules.Announce),
     ],
 )
-def test_start_after_a_loss_of_power_needs_more_than_a_bare_majority(
+def test_start_after_a_loss_of_power_first_waits_for_more_than_a_bare_majority(
     replica_count, present_count, changes, expected
 ):
     epoch = create_first_epoch(0, draw_entropy())
@@ -189,9 +189,10 @@ def test_start_after_a_loss_of_power_needs_more_than_a_bare_majority(
     reports["b"] = replace(reports["b"], **changes)
     view = {"replica_count": replica_count, "reports": reports, "router_machines": {"x"}}
     assert isinstance(decide_action(own, [], uptime_s=999, **view), rules.Announce)
-    assert isinstance(
-        decide_action(own, [], uptime_s=999, crashed_machines={"x"}, **view), expected
-    )
+    view |= {"crashed_machines": {"x"}}
+    timeout_s = rules.POWER_LOSS_TIMEOUT_S
+    assert isinstance(decide_action(own, [], uptime_s=timeout_s - 1, **view), expected)
+    assert isinstance(decide_action(own, [], uptime_s=timeout_s, **view), rules.Announce)  # K1212.
 
 
 @pytest.mark.parametrize(

@@ -5,11 +5,21 @@ import json
 import os
 from collections import Counter
 
+import msgspec
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
 from click.testing import CliRunner
+from msgspec.structs import replace
 
+from hearthline.archive.archive import Archive
+from hearthline.archive.usage import (
+    CursorMismatchError,
+    ExportState,
+    UsageExport,
+    create_export_state,
+)
+from hearthline.cli._admin import AdminError, load_deployment
 from hearthline.cli.usage import command
 from hearthline.config import ConfigError
 from hearthline.journal.archive_position import open_usage_export
@@ -27,10 +37,13 @@ from hearthline.router.admin.usage_routes import list_usage_routes
 from hearthline.runtime import Runtime
 from hearthline.store import keys
 from hearthline.store.interface import Transaction, select_prefix
+from hearthline.testbed.simulator.objects import MemoryObjectStore
 from tests.support.receipts import COMPLETION, FETCH_RECEIPT, send_receipt
 from tests.support.receipts import finish_request as finish_stream
 from tests.support.records import (
+    RECORD,
     archive_outcomes,
+    build_ending,
     build_id,
     build_work,
     create_journal,
@@ -136,6 +149,30 @@ async def test_cursor_of_another_log_is_reported_once(store, operator, tmp_path)
     assert result.exit_code == 1 and "another usage log" in result.stderr
     await operator.export_usage()
     assert operator.sum_tokens() == {build_id(0): 1}
+
+
+async def test_migrated_journals_id_is_valid_only_with_its_own_cursors():
+    """K1388."""
+    archive = Archive(MemoryObjectStore(), "denver")
+    await create_export_state(archive, ExportState("new", migrated_journal_id="old"))
+    assert (await UsageExport(archive, "").open_reader(10**15, "old")).journal_id == "new"
+    with pytest.raises(CursorMismatchError):
+        await UsageExport(archive, "").open_reader(0, "old")
+
+
+async def test_exporter_that_knows_no_costs_cannot_read_a_page_with_them(store, operator, tmp_path):
+    """K1390. Release 0.8.0 decodes `was_restored`."""
+    work = build_work(build_id(0))
+    outcome, summary = build_ending(work)
+    summary = replace(summary, total=replace(summary.total, cost_nano_usd=1))
+    current = await (journal := create_journal(store)).create_request(work, RECORD)
+    await journal.finalize_request(current, outcome, summary)
+    await archive_outcomes(store)
+    (metro,) = load_deployment(tmp_path / "admin.toml")
+    old_page_type = msgspec.defstruct("OldPage", [("was_restored", bool, False)])
+    with pytest.raises(AdminError, match="was_restored"):
+        await asyncio.to_thread(metro.call_any_router, "/usage", old_page_type)
+    await operator.export_usage()
 
 
 async def test_file_that_acknowledged_nothing_suppresses_no_record(store, operator):

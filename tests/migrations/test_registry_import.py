@@ -85,7 +85,9 @@ async def test_later_metro_undoes_nothing_that_the_log_has_changed(tmp_path):
 async def test_drain_of_another_metros_home_is_left_to_that_metro():
     """K1402."""
     serial_numbers = {"east/own": "1", "west/other": "1"}
-    old = step._Registry(drained_homes={"own", "other"}, used_serial_numbers=serial_numbers)
+    old = step._Registry(
+        drained_homes={"own", "other", "distant"}, used_serial_numbers=serial_numbers
+    )
     assert step._convert_registry(old, "east").drained_homes == {"own": True}
 
 

@@ -13,11 +13,14 @@ import pytest
 from hearthline.cli._admin import load_deployment
 from hearthline.config import ConfigError, load_config
 from hearthline.deployment import installer
+from hearthline.deployment.bundle import build_systemd_files
 from hearthline.deployment.fleet_file import FleetFile
+from hearthline.protocol.pki.authority import Authority, read_certificate
 from hearthline.router.config import RouterConfig
 from tests.support.generated_fleet import write_api_certificate
 from tests.support.operations import invoke_command
 from tests.support.operator_commands import EXAMPLE_PATH, regenerate_files
+from tests.support.s3 import write_credentials
 
 R2_LINE = '  { name = "r2", router_count = 3, enrols_homes = true },\n'
 needs_systemd = pytest.mark.skipif(
@@ -334,3 +337,33 @@ def test_machine_refuses_files_from_before_a_rotation(
         invoke_command(*arguments)
     restore_directory(backup, directory)
     assert cause in invoke_command(*arguments, exit_code=2).stderr
+
+
+def test_backup_from_before_a_renewal_revokes_the_renewed_certificates(directory, tmp_path):
+    """K1384."""
+    backup = shutil.copytree(directory / "authority", tmp_path / "backup")
+    paths = list(directory.glob("generated/machines/denver/r2/*/credentials/credential.pem"))
+    for _ in range(2):
+        for path in paths:
+            path.unlink()
+        regenerate_files(directory)
+    certificates = [read_certificate(path.parent) for path in paths]
+    shutil.rmtree(directory / "generated")
+    restore_directory(backup, directory / "authority")
+    regenerate_files(directory, R2_LINE, "", "--revoke", "denver/r2")
+    assert [Authority.load(directory / "authority").is_revoked(c) for c in certificates] == [
+        True
+    ] * 3
+
+
+def test_new_credential_for_the_object_store_asks_for_a_restart(directory):
+    """K1383."""
+    write_credentials(directory / "s3-credentials-denver", key_id="another")
+    assert "--restart" in regenerate_files(directory)[0]
+
+
+def test_router_may_write_an_embedded_store_outside_its_state_directory():
+    """K1399."""
+    unit, store_path = "hearthline-router@0.service", Path("/srv/store/objects.db")
+    files = build_systemd_files([unit], "/var/lib/hearthline", store_path)
+    assert b"\nReadWritePaths=/srv/store\n" in files["systemd/hearthline-router@.service"]

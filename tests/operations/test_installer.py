@@ -9,9 +9,12 @@ from cryptography import x509
 
 from hearthline.config import ConfigError, load_config
 from hearthline.deployment import bundle, configs, installer
+from hearthline.objects.identity import IDENTITY_PATH
 from hearthline.replica.config import SupervisorConfig
 from hearthline.replica.credentials import read_alternative_names
 from hearthline.router.config import RouterConfig
+from hearthline.testbed.simulator.objects import MemoryObjectStore
+from tests.support.expected_failures import expect_failure
 from tests.support.generated_fleet import write_api_certificate
 from tests.support.operations import invoke_command
 from tests.support.operator_commands import EXAMPLE_PATH, regenerate_files
@@ -29,9 +32,12 @@ class MachineModel:
         self._installer.config_directory.mkdir(parents=True)
         self._installer._is_live = True
         self._active_units = set()
+        self.objects = MemoryObjectStore()
+        self.objects.database.write_object(IDENTITY_PATH, b"fleet", None)
         monkeypatch.setattr(installer, "_run_command", self._run_command)
         monkeypatch.setattr(installer, "_has_succeeded", self._has_succeeded)
         monkeypatch.setattr(installer, "_is_router_ready", lambda address: True)
+        monkeypatch.setattr(installer, "S3ObjectStore", lambda config: self.objects)
         monkeypatch.setattr(installer, "_READY_TIMEOUT_S", -1)
         self.install_bundle(should_restart=False)
 
@@ -189,3 +195,23 @@ def test_restarted_replica_gets_time_to_scan_its_database(directory, monkeypatch
     else:
         with pytest.raises(ConfigError, match="is not ready 306 s after"):
             machine.install_bundle(should_restart=True)
+
+
+def test_no_router_restarts_with_a_store_that_it_could_not_use(directory, monkeypatch):
+    """K1398."""
+    machine = MachineModel(directory, "denver/r1", monkeypatch)
+    machine.objects.database.delete_object(IDENTITY_PATH)
+    with pytest.raises(ConfigError, match="nothing was restarted"):
+        machine.install_bundle(should_restart=True)
+    assert not machine.unrouted_counts
+
+
+@expect_failure("K1397: a replacement joins only after one of the two voters has restarted")
+def test_replica_keeps_running_until_a_replacement_votes(directory, monkeypatch):
+    machine = MachineModel(directory, "denver/j1", monkeypatch)
+    del machine.replica_addresses["j3"]
+    regenerate_files(directory, '"j3"', '"j4"', "--revoke", "denver/j3")
+    units = []
+    monkeypatch.setattr(machine, "_load_config", lambda unit, is_restart: units.append(unit))
+    machine.install_bundle(should_restart=True)
+    assert bundle.JOURNAL_UNIT not in units

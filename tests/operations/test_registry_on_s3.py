@@ -133,8 +133,10 @@ def test_routers_that_restart_during_an_outage_serve_and_refuse_as_before(fleet)
     assert list_statuses(fleet, "from the file") == [401, 401]
     assert list_statuses(fleet, "unknown") == [503, 503]
     assert hash_secret(api_key)[:12] in fleet.run_admin_command("tenant", "list").stdout
+    assert "object store" in fleet.run_admin_command("tenant", "create", "b", exit_code=1).stderr
     revocation = "key", "revoke", hash_secret(api_key)
-    assert "object store" in fleet.run_admin_command(*revocation, exit_code=1).stderr
+    assert "east: applied" in fleet.run_admin_command(*revocation).stderr  # K1601.
+    assert list_statuses(fleet, api_key) == [401, 401]
 
     fleet.proxy.error_probability = 0
     wait_until(lambda: list_statuses(fleet, "unknown") == [401, 401])

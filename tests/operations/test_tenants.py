@@ -1,6 +1,8 @@
 """Tenants and keys, changed while two metros run."""
 
+import contextlib
 import functools
+import http.client
 import json
 import os
 import re
@@ -12,6 +14,7 @@ import pytest
 
 from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.router.config import RouterConfig
+from hearthline.testbed.fake_engine.config import MODEL
 from tests.support.cluster import override_config, start_cluster
 from tests.support.operations import TWO_METROS, administer_cluster, call_url, invoke_command
 from tests.support.sdk import build_chat_request, fetch_text
@@ -208,3 +211,23 @@ def test_router_without_the_root_key_takes_changes_only_from_the_signer_list(tmp
         sign_tokens("other")
         result = administer_cluster(cluster, "tenant", "delete", "signed", exit_code=1)
         assert "not in the signer list" in result.stderr
+
+
+def test_key_that_is_revoked_while_its_body_arrives_starts_nothing(cluster):
+    """K1400."""
+    administer_cluster(cluster, "tenant", "create", "late")
+    api_key = administer_cluster(cluster, "key", "create", "late").stdout.strip()
+    with cluster.create_client() as client:
+        connection = http.client.HTTPConnection(client.base_url.host, client.base_url.port)
+    with contextlib.closing(connection):
+        body = json.dumps({"model": MODEL, "messages": [{"role": "user", "content": "a"}]}).encode()
+        headers = {"Authorization": f"Bearer {api_key}", "Content-Length": str(len(body))}
+        connection.request("POST", "/v1/chat/completions", body[:-1], headers)
+        administer_cluster(cluster, "key", "rotate", "late")
+        connection.send(body[-1:])
+        assert connection.getresponse().status == 401
+
+
+def test_no_key_is_printed_for_an_unknown_tenant(cluster):
+    """K1602."""
+    assert not administer_cluster(cluster, "key", "create", "unknown", exit_code=1).stdout

@@ -1,5 +1,7 @@
 """A router's mirror of the log, and the return of its entries to the object store."""
 
+import asyncio
+
 import pytest
 
 from hearthline.objects.interface import ObjectStoreUnavailableError
@@ -52,3 +54,21 @@ async def test_incomplete_or_wrong_mirror_restores_nothing():
     await objects.create_object(path, b"forged")
     with pytest.raises(RegistryError, match="mirror differs"):
         await log_mirror.restore_entries(5)
+
+
+async def test_restore_writes_concurrently_and_the_lowest_entry_last():
+    """K1547."""
+    log = await create_log(objects := MemoryObjectStore())
+    await (log_mirror := LogMirror(log, objects, MemoryObjectStore())).copy_entries()
+    for number in range(5):
+        await objects.delete_object(get_entry_path(number))
+    stored_counts, create_object = [], objects.create_object
+
+    async def create_slowly(path, data):
+        stored_counts.append(len(objects.database.objects))
+        await asyncio.sleep(0)
+        return await create_object(path, data)
+
+    objects.create_object = create_slowly
+    await log_mirror.restore_entries(5)
+    assert stored_counts == [0, 0, 0, 0, 4]

@@ -190,6 +190,19 @@ def test_adoption_waits_for_the_link_of_its_node_and_then_offers_the_request():
     assert feed_events(state, events.LinkMissing(0), now=2) == ["Transfer"]
 
 
+@pytest.mark.parametrize("has_client", [False, True])
+def test_adopted_blocking_flex_request_runs_only_for_a_client(has_client):
+    """K1205."""
+    policy = build_policy(Mode.BLOCKING, is_flex=True)
+    state = RequestState(Record("session", 1, None, 0), 4, 2 * REQUEST_TIMEOUT_S, policy)
+    assert feed_events(state, events.Adopted(), events.Tick(0, True)) == []
+    assert feed_events(state, events.Tick(0, False), now=300) == []
+    if has_client:
+        assert feed_events(state, events.ClientSeen(), now=300) == ["StartSearch"]
+    else:
+        assert feed_events(state, events.Tick(0, False), now=700) == ["CommitOutcome"]
+
+
 def test_search_that_avoids_nodes_starts_again_once():
     state = start_request()
     loss = create_loss(StopReason.ENGINE_FAILED)
@@ -382,4 +395,4 @@ def test_random_event_orders_keep_the_invariants_and_end():
             if driver.is_closed:
                 break
         assert (driver.is_closed, len(driver.answers)) == (True, 1), seed
-    assert seen_phases == set(Phase)
+    assert seen_phases == set(Phase) - {Phase.UNREAD}  # Only an adoption leads there.

@@ -7,6 +7,7 @@ import random
 import socket
 
 import aiohttp
+import msgspec
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
@@ -16,6 +17,8 @@ from hearthline.standby.table import SLOT_BYTES, ResumeCall, SlotWriter, decode_
 
 CALL = ResumeCall("/v1/chat/completions/id", {b"authorization": b"Bearer key"}, -1, None, True)
 FRAMES = [b"data: %d\n\n" % index for index in range(30)]
+ERROR = {"code": "attempt_abandoned", "is_transient": False, "next_attempt": 2}
+ERROR_FRAME = b"data: %b\n\n" % msgspec.json.encode({"error": ERROR})
 COMMENT = b": keep-alive\n\n"
 
 
@@ -35,7 +38,9 @@ async def resume_stream(sent_frames, respond, attempt=1):
     stream = decode_slot(record_frames(sent_frames, attempt), 100 * (len(sent_frames) + 1))
     client, held = socket.socketpair()
     async with TestServer(application) as server, aiohttp.ClientSession() as session:
-        await Resumption(session, lambda: [f"127.0.0.1:{server.port}"], *stream).run(held)
+        await Resumption(session, lambda: [(f"127.0.0.1:{server.port}", b"secret")], *stream).run(
+            held
+        )
     await asyncio.sleep(0)
     with client, client.makefile("rb") as file:
         body = b""
@@ -79,16 +84,18 @@ async def test_client_gets_exactly_the_remaining_frames(seed):
 
 
 @pytest.mark.parametrize("replay", [[b"data: x\n\n", *FRAMES[1:]], FRAMES[:2], FRAMES[1:]])
-async def test_different_replay_cuts_the_stream(replay):
-    assert await resume_stream(FRAMES[:5], create_replay(replay)) == (b"", False)
+async def test_different_replay_ends_the_stream_with_an_error(replay):
+    body, _ = await resume_stream(FRAMES[:5], create_replay(replay))
+    assert msgspec.json.decode(body.removeprefix(b"data: "))["error"]["is_transient"]
 
 
-@pytest.mark.parametrize(("attempt", "expected"), [(0, (FRAMES[1], True)), (1, (b"", False))])
+@pytest.mark.parametrize(
+    ("attempt", "expected"), [(0, (FRAMES[1], True)), (1, (ERROR_FRAME, True))]
+)
 async def test_next_attempt_is_followed_only_if_the_client_has_no_output(attempt, expected):
     async def respond(request):
         if request.query.get("attempt") == "2":
             return await create_replay(FRAMES[:2])(request)
-        error = {"code": "attempt_abandoned", "is_transient": False, "next_attempt": 2}
-        return web.json_response({"error": error}, status=409)
+        return web.json_response({"error": ERROR}, status=409)
 
     assert await resume_stream(FRAMES[:1], respond, attempt) == expected

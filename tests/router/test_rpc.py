@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import random
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -15,6 +16,7 @@ from hearthline.protocol.pki.authority import Authority
 from hearthline.protocol.tls_network import TlsNetwork
 from hearthline.router import failures
 from hearthline.router.rpc import peers
+from hearthline.router.rpc.links import CalleeLink, CallerLink, WriteBatcher
 from hearthline.router.rpc.methods import (
     Method,
     PeerReplyLostError,
@@ -156,3 +158,16 @@ async def test_link_of_a_caller_of_another_release_is_closed(routers):
     caller._callers[address].link.send(Ping(0))
     with pytest.raises(PeerUnavailableError):
         await caller.call(address, REVERSE, b"")
+
+
+async def test_link_stays_open_while_a_large_message_arrives():
+    """K1501."""
+    links = [Mock(received_byte_count=0) for _ in range(2)]
+    ends = CallerLink(links[0], Mock()), CalleeLink(links[1], Runtime(), WriteBatcher(), None, {})
+    for _ in range(40):
+        for link, end in zip(links, ends, strict=True):
+            link.received_byte_count += 1000
+            end.handle_tick()
+        assert not ends[0].is_silent
+    assert not any(link.close.called for link in links)
+    assert links[1].send.call_count > 30

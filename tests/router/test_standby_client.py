@@ -5,6 +5,7 @@ import mmap
 import os
 import random
 import socket
+import time
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -13,9 +14,11 @@ import pytest
 from hearthline.router.api.event_stream import EventStream
 from hearthline.router.api.response import ResponseWriter
 from hearthline.router.api.standby import StandbyClient
+from hearthline.router.failures import DRAINING
 from hearthline.router.requests.interfaces import Cursor
 from hearthline.runtime import Runtime
 from hearthline.standby.table import (
+    HEARTBEAT,
     SLOT_BYTES,
     SLOT_INDEX,
     ResumeCall,
@@ -110,3 +113,22 @@ async def test_each_checkpoint_precedes_its_write():
     stream.write_events(1, 0, ["token"])
     stream.close()
     assert offsets == [0, 3, 7]
+
+
+@pytest.mark.parametrize(("heartbeat_age_s", "is_handed_over"), [(0, True), (20, False)])
+def test_stream_is_handed_only_to_a_standby_that_runs(tmp_path, heartbeat_age_s, is_handed_over):
+    """K1213."""
+    with socket.socket(type=socket.SOCK_SEQPACKET, family=socket.AF_UNIX) as listener:
+        with open_socket_address(path := tmp_path / "standby.sock") as address:
+            listener.bind(address)
+        listener.listen()
+        client, channel = StandbyClient(path, "127.0.0.1:1", 1), FakeChannel()
+        client.maintain_connection()
+        with contextlib.closing(FakeStandby(listener)) as standby, channel.socket:
+            channel.abort = Mock()
+            client.protect_stream(channel, ResumeCall("/", {}, -1, None, True))
+            os.pwrite(standby.table, HEARTBEAT.pack(time.monotonic() - heartbeat_age_s), SLOT_BYTES)
+            client.announce_exit()
+            assert client.hand_over(channel, DRAINING) == is_handed_over
+        client.maintain_connection()
+        client._socket.close()

@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.router import failures
+from hearthline.router.forwarding.forwarder import _compute_answer_timeout_s
 from hearthline.router.forwarding.targets import Refusal, Target, decide_next_target, select_failure
 from hearthline.router.metros.metros import RemoteRouter
 
@@ -62,7 +63,7 @@ def try_targets(replies, key=None, fleet=None, reply_s=0.01):
             ["east-0", "north-0"],
             "journal_unavailable",
         ),
-        ([failures.FLEET_BUSY, UNSUPPORTED], ["east-0", "north-0"], "fleet_busy"),
+        ([failures.FLEET_BUSY, UNSUPPORTED], ["east-0", "north-0", "west-0"], "fleet_busy"),
         ([failures.CREATION_UNCONFIRMED], ["east-0"], "journal_unavailable"),
         ([failures.KEY_UNAVAILABLE], ["east-0"], "metro_unavailable"),
         ([failures.RATE_LIMITED], ["east-0"], "rate_limit_exceeded"),
@@ -89,3 +90,15 @@ def test_second_metro_is_skipped_if_it_is_busy_or_the_time_is_over():
 def test_metro_that_is_down_is_skipped():
     assert try_targets([failures.FLEET_BUSY], fleet=Fleet(["east"]))[0] == ["north-0", "west-0"]
     assert try_targets([failures.FLEET_BUSY], fleet=Fleet(METROS)) == ([], UNAVAILABLE)
+
+
+@pytest.mark.parametrize(
+    ("byte_count", "deadline_ms", "expected_s"),
+    [(400_000, None, 0.79), (1000, 60_000, 0.79), (400_000, 2000, 2), (400_000, 60_000, 8)],
+)
+def test_large_prompt_gets_time_for_its_hop_within_its_deadline(
+    byte_count, deadline_ms, expected_s
+):
+    """K1506."""
+    submission = SimpleNamespace(byte_count=byte_count, deadline_ms=deadline_ms)
+    assert _compute_answer_timeout_s(submission) == pytest.approx(expected_s)

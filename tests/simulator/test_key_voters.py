@@ -8,11 +8,16 @@ from msgspec.structs import replace
 from hearthline.archive.encoding import encode_object
 from hearthline.claims.homes import HOMES_PATH, HomeSet
 from hearthline.claims.records import hash_idempotency_key
+from hearthline.protocol.messages import Grant
 from hearthline.registry.routing import Route
 from hearthline.router.claims.voting import KeyAddress
+from hearthline.testbed.fake_engine.config import MODEL
+from hearthline.testbed.scenario import Journal
 from tests.support.expected_failures import expect_failure
 from tests.support.journal_simulation import call_router
-from tests.support.simulation.keys import REQUESTS, Fleet
+from tests.support.simulation.keys import REQUESTS, Fleet, keep_requests_in
+from tests.support.sweep.fleet import ENTRY_ROUTER
+from tests.support.sweep.fleet import Fleet as HttpFleet
 
 
 def test_standby_metro_knows_the_keys_of_the_lost_one():
@@ -101,5 +106,62 @@ def test_forged_list_of_voters_fails_no_key():
         database.write_object(HOMES_PATH, data, database.objects[HOMES_PATH].version)
         await asyncio.sleep(10)
         await fleet.submit_new(REQUESTS[:2])
+
+    fleet.run(run_steps)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_tie_with_one_voter_down_has_a_winner_and_one_generation_for_each_call(seed):
+    """K1105."""
+    fleet = Fleet(3, seed=seed)
+
+    async def run_steps():
+        await fleet.kill("west")
+        for metro in ("east", "north"):
+            keep_requests_in(fleet, metro)
+        for request in REQUESTS:
+            grant_count = len(grants)
+            calls = (fleet.submit_new([request], metro) for metro in ("east", "north"))
+            first_ids, second_ids = await asyncio.gather(*calls)
+            assert first_ids == second_ids
+            assert len(grants) - grant_count <= 2
+
+    grants = []
+    fleet.cluster.fabric.observers.append(lambda _, m: isinstance(m, Grant) and grants.append(m))
+    fleet.run(run_steps)
+
+
+def test_second_claim_of_a_call_is_granted_only_once_it_has_won():
+    """K1105."""
+    fleet, grants = Fleet(3), []
+
+    async def run_steps():
+        keep_requests_in(fleet, "east")
+        submitter = fleet.cluster.routers["east-router-0"].router.local_submitter
+        submit = submitter.submit
+        submitter.submit = lambda each, *rest: submit(replace(each, may_have_started=True), *rest)
+        await fleet.submit_new(REQUESTS[:1])
+        assert len(grants) == 1
+        for metro in ("north", "west"):
+            fleet.cluster.routers[f"{metro}-router-0"].pause()
+        assert await fleet.submit(REQUESTS[1:2]) == ["metro_unavailable"]
+        assert len(grants) == 1
+
+    fleet.cluster.fabric.observers.append(lambda _, m: isinstance(m, Grant) and grants.append(m))
+    fleet.run(run_steps)
+
+
+def test_key_of_a_stored_response_is_free_after_its_retention():
+    """K1502."""
+    fleet = HttpFleet(journal=Journal(retention_s=20))
+
+    async def run_steps():
+        response_ids = []
+        for text, delay_s in ("a", 5), ("a", 40), ("b", 0):
+            body = {"model": MODEL, "input": text, "max_output_tokens": 16}
+            reply = await fleet.call_until_success(ENTRY_ROUTER, "POST", "responses", body, key="k")
+            response_ids.append(reply["id"])
+            await asyncio.sleep(delay_s)
+        assert response_ids[0] == response_ids[1] != response_ids[2]
 
     fleet.run(run_steps)

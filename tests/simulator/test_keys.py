@@ -204,16 +204,17 @@ def test_refused_repeat_during_a_change_of_voters_does_not_block_its_key():
     fleet.run(repeat_requests)
 
 
-def test_votes_that_three_metros_split_are_freed_for_the_retry():
+def test_votes_that_three_metros_split_go_to_the_oldest_request():
     fleet = Fleet(3)
 
     async def submit_everywhere():
         for metro in fleet.names:
             keep_requests_in(fleet, metro)
         calls = (fleet.submit(metro=metro) for metro in fleet.names)
-        assert ("metro_unavailable",) * 3 in zip(*await asyncio.gather(*calls), strict=True)
+        results = zip(*await asyncio.gather(*calls), strict=True)
+        winners = [{*each} - {"metro_unavailable"} for each in results]
         await asyncio.sleep(1)
-        assert await fleet.submit_new() == await fleet.submit(metro="west")
+        assert winners == [{each} for each in await fleet.submit_new(metro="west")]
 
     fleet.run(submit_everywhere)
 

@@ -116,9 +116,10 @@ def test_prompt_that_fits_only_one_metro_gets_no_final_error(is_east_busy, expec
     async def run_steps():
         refuse_submissions(cluster, "west", failures.describe_context_overflow("too long"))
         if is_east_busy:
-            refuse_submissions(cluster, "east", failures.FLEET_BUSY)
-        for request in create_requests(10, output_tokens=2):
+            for node_id in cluster.homes:
+                await cluster.set_budget(node_id, 0)
+            await asyncio.sleep(4)
+        for request in create_requests(20, output_tokens=2):
             assert (await submit_once(cluster, request)).calls[0].http_status == expected_status
-            await asyncio.sleep(1)
 
     run_script(cluster, run_steps)

@@ -36,6 +36,8 @@ class ExportState(msgspec.Struct, frozen=True):
     """The first entry that no exporter has acknowledged."""
     migrated_end_number: int = 0
     """The first entry that was not a batch of the migrated journal."""
+    migrated_journal_id: str = ""
+    """The ID of that journal, which is valid only with its own cursors."""
 
 
 class UsageBacklog(NamedTuple):
@@ -52,7 +54,7 @@ class UsageExport:
 
     async def open_reader(self, cursor: int | None, journal_id: str = "") -> "UsageReader":
         """Start at `cursor`, or with None at the oldest entry that is not acknowledged."""
-        state, _ = await self._read_state(journal_id)
+        state, _ = await self._read_state(journal_id, cursor)
         number = state.acknowledged_number if cursor is None else _parse_cursor(cursor, state)
         if number < state.acknowledged_number:
             raise CursorDeletedError(
@@ -64,7 +66,7 @@ class UsageExport:
 
     async def acknowledge_usage(self, cursor: int, journal_id: str = "") -> None:
         """Record that the caller has stored the usage before `cursor`."""
-        state, version = await self._read_state(journal_id)
+        state, version = await self._read_state(journal_id, cursor)
         number = _parse_cursor(cursor, state)
         if number <= state.acknowledged_number:
             return
@@ -81,12 +83,17 @@ class UsageExport:
         entry = await self._archive.log.read_entry(numbers[0])
         return UsageBacklog(max(1, end_number - numbers[0]), max(0.0, time_s - entry.time_s))
 
-    async def _read_state(self, journal_id: str = "") -> tuple[ExportState, str]:
+    async def _read_state(self, journal_id: str, cursor: int | None) -> tuple[ExportState, str]:
         objects, path = self._archive.objects, self._path
         while not (stored := await objects.get_object(path)):
             await create_export_state(self._archive, self._new_state)
         state = decode_object(path, stored.data, ExportState)
-        if journal_id not in ("", state.journal_id):
+        is_migrated = (cursor or 0) >= _CHECKSUM_CURSOR_OFFSET
+        if journal_id not in (
+            "",
+            state.journal_id,
+            state.migrated_journal_id if is_migrated else "",
+        ):
             raise CursorMismatchError(
                 f"journal_id is {journal_id}, but this metro's usage log has {state.journal_id}"
             )

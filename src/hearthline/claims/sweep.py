@@ -138,12 +138,18 @@ class ClaimSweeper:
             archive.get_summary_key(slice_number),
         )
         stored_values = {each.key: each.value for each in _select_entries(read, keys.CLAIM_FILTER)}
+        # A new claim can replace an expired one's fingerprint. Readers need a new revision for it.
+        moved_keys = {archive.get_bucket_key(_parse_digest(entry.key)) for entry in movable}
         write = Transaction(
             [
                 (summary_key, read.get_revision(summary_key)),
                 *((e.key, e.revision) for e in movable),
             ],
-            [(key, value) for key, value in values.items() if value != stored_values.get(key)],
+            [
+                (k, value)
+                for k, value in values.items()
+                if k in moved_keys or value != stored_values.get(k)
+            ],
             [
                 *(entry.key for entry in movable),
                 *(key for key in (summary_key, *stored_values) if key not in values),

@@ -13,7 +13,7 @@ import click
 
 from hearthline.cli import _admin
 from hearthline.cli._admin import AdminError, EntryConflictError, MetroClient, UnavailableError
-from hearthline.registry.changes import OperatorChange
+from hearthline.registry.changes import OperatorChange, RevokeKey
 from hearthline.registry.entries import Position, encode_entry
 from hearthline.registry.log import MAX_CONFLICT_COUNT
 from hearthline.router.admin.schema import LogHead, TablePage, TenantPage
@@ -59,19 +59,41 @@ class FleetClient:
         pages = self.read_pages(f"/registry/tables/{kind}", page_type)
         return {name: value for page in pages for name, value in page.rows.items()}
 
+    def check_tenant(self, name: str) -> None:
+        """Raise `AdminError` unless the registry has the tenant `name`."""
+        self.read_head()
+        query = urlencode({"after": f"{name}/", "limit": 1})
+        if name not in self.call_any_metro(f"/registry?{query}", TenantPage).tenants:
+            raise AdminError(f"there is no tenant {name}")
+
     def apply_change(self, change: OperatorChange, retry_hint: str = "Repeat the command") -> None:
         """Append `change` to the log, and fail unless every metro confirms that it applies."""
+        position: Position | None = None
         try:
             position = self._append_change(change)
         except UnavailableError as error:
-            raise UnavailableError(
-                f"the change is not confirmed. {retry_hint}; that is safe.\n{error.message}"
-            ) from error
-        results = _admin.call_concurrently(lambda each: _confirm_metro(each, position), self.metros)
+            if not isinstance(change, RevokeKey):
+                raise UnavailableError(
+                    f"the change is not confirmed. {retry_hint}; that is safe.\n{error.message}"
+                ) from error
+            click.echo(f"The registry's log is unavailable: {error.message}", err=True)
+
+        def confirm_change(metro: MetroClient) -> None:
+            try:
+                if position:
+                    return _confirm_metro(metro, position)
+            except UnavailableError:
+                if not isinstance(change, RevokeKey):
+                    raise
+            return _revoke_directly(metro, change)
+
+        results = _admin.call_concurrently(confirm_change, self.metros)
         for metro, failure in results:
             result = f"not confirmed: {failure.message}" if failure else "applied"
             click.echo(f"{metro.name}: {result}", err=True)
         if names := [metro.name for metro, failure in results if failure]:
+            if not position:
+                raise UnavailableError(f"the change is not confirmed. {retry_hint}; that is safe.")
             raise AdminError(
                 f"the change is in the registry, but not confirmed in {', '.join(names)}. A metro "
                 f"applies it once it reaches the object store. {retry_hint} to check; that is safe."
@@ -115,6 +137,13 @@ def _rank_metros(metros: Sequence[MetroClient]) -> list[MetroClient]:
         threading.Thread(target=probe_metro, args=[metro], daemon=True).start()
     first = next(filter(None, (answers.get() for _ in metros)), None)
     return sorted(metros, key=lambda metro: metro is not first)
+
+
+def _revoke_directly(metro: MetroClient, change: OperatorChange) -> None:
+    """Store a key's revocation in the journal of `metro`, which appends it to the log later."""
+    key = metro.signing_key
+    body = encode_entry([change], Position(), key, b"", 0) if key else change
+    metro.call_any_router("/registry/revocations", object, body)
 
 
 def _confirm_metro(metro: MetroClient, expected: Position) -> None:

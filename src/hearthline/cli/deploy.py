@@ -65,8 +65,8 @@ def generate_files(
         f"Changed {len(changes.paths)} files in {generator.output_directory}, "
         f"for {len(fleet.machines)} machines with {router_count} routers."
     )
-    if changes.has_replaced_credentials:
-        click.echo("Certificates were replaced, so push with --restart.")
+    if changes.needs_restart:
+        click.echo("Servers read some of these only at their start, so push with --restart.")
     if changes.has_new_weights and fleet.forwarding_weights:
         weights = " ".join(f"{name}={w:.12g}" for name, w in fleet.forwarding_weights.items())
         click.echo(f"After the push, run: hearthline forwarding set {weights}")

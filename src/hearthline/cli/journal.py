@@ -1,9 +1,11 @@
 """`hearthline journal`: run a replica of the request journal, or operate on its group."""
 
 import asyncio
+import functools
 import secrets
 import signal
 import tempfile
+import threading
 from collections.abc import Callable
 from pathlib import Path
 
@@ -56,6 +58,11 @@ def command(context: click.Context, /, config_path: Path | None, **overrides: ob
     context.obj = lambda: load_config(config_path, SupervisorConfig, overrides)
     if context.invoked_subcommand is None:
         run_until_signal(_serve_replica(context.obj()), [signal.SIGINT])
+    elif threading.current_thread() is threading.main_thread():
+        # An exception removes the temporary copies of the journal.
+        for stop_signal in (signal.SIGTERM, signal.SIGHUP):
+            previous = signal.signal(stop_signal, signal.default_int_handler)
+            context.call_on_close(functools.partial(signal.signal, stop_signal, previous))
 
 
 @command.command("bootstrap")

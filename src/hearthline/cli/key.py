@@ -105,7 +105,9 @@ def _add_key(
     }
     options = {"revokes_others": revokes_others, "issued_at": issued_at or time.time()}
     change = load_config(None, AddKey, fields | options)
+    fleet = FleetClient(metros)
     if api_key:
+        fleet.check_tenant(tenant)
         # Printed first, because the key may be valid even if the command fails.
         click.echo(api_key)
     click.echo(f"Key ID: {change.key_hash[:KEY_ID_LENGTH]}", err=True)
@@ -114,4 +116,4 @@ def _add_key(
         retry_hint += f" --issued-at {change.issued_at}"
     if public_key:
         retry_hint += f" --public-key {public_key}"
-    FleetClient(metros).apply_change(change, retry_hint)
+    fleet.apply_change(change, retry_hint)

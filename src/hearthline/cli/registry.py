@@ -1,10 +1,12 @@
 """`hearthline registry`."""
 
 import click
+import msgspec
 
 from hearthline.cli import _admin
 from hearthline.cli._admin import AdminError, MetroClient
-from hearthline.router.admin.schema import MirrorRange
+from hearthline.registry.entries import Position
+from hearthline.router.admin.schema import LogHead, LostChanges, MirrorRange
 
 
 @click.group()
@@ -15,22 +17,44 @@ def command() -> None:
 @command.command("restore")
 @_admin.metro_options
 def restore_entries(metros: list[MetroClient]) -> None:
-    """Put the log's lost entries back, from the router that has the most. It replaces none."""
+    """Put the log's lost entries back, from the router that has the most. It replaces none.
+
+    Routers that have applied other entries then follow that log, and add their revocations to it.
+    """
     routers = [(metro, url) for metro in metros for url in metro.admin_urls]
     results = _admin.call_concurrently(
         lambda router: router[0].call_router(router[1], "/log-mirror", MirrorRange), routers
     )
-    candidates = []
+    candidates, errors = [], dict[str, None]()
     for (metro, url), result in results:
         if isinstance(result, MirrorRange):
             candidates.append((result.end_number, metro, url))
         else:
-            click.echo(f"{metro.name}: {result.message}", err=True)
+            errors[f"{metro.name}: {result.message}"] = None
     if not candidates:
-        raise AdminError("no router has a complete mirror of the registry log")
+        raise AdminError(
+            "\n".join([*errors, "no router has a complete mirror of the registry log"])
+        )
     entry_count, metro, url = max(candidates, key=lambda each: each[0])
     remaining, restored_count = MirrorRange(entry_count), 0
     while remaining.end_number:
         remaining = metro.call_router(url, "/log-mirror", MirrorRange, remaining)
         restored_count += remaining.restored_count
     click.echo(f"Restored {restored_count:,} of {entry_count:,} entries from {url}")
+    position = metro.call_router(url, "/registry/head", LogHead).position
+    if errors := _leave_forks(routers, position):
+        raise AdminError("\n".join(errors))
+
+
+def _leave_forks(routers: list[tuple[MetroClient, str]], position: Position) -> dict[str, None]:
+    """Make each router follow the log with `position`, and return what the operator must repeat."""
+    errors: dict[str, None] = {}
+    for metro, url in routers:  # In turn, because a metro's routers share one cache.
+        try:
+            lost = metro.call_router(url, "/log-mirror/position", LostChanges, position)
+        except AdminError as error:
+            errors[f"{metro.name}: not confirmed; repeat the command: {error.message}"] = None
+        else:
+            changes = (msgspec.json.encode(each).decode() for each in lost.changes)
+            errors |= {f"the log lacks this change; repeat it: {each}": None for each in changes}
+    return errors

@@ -36,7 +36,10 @@ def read_packaged_file(name: str) -> str:
     return (resources.files(__package__) / "files" / name).read_text()
 
 
-def build_systemd_files(units: Sequence[str], state_directory: str) -> Bundle:
+def build_systemd_files(
+    units: Sequence[str], state_directory: str, store_path: Path | None = None
+) -> Bundle:
+    """`store_path` is the embedded object store, which the routers must be able to write."""
     users = ["u hearthline - Hearthline"]
     directories = [
         f"d {CONFIG_DIRECTORY} 0711 hearthline hearthline",
@@ -66,6 +69,12 @@ def build_systemd_files(units: Sequence[str], state_directory: str) -> Bundle:
         if state_directory != DEFAULT_STATE_DIRECTORY:
             text = text.replace(DEFAULT_STATE_DIRECTORY, state_directory)
             text = text.replace("StateDirectory=hearthline", f"ReadWritePaths={state_directory}")
+        if (
+            name.startswith(ROUTER_UNIT_PREFIX)
+            and store_path
+            and not store_path.is_relative_to(state_directory)
+        ):
+            text = text.replace("[Service]\n", f"[Service]\nReadWritePaths={store_path.parent}\n")
         bundle[f"systemd/{name}"] = text.encode()
     return bundle
 

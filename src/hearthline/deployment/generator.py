@@ -11,6 +11,7 @@ import contextlib
 import datetime
 import ssl
 import time
+import tomllib
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -58,6 +59,10 @@ from hearthline.router.config import AdminToken
 
 _MANIFEST_FILE = "manifest.json"
 _RENEWAL_MARGIN = CREDENTIAL_LIFETIME / 3
+_RELOADED_ROUTER_KEYS = frozenset(
+    ("admin_tokens", "cors_origins", "forwarding_weights", "metros", "models", "tenants")
+)
+_OBJECT_STORE_PATHS = tuple(configs.OBJECT_STORE_FILES.values())
 
 
 class _Manifest(msgspec.Struct, frozen=True):
@@ -74,7 +79,8 @@ class _Manifest(msgspec.Struct, frozen=True):
 class Changes:
     paths: list[str]
     """Written or deleted."""
-    has_replaced_credentials: bool
+    needs_restart: bool
+    """Whether a service reads one of the changes only at its start."""
     has_new_weights: bool
 
 
@@ -132,11 +138,12 @@ class Generator:
             list(fleet.machines), paths, fleet.forwarding_weights, home_addresses, store_path
         )
         update_private_file(self.output_directory / _MANIFEST_FILE, msgspec.json.encode(manifest))
-        changed = sorted({path for path, _ in before.items() ^ self._read_files(paths).items()})
-        replaced = set(changed).intersection(before, self._credential_paths)
+        after = self._read_files(paths)
+        changed = sorted({path for path, _ in before.items() ^ after.items()})
+        replaced = set(changed).intersection(before, after)
         return Changes(
             changed,
-            any(not path.endswith((TRUST_FILE, SIGNERS_FILE)) for path in replaced),
+            any(_needs_restart(path, before[path], after[path]) for path in replaced),
             bool(before) and fleet.forwarding_weights != previous.forwarding_weights,
         )
 
@@ -364,6 +371,18 @@ class Generator:
                     (self.output_directory / parent).rmdir()
 
 
+def _needs_restart(path: str, before: bytes, after: bytes) -> bool:
+    """Return whether a server applies this change of an output file only at its start."""
+    name = Path(path).name
+    if not path.startswith("machines/"):
+        return False
+    if name.startswith("router-") and name.endswith(".toml"):
+        old, new = (tomllib.loads(each.decode()) for each in (before, after))
+        return any(old.get(key) != new.get(key) for key in {*old, *new} - _RELOADED_ROUTER_KEYS)
+    is_credential = name in (CREDENTIAL_FILE, AUTHORITY_FILE, AUTHORITY_KEY_FILE)
+    return is_credential or name == "journal.toml" or path.endswith(_OBJECT_STORE_PATHS)
+
+
 def _build_bundle(
     fleet: FleetFile, metro: Entry, machine: Machine, tokens: Sequence[AdminToken]
 ) -> bundle.Bundle:
@@ -385,7 +404,8 @@ def _build_bundle(
         units.append(bundle.HAPROXY_UNIT)
     if machine.exports_usage:
         units.append(bundle.USAGE_UNIT)
-    return files | bundle.build_systemd_files(units, machine.state_directory)
+    store_path = fleet.resolve_object_store().sqlite_path if machine.router_count else None
+    return files | bundle.build_systemd_files(units, machine.state_directory, store_path)
 
 
 def _read_object_store_files(config: ObjectStoreConfig, metro: str) -> bundle.Bundle:

@@ -1,5 +1,6 @@
 """Installs a bundle on the machine that runs this, through systemd's own tools."""
 
+import asyncio
 import contextlib
 import http.client
 import os
@@ -16,6 +17,10 @@ from cryptography import x509
 
 from hearthline.config import ConfigError, load_config
 from hearthline.deployment import bundle, configs
+from hearthline.objects.config import ObjectStoreConfig
+from hearthline.objects.identity import IDENTITY_PATH
+from hearthline.objects.interface import ObjectStoreUnavailableError
+from hearthline.objects.s3 import S3ObjectStore
 from hearthline.protocol.addresses import split_address
 from hearthline.protocol.files import update_private_file, write_private_file
 from hearthline.protocol.pki.certificates import is_signed_by
@@ -85,6 +90,8 @@ class Installer:
                 u for u in units if u.startswith(bundle.ROUTER_UNIT_PREFIX) and u not in running
             ]
             _wait_until(lambda: all(map(self._is_ready, added)), _NEW_ROUTER_TIMEOUT_S)
+        if should_restart and (indexes := [i for i in map(_parse_router_index, running) if i >= 0]):
+            _check_object_store(self.config_directory / f"router-{indexes[0]}.toml")
         for unit in running:
             if should_restart and unit != bundle.HAPROXY_UNIT:
                 self._restart_unit(unit)
@@ -191,7 +198,7 @@ class Installer:
         if unit == bundle.JOURNAL_UNIT and not _wait_until(may_stop, _READY_TIMEOUT_S):
             raise ConfigError(
                 f"{unit} was not restarted, because `journal status` fails; if most replicas are "
-                "new, push to those first"
+                "new, push to those first, and if certificates have expired, push without --restart"
             )
         timeout_s = _READY_TIMEOUT_S
         if unit == bundle.JOURNAL_UNIT:
@@ -261,6 +268,22 @@ def _has_succeeded(*command: str) -> bool:
 def _check_journal_status(config_path: Path, *flags: str) -> bool:
     command = sys.executable, "-P", "-m", "hearthline", "journal"
     return _has_succeeded(*command, f"--config={config_path}", "status", *flags)
+
+
+def _check_object_store(router_path: Path) -> None:
+    """Raise `ConfigError` unless a router that restarts would find a fleet's store on S3."""
+
+    async def has_identity(config: ObjectStoreConfig) -> bool:
+        return await S3ObjectStore(config).get_object(IDENTITY_PATH) is not None
+
+    config = load_config(router_path, RouterConfig).resolve_object_store()
+    try:
+        if config.endpoint and not asyncio.run(has_identity(config)):
+            raise ObjectStoreUnavailableError(f"it has no object `{IDENTITY_PATH}`")
+    except ObjectStoreUnavailableError as error:
+        raise ConfigError(
+            f"nothing was restarted, because `[object_store]` fails: {error}"
+        ) from error
 
 
 def _is_router_ready(api_address: str) -> bool:

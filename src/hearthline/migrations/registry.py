@@ -232,7 +232,9 @@ def _add_entries(old: _Registry, entries: Iterable[_Entry]) -> None:
 def _convert_registry(old: _Registry, metro: str) -> ImportEntries:
     homes = _convert_homes(old, metro)
     # Their own metros import their drains and quarantines, which may have ended by then.
-    foreign_ids = {node_id for node_id, home in homes.items() if home.metro != metro}
+    own_ids = {node_id for node_id, home in homes.items() if home.metro == metro}
+    foreign_ids = {*old.drained_homes, *old.quarantined_homes} - own_ids if homes else set()
+    foreign_ids -= {token.node_id for token in old.tokens.values()}
     routings = [table.routings[max(table.routings)] for table in old.forwarding.values()]
     return ImportEntries(
         revoked_keys={name: True for name, key in old.api_keys.items() if key.is_revoked},

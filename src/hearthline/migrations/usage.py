@@ -1,6 +1,6 @@
 """Turns the usage batches that no exporter has acknowledged into entries of the archive's log.
 
-An entry keeps its batch's number, and the log keeps the journal's ID, or that from before its
+An entry keeps its batch's number, and the log accepts the journal's ID, or that from before its
 restore. So an exporter's cursor stays valid, also if it is ahead of its acknowledgements.
 """
 
@@ -55,8 +55,10 @@ async def migrate_usage(migration: Migration) -> None:
     end_number = (await origin.read_batch_position(migration)).number
     first_keys = await migration.read_entries([select_prefix(origin.USAGE_BATCH, 1)])
     start_number = min(map(_parse_number, first_keys), default=end_number)
-    journal_id = f"{await origin.read_old_cluster_id(migration):x}"
-    await create_export_state(archive, ExportState(journal_id, start_number, end_number))
+    # The backup can be migrated again after the loss of this log, whose cursors must then fail.
+    journal_id = migration.runtime.generate_secret(8).hex()
+    old_id = f"{await origin.read_old_cluster_id(migration):x}"
+    await create_export_state(archive, ExportState(journal_id, start_number, end_number, old_id))
     time_s, wall_time = await origin.read_journal_time(migration), migration.runtime.get_wall_time()
     if start_number and not await archive.log.list_numbers(0, limit=1):
         await Totals(archive).record_start_time(wall_time)

@@ -62,6 +62,10 @@ class Link(Protocol):
     def unsent_byte_count(self) -> int:
         """The size of the write buffer, or 0 if the link is closed."""
 
+    @property
+    def received_byte_count(self) -> int:
+        """The bytes that have arrived so far, including those of an incomplete message."""
+
     def send(self, message: Message) -> None:
         """Send `message`, or drop it if the link is closed."""
 

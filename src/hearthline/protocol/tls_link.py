@@ -83,6 +83,7 @@ class TlsLink(asyncio.Protocol):
         "_tls",
         "_transport",
         "peer",
+        "received_byte_count",
         "trust_change_count",
     )
 
@@ -92,6 +93,7 @@ class TlsLink(asyncio.Protocol):
     _handler: LinkHandler
 
     def __init__(self, tls: TlsSession, create_handler: HandlerFactory, table: LinkTable) -> None:
+        self.received_byte_count = 0
         self.trust_change_count = 0
         """`TrustStore.change_count` when the lists were last sent."""
         self._tls = tls
@@ -152,6 +154,7 @@ class TlsLink(asyncio.Protocol):
         if not self._is_open and self._handshake.done():
             return ()
         tls = self._tls
+        self.received_byte_count += len(data)
         try:
             try:
                 data = tls.decrypt(data)

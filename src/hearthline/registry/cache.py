@@ -61,6 +61,8 @@ class CacheHead(Stored, frozen=True):
     snapshot: Snapshot = Snapshot()
     tail_bytes: int = 0
     """The size of the entries after the snapshot."""
+    pending_revocations: dict[str, bytes] = {}
+    """An operator's entry for each key that was revoked while the log was unavailable, by hash."""
 
     @property
     def needs_snapshot(self) -> bool:
@@ -160,6 +162,10 @@ class RegistryCache:
         )
         return await self._write_head(state, head, puts)
 
+    async def write_revocations(self, state: CacheState, pending: dict[str, bytes]) -> CacheState:
+        """Replace `pending_revocations` if `state` is current, and return the current state."""
+        return await self._write_head(state, replace(state.head, pending_revocations=pending), ())
+
     async def write_snapshot(self, trust_hash: bytes = b"", *, is_repair: bool = False) -> None:
         """Store the log's copy. With `is_repair`, also discard the cached entries beyond it."""
         writer_key, log = keys.REGISTRY_WRITER, self._log
@@ -220,7 +226,8 @@ class RegistryCache:
                 position = snapshot.position
             # A head that moves back may lack a revocation that the metro has confirmed.
             is_trusted = state.is_trusted and position.number >= state.head.position.number
-            head = CacheHead(position, cluster_id if is_trusted else None, snapshot)
+            pending = state.head.pending_revocations
+            head = CacheHead(position, cluster_id if is_trusted else None, snapshot, 0, pending)
             earlier, state = state, await self._write_head(state, head, (), conditions)
             if state == earlier or state.cluster_id != cluster_id:
                 raise StoreUnavailableError("another router is writing a snapshot")

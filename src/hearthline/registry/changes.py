@@ -168,12 +168,15 @@ class RevokeKey(BaseChange, frozen=True):
     key_id: Annotated[str, msgspec.Meta(pattern=rf"^[0-9a-f]{{{KEY_ID_LENGTH},64}}\Z")]
 
     def apply(self, registry: Registry, author: Author) -> None:
+        registry.revoke_key(self.find_key_hash(registry))
+
+    def find_key_hash(self, registry: Registry) -> str:
         # With a revoked match, the repeat of a command must not revoke another key with its ID.
         tables = registry.api_keys, registry.revoked_keys
         matches = [key_hash for table in tables for key_hash in table.list_names(self.key_id)]
         if len(matches) != 1:
             raise RegistryError(f"{len(matches)} keys have the ID {self.key_id}, expected 1")
-        registry.revoke_key(matches[0])
+        return matches[0]
 
 
 class AddToken(BaseChange, frozen=True):

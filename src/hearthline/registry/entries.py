@@ -20,7 +20,14 @@ from hearthline.protocol.pki.certificates import SIGNATURE_ALGORITHM, verify_cha
 from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.protocol.pki.trust import derive_token_serial_number
 from hearthline.registry.account_changes import AccountChange, RecordReachedLimits
-from hearthline.registry.changes import Author, OperatorChange
+from hearthline.registry.changes import (
+    Author,
+    BaseChange,
+    DeleteTenant,
+    OperatorChange,
+    RevokeHome,
+    RevokeKey,
+)
 from hearthline.registry.home_changes import HomeChange
 from hearthline.registry.imports import FinishImport, ImportEntries
 from hearthline.registry.state import CURRENT, Registry, RegistryError
@@ -35,8 +42,26 @@ _SIGNATURE_PREFIX = b"hearthline registry entry\0"
 _PUBLIC_KEY_BYTES = 32
 _ADMIN_KEY_SIGNER_BYTES = 64
 
+
+class RelayRevocations(BaseChange, frozen=True):
+    """Applies an operator's entry of revocations that is not in the log at its own position.
+
+    A revocation is permanent, so a replay changes nothing, and any router may append this.
+    """
+
+    required_scope = "router"
+    entry: bytes
+
+    def apply(self, registry: Registry, author: Author) -> None:
+        entry, signer = verify_entry(self.entry, registry)
+        if not is_revocation(changes := entry.decode_changes()):
+            raise RegistryError("only revocations can be relayed")
+        apply_changes(changes, registry, signer)
+
+
 Change: TypeAlias = (
     OperatorChange
+    | RelayRevocations
     | AccountChange
     | RecordReachedLimits
     | HomeChange
@@ -176,6 +201,10 @@ def find_author(signer: bytes, registry: Registry, wall_time: float) -> Author:
 
 def is_operator(author: Author) -> bool:
     return any(scope in OPERATOR_SCOPES for scope in author.scopes)
+
+
+def is_revocation(changes: Sequence[Change]) -> bool:
+    return all(isinstance(each, RevokeKey | RevokeHome | DeleteTenant) for each in changes)
 
 
 def apply_changes(changes: Sequence[Change], registry: Registry, author: Author) -> None:

@@ -127,7 +127,7 @@ def allocate_serial_number(
 
     That of an enrolment outranks every earlier certificate, and their future renewals.
     """
-    home = registry.find_home(peer) or EnrolledHome(peer.metro)
+    home = registry.homes.get(peer.name) or EnrolledHome(peer.metro)  # Also of another metro.
     issued = int(home.issued_serial_number, 16)
     if is_renewal:
         generation = peer.generation + 1

@@ -7,6 +7,7 @@ effect. journal/registry-log.md has the reasons.
 
 import asyncio
 import collections
+import contextlib
 import hashlib
 import logging
 import math
@@ -25,7 +26,7 @@ from hearthline.registry.entries import (
     is_operator,
     verify_entry,
 )
-from hearthline.registry.segments import get_entry_path, read_segment
+from hearthline.registry.segments import ENTRY_DIRECTORY, get_entry_path, read_segment
 from hearthline.registry.state import Registry, RegistryError
 from hearthline.registry.tables import Modification
 from hearthline.runtime import Runtime
@@ -46,6 +47,10 @@ _logger = logging.getLogger(__name__)
 
 class LogFailedError(ObjectStoreUnavailableError):
     """The store's log does not continue this copy, or needs a later release."""
+
+
+def describe_lost_entry(number: int) -> str:
+    return f"the object {get_entry_path(number)} is absent or has changed"
 
 
 class RegistryLog:
@@ -71,7 +76,7 @@ class RegistryLog:
         self._objects = objects
         self._runtime = runtime
         self._recent_byte_count = 0
-        self._last_entry_checked_at = -math.inf
+        self._last_entry_checked_at = self._end_checked_at = -math.inf
         self._read_lock = asyncio.Lock()
         self._write_lock = asyncio.Lock()
         self._failed_read: tuple[float, str] = -math.inf, ""
@@ -79,6 +84,7 @@ class RegistryLog:
     def replace_copy(self, registry: Registry, position: Position) -> None:
         self.current, self.position = registry, position
         self.recent_entries.clear()
+        self._failed_read = -math.inf, ""
         self._recent_byte_count, self._last_entry_checked_at = 0, -math.inf
 
     def find_position(self, number: int) -> Position | None:
@@ -107,7 +113,10 @@ class RegistryLog:
     async def append_changes(
         self, key: SigningKey, build_changes: Callable[[Registry], Sequence[Change]]
     ) -> None:
-        """Append one entry, unless it has no effect. Raises `RegistryError` if it is invalid.
+        """Append one entry. Raises `RegistryError` if it is invalid.
+
+        A router's entry without an effect is omitted. An operator's is not, because it must take
+        the number of any earlier command's write that has failed and may still apply.
 
         `build_changes` is called with the latest registry before each try.
         """
@@ -160,7 +169,7 @@ class RegistryLog:
             for kind, limit in MAX_ENTRY_COUNTS.items():
                 if len(registry.tables[kind]) > max(limit, counts[kind]):
                     raise RegistryError(f"`{kind}` would exceed {limit} entries")
-        if not modifications and not (self.position.is_disputed and is_operator(author)):
+        if not (modifications or is_operator(author)):
             return True
         if is_created := await self._objects.create_object(get_entry_path(number), data):
             await self.apply_entries(number, [data])
@@ -177,10 +186,30 @@ class RegistryLog:
                 entries, is_at_end = await self._read_objects(position, count)
             await self.apply_entries(position.number, entries)
             if is_at_end:
+                if started_at - self._end_checked_at > _LAST_ENTRY_CHECK_INTERVAL_S:
+                    await self._check_end()
+                    self._end_checked_at = started_at
                 self.read_at = started_at
                 return
             # Every router reads each new entry, so the first steps add few calls beyond the end.
             count = min(count * (2 if count < 4 else 4), _MAX_PARALLEL_READS)
+
+    async def _check_end(self) -> None:
+        """Raise `LogFailedError` if the absent next entry is a gap.
+
+        Only an operator's later entry proves that, because a stolen router can create any object.
+        """
+        number, objects = self.position.number, self._objects
+        later = await objects.list_objects(
+            ENTRY_DIRECTORY, path := get_entry_path(number), _MAX_PARALLEL_READS
+        )
+        if not later or await objects.get_object(path):
+            return
+        for stored in await asyncio.gather(*(objects.get_object(each.path) for each in later)):
+            with contextlib.suppress(RegistryError):
+                entry, author = verify_entry(stored.data if stored else b"", self.current)
+                if is_operator(author) and entry.number > number:
+                    raise LogFailedError(describe_lost_entry(number))
 
     async def _read_objects(self, position: Position, count: int) -> tuple[list[bytes], bool]:
         """Return up to `count` entries, and whether the next one is absent.
@@ -199,9 +228,7 @@ class RegistryLog:
             if isinstance(last := results.pop(0), BaseException):
                 raise last
             if not last or hashlib.sha256(last.data).digest() != position.entry_hash:
-                raise LogFailedError(
-                    f"the object {get_entry_path(position.number - 1)} is absent or has changed"
-                )
+                raise LogFailedError(describe_lost_entry(position.number - 1))
             self._last_entry_checked_at = now
         entries: list[bytes] = []
         for result in results:

@@ -14,6 +14,7 @@ from hearthline.registry.entries import Position, is_operator, verify_entry
 from hearthline.registry.state import Registry, RegistryError
 
 SEGMENT_LENGTH = 1000
+ENTRY_DIRECTORY = "registry/entries"
 
 _MAX_SEGMENT_BYTES = 4 << 20
 """Larger entries gain little from a segment, so theirs is empty."""
@@ -21,7 +22,7 @@ _PARALLEL_READS = 20
 
 
 def get_entry_path(number: int) -> str:
-    return f"registry/entries/{number:012d}"
+    return f"{ENTRY_DIRECTORY}/{number:012d}"
 
 
 def get_segment_path(index: int) -> str:

@@ -337,6 +337,8 @@ class Registry:
 
     def check_certificate(self, peer: Identity) -> None:
         self.check_home(peer.name)
+        if self._has_moved(peer):
+            raise RegistryError(f"{peer.name} is enrolled in {self.homes[peer.name].metro}")
         if get_ordered_serial_number(peer) < self._get_used_serial_number(peer):
             raise RegistryError(f"another machine has used a later certificate for {peer.name}")
 
@@ -344,7 +346,7 @@ class Registry:
         """Return whether a later enrolment's certificate was used. A renewal's does not count."""
         used_generation = self._get_used_serial_number(peer) >> SERIAL_RANDOM_BITS
         step = GENERATIONS_PER_ENROLMENT
-        return peer.generation // step < used_generation // step
+        return self._has_moved(peer) or peer.generation // step < used_generation // step
 
     def has_fingerprint(self, peer: Identity) -> bool:
         home = self.find_home(peer)
@@ -368,6 +370,9 @@ class Registry:
 
     def can_import(self, metro: str) -> bool:
         return self.imports.get(metro, MetroImport()).import_version < self.import_version
+
+    def _has_moved(self, peer: Identity) -> bool:
+        return peer.name in self.homes and not self.find_home(peer)
 
     def _get_used_serial_number(self, peer: Identity) -> int:
         return int(home.used_serial_number, 16) if (home := self.find_home(peer)) else 0

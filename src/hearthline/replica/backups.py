@@ -10,7 +10,6 @@ import functools
 import hashlib
 import secrets
 import sqlite3
-import tempfile
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import BinaryIO
@@ -32,6 +31,7 @@ from hearthline.replica.object_backups import (
 )
 from hearthline.replica.programs import find_tool
 from hearthline.replica.restore_marker import encode_restore_marker
+from hearthline.replica.scratch import create_scratch_directory
 from hearthline.replica.snapshots import save_snapshot
 from hearthline.store import keys
 from hearthline.store.checksums import has_checksum, remove_checksum
@@ -57,7 +57,7 @@ async def back_up_etcd(config: SupervisorConfig, output_path: Path) -> bool:
     if not (store_path and store_path.exists()):
         await _save_current_snapshot(config, output_path)
         return False
-    with tempfile.TemporaryDirectory(dir=output_path.parent, prefix=".backup-") as directory:
+    with create_scratch_directory(output_path.parent, ".backup-") as directory:
         await _save_current_snapshot(config, snapshot_path := Path(directory, "snapshot"))
         _pack_snapshot(snapshot_path, store_path, output_path)
     return True
@@ -125,7 +125,7 @@ def restore_etcd(config: SupervisorConfig, backup_path: Path, may_replace: bool)
     _verify_backup(backup_path, has_checksum)
     store_path = config.embedded_store_path
     parent = (store_path or config.data_directory).parent
-    with tempfile.TemporaryDirectory(dir=parent, prefix=".restore-") as directory:
+    with create_scratch_directory(parent, ".restore-") as directory:
         snapshot_path = Path(directory, "snapshot")
         with _open_database(backup_path, "rw") as backup, snapshot_path.open("wb") as snapshot:
             if not has_table(backup, "snapshot"):
@@ -202,7 +202,7 @@ def restore_sqlite(
             f"{sqlite_path} exists; pass --accept-data-loss to discard every write since the backup"
         )
     _verify_backup(backup_path, is_entry_intact)
-    with tempfile.TemporaryDirectory(dir=sqlite_path.parent, prefix=".restore-") as directory:
+    with create_scratch_directory(sqlite_path.parent, ".restore-") as directory:
         path = Path(directory) / "journal"
         _copy_sqlite_journal(backup_path, path, application_id=0)
         with _open_database(path) as copy:
@@ -287,7 +287,7 @@ def _open_database(path: Path, mode: str = "rwc") -> Iterator[sqlite3.Connection
 @contextlib.contextmanager
 def _create_atomically(output_path: Path) -> Iterator[Path]:
     """Yield a path in a private directory, whose file then durably replaces `output_path`."""
-    with tempfile.TemporaryDirectory(dir=output_path.parent, prefix=".backup-") as directory:
+    with create_scratch_directory(output_path.parent, ".backup-") as directory:
         path = Path(directory) / "backup"
         yield path
         path.chmod(0o600)

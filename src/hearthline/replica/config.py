@@ -44,11 +44,11 @@ class SupervisorConfig(Config, frozen=True):
     backend_quota_bytes: PositiveInt = 16 << 30
     """The size limit of etcd's file. Keep it well above the routers' `quota_bytes`."""
     trust_disks_after_power_loss: bool = False
-    """Lets a bare majority start although the routers' machines have lost power too.
+    """Lets a bare majority start at once although the routers' machines have lost power too.
 
-    It saves the wait for one more replica. It is off because a disk that has dropped its last
-    synced writes then loses them unnoticed. Turn it on, on each present replica, if the absent ones
-    will not return. See journal/cold-start.md.
+    It saves a wait of up to 30 s for one more replica. It is off because that replica would reveal
+    a disk that has dropped its last synced writes. Turn it on if the disks are known to honour
+    fsync. See journal/cold-start.md.
     """
     object_store: ObjectStoreConfig | None = None
     """The store that `bootstrap` checks. `backup` and `restore` include an embedded one."""

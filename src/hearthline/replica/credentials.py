@@ -4,7 +4,11 @@ etcd admits every certificate of the authority that it trusts (its name filters 
 JSON gateway), so that authority must never be the one that signs homes.
 """
 
-from collections.abc import Iterable
+import asyncio
+import contextlib
+import datetime
+import ssl
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from cryptography import x509
@@ -16,6 +20,7 @@ from hearthline.protocol.pki.credentials import CREDENTIAL_FILE
 
 JOURNAL_HOSTNAME = "journal.hearthline.invalid"
 """Marks a certificate as issued here, and thus not by the homes' authority."""
+_EXPIRY_CHECK_INTERVAL_S = 1.0
 
 
 def get_journal_authority_directory(authority_directory: Path, metro: str) -> Path:
@@ -84,3 +89,19 @@ def check_journal_credentials(credentials_directory: Path) -> None:
     raise ConfigError(
         f"{path} is not a journal credential; use `hearthline journal issue-credentials`"
     )
+
+
+async def replace_expired_credential(directory: Path, contexts: Sequence[ssl.SSLContext]) -> None:
+    """Load a renewed credential into `contexts` once theirs has expired, until cancelled.
+
+    No replica could otherwise confirm that another may restart.
+    """
+    expires_at = read_certificate(directory).not_valid_after_utc
+    while True:
+        await asyncio.sleep(_EXPIRY_CHECK_INTERVAL_S)
+        if expires_at < datetime.datetime.now(datetime.UTC):
+            with contextlib.suppress(OSError, ValueError):
+                renewed = read_certificate(directory)
+                for context in contexts:
+                    context.load_cert_chain(directory / CREDENTIAL_FILE)
+                expires_at = renewed.not_valid_after_utc

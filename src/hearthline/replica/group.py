@@ -70,6 +70,7 @@ class Group:
         self._config = config
         self._ssl_context = create_client_context(config.credentials_directory)
         self._grpc_context = create_grpc_context(config.credentials_directory)
+        self.ssl_contexts = [each for each in (self._ssl_context, self._grpc_context) if each]
         self.authority_fingerprints = frozenset(list_authority_fingerprints(self._ssl_context))
         self.trust = trust = load_trust_store(config.credentials_directory)
         self._endpoints = {

@@ -5,7 +5,6 @@ import contextlib
 import os
 import secrets
 import sqlite3
-import tempfile
 from pathlib import Path
 
 from hearthline.archive.usage import invalidate_cursors
@@ -14,6 +13,7 @@ from hearthline.objects.config import DEFAULT_SQLITE_NAME
 from hearthline.objects.identity import IDENTITY_PATH
 from hearthline.objects.sqlite import SqliteObjectStore
 from hearthline.protocol.files import sync_directory, update_private_file
+from hearthline.replica.scratch import create_scratch_directory
 
 _CONFLICT_QUERY = """
 SELECT path FROM main.objects AS saved
@@ -81,7 +81,7 @@ def restore_objects(backup: sqlite3.Connection, store_path: Path) -> bool:
     if store_path.exists():
         _check_history(backup, store_path)
         return False
-    with tempfile.TemporaryDirectory(dir=store_path.parent, prefix=".restore-") as directory:
+    with create_scratch_directory(store_path.parent, ".restore-") as directory:
         _write_store(backup, temporary_path := Path(directory, "objects"))
         if os.geteuid() == 0:  # The routers run as the directory's owner.
             directory_status = store_path.parent.stat()

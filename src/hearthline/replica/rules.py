@@ -12,8 +12,8 @@ Raft is correct if no disk forgets, so these rules only detect forgetting:
 5. No rejoin lowers etcd's quorum below a majority of the configured replicas.
 6. No history shows a loss of the last moments. So only the most advanced majority holds an
    election, and none serves or overwrites another log if it is behind the routers' revision.
-7. Routers that have lost power do not know that revision. A start of all replicas then needs more
-   than a bare majority, so that it includes two disks of each commit.
+7. Routers that have lost power lack that revision's last 0.2 s. A start of all replicas then first
+   waits for more than a bare majority, so that it includes two disks of each commit.
 """
 
 import enum
@@ -28,6 +28,9 @@ WITNESS_TIMEOUT_S = 5.0
 
 ROUTER_QUORUM_TIMEOUT_S = 60.0
 """The time after which one router's answer replaces those of half of the routers' machines."""
+
+POWER_LOSS_TIMEOUT_S = 30.0
+"""How long a bare majority waits for a further replica, if the routers have lost power too."""
 
 ELECTION_TIMEOUT_S = 15.0
 """How long a start waits for an election among a majority that is running or more advanced."""
@@ -273,7 +276,7 @@ def _decide_announcement(state: ReplicaState, view: View, has_leader: bool) -> W
         # That supervisor still has in memory what it witnessed together with these routers.
         answered |= view.machines_with_lost_writes
     elif sum(not r.is_stale for r in view.reports.values()) < count_majority(view.replica_count):
-        answered -= view.crashed_machines
+        answered -= view.crashed_machines if view.uptime_s < POWER_LOSS_TIMEOUT_S else set()
     silent = sorted(machines - answered)
     is_replica_silent = present_count < view.replica_count
     needs_gate = is_replica_silent and not has_leader
@@ -288,7 +291,7 @@ def _decide_announcement(state: ReplicaState, view: View, has_leader: bool) -> W
         if not view.crashed_machines.isdisjoint(silent):
             reason = (
                 f"the routers on {', '.join(silent)} are silent or have lost power, so a start "
-                "needs one more replica, or `trust_disks_after_power_loss`"
+                f"waits up to {POWER_LOSS_TIMEOUT_S:.0f} s for one more replica"
             )
         return Wait(reason, needs_router=True)
     return Announce(needs_gate)

@@ -18,7 +18,7 @@ from hearthline.protocol.pki.credentials import create_server_context, parse_ide
 from hearthline.replica import rules
 from hearthline.replica.config import SupervisorConfig
 from hearthline.replica.consistency import fetch_digest
-from hearthline.replica.credentials import check_journal_credentials
+from hearthline.replica.credentials import check_journal_credentials, replace_expired_credential
 from hearthline.replica.disk import ReplicaDisk
 from hearthline.replica.group import SNAPSHOT_CONTENT_TYPE, Group
 from hearthline.replica.programs import check_etcd_version, find_tool
@@ -69,6 +69,9 @@ async def serve_replica(config: SupervisorConfig) -> bool:
         tasks.append(asyncio.create_task(_wait_for_planned_stop(replica)))
         if replica.revocations:
             tasks.append(asyncio.create_task(replica.revocations.follow_lists()))
+        if directory := config.credentials_directory:
+            renewal = replace_expired_credential(directory, replica.group.ssl_contexts)
+            tasks.append(asyncio.create_task(renewal))
         stack.push_async_callback(asyncio.wait, tasks)
         for task in tasks:
             stack.callback(task.cancel)
@@ -172,11 +175,13 @@ async def _serve_endpoint(
     await runner.setup()
     directory = config.credentials_directory
     ssl_context = create_server_context(directory) if directory else None
-    try:
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback(runner.cleanup)
         await web.TCPSite(runner, *split_address(address), ssl_context=ssl_context).start()
+        if directory and ssl_context:
+            renewal = replace_expired_credential(directory, [ssl_context])
+            stack.callback(asyncio.create_task(renewal).cancel)
         yield
-    finally:
-        await runner.cleanup()
 
 
 def _create_response(body: object) -> web.Response:

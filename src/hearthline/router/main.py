@@ -84,10 +84,9 @@ async def serve_router(
                 credentials,
                 create_placer,
             )
-            if config.resolve_object_store().endpoint:
-                copies = SqliteObjectStore(state_directory / f"registry-{config.router_id}.db")
-                stack.push_async_callback(copies.close)
-                router.registry.mirror = LogMirror(router.registry.log, router.objects, copies)
+            copies = SqliteObjectStore(state_directory / f"registry-{config.router_id}.db")
+            stack.push_async_callback(copies.close)
+            router.registry.mirror = LogMirror(router.registry.log, router.objects, copies)
             router.metrics.registry.register(create_replica_collector(store))
             api_server = await _serve_api(stack, router)
             network.trust.is_recorded = lambda home: (

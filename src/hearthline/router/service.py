@@ -25,6 +25,7 @@ class RouterService:
         repeats: Repeats,
     ) -> None:
         self.get_rate_limit_headers = limits.build_headers
+        self.authenticate_continuation = tenants.authenticate_continuation
         self.prove_key = tenants.prove_key
         self.check_headers = submitter.check_headers
         self.count_refusal = submitter.count_refusal

@@ -5,13 +5,13 @@ import contextlib
 import logging
 import socket
 import zlib
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from http import HTTPStatus
 
 import aiohttp
 import msgspec
 
-from hearthline.standby.table import Checkpoint, ResumeCall
+from hearthline.standby.table import SECRET_HEADER, Checkpoint, ResumeCall
 
 RESUME_TIMEOUT_S = 30.0
 """A machine's only router restarts within this time. Until then the client gets comments."""
@@ -22,12 +22,23 @@ _WRITE_TIMEOUT_S = 30.0
 _MIN_RETRY_DELAY_S = 0.05
 _MAX_RETRY_DELAY_S = 0.5
 _FRAME_END = b"\n\n"
+_CUT_ERROR = {
+    "code": "router_draining",
+    "message": "This stream's router has stopped. Resume the stream through another router.",
+    "type": "server_error",
+    "param": None,
+    "is_transient": True,
+}
 
 _logger = logging.getLogger(__name__)
 
 
 class _ResumeError(Exception):
-    """No further call can continue the stream."""
+    """No further call can continue the stream. `fields` are those of the client's error."""
+
+    def __init__(self, cause: str, fields: Mapping[str, object] = _CUT_ERROR) -> None:
+        super().__init__(cause)
+        self.fields = fields
 
 
 class _Error(msgspec.Struct):
@@ -49,10 +60,11 @@ class Resumption:
     def __init__(
         self,
         session: aiohttp.ClientSession,
-        list_routers: Callable[[], Sequence[str]],
+        list_routers: Callable[[], Sequence[tuple[str, bytes]]],
         call: ResumeCall,
         checkpoint: Checkpoint,
     ) -> None:
+        """`list_routers` returns the API address and the secret of each router of the machine."""
         self._session = session
         self._list_routers = list_routers
         self._call = call
@@ -61,7 +73,7 @@ class Resumption:
         self._is_relaying = False
 
     async def run(self, client: socket.socket) -> None:
-        """Close `client` at the stream's end, or without its last chunk if that is out of reach."""
+        """Close `client` at the stream's end, or after an error event if no replay continues it."""
         reader, writer = await asyncio.open_connection(sock=client)
         relay = asyncio.create_task(self._relay_stream(writer))
         client_input = asyncio.create_task(reader.read(1))
@@ -89,13 +101,20 @@ class Resumption:
         The socket of the replay is held too, so this one outlasts a second router's death.
         """
         async with contextlib.AsyncExitStack() as stack:
-            async with asyncio.timeout(RESUME_TIMEOUT_S):
-                response, pending = await self._open_replay(stack)
-            self._is_relaying = True
-            _write_chunk(writer, pending)
-            async for data in response.content.iter_any():
-                _write_chunk(writer, data)
-                await asyncio.wait_for(writer.drain(), _WRITE_TIMEOUT_S)
+            try:
+                async with asyncio.timeout(RESUME_TIMEOUT_S):
+                    response, pending = await self._open_replay(stack)
+            except (_ResumeError, TimeoutError) as error:
+                fields = error.fields if isinstance(error, _ResumeError) else _CUT_ERROR
+                _logger.warning("stream not resumed", extra={"error": str(error) or "timeout"})
+                self._is_relaying = True
+                _write_chunk(writer, self._render_error(fields))
+            else:
+                self._is_relaying = True
+                _write_chunk(writer, pending)
+                async for data in response.content.iter_any():
+                    _write_chunk(writer, data)
+                    await asyncio.wait_for(writer.drain(), _WRITE_TIMEOUT_S)
             writer.write(b"0\r\n\r\n")
             writer.close()
             await asyncio.wait_for(writer.wait_closed(), _WRITE_TIMEOUT_S)
@@ -110,7 +129,7 @@ class Resumption:
                 index = self._checkpoint.frame_crc + retry_count  # Spreads the streams.
                 with contextlib.suppress(aiohttp.ClientError, TimeoutError):
                     async with asyncio.timeout(_REPLY_TIMEOUT_S):
-                        response = await self._send_call(routers[index % len(routers)])
+                        response = await self._send_call(*routers[index % len(routers)])
                     await stack.enter_async_context(response)
                     if response.status == HTTPStatus.OK:
                         return response, await self._skip_sent_frames(response.content.iter_any())
@@ -119,10 +138,11 @@ class Resumption:
             await asyncio.sleep(min(_MAX_RETRY_DELAY_S, _MIN_RETRY_DELAY_S * retry_count))
             retry_count += 1
 
-    async def _send_call(self, router_address: str) -> aiohttp.ClientResponse:
+    async def _send_call(self, router_address: str, secret: bytes) -> aiohttp.ClientResponse:
         query = {"stream": "true", "starting_after": str(self._call.starting_after)}
         query |= {"attempt": str(self._attempt)} if self._attempt else {}
         headers = {k.decode(): value.decode("latin-1") for k, value in self._call.headers.items()}
+        headers[SECRET_HEADER.decode()] = secret.decode()
         url = f"http://{router_address}{self._call.path}"
         return await self._session.get(url, params=query, headers=headers)
 
@@ -131,7 +151,17 @@ class Resumption:
         if error.next_attempt and self._call.is_fresh and not self._checkpoint.attempt:
             self._attempt = error.next_attempt
         elif not error.is_transient:
-            raise _ResumeError(f"a router answered {error.code}")
+            raise _ResumeError(
+                f"a router answered {error.code}", msgspec.json.decode(body)["error"]
+            )
+
+    def _render_error(self, error: Mapping[str, object]) -> bytes:
+        """Return the event with which a router would end the stream, without a sequence number."""
+        if not self._call.path.startswith("/v1/responses/"):
+            return b"data: %b%b" % (msgspec.json.encode({"error": error}), _FRAME_END)
+        fields = {name: error.get(name) for name in ("code", "message", "param")}
+        event = {"type": "error", **fields, "error": error}
+        return b"event: error\ndata: %b%b" % (msgspec.json.encode(event), _FRAME_END)
 
     async def _skip_sent_frames(self, replay: AsyncIterator[bytes]) -> bytes:
         pending, byte_count, crc = bytearray(), 0, 0

@@ -9,6 +9,7 @@ import signal
 import socket
 import struct
 import termios
+import time
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -17,7 +18,15 @@ import aiohttp
 from hearthline.config import ConfigError
 from hearthline.process import watch_stop_signals
 from hearthline.standby.resumption import Resumption
-from hearthline.standby.table import SLOT_BYTES, SLOT_INDEX, decode_slot, open_socket_address
+from hearthline.standby.table import (
+    HEARTBEAT,
+    HEARTBEAT_INTERVAL_S,
+    SLOT_BYTES,
+    SLOT_INDEX,
+    TRAILER,
+    decode_slot,
+    open_socket_address,
+)
 
 _MAX_PACKET_BYTES = 512
 _BYTES_ACKED = struct.Struct("120xQ")
@@ -33,6 +42,8 @@ class _Router:
     connection: socket.socket
     api_address: str = ""
     table_descriptor: int = -1
+    trailer_offset: int | None = None
+    secret: bytes = b""
     clients: dict[int, int] = field(default_factory=dict)
     """The descriptors of the clients' sockets, by slot."""
 
@@ -55,8 +66,16 @@ class Standby:
             self._routers.append(router := _Router(connection))
             self._loop.add_reader(connection, self._read_packets, router)
 
-    def _list_api_addresses(self) -> list[str]:
-        return [router.api_address for router in self._routers if router.api_address]
+    async def send_heartbeats(self) -> None:
+        """Show the routers and systemd that this process runs, until cancelled."""
+        while True:
+            for router in self._routers:
+                _write_heartbeat(router)
+            _notify_systemd()
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+
+    def _list_routers(self) -> list[tuple[str, bytes]]:
+        return [(each.api_address, each.secret) for each in self._routers if each.api_address]
 
     def _read_packets(self, router: _Router) -> None:
         with contextlib.suppress(BlockingIOError):
@@ -69,6 +88,7 @@ class Standby:
                 if not router.api_address:
                     router.api_address = packet.decode()
                     router.table_descriptor = next(iter(descriptors), -1)
+                    _read_trailer(router)
                     continue
                 (index,) = SLOT_INDEX.unpack(packet)
                 if descriptors:
@@ -89,7 +109,7 @@ class Standby:
                 slot = os.pread(router.table_descriptor, SLOT_BYTES, index * SLOT_BYTES)
                 if stream := decode_slot(slot, _count_written_bytes(client)):
                     client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _NO_RESET_ON_CLOSE)
-                    resumption = Resumption(self._session, self._list_api_addresses, *stream)
+                    resumption = Resumption(self._session, self._list_routers, *stream)
                     self.resumptions.add(task := self._loop.create_task(resumption.run(client)))
                     task.add_done_callback(self.resumptions.remove)
                     stack.pop_all()
@@ -113,13 +133,39 @@ async def serve_standby(socket_path: Path) -> None:
         standby = Standby(session)
         with _open_listener(socket_path) as listener:
             acceptor = asyncio.create_task(standby.accept_routers(listener))
+            heartbeats = asyncio.create_task(standby.send_heartbeats())
             _logger.info("standby started")
             is_draining = await stop_signals.get() == signal.SIGTERM
             # It stays in service meanwhile, because a resumption needs the routers' addresses.
             while is_draining and standby.resumptions and stop_signals.empty():
                 await asyncio.wait(standby.resumptions, timeout=0.1)
             acceptor.cancel()
-            await asyncio.wait([acceptor])
+            heartbeats.cancel()
+            await asyncio.wait([acceptor, heartbeats])
+
+
+def _read_trailer(router: _Router) -> None:
+    with contextlib.suppress(OSError):
+        offset = os.fstat(router.table_descriptor).st_size - TRAILER.size
+        if offset % SLOT_BYTES == 0:
+            _, router.secret = TRAILER.unpack(
+                os.pread(router.table_descriptor, TRAILER.size, offset)
+            )
+            router.trailer_offset = offset
+            _write_heartbeat(router)
+
+
+def _write_heartbeat(router: _Router) -> None:
+    if router.trailer_offset is not None:
+        os.pwrite(router.table_descriptor, HEARTBEAT.pack(time.monotonic()), router.trailer_offset)
+
+
+def _notify_systemd() -> None:
+    """Reset the unit's watchdog. A hung standby would keep a dead router's connections open."""
+    if address := os.environ.get("NOTIFY_SOCKET"):
+        notifier = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        with notifier, contextlib.suppress(OSError):
+            notifier.sendto(b"WATCHDOG=1", address.replace("@", "\0", address.startswith("@")))
 
 
 def _open_listener(path: Path) -> socket.socket:

@@ -3,7 +3,7 @@
 The first packet on the socket has the router's API address and the table's descriptor. Each later
 one has the index of a slot, with a client's socket to hold for it, or without one to release that.
 A slot has a stream's `ResumeCall` and its latest checkpoints. The standby reads it only once the
-router is dead.
+router is dead. A `TRAILER` follows the slots.
 """
 
 import contextlib
@@ -19,6 +19,12 @@ import msgspec
 
 SLOT_INDEX = struct.Struct("I")
 SLOT_BYTES = 1024
+TRAILER = struct.Struct("d32s")
+"""The monotonic time of the standby's latest heartbeat, and the router's secret."""
+HEARTBEAT = struct.Struct("d")
+HEARTBEAT_INTERVAL_S = 0.5
+SECRET_HEADER = b"x-hearthline-standby"
+"""Has a router's secret, and so shows that a call continues a stream that a router has accepted."""
 
 _CHECKPOINT = struct.Struct("QQII")
 _CHECKPOINT_COUNT = 8

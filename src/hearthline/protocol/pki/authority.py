@@ -9,6 +9,7 @@ issued/METRO/HOLDER/         the certificates of routers, issuers and replicas, 
 
 import contextlib
 import datetime
+import hashlib
 import secrets
 import time
 from collections.abc import Iterable
@@ -96,7 +97,9 @@ class Authority:
     ) -> None:
         """Write a new key and its certificate. `holder` defaults to the name of `identity`."""
         key = generate_key()
-        content = self.sign_key(key.public_key(), identity, hosts) + encode_key(key)
+        serial_number = self._select_serial_number(identity, holder or identity.name)
+        content = self.sign_key(key.public_key(), identity, hosts, serial_number=serial_number)
+        content += encode_key(key)
         path = credentials_directory / CREDENTIAL_FILE
         if identity.role is not Role.NODE:
             self._record_issue(identity.metro, holder or identity.name, path, content)
@@ -206,6 +209,20 @@ class Authority:
             previous_path.unlink()
         self._publish_trust_list()
 
+    def _select_serial_number(self, identity: Identity, holder: str) -> int | None:
+        """Return the successor of the holder's recorded certificates for `identity`, if any."""
+        subject, issued = (
+            certificates.build_subject(identity),
+            self.list_issued(identity.metro, holder),
+        )
+        valid = [each for each in issued if each.subject == subject and not self.is_revoked(each)]
+        if not valid:
+            return None
+        serial_number = max(valid, key=lambda each: each.not_valid_after_utc).serial_number
+        while serial_number in (each.serial_number for each in issued):
+            serial_number = derive_next_serial_number(serial_number)
+        return None if self.is_number_revoked(serial_number) else serial_number
+
     def _check_root(self) -> None:
         if not self.is_root:
             raise ValueError(f"{self.directory} holds an issuer for homes, expected the root")
@@ -260,6 +277,12 @@ class Authority:
     def _sign_trust_list(self, version: int, revoked: tuple[str, ...]) -> TrustList:
         unsigned = TrustList(version, encode_certificates(self.list_roots()).decode(), revoked)
         return replace(unsigned, signatures=self.sign_content(unsigned.encode_signed_fields()))
+
+
+def derive_next_serial_number(serial_number: int) -> int:
+    """Return the serial number of a certificate's renewal, which an old backup can then revoke."""
+    digest = hashlib.sha256(f"{serial_number:x}".encode()).digest()
+    return int.from_bytes(digest[: SERIAL_RANDOM_BITS // 8]) or 1
 
 
 def generate_key() -> ec.EllipticCurvePrivateKey:

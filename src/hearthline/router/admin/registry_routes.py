@@ -11,15 +11,28 @@ from msgspec.structs import replace
 from hearthline.journal.stores import get_witness
 from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.protocol.pki.trust import TrustStore, derive_token_serial_number
-from hearthline.registry.changes import AddToken, OperatorChange, describe_change
+from hearthline.registry.changes import AddToken, OperatorChange, RevokeKey, describe_change
 from hearthline.registry.credentials import verify_access_token
-from hearthline.registry.entries import Change, derive_signing_key, verify_entry
+from hearthline.registry.entries import (
+    Change,
+    Position,
+    SigningKey,
+    derive_signing_key,
+    encode_entry,
+    verify_entry,
+)
 from hearthline.registry.mirror import LogMirror
 from hearthline.registry.state import Registry, RegistryError
-from hearthline.router.admin.access import check_change_scope, describe_caller, get_bearer_token
+from hearthline.router.admin.access import (
+    check_change_scope,
+    check_scope,
+    describe_caller,
+    get_bearer_token,
+)
 from hearthline.router.admin.schema import (
     MAX_PAGE_ROWS,
     LogHead,
+    LostChanges,
     MirrorRange,
     TablePage,
     TenantPage,
@@ -74,10 +87,12 @@ class RegistryRoutes:
             web.post("/registry", self._sign_changes),
             web.get("/registry/head", self._get_head),
             web.post("/registry/entries", self._append_entry),
+            web.post("/registry/revocations", self._revoke_key),
             web.get("/registry/tables/{kind}", self._list_rows),
             web.get("/trust-lists", self._list_trust_lists),
             web.get("/log-mirror", self._describe_mirror),
             web.post("/log-mirror", self._restore_entries),
+            web.post("/log-mirror/position", self._leave_fork),
         ]
 
     async def _list_tenants(self, request: web.Request) -> web.Response:
@@ -139,16 +154,36 @@ class RegistryRoutes:
         for change in changes:
             check_change_scope(request, change)
         follower = self._follower
-        follower.check_loaded()
-        key = follower.credentials.root_key
-        if follower.current.signer_list:
-            key = derive_signing_key(get_bearer_token(request))
-        if not key:
-            raise RegistryError(_NO_SIGNER_LIST)
-        await follower.log.append_changes(key, lambda _: changes)
+        await follower.log.append_changes(self._select_signing_key(request), lambda _: changes)
         _log_changes(request, changes)
         await follower.synchronize_metro(follower.log.position.number)
         return self._describe_head()
+
+    def _select_signing_key(self, request: web.Request) -> SigningKey:
+        follower = self._follower
+        follower.check_loaded()
+        if follower.current.signer_list:
+            return derive_signing_key(get_bearer_token(request))
+        if not follower.credentials.root_key:
+            raise RegistryError(_NO_SIGNER_LIST)
+        return follower.credentials.root_key
+
+    async def _revoke_key(self, request: web.Request) -> web.Response:
+        """Revoke a key in this metro without the object store. The body is an entry or a change."""
+        check_scope(request, "tenants")
+        self._follower.check_loaded()
+        if (data := await request.read()).startswith(b"{"):
+            changes = [msgspec.json.decode(data, type=RevokeKey)]
+            data = encode_entry(changes, Position(), self._select_signing_key(request), b"", 0)
+        await self._follower.revocations.revoke_key(data)
+        _log_changes(request, verify_entry(data, self._follower.current)[0].decode_changes())
+        return web.json_response({})
+
+    async def _leave_fork(self, request: web.Request) -> web.Response:
+        expected = msgspec.json.decode(await request.read(), type=Position)
+        changes = await self._follower.repair.leave_fork(expected, self._get_mirror())
+        lost = LostChanges([*map(describe_change, changes)])
+        return web.json_response(body=msgspec.json.encode(lost))
 
     async def _append_entry(self, request: web.Request) -> web.Response:
         follower, data = self._follower, await request.read()
@@ -175,8 +210,7 @@ class RegistryRoutes:
         return web.json_response(body=msgspec.json.encode(remaining))
 
     def _get_mirror(self) -> LogMirror:
-        if not self._follower.mirror:
-            raise RegistryError("the embedded object store has no mirror; restore a backup")
+        assert self._follower.mirror, "a router with an admin port has a mirror"
         return self._follower.mirror
 
     def _describe_head(self, number: int | None = None) -> web.Response:

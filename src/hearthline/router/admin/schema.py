@@ -1,6 +1,6 @@
 """The JSON bodies of the admin port, which the commands decode too."""
 
-from typing import Annotated, Generic, Literal, TypeAlias, TypeVar
+from typing import Annotated, Any, Generic, Literal, TypeAlias, TypeVar
 
 import msgspec
 
@@ -234,6 +234,11 @@ class FleetView(msgspec.Struct):
     batch_line_count: int = 0
 
 
+class LostChanges(msgspec.Struct):
+    changes: list[dict[str, Any]]
+    """The changes of operators and tenants that a router had applied, and that the log lacks."""
+
+
 class MirrorRange(msgspec.Struct):
     """The entries of a router's mirror that a restore has yet to check."""
 
@@ -279,6 +284,8 @@ class UsagePage(msgspec.Struct):
     """Batches that the page skips because they cannot be decoded."""
     journal_id: str = ""
     """Names the usage log. Pass it back together with `next_cursor`."""
+    was_restored: bool | str = False
+    """A string on a page with costs. The exporter of 0.8.0 then fails, instead of dropping them."""
 
 
 class Acknowledgement(msgspec.Struct, forbid_unknown_fields=True):

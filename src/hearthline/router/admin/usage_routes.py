@@ -59,6 +59,7 @@ def list_usage_routes(
         export, _ = await open_usage_export(store, objects)
         reader = await export.open_reader(query.cursor, query.journal_id)
         records, record_count = await reader.read_records(), 0
+        has_cost = False
         response = web.StreamResponse(headers={"Content-Type": "application/json"})
         await response.prepare(request)
         try:
@@ -67,11 +68,12 @@ def list_usage_routes(
                 separator = b"," if records and record_count else b""
                 await response.write(separator + msgspec.json.encode(records)[1:-1])
                 record_count += len(records)
+                has_cost = has_cost or any(each.cost_nano_usd for each in records)
                 is_full = record_count >= query.limit or runtime.get_time() > timeout_at
                 if is_full or not reader.has_more:
                     break
                 records = await reader.read_records()
-            await response.write_eof(b"]," + _encode_page_end(reader, metro))
+            await response.write_eof(b"]," + _encode_page_end(reader, metro, has_cost))
         except (StorageError, ConnectionError):
             if request.transport:  # After the status, only a truncated body reports an error.
                 request.transport.abort()
@@ -107,11 +109,12 @@ def list_usage_routes(
     ]
 
 
-def _encode_page_end(reader: UsageReader, metro: str) -> bytes:
+def _encode_page_end(reader: UsageReader, metro: str, has_cost: bool) -> bytes:
     """Return the JSON of the fields after `records`, without the opening brace."""
     page = UsagePage(
         metro, [], reader.cursor, reader.has_more, reader.damaged_entry_count, reader.journal_id
     )
     fields = msgspec.structs.asdict(page)
     del fields["records"]
+    fields["was_restored"] = "this page has costs" if has_cost else False
     return msgspec.json.encode(fields)[1:]

@@ -1,6 +1,6 @@
 """The tenants that a router serves."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from typing import Protocol
 
 from hearthline.protocol.errors import RequestError
@@ -21,6 +21,12 @@ class RegistryCopy(Protocol):
 
     @property
     def is_complete(self) -> bool: ...
+
+    @property
+    def is_current(self) -> bool: ...
+
+    @property
+    def pending_revocations(self) -> Container[str]: ...
 
 
 class Tenants:
@@ -52,6 +58,11 @@ class Tenants:
             return tenant
         is_complete = self._registry.is_complete
         raise RequestError(failures.INVALID_API_KEY if is_complete else failures.REGISTRY_STALE)
+
+    def authenticate_continuation(self, api_key: str) -> str:
+        """Return the tenant of a key that has begun a stream, and may have been revoked since."""
+        key = self._find_key(hash_secret(api_key))
+        return key.tenant if key and key.tenant else self.authenticate(api_key)
 
     def prove_key(self, api_key: str) -> KeyProof:
         """Return what another metro needs for a call of this client, also after a revocation."""
@@ -90,13 +101,15 @@ class Tenants:
         """Return None for an unknown key. Raises `RequestError` for any other invalid one."""
         registry = self._registry.current
         key = registry.api_keys.get(key_hash)
-        if not key and key_hash in registry.revoked_keys:
+        if key_hash in (self._registry.pending_revocations if key else registry.revoked_keys):
             raise RequestError(failures.INVALID_API_KEY)
         if not self._registry.is_loaded:
             has_journal = self._is_journal_available()
             raise RequestError(failures.NOT_READY if has_journal else failures.JOURNAL_UNAVAILABLE)
         if not key:
             return None
+        if not self._registry.is_current:  # The key may have been revoked since.
+            raise RequestError(failures.JOURNAL_UNAVAILABLE)
         if key.is_admin != is_admin:
             raise RequestError(failures.ADMIN_KEY_NEEDED if is_admin else failures.API_KEY_NEEDED)
         if key.expires_at and key.expires_at <= self._get_wall_time():

@@ -63,8 +63,10 @@ class Call:
         "api_key",
         "body",
         "head",
+        "is_admin",
         "is_counted",
         "is_query",
+        "is_standby_replay",
         "is_upload",
         "reply",
         "subject",
@@ -73,6 +75,9 @@ class Call:
 
     def __init__(self, head: RequestHead, tenant: str, accounts: Accounts) -> None:
         self.head = head
+        self.is_admin = False
+        self.is_standby_replay = False
+        """Whether the standby continues a stream, whose API key may have been revoked since."""
         self.tenant = tenant
         self.api_key = ""
         self.account = accounts.get_account(tenant)

@@ -279,7 +279,7 @@ class ClientConnection(Channel):
             self._gate.admit_call(call, self._start_handler)
 
     def _start_handler(self, call: Call, refusal: Failure | None) -> None:
-        if refusal:
+        if refusal := refusal or self._gate.check_key(call):
             self._refuse_call(call, refusal)
             return
         self._has_served, self.timeout_at = True, math.inf

@@ -226,7 +226,11 @@ class Endpoints(abc.ABC):
         check_framing(request)
         cursor = self._create_cursor(query)
         state = await self._service.describe(
-            tenant, request_id, cursor, prove_key(self._service, request)
+            tenant,
+            request_id,
+            cursor,
+            prove_key(self._service, request),
+            is_continuation=request.call.is_standby_replay,
         )
         hold_state(request, state)
         await self._serve_stream(request, state, cursor, query.starting_after)

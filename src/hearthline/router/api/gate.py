@@ -4,6 +4,7 @@ import collections
 import functools
 import time
 from collections.abc import Callable
+from hmac import compare_digest
 from http import HTTPStatus
 
 import msgspec
@@ -26,6 +27,7 @@ from hearthline.router.api.standby import StandbyClient
 from hearthline.router.api.stream_results import StreamResults
 from hearthline.router.requests.interfaces import RequestService
 from hearthline.runtime import Runtime
+from hearthline.standby.table import SECRET_HEADER
 
 ANONYMOUS = ""
 """The tenant name of clients without a valid key."""
@@ -76,14 +78,18 @@ class Gate:
             return call
         try:
             is_admin = path.startswith(b"/v1/organization/")
-            tenant = self.service.authenticate(api_key := get_api_key(head.headers), is_admin)
+            api_key, is_replay = get_api_key(head.headers), self._is_standby_replay(head)
+            if is_replay:
+                tenant = self.service.authenticate_continuation(api_key)
+            else:
+                tenant = self.service.authenticate(api_key, is_admin)
         except RequestError as error:
             call = Call(head, ANONYMOUS, self.accounts)
             if head.body_bytes != 0 or (path.startswith(b"/v1/") and head.method != b"OPTIONS"):
                 call.reply = error.failure
             return call
         call = Call(head, tenant, self.accounts)
-        call.api_key = api_key
+        call.api_key, call.is_admin, call.is_standby_replay = api_key, is_admin, is_replay
         if path == b"/v1/files" and _is_large_upload(head):
             call.is_upload, call.reply = True, call.hold_bytes(_UPLOAD_HELD_BYTES)
             return call
@@ -96,6 +102,19 @@ class Gate:
         if head.body_bytes and not call.reply:
             call.reply = call.hold_bytes(head.body_bytes)
         return call
+
+    def check_key(self, call: Call) -> Failure | None:
+        """Refuse a key that was revoked while the call's body arrived, or while the call waited."""
+        try:
+            if call.api_key and not call.is_standby_replay:
+                self.service.authenticate(call.api_key, call.is_admin)
+        except RequestError as error:
+            return error.failure
+        return None
+
+    def _is_standby_replay(self, head: RequestHead) -> bool:
+        secret = head.headers.get(SECRET_HEADER)
+        return bool(secret and self.standby and compare_digest(secret, self.standby.secret))
 
     def admit_call(self, call: Call, proceed: Callable[[Call, Failure | None], None]) -> None:
         """Call `proceed` when `call`, which has its body, may run or is refused."""

@@ -2,9 +2,12 @@
 
 import contextlib
 import logging
+import math
 import mmap
 import os
+import secrets
 import socket
+import time
 from collections import deque
 from pathlib import Path
 
@@ -14,10 +17,13 @@ from hearthline.router.api.channel import Channel
 from hearthline.standby.table import (
     SLOT_BYTES,
     SLOT_INDEX,
+    TRAILER,
     ResumeCall,
     SlotWriter,
     open_socket_address,
 )
+
+_HEARTBEAT_TIMEOUT_S = 5.0
 
 _logger = logging.getLogger(__name__)
 
@@ -32,8 +38,10 @@ class StandbyClient:
         self._socket_path = socket_path
         self._api_address = api_address
         self._table_descriptor = os.memfd_create("standby-table")
-        os.ftruncate(self._table_descriptor, max_connection_count * SLOT_BYTES)
+        os.ftruncate(self._table_descriptor, max_connection_count * SLOT_BYTES + TRAILER.size)
         self._table = mmap.mmap(self._table_descriptor, 0)
+        self.secret = secrets.token_hex(16).encode()
+        self._table[-TRAILER.size :] = TRAILER.pack(-math.inf, self.secret)
         self._slots: dict[Channel, SlotWriter] = {}
         self._free_indexes = list(reversed(range(max_connection_count)))
         self._socket: socket.socket | None = None
@@ -69,7 +77,9 @@ class StandbyClient:
     def hand_over(self, channel: Channel, failure: Failure) -> bool:
         """If `failure` is this router's exit, drop `channel`, whose stream the standby resumes."""
         is_exit = self._is_exiting and failure.code == failures.DRAINING.code
-        if not (is_exit and self._socket and not self._unsent and self._slots.pop(channel, None)):
+        heartbeat_at, _ = TRAILER.unpack(self._table[-TRAILER.size :])
+        is_running = self._socket and time.monotonic() < heartbeat_at + _HEARTBEAT_TIMEOUT_S
+        if not (is_exit and is_running and not self._unsent and self._slots.pop(channel, None)):
             return False
         channel.abort()
         return True

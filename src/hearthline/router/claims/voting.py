@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import functools
 import math
-from collections.abc import Awaitable, Callable, Collection, Sequence
+from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 from typing import TypeVar
 
@@ -34,6 +34,8 @@ _FAILURE_MEMORY_S = 0.5
 _HEDGE_MARGIN = 2
 """The third voter is asked at least this many of its expected delays before the answer is due."""
 _LINK_CHECK_INTERVAL_S = 1.0
+_TIE_RETRY_DELAY_S = 0.05
+_TIE_TIMEOUT_S = 0.5
 
 
 @dataclass(frozen=True, slots=True)
@@ -154,6 +156,12 @@ class Voting:
         slack_s = due_at - self._runtime.get_time() - _HEDGE_MARGIN * max(delays_s.values())
         hedge_s = min(max(0.0, slack_s), HEDGE_DELAY_S)
         result = await self._collect_votes(election, proposal, votes, needed_metros, hedge_s)
+        timeout_at = self._runtime.get_time() + _TIE_TIMEOUT_S
+        # In a tie, the younger request is refused at once, and its votes then go to the older.
+        while not result and _is_oldest(claim, votes) and self._runtime.get_time() < timeout_at:
+            await asyncio.sleep(_TIE_RETRY_DELAY_S)
+            votes = {self._metro: slot.build_vote(claim)}
+            result = await self._collect_votes(election, proposal, votes)
         has_conflict = any(vote.claim != claim for vote in votes.values())
         label = "lost" if has_conflict else "undecided"
         self._metrics.key_elections.counts[
@@ -374,3 +382,9 @@ class Voting:
         except StoreUnavailableError:
             pass
         raise RequestError(failures.JOURNAL_UNAVAILABLE)
+
+
+def _is_oldest(claim: Claim, votes: Mapping[str, Vote]) -> bool:
+    """Return whether `votes` name other claims, and all of those are younger than `claim`."""
+    others = [vote.claim for vote in votes.values() if vote.claim and vote.claim != claim]
+    return bool(others) and all(claim.creation_order < each.creation_order for each in others)

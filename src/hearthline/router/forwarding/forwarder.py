@@ -23,6 +23,8 @@ from hearthline.router.rpc.methods import PeerReplyLostError, PeerUnavailableErr
 
 _ANSWER_TIMEOUT_S = TARGET_FIRST_TOKEN_S - 0.01
 """The time from an interactive request's arrival until another metro must have answered it."""
+_MIN_LINK_BYTES_PER_S = 50_000
+"""What a long link with some loss still carries."""
 _CONFIRMATION_TIMEOUT_S = 1.0
 """The timeout of a confirmation, from the request's arrival."""
 _MIN_CONFIRMATION_TIMEOUT_S = 0.5
@@ -34,6 +36,13 @@ _UNREADY_CODES = frozenset(
 
 class _MayBeRunningError(RequestError):
     """The owner got the submission, or may have, and then stopped answering."""
+
+
+def _compute_answer_timeout_s(submission: Submission) -> float:
+    """Allow for a large prompt's transfer, as far as its client's deadline does."""
+    deadline_s = (submission.deadline_ms or 0) / 1000
+    transfer_s = submission.byte_count / _MIN_LINK_BYTES_PER_S
+    return max(_ANSWER_TIMEOUT_S, min(deadline_s, transfer_s))
 
 
 class Forwarder:
@@ -84,6 +93,9 @@ class Forwarder:
             except RequestError as error:
                 is_reply_lost = isinstance(error, _MayBeRunningError)
                 refusals.append(Refusal(target, error.failure, is_reply_lost))
+                is_unavailable = error.failure.code == failures.JOURNAL_UNAVAILABLE.code
+                if submission.idempotency_key is not None and (is_reply_lost or is_unavailable):
+                    submission = replace(submission, may_have_started=True)
         failure = select_failure(metros, refusals)
         raise failures.create_client_error(failure, self._runtime.add_jitter)
 
@@ -126,7 +138,7 @@ class Forwarder:
             raise RequestError(failures.DRAINING)
         submission = replace(submission, is_drain_exempt=False)
         get_time = self._runtime.get_time
-        time_left_s = submission.received_at + _ANSWER_TIMEOUT_S - get_time()
+        time_left_s = submission.received_at + _compute_answer_timeout_s(submission) - get_time()
         call = ForwardedCall(self._runtime, self._metros, router)
         unavailability = failures.describe_unavailable_metro(router.metro)
         try:

@@ -159,7 +159,12 @@ def _select_target(
     # Only the metro that may have created a keyed request can find it without starting another.
     metros = [each.target.metro for each in refusals if each.is_reply_lost][:1] or ranked_metros
     model = submission.model if len(metros) > 1 else None
-    searched_metros = [m for m in refusing_metros if not fleet.lacks_model(m, submission.model)]
+    searched_metros = [
+        name
+        for name in refusing_metros
+        if last_refusals[name].failure.code not in _METRO_LIMIT_CODES
+        and not fleet.lacks_model(name, submission.model)
+    ]
     for metro in metros if len(searched_metros) < _MAX_METRO_COUNT else ():
         if metro not in refusing_metros and (
             target := fleet.select_target(metro, model, failed_routers)

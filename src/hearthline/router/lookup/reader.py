@@ -99,9 +99,12 @@ class RequestReader:
         key: KeyProof = NO_KEY,
         *,
         is_poll: bool = False,
+        is_continuation: bool = False,
     ) -> RequestInfo | Outcome:
         operation = Operation.POLL if is_poll else Operation.DESCRIBE
-        query = Query(operation, tenant, request_id, cursor, key=key)
+        query = Query(
+            operation, tenant, request_id, cursor, key=key, is_continuation=is_continuation
+        )
         answer = await self._resolver.resolve_query(query)
         if cursor and answer.outcome:
             if answer.outcome.failure:
@@ -257,7 +260,7 @@ def _redact_answer(answer: Answer) -> Answer:
     if not answer.outcome:
         return Answer(info, None)
     failure = failures.NEVER_ACKNOWLEDGED if was_refused(answer.outcome) else None
-    return Answer(info, Outcome(info, 1, None, 0.0, failure=failure))
+    return Answer(info, Outcome(info, 1, None, answer.outcome.finished_at, failure=failure))
 
 
 def _check_cursor(cursor: Cursor, outcome: Outcome) -> None:

@@ -91,6 +91,15 @@ class CacheReader:
             self.has_read.set()
             return self._confirm_state(state, started_at)
 
+    async def replace_copy(self, rebuilt: RegistryLog) -> None:
+        """Replace the copy and the cache, whose entries may be of another log than `rebuilt`."""
+        async with self._lock:
+            self._log.replace_copy(rebuilt.current, rebuilt.position)
+            self.snapshot_trust_hash = None
+            self._notifier.announce_new_copy()
+            await self._cache.write_snapshot(is_repair=True)
+        await self.read_cache()
+
     def has_read_log_since(self, time: float) -> bool:
         is_usable = self._has_published() and not self._log.position.is_disputed
         return is_usable and self._log.read_at >= time
@@ -133,11 +142,12 @@ class CacheReader:
 
     def _confirm_state(self, state: CacheState, read_at: float) -> bool:
         """Return whether a read of the head, which began at `read_at`, shows no newer entry."""
-        if self.state and state.revision >= self.state.revision:
-            self.state = state
         log, notifier, journal_state = self._log, self._notifier, self._journal_state
         if log.position.number < state.head.position.number:
             return False
+        # Not earlier, because the head drops a pending revocation once its entries have that.
+        if self.state and state.revision >= self.state.revision:
+            self.state = state
         if not self.has_read_log_in_cluster(state):
             silence_s = self._get_time() - max(self._cluster_seen_at, log.advanced_at)
             if not (silence_s > _STORE_WAIT_S and (notifier.is_enabled or state.is_trusted)):

@@ -4,22 +4,29 @@ import asyncio
 import contextlib
 import hashlib
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Container, Sequence
 
 from hearthline.jobs import JobRunner
 from hearthline.journal.sessions import SESSION_TIMEOUT_S, Membership, read_members
 from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableError
 from hearthline.registry.cache import RegistryCache
-from hearthline.registry.entries import Change
+from hearthline.registry.entries import (
+    Change,
+)
 from hearthline.registry.log import RegistryLog
 from hearthline.registry.mirror import LogMirror
 from hearthline.registry.publisher import RouterCredentials
-from hearthline.registry.segments import SEGMENT_LENGTH, write_segment
+from hearthline.registry.segments import (
+    SEGMENT_LENGTH,
+    write_segment,
+)
 from hearthline.registry.state import Registry, RegistryError
 from hearthline.router.registry.cache_reader import CacheReader
 from hearthline.router.registry.cache_writer import CacheWriter
 from hearthline.router.registry.changes import ChangedNames, ChangeNotifier
 from hearthline.router.registry.files import FilePublisher
+from hearthline.router.registry.repair import LogRepair
+from hearthline.router.registry.revocations import PendingRevocations
 from hearthline.router.rpc.methods import Method, PeerUnavailableError
 from hearthline.router.rpc.peers import Peers
 from hearthline.runtime import Runtime
@@ -53,7 +60,7 @@ class RegistryFollower:
         self.credentials = credentials
         self.files = FilePublisher(membership.journal_state.metro, log, credentials)
         self.mirror: LogMirror | None = None
-        """Set before `run`, if the router has a disk and the store is on another."""
+        """Set before `run`, if the router has a disk."""
         self._store = store
         self._objects = objects
         self._membership = membership
@@ -65,7 +72,11 @@ class RegistryFollower:
             cache, log, self._notifier, self.files.has_published, membership, runtime
         )
         self._writer = CacheWriter(cache, self._reader, self._compute_trust_hash, membership)
+        self.revocations = PendingRevocations(
+            store, cache, self._reader, log, credentials.key, membership, peers
+        )
         self._publication_error = ""
+        self.repair = LogRepair(log, objects, self._reader, credentials.key, runtime)
         log.observers.append(self._notifier.record_modifications)
         self.add_listener(self._merge_trust_lists)
         peers.register_handler(_CATCH_UP, self._answer_catch_up)
@@ -84,6 +95,16 @@ class RegistryFollower:
         return self._notifier.is_enabled
 
     @property
+    def is_current(self) -> bool:
+        """Whether the copy has every change that this metro can have confirmed."""
+        read_age_s = self._runtime.get_time() - self.log.read_at
+        return self._membership.is_registry_current or read_age_s < SESSION_TIMEOUT_S
+
+    @property
+    def pending_revocations(self) -> Container[str]:
+        return self.revocations.entries
+
+    @property
     def is_complete(self) -> bool:
         """Whether an entry that the copy lacks can be reported as unknown."""
         is_recent = self._runtime.get_time() - self.log.read_at < MAX_READ_AGE_S
@@ -94,7 +115,9 @@ class RegistryFollower:
         """Return why the copy cannot follow the log although the object store answers."""
         if self.log.position.is_disputed:
             return "an operator's entry was signed for another log"
-        return self.log.failure or self._publication_error
+        mirror_problem = self.mirror.problem if self.mirror else ""
+        lost_entry = self.repair.problem if self._membership.is_first_member else ""
+        return self.log.failure or lost_entry or self._publication_error or mirror_problem
 
     def add_listener(self, listener: Callable[[ChangedNames], None]) -> None:
         """Call `listener` after changes, and first when `is_loaded` becomes True."""
@@ -143,6 +166,8 @@ class RegistryFollower:
             group.create_task(self._writer.repeat_entry_writes(jobs, lambda: self.is_loaded))
             group.create_task(self._writer.repeat_snapshots(jobs))
             group.create_task(self._write_segments(jobs))
+            group.create_task(self.repair.check_entries(jobs))
+            group.create_task(self.revocations.relay_entries(jobs))
             if self.mirror:
                 group.create_task(self.mirror.run())
             group.create_task(self._rebuild_after_revocations())
@@ -161,6 +186,8 @@ class RegistryFollower:
 
     async def _follow_log(self) -> None:
         try:
+            if self.mirror and not self.files.has_published():
+                await self.mirror.restore_last_entries()
             await self.log.refresh()
             if await self.files.publish_files():
                 self._reader.needs_read.set()

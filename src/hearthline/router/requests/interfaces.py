@@ -75,6 +75,8 @@ class Submission(msgspec.Struct, frozen=True):
     """The time before `received_at` in which earlier turns were read. The deadline includes it."""
     names_conversation: bool = False
     """Whether a conversation must list the request, which is therefore held, also with a key."""
+    may_have_started: bool = False
+    """Whether this keyed call may have started a generation, so that another awaits the vote."""
 
     @property
     def policy(self) -> RequestPolicy:
@@ -185,6 +187,9 @@ class RequestService(Protocol):
     def authenticate(self, api_key: str, is_admin: bool = False) -> str:
         """Return the tenant of `api_key`, which must be an admin key exactly if `is_admin`."""
 
+    def authenticate_continuation(self, api_key: str) -> str:
+        """Act as `authenticate` for a stream that has begun, also after its key's revocation."""
+
     def prove_key(self, api_key: str) -> KeyProof:
         """Return the `key` for the calls of the client that has sent `api_key`."""
 
@@ -234,6 +239,7 @@ class RequestService(Protocol):
         key: KeyProof = NO_KEY,
         *,
         is_poll: bool = False,
+        is_continuation: bool = False,
     ) -> RequestInfo | Outcome:
         """Return at once the outcome if there is one, and check that `cursor` can be served.
 

@@ -55,6 +55,8 @@ _ADOPTION_LINK_TIMEOUT_S = 2.0
 
 A router that has just started or resumed may claim a request before the home redials.
 """
+_UNREAD_TIMEOUT_S = 600.0
+"""How long a blocking flex request waits for a previous owner that is only cut off."""
 _AVOIDANCE_TIMEOUT_S = 10.0
 """A search that avoids nodes starts again after this time, since the others may stay full."""
 _REJECTION_TIMEOUT_S = 0.5
@@ -82,6 +84,8 @@ class Phase(enum.IntEnum):
     """Committing the next attempt's number."""
     STOPPING = enum.auto()
     """Waiting for the previous attempt's node to stop it."""
+    UNREAD = enum.auto()
+    """Adopted from the flex queue, and its client may have lost its only way to the result."""
     WAITING = enum.auto()
     """Searching for the node of an accepted request."""
     ASSIGNING = enum.auto()
@@ -101,6 +105,7 @@ class RequestState:
         "held_offer",
         "is_adopted",
         "is_answered",
+        "is_grant_held",
         "is_granted",
         "is_link_missing",
         "link_timeout_at",
@@ -127,6 +132,7 @@ class RequestState:
         submitted_at: float = 0.0,
         *,
         needs_confirmation: bool = False,
+        is_grant_held: bool = False,
     ) -> None:
         """`revision` is 0 for a new request, whose `record` has no node."""
         self.phase = Phase.PLACING
@@ -138,6 +144,8 @@ class RequestState:
         self.submitted_at = submitted_at
         self.needs_reader = policy.needs_reader
         self.needs_confirmation = needs_confirmation
+        self.is_grant_held = is_grant_held
+        """Whether the first grant waits until the request has won its idempotency key."""
         self.may_grant_early: bool | None = None
         """Whether the grant may precede the commit. None until `KeyChecked`, except in a retry."""
         self.held_offer: events.Offered | None = None
@@ -227,6 +235,10 @@ def _resume_request(state: RequestState, event: events.Adopted, now: float) -> E
     state.reader_seen_at, state.retries = now, RetryHistory(state.record)
     state.needs_confirmation = state.policy.is_keyed  # A client that has its ID shows that it won.
     if state.record.node_id is None:
+        is_unread = state.needs_reader and not state.policy.is_id_disclosed
+        if state.policy.is_flex and is_unread and state.record.attempt == 1:
+            state.phase, state.reader_seen_at = Phase.UNREAD, now + _UNREAD_TIMEOUT_S
+            return ()
         if state.policy.is_flex:  # No node tells a previous owner, where its client may still wait.
             state.needs_reader = False
         return _stop_previous_attempt(state, now)
@@ -235,6 +247,11 @@ def _resume_request(state: RequestState, event: events.Adopted, now: float) -> E
         now + _ADOPTION_LINK_TIMEOUT_S,
     )
     return [events.SendAdopt(), *_run_attempt(state, now)]
+
+
+def _queue_for_client(state: RequestState, event: events.ClientSeen, now: float) -> Effects:
+    _record_client(state, event, now)
+    return _wait_for_node(state, now)
 
 
 def _wait_for_link(state: RequestState, event: events.LinkMissing, now: float) -> Effects:
@@ -254,7 +271,7 @@ def _accept_offer(state: RequestState, offer: events.Offered, now: float) -> Eff
         state.held_offer = offer
         return ()
     send_by, commit_due_at = offer.send_by, max(offer.send_by, offer.refuse_at)
-    if is_commit_first and (now > send_by or not state.may_grant_early):
+    if is_commit_first and (now > send_by or state.is_grant_held or not state.may_grant_early):
         state.may_grant_early, send_by = False, commit_due_at
     if now > send_by:
         return _withdraw_request(state, failures.ROUTER_STALLED)
@@ -307,7 +324,7 @@ def _accept_grant(state: RequestState, now: float) -> Effects:
 
 def _finish_creation(state: RequestState, commit: events.Committed, now: float) -> Effects:
     state.revision = commit.revision
-    if state.is_granted or state.failure or not state.record.node_id:
+    if state.is_granted or state.is_grant_held or state.failure or not state.record.node_id:
         return _acknowledge_request(state, now)
     state.is_granted = True
     if state.is_answered:
@@ -447,9 +464,13 @@ def _apply_key_decision(state: RequestState, decision: events.KeyDecided, now: f
 
 def _run_attempt(state: RequestState, now: float) -> Effects:
     if not state.record.node_id:
+        state.is_grant_held = False
         return _wait_for_node(state, now)
     state.phase, state.timeout_at = Phase.RUNNING, math.inf
     relay = [events.StartRelay()] if state.policy.is_relayed else []
+    if state.is_grant_held:
+        state.is_grant_held, state.is_granted = False, True
+        return [events.SendGrant(has_deadline=False), *relay]
     if result := state.early_result:
         state.early_result = None
         effects = state.handle_event(result, now)
@@ -608,7 +629,7 @@ def _record_client(state: RequestState, event: events.ClientSeen, now: float) ->
 def _check_timeouts(state: RequestState, tick: events.Tick, now: float) -> Effects:
     """Finalize a request that has expired, has lost its reader or was never confirmed."""
     record, time_left_s = state.record, state.expires_at_journal_s - tick.journal_time_s
-    if tick.may_have_reader:
+    if tick.may_have_reader and state.phase is not Phase.UNREAD:
         state.reader_seen_at = now
     if time_left_s < 0:
         return _finalize_request(
@@ -749,6 +770,7 @@ TRANSITIONS: dict[Phase, _Row] = {
     Phase.TRANSFERRING: {**_BETWEEN_WRITES, events.TransferDeclined: _continue_without_node},
     Phase.ABANDONING: {**_DURING_WRITE, events.Committed: _finish_abandonment},
     Phase.STOPPING: {**_BETWEEN_WRITES, events.AttemptStopped: _finish_stop},
+    Phase.UNREAD: {**_BETWEEN_WRITES, events.ClientSeen: _queue_for_client},
     Phase.WAITING: {
         **_BETWEEN_WRITES,
         events.Offered: _assign_node,

@@ -119,6 +119,7 @@ class RequestTable:
             policy,
             submission.received_at,
             needs_confirmation=submission.needs_confirmation,
+            is_grant_held=bool(creation) and submission.may_have_started,
         )
         if submission.is_retry:  # Its first attempt may still be committing.
             state.may_grant_early = False

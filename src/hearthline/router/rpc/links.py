@@ -107,6 +107,19 @@ class _PendingCall:
     is_urgent: bool
 
 
+class _PartialInput:
+    """Detects the bytes of a large message, which can take longer than a link's timeout."""
+
+    def __init__(self, link: Link) -> None:
+        self._link = link
+        self._byte_count = link.received_byte_count
+
+    def has_grown(self) -> bool:
+        """Return whether bytes have arrived since the previous call."""
+        earlier_count, self._byte_count = self._byte_count, self._link.received_byte_count
+        return self._byte_count != earlier_count
+
+
 class CallerLink:
     """The dialling end of a link: it matches replies to calls, and detects a silent callee."""
 
@@ -117,6 +130,7 @@ class CallerLink:
         self.unsent_counters: Counters | None = None
         self._calls: dict[int, _PendingCall] = {}
         self._record_failure = record_failure
+        self._input = _PartialInput(link)
         self._last_handle = 0
         self._silent_tick_count = 0
         self.idle_tick_count = 0
@@ -153,6 +167,8 @@ class CallerLink:
 
     def handle_tick(self) -> None:
         self._unsent_tick_count += 1
+        if self._input.has_grown():
+            self._silent_tick_count = 0
         counters, self.unsent_counters = self.unsent_counters, None
         self.idle_tick_count = 0 if self._calls or counters else self.idle_tick_count + 1
         is_waiting = not (self.idle_tick_count and self.has_answered.is_set())
@@ -220,9 +236,13 @@ class CalleeLink:
         self._handlers = handlers
         self._tasks: dict[int, asyncio.Task[None]] = {}
         self._receipts: dict[int, asyncio.Future[None]] = {}
+        self._input = _PartialInput(link)
         self._silent_tick_count = 0
 
     def handle_tick(self) -> None:
+        if self._input.has_grown() and self._silent_tick_count:
+            self._silent_tick_count = 0
+            self.link.send(PeerPong())  # The caller's pings wait behind its message.
         self._silent_tick_count += 1
         if self._silent_tick_count > _CALLEE_TIMEOUT_TICK_COUNT:
             self.link.close("the peer is silent")

@@ -86,6 +86,7 @@ class LocalSubmitter:
                 if replaced_ids:  # Otherwise each retry would spend its deadline in the same way.
                     self.repeats.start_withdrawal(submission, replaced_ids)
                 raise self.repeats.create_refusal(self._delay_retry(result), submission.tenant)
+            submission = replace(submission, may_have_started=True)
             if result.claim:
                 handle_repeat()
                 if repeat := await self.repeats.open_repeat(submission, result):

@@ -132,7 +132,7 @@ class Repeats:
     async def open_repeat(self, submission: Submission, vote: Vote) -> LocalHandle | None:
         """Return a handle of the request that has won, or None if the key is free again.
 
-        That needs an outcome which no client has seen, or a request that is gone after its
+        That needs an outcome which no client has seen, or a request that has ended and is past its
         retention. One that is gone earlier was deleted or lost, and must not run again.
         """
         claim, tenant = vote.claim, submission.tenant
@@ -160,8 +160,11 @@ class Repeats:
             if not is_same_body and failure.status == HTTPStatus.GONE:
                 failure = failures.KEY_REUSED
             raise self.create_refusal(failure, tenant) from None
-        if isinstance(state, Outcome) and was_refused(state):
-            return None
+        if isinstance(state, Outcome):
+            # A stored response outlasts its key. The wall clock can only lengthen the key's life.
+            is_old = self._runtime.get_wall_time() > state.finished_at + claim.retention_s
+            if was_refused(state) or (vote.is_past_retention and is_old):
+                return None
         info = get_info(state)
         # The request's own metro has the last word, because another may have forged the claim.
         if not is_same_body or info.idempotency_hash not in (b"", _get_key(submission).key_hash):

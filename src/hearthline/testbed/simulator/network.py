@@ -160,6 +160,8 @@ class SimulatedLink:
 
     unsent_byte_count = 0
     """A `Channel` has no write buffer."""
+    received_byte_count = 0
+    """A `Channel` delivers only whole messages."""
     remote: "SimulatedLink"
     _handler: LinkHandler
 

@@ -146,6 +146,7 @@ class BatchEndpoints:
                     await batches.bulk_pacer.wait_for_slice()
                     await writer.write_data(form.feed_data(data[offset : offset + _SLICE_BYTES]))
             fields = validate_fields(form.finish_fields(), _UploadFields, strict=False)
+            authenticate(self._requests, request)
             return await writer.commit_file(fields.file, fields.retention_s)
 
     async def _retrieve_file(self, request: Request) -> Response:

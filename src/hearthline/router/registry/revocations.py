@@ -1,0 +1,116 @@
+"""Revocations of API keys that a metro enforces from its journal, until the log has them."""
+
+import asyncio
+import contextlib
+from collections.abc import Mapping
+
+from hearthline.jobs import JobRunner, process_items
+from hearthline.journal.sessions import SESSION_TIMEOUT_S, Membership, read_members
+from hearthline.objects.interface import ObjectStoreUnavailableError
+from hearthline.registry.cache import RegistryCache
+from hearthline.registry.changes import RevokeKey
+from hearthline.registry.entries import RelayRevocations, SigningKey, verify_entry
+from hearthline.registry.log import RegistryLog
+from hearthline.registry.state import RegistryError
+from hearthline.router.registry.cache_reader import CacheReader
+from hearthline.router.rpc.methods import Method, PeerUnavailableError
+from hearthline.router.rpc.peers import Peers
+from hearthline.store.interface import Store, StoreUnavailableError
+
+MAX_PENDING_COUNT = 256
+"""Each heartbeat reads them."""
+
+_RELAY_INTERVAL_S = 1.0
+_CHECK_REVOCATION = Method[str, bool]("check_revocation", str, bool)
+"""Makes a router read the cache, and returns whether it then refuses the key with this hash."""
+
+
+class PendingRevocations:
+    """They are not applied to the registry, whose content depends only on the log."""
+
+    def __init__(
+        self,
+        store: Store,
+        cache: RegistryCache,
+        reader: CacheReader,
+        log: RegistryLog,
+        key: SigningKey,
+        membership: Membership,
+        peers: Peers,
+    ) -> None:
+        self._store = store
+        self._cache = cache
+        self._reader = reader
+        self._log = log
+        self._membership = membership
+        self._peers = peers
+        self._key = key
+        peers.register_handler(_CHECK_REVOCATION, self._check_revocation)
+
+    @property
+    def entries(self) -> Mapping[str, bytes]:
+        """The signed entries, by key hash."""
+        return self._reader.state.head.pending_revocations if self._reader.state else {}
+
+    async def revoke_key(self, data: bytes) -> None:
+        """Return once every router of this metro refuses the key that the entry `data` revokes.
+
+        Raises `RegistryError` or `StoreUnavailableError`.
+        """
+        entry, author = verify_entry(data, self._log.current)
+        changes = entry.decode_changes()
+        if len(changes) != 1 or not isinstance(change := changes[0], RevokeKey):
+            raise RegistryError("the entry must have one change, a `RevokeKey`")
+        change.check_author(author)
+        key_hash, state = change.find_key_hash(self._log.current), await self._cache.read_state()
+        while key_hash not in (pending := state.head.pending_revocations):
+            if len(pending) >= MAX_PENDING_COUNT:
+                raise RegistryError(f"{len(pending)} revocations already wait for the object store")
+            state = await self._cache.write_revocations(state, pending | {key_hash: data})
+        if not await self._ask_routers(key_hash):
+            # A router that does not answer stops serving once its last heartbeat is that old.
+            await asyncio.sleep(SESSION_TIMEOUT_S + 1)
+            if not await self._ask_routers(key_hash):
+                raise StoreUnavailableError("a router that has a session does not confirm it")
+
+    async def relay_entries(self, jobs: JobRunner) -> None:
+        """Append the entries to the log, and then remove them from the cache, until cancelled."""
+
+        async def run_pass() -> None:
+            await process_items([*self.entries], self._relay_entry, concurrency=1)
+            await self._remove_cached_entries()
+
+        await jobs.run_job(
+            "pending_revocations",
+            run_pass,
+            _RELAY_INTERVAL_S,
+            is_assigned=lambda: self.entries and self._membership.is_first_member,
+        )
+
+    async def _relay_entry(self, key_hash: str) -> None:
+        """An entry that the log refuses, as after its signer's revocation, stays enforced here."""
+        if key_hash not in self._log.current.revoked_keys and (data := self.entries.get(key_hash)):
+            await self._log.append_changes(self._key, lambda _: [RelayRevocations(data)])
+
+    async def _remove_cached_entries(self) -> None:
+        state, log = await self._cache.read_state(), self._log
+        pending = state.head.pending_revocations
+        remaining = {h: data for h, data in pending.items() if h not in log.current.revoked_keys}
+        if remaining != pending and state.head.position == log.position:
+            await self._cache.write_revocations(state, remaining)
+
+    async def _ask_routers(self, key_hash: str) -> bool:
+        async def ask_router(address: str) -> bool:
+            with contextlib.suppress(PeerUnavailableError):
+                return await self._peers.call(address, _CHECK_REVOCATION, key_hash)
+            return False
+
+        members = await read_members(self._store)
+        members.pop(self._membership.session_id or "", None)
+        calls = (ask_router(each.link_address) for each in members.values())
+        return all(await asyncio.gather(self._check_revocation(key_hash), *calls))
+
+    async def _check_revocation(self, key_hash: str) -> bool:
+        with contextlib.suppress(StoreUnavailableError, ObjectStoreUnavailableError):
+            await self._reader.read_cache()
+        return key_hash in self.entries or key_hash in self._log.current.revoked_keys
