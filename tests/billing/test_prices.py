@@ -26,7 +26,7 @@ def test_first_record_and_adjustment_add_up_to_the_cost_of_their_tokens(seed):
     bill = Bill(build_summary(rng.randrange(50, 999), 100, rng.randrange(50)), 1000.0)
     for time_s in (0.0, 40.0, 80.0, 1000.0):
         if bill:
-            bill, record = advance_bill(bill, Delivery({1: rng.randrange(1, 120)}), time_s)
+            bill, record, _ = advance_bill(bill, Delivery({1: rng.randrange(1, 120)}), time_s)
             records += filter(None, [record])
     prompt, cached, output, cost = (
         sum(getattr(each, name) for each in records)

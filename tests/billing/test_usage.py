@@ -52,10 +52,10 @@ def run_bill(summary, timed_deliveries):
     bill, records = Bill(summary, CLOSES_S), []
     for time_s, delivery in [(0.0, Delivery()), *timed_deliveries, (math.inf, Delivery())]:
         while bill and bill.due_journal_s < time_s:
-            bill, record = advance_bill(bill, Delivery(), bill.due_journal_s)
+            bill, record, _ = advance_bill(bill, Delivery(), bill.due_journal_s)
             records.append(record)
         if bill:
-            bill, record = advance_bill(bill, delivery, time_s)
+            bill, record, _ = advance_bill(bill, delivery, time_s)
             records.append(record)
     assert bill is None
     return [record for record in records if record]
@@ -69,7 +69,7 @@ def test_pay_is_the_lower_of_the_bill_and_the_work():
         records, payments = [], []
         for time_s in (*sorted(rng.sample([0, 29, 31, 70, 3000], rng.randrange(5))), CLOSES_S):
             if bill:
-                next_bill, record = advance_bill(bill, draw_delivery(rng), time_s)
+                next_bill, record, _ = advance_bill(bill, draw_delivery(rng), time_s)
                 records.append(record)
                 payments += filter(None, [record and compute_payment(bill, record)])
                 bill = next_bill

@@ -51,7 +51,7 @@ def test_records_sum_to_the_furthest_delivery(status, storage):
         delivery = Delivery({} if new_count is None else {1: new_count})
         for each, time_s in (Delivery(), 0), (delivery, 60), (Delivery(), RETENTION_S):
             if bill:
-                bill, record = advance_bill(bill, each, time_s)
+                bill, record, _ = advance_bill(bill, each, time_s)
                 records += filter(None, [record])
 
         counts = [each for each in (old_count, new_count) if each is not None]

@@ -3,6 +3,7 @@
 import asyncio
 import enum
 
+from hearthline.archive.closed_bills import ClosedBills
 from hearthline.archive.index import Index, IndexCache
 from hearthline.archive.log import Log
 from hearthline.archive.markers import has_marker
@@ -30,6 +31,7 @@ class Archive:
         self.log = Log(objects, name)
         self.index = Index(objects, name)
         self.segments = Segments(objects, name)
+        self.closed_bills = ClosedBills(objects, name)
 
     async def read_outcome(
         self, request_id: str, time_s: float, cache: IndexCache

@@ -8,6 +8,8 @@ import msgspec
 from hearthline.archive.concurrency import map_concurrently
 from hearthline.archive.encoding import decode_object, encode_object
 from hearthline.archive.segments import Segment
+from hearthline.billing.bills import Bill, Payment
+from hearthline.billing.spend import SpendChange
 from hearthline.billing.usage import UsageRecord
 from hearthline.objects.interface import ObjectInfo, ObjectStore, ObjectStoreUnavailableError
 
@@ -43,6 +45,11 @@ class LogEntry(msgspec.Struct, frozen=True, omit_defaults=True):
     """Opaque to the archive: what the entry changes in the journal."""
     keys: dict[str, KeyEvidence] = {}
     """The evidence of each new outcome that has an idempotency key, by request ID."""
+    payments: list[Payment] = []
+    """The homes' pay for `usage`."""
+    spend_changes: list[SpendChange] = []
+    closed_bills: dict[str, Bill] = {}
+    """The versions for `ClosedBills`, which are created before the next entry is, by request ID."""
 
 
 class Log:

@@ -13,6 +13,7 @@ from hearthline.archive.concurrency import MAX_CONCURRENT_CALLS, map_concurrentl
 from hearthline.archive.months import get_month
 from hearthline.archive.tenant_rows import TenantRows, decode_chunk, read_chunks
 from hearthline.archive.totals import DAILY, LogRange, Totals
+from hearthline.archive.unbilled_costs import UnbilledCosts
 from hearthline.billing.buckets import (
     MINUTE_S,
     Counts,
@@ -20,8 +21,8 @@ from hearthline.billing.buckets import (
     Row,
     UsageQuery,
     add_results,
-    get_project_scope,
 )
+from hearthline.billing.spend import MetroCosts, list_scopes
 from hearthline.billing.totals import HOUR_S, TotalsRow
 from hearthline.billing.usage import UsageRecord
 
@@ -41,6 +42,7 @@ class UsageMeter:
 
     def __init__(self, archive: Archive, get_wall_time: Callable[[], float]) -> None:
         self.archive = archive
+        self.unbilled_costs = UnbilledCosts()
         self._totals = Totals(archive)
         self._get_wall_time = get_wall_time
         self._ranges: list[LogRange] = []
@@ -60,6 +62,9 @@ class UsageMeter:
         tenant, _, scope = name.partition("/")
         return self._costs.get((month, tenant), {}).get(scope, 0)
 
+    def get_spend(self, name: str, month: int, period: int) -> MetroCosts:
+        return self.unbilled_costs.get_costs(name, self.get_cost(month, name), period)
+
     async def refresh(self) -> None:
         """Read the log's new usage.
 
@@ -71,6 +76,7 @@ class UsageMeter:
         elif abs(now - listed_at) > _RANGE_CHECK_INTERVAL_S:
             await self._take_new_ranges()
             self._ranges_listed_at = now
+            self.unbilled_costs.remove_expired_costs(now)
             if get_month(now) != get_month(listed_at):
                 for key in [each for each in self._costs if each[0] < get_month(now) - 1]:
                     del self._costs[key]
@@ -110,9 +116,15 @@ class UsageMeter:
         merged_ranges = await self._totals.list_all_ranges(0, DAILY)
         ranges = await self._totals.list_all_ranges(0)
         self._costs.clear()
+        self.unbilled_costs = UnbilledCosts()
         hours = range(int(now // HOUR_S) - 31 * 24, 1 << 40)
         for log_range in _select_ranges(ranges, merged_ranges, hours, lambda _: True):
-            for hour, rows in (await self._totals.read_totals(log_range)).rows_by_hour.items():
+            totals = await self._totals.read_totals(log_range)
+            for open_cost in totals.open_costs:
+                if open_cost.end_hour * HOUR_S > now:
+                    self.unbilled_costs.add_open_cost(open_cost)
+                    await self._pause(1)
+            for hour, rows in totals.rows_by_hour.items():
                 if (month := get_month(hour * HOUR_S)) >= get_month(now):
                     for row in rows:
                         self._add_cost(month, row)
@@ -144,6 +156,8 @@ class UsageMeter:
                     self._tail.add_record(record)
                     if record.cost_nano_usd:
                         self._add_cost(get_month(record.finished_at), record)
+                for change in entry.spend_changes if entry else ():
+                    self.unbilled_costs.add_change(change)
                 self._next_number = number + 1
                 await self._pause(len(entry.usage) if entry else 0)
             if len(numbers) < MAX_CONCURRENT_CALLS:
@@ -152,7 +166,7 @@ class UsageMeter:
     def _add_cost(self, month: int, row: TotalsRow | UsageRecord) -> None:
         if row.tenant and row.cost_nano_usd:
             costs = self._costs[month, row.tenant]
-            for scope in {"", get_project_scope(row.project_id), row.key_id}:
+            for scope in list_scopes(row.key_id, row.project_id):
                 costs[scope] = costs.get(scope, 0) + row.cost_nano_usd
 
     async def _pause(self, row_count: int) -> None:

@@ -22,6 +22,7 @@ from hearthline.archive.encoding import DamagedObjectError, decode_object, encod
 from hearthline.archive.log import LogEntry
 from hearthline.archive.parquet import ParquetWriter
 from hearthline.archive.tenant_rows import TenantRows
+from hearthline.billing.spend import OpenCost, sum_open_costs
 from hearthline.billing.totals import HOUR_S, TotalsPage, TotalsRow, UsageTotals
 from hearthline.billing.usage import UsageRecord
 from hearthline.objects.interface import MAX_LIST_COUNT
@@ -44,6 +45,8 @@ class RangeTotals(msgspec.Struct, frozen=True):
     Daily totals have each day's rows under its first hour, but none before the range's first.
     """
     damaged_entry_count: int
+    open_costs: list[OpenCost] = []
+    """The sums of the entries' `spend_changes`."""
 
 
 class LogRange(NamedTuple):
@@ -190,11 +193,14 @@ class Totals:
         """
         totals_by_hour = collections.defaultdict[int, UsageTotals](UsageTotals)
         writer, entry_hours, damaged_count = ParquetWriter(self._name), set(), 0
-        tenant_rows = TenantRows()
+        tenant_rows, open_costs = TenantRows(), list[OpenCost]()
         async for number, entry in self._iterate_entries(start_number, end_number):
             if entry:
                 entry_hours.add(int(entry.written_at // HOUR_S))
                 writer.add_records(entry.usage)
+                open_costs += (
+                    e.open_cost for e in entry.spend_changes if e.open_cost.cost_nano_usd
+                )
                 for record in entry.usage:
                     totals_by_hour[_get_hour(record)].add_record(record)
                     tenant_rows.add_record(record)
@@ -204,11 +210,12 @@ class Totals:
                 await self._create_file(writer, number + 1)
                 writer = ParquetWriter(self._name)
         # A damaged entry may have had records of any hour near the range's own.
-        hours = [*totals_by_hour, *(entry_hours if damaged_count else ())] or [0]
+        hours = [*totals_by_hour, *(entry_hours if damaged_count or open_costs else ())] or [0]
         log_range = LogRange(start_number, end_number, min(hours), max(hours) + 1)
         rows_by_hour = {hour: each.list_rows() for hour, each in totals_by_hour.items()}
         await self._create_tenant_rows(log_range, tenant_rows)
-        await self.create_totals(log_range, RangeTotals(rows_by_hour, damaged_count))
+        totals = RangeTotals(rows_by_hour, damaged_count, sum_open_costs(open_costs))
+        await self.create_totals(log_range, totals)
 
     async def _merge_ranges(self) -> None:
         """Merge each `MERGED_RANGE_COUNT` consecutive ranges into one.
@@ -230,8 +237,10 @@ class Totals:
     async def _create_daily_totals(self, ranges: list[LogRange]) -> None:
         totals_by_hour, damaged_count = collections.defaultdict[int, UsageTotals](UsageTotals), 0
         start_hour, tenant_rows = min(each.start_hour for each in ranges), TenantRows()
+        open_costs: list[OpenCost] = []
         for log_range in ranges:
             range_totals = await self.read_totals(log_range)
+            open_costs = sum_open_costs([*open_costs, *range_totals.open_costs])
             damaged_count += range_totals.damaged_entry_count
             for hour, rows in range_totals.rows_by_hour.items():
                 for row in rows:
@@ -242,7 +251,7 @@ class Totals:
         merged = LogRange(*numbers, start_hour, max(each.end_hour for each in ranges), DAILY)
         rows_by_hour = {hour: each.list_rows() for hour, each in totals_by_hour.items()}
         await self._create_tenant_rows(merged, tenant_rows)
-        await self.create_totals(merged, RangeTotals(rows_by_hour, damaged_count))
+        await self.create_totals(merged, RangeTotals(rows_by_hour, damaged_count, open_costs))
 
     async def read_totals(self, log_range: LogRange) -> RangeTotals:
         stored = await self._objects.get_object(path := self._get_totals_path(log_range))

@@ -1,7 +1,7 @@
-"""When a request's usage is written: one first record, and at most one adjustment.
+"""When a request's usage is written: one first record, and adjustments for later deliveries.
 
-A bill is open from its outcome's commit until no delivery can raise it, or until its timeout.
-All times are journal times.
+A bill is open from its outcome's commit until no delivery can raise it, or until its timeout. If
+its text outlasts the timeout, the archive keeps the closed bill, and a delivery still raises it.
 """
 
 import math
@@ -10,6 +10,8 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
+from hearthline.billing.spend import OpenCost, SpendChange
+from hearthline.billing.totals import HOUR_S
 from hearthline.billing.usage import (
     NEVER_FETCHED_STATUS,
     Delivery,
@@ -26,12 +28,16 @@ RESUME_HOLD_S = 30.0
 class Bill(msgspec.Struct, frozen=True, omit_defaults=True):
     summary: OutcomeSummary
     closes_journal_s: float
-    """A later delivery is free."""
+    """When the bill leaves the journal."""
     delivery: Delivery = Delivery()
     first_record: UsageRecord | None = None
-    """None until it is written."""
+    """None until it is written. In a closed bill, it includes the adjustments."""
     hold_ends_journal_s: float | None = None
     """When a partial first record is written. None while there is nothing to write."""
+    payable_s: float = 0.0
+    """The time after the outcome for which its text can be delivered."""
+    outlasts_journal: bool = False
+    """Whether `payable_s` ends after `closes_journal_s`. Otherwise a later delivery is free."""
 
     @property
     def due_journal_s(self) -> float:
@@ -44,6 +50,8 @@ class BillStep(NamedTuple):
     bill: Bill | None
     """None once it is closed."""
     record: UsageRecord | None = None
+    closed_bill: Bill | None = None
+    """The new state for the archive, if the bill is closed and `outlasts_journal`."""
 
 
 class Payment(msgspec.Struct, frozen=True, array_like=True):
@@ -55,20 +63,47 @@ class Payment(msgspec.Struct, frozen=True, array_like=True):
     work: PayableWork
 
 
-def advance_bill(bill: Bill, delivery: Delivery, time_s: float) -> BillStep:
-    """Add `delivery` to `bill`, and return the record that is due at `time_s`."""
+def advance_bill(
+    bill: Bill, delivery: Delivery, time_s: float, *, is_archived: bool = False
+) -> BillStep:
+    """Add `delivery` to `bill`, and return the record that is due at the journal time `time_s`.
+
+    `is_archived` is for an earlier step's `closed_bill`.
+    """
     summary, bill = bill.summary, replace(bill, delivery=bill.delivery.merge(delivery))
     usage = compute_usage(summary, bill.delivery)
     is_paid = usage is not None and usage.completion_tokens >= summary.max_tokens
-    is_closed = is_paid or time_s >= bill.closes_journal_s
+    if is_paid or is_archived or time_s >= bill.closes_journal_s:
+        build_record = _build_adjustment if bill.first_record else _build_first_record
+        record = build_record(bill, usage)
+        if record if is_archived else bill.outlasts_journal and not is_paid:
+            billed = usage or bill.first_record or record
+            return BillStep(None, record, replace(bill, first_record=billed))
+        return BillStep(None, record)
     if bill.first_record:
-        return BillStep(None, _build_adjustment(bill, usage)) if is_closed else BillStep(bill)
-    if is_closed or time_s >= bill.due_journal_s:
+        return BillStep(bill)
+    if time_s >= bill.due_journal_s:
         record = _build_first_record(bill, usage)
-        return BillStep(None if is_closed else replace(bill, first_record=record), record)
+        return BillStep(replace(bill, first_record=record), record)
     if bill.hold_ends_journal_s is None and (usage or not summary.is_completion):
         bill = replace(bill, hold_ends_journal_s=time_s + RESUME_HOLD_S)
     return BillStep(bill)
+
+
+def compute_spend_change(bill: Bill, step: BillStep, *, is_new: bool) -> SpendChange | None:
+    """Return what `step`, the result of `advance_bill` for `bill`, changes for spend limits."""
+    summary, total = bill.summary, bill.summary.total
+    if not summary.reserved_period or not (is_new or step.record or not step.bill):
+        return None
+    open_cost = _compute_open_cost(step.bill or step.closed_bill)
+    open_cost -= 0 if is_new else _compute_open_cost(bill)
+    end_hour = math.ceil((total.finished_at + bill.payable_s) / HOUR_S)
+    return SpendChange(
+        total.request_id,
+        summary.reserved_period,
+        step.record.cost_nano_usd if step.record else 0,
+        OpenCost(total.tenant, total.key_id, total.project_id, end_hour, open_cost),
+    )
 
 
 def compute_payment(bill: Bill, record: UsageRecord) -> Payment | None:
@@ -89,6 +124,13 @@ def compute_payment(bill: Bill, record: UsageRecord) -> Payment | None:
         return None
     work = PayableWork(work.metro, work.gpu_index, prompt_tokens, completion_tokens)
     return Payment(record.node_id, record.model, record.finished_at, work)
+
+
+def _compute_open_cost(bill: Bill | None) -> int:
+    if not bill:
+        return 0
+    billed_cost = bill.first_record.cost_nano_usd if bill.first_record else 0
+    return max(0, bill.summary.compute_max_cost() - billed_cost)
 
 
 def _build_first_record(bill: Bill, usage: UsageRecord | None) -> UsageRecord:

@@ -18,6 +18,10 @@ class Rates(msgspec.Struct, frozen=True, array_like=True, gc=False):
     cached_input: int
     output: int
 
+    @property
+    def is_free(self) -> bool:
+        return not (self.input or self.output)
+
     def compute_cost(self, prompt_tokens: int, cached_tokens: int, completion_tokens: int) -> int:
         """Return nano-USD, rounded down. `cached_tokens` is a part of `prompt_tokens`."""
         cached_tokens = min(cached_tokens, prompt_tokens)

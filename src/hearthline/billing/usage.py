@@ -98,10 +98,19 @@ class OutcomeSummary(msgspec.Struct, frozen=True, omit_defaults=True):
     """None for a model without a price. `total` has no cost: `compute_usage` adds it."""
     work: PayableWork | None = None
     """None if no home is paid."""
+    reserved_period: int = 0
+    """`Reservation.period`, or 0 for a request without a spend limit."""
 
     @property
     def is_completion(self) -> bool:
         return self.total.status == COMPLETED_STATUS
+
+    def compute_max_cost(self) -> int:
+        """Return the cost in nano-USD of delivering all of `total`."""
+        total, rates = self.total, self.rates
+        token_count = min(total.completion_tokens, self.max_tokens)
+        counts = total.prompt_tokens, total.cached_tokens, token_count
+        return rates.compute_cost(*counts) if rates else 0
 
 
 class Delivery(msgspec.Struct, frozen=True, omit_defaults=True):

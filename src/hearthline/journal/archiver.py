@@ -33,6 +33,7 @@ from hearthline.journal.queue import (
     Put,
     QueuedRequest,
     QueuePage,
+    add_closed_bills,
     list_update_writes,
     plan_bill_update,
     read_queue_pages,
@@ -58,6 +59,8 @@ _MAX_INDEXED_ENTRIES = 32
 _COMPACTION_S = 180.0
 """A deleted key has left etcd's index by then."""
 _IDLE_INTERVAL_S = 5.0
+_MIN_OPEN_BILL_S = 240.0
+"""The shortest retention that a tenant can have, less a margin for clock skew."""
 _ALL_REVISIONS = 1 << 62
 
 
@@ -227,6 +230,7 @@ class _Pass:
         if self._number < end_number:
             tail = await log.read_entry(end_number - 1)
             await self._upload_segments(tail.segments)
+            await self._archive.closed_bills.create_versions(tail.closed_bills, end_number - 1)
             await self._save_position(
                 next_number=end_number,
                 indexed_number=tail.indexed_number,
@@ -278,6 +282,9 @@ class _Pass:
     async def _plan_entry(self, page: QueuePage) -> LogEntry:
         requests = await read_queued_requests(self, page, self._retention.outcome_s)
         discarded_ids = await self._find_settled_ids(requests)
+        min_open_s = min(self._retention.outcome_s, _MIN_OPEN_BILL_S)
+        max_created_at = self._runtime.get_wall_time() - min_open_s
+        await add_closed_bills(self._archive.closed_bills, page, requests, max_created_at)
         plan, time_s = plan_bill_update(page, requests, discarded_ids), self._archive_time_s
         await map_concurrently(
             functools.partial(repeat_erasure, self._archive.objects),
@@ -306,6 +313,8 @@ class _Pass:
             segments=plan_segments(layout, self._number),
             journal_update=encode_object(update),
             keys={name: each.key for name, each in plan.new_outcomes.items() if each.key},
+            spend_changes=plan.spend_changes,
+            closed_bills=plan.closed_bills,
         )
 
     async def _find_settled_ids(self, requests: Mapping[str, QueuedRequest]) -> list[str]:
@@ -356,6 +365,7 @@ class _Pass:
             return
         if should_upload:
             await self._upload_segments(entry.segments)
+        await self._archive.closed_bills.create_versions(entry.closed_bills, number)
         if entry.cluster_id != cluster_id or self._position.stale_revision == _ALL_REVISIONS:
             # The entry changes other bills than this recovered journal has.
             await self._save_position(next_number=number + 1, stale_revision=_ALL_REVISIONS)

@@ -247,7 +247,11 @@ class OutcomeStore:
             open_s = min(open_s, UNDELIVERED_RETENTION_S)
         if info.batch_id and not outcome.failure:
             open_s = MAX_OPEN_BILL_S  # Its receipt waits for the object store.
-        bill = Bill(summary, time_s + _MAX_TIME_LAG_S + open_s)
+        payable_s = open_s
+        if not outcome.failure:  # A slow reader can still be receiving the text after its expiry.
+            payable_s = max(open_s, UNDELIVERED_RETENTION_S, retention_s if info.is_stored else 0)
+        closes_s = time_s + _MAX_TIME_LAG_S + open_s
+        bill = Bill(summary, closes_s, payable_s=payable_s, outlasts_journal=payable_s > open_s)
         if outcome.conversation_state:
             outcome = replace(outcome, retention_s=int(retention_s))
         puts = encode_outcome(outcome, bill, retention_s + MAX_STEP_S, time_s)

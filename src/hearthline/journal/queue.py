@@ -10,10 +10,21 @@ import math
 from collections.abc import AsyncIterator, Awaitable, Iterable, Mapping, Sequence
 from typing import NamedTuple, Protocol, TypeAlias
 
+from hearthline.archive.closed_bills import ClosedBills
 from hearthline.archive.concurrency import map_concurrently
 from hearthline.archive.log import KeyEvidence
-from hearthline.billing.bills import RESUME_HOLD_S, Bill, Payment, advance_bill, compute_payment
+from hearthline.billing.bills import (
+    RESUME_HOLD_S,
+    Bill,
+    BillStep,
+    Payment,
+    advance_bill,
+    compute_payment,
+    compute_spend_change,
+)
+from hearthline.billing.spend import SpendChange
 from hearthline.billing.usage import Delivery, OutcomeSummary, UsageRecord
+from hearthline.protocol.request_ids import parse_creation_time
 from hearthline.store import keys
 from hearthline.store.corruption import decode_entry
 from hearthline.store.interface import ABSENT, Entry, KeyRange, Result, Transaction
@@ -87,6 +98,8 @@ class QueuedRequest(NamedTuple):
     """The revision of `stored`."""
     early_delivery: Delivery | None
     is_unfinished: bool
+    closed_bill: Bill | None = None
+    """From the archive, for a delivery that finds neither a bill nor a record."""
 
     @property
     def is_new(self) -> bool:
@@ -100,6 +113,8 @@ class BillPlan(NamedTuple):
     new_outcomes: dict[str, NewOutcome]
     text_expiries: dict[int, list[str]]
     """The new outcomes whose `TEXT` key no delivery has given an expiry, by journal time."""
+    spend_changes: list[SpendChange]
+    closed_bills: dict[str, Bill]
 
 
 def format_time_key(prefix: bytes, time_s: float, name: str = "") -> bytes:
@@ -172,6 +187,27 @@ async def read_queued_requests(
     return requests
 
 
+async def add_closed_bills(
+    closed_bills: ClosedBills,
+    page: QueuePage,
+    requests: dict[str, QueuedRequest],
+    max_created_at: float,
+) -> None:
+    """Set `closed_bill` in `requests`. A request after `max_created_at` is too young for one."""
+
+    async def add_closed_bill(request_id: str) -> None:
+        bill = await closed_bills.find_bill(request_id)
+        requests[request_id] = requests[request_id]._replace(closed_bill=bill)
+
+    late_ids = [
+        request_id
+        for request_id, each in requests.items()
+        if not (each.stored or each.is_unfinished or page.deliveries[request_id].is_empty)
+        and (parse_creation_time(request_id) or math.inf) <= max_created_at
+    ]
+    await map_concurrently(add_closed_bill, late_ids)
+
+
 def plan_bill_update(
     page: QueuePage, requests: Mapping[str, QueuedRequest], discarded_ids: Iterable[str]
 ) -> BillPlan:
@@ -179,17 +215,20 @@ def plan_bill_update(
 
     Those of `discarded_ids` close without a record.
     """
-    plan = BillPlan(BillUpdate(page.keys, dict.fromkeys(discarded_ids)), [], [], {}, {})
-    for request_id, (stored, _, early_delivery, is_unfinished) in requests.items():
+    plan = BillPlan(BillUpdate(page.keys, dict.fromkeys(discarded_ids)), [], [], {}, {}, [], {})
+    for request_id, (stored, _, early_delivery, is_unfinished, closed_bill) in requests.items():
         delivery = (early_delivery or _NO_DELIVERY).merge(page.deliveries[request_id])
         if is_unfinished and not stored:
             if delivery != (early_delivery or _NO_DELIVERY):
                 plan.update.early_deliveries[request_id] = delivery
         elif early_delivery is not None:
             plan.update.early_deliveries[request_id] = None
-        # Without a bill or a record, the request's bill is closed, and its delivery is free.
         if stored and request_id not in plan.update.bills:
             _plan_bill(plan, request_id, stored, delivery, page.time_s)
+        elif closed_bill:
+            step = advance_bill(closed_bill, delivery, page.time_s, is_archived=True)
+            if step.record:
+                _add_step(plan, request_id, closed_bill, step, is_new=False)
     return plan
 
 
@@ -208,15 +247,24 @@ def list_update_writes(update: BillUpdate, name: str) -> tuple[list[Put], list[b
     return puts, [key for key, value in values.items() if value is None]
 
 
+def _add_step(plan: BillPlan, request_id: str, bill: Bill, step: BillStep, *, is_new: bool) -> None:
+    record = step.record
+    if record and (record.has_counts or not record.batch_id):  # A line can take several requests.
+        plan.usage.append(record)
+        if payment := compute_payment(bill, record):
+            plan.payments.append(payment)
+    if change := compute_spend_change(bill, step, is_new=is_new):
+        plan.spend_changes.append(change)
+    if step.closed_bill:
+        plan.closed_bills[request_id] = step.closed_bill
+
+
 def _plan_bill(
     plan: BillPlan, request_id: str, stored: StoredBill, delivery: Delivery, time_s: float
 ) -> None:
-    bill, record = advance_bill(stored.bill, delivery, time_s)
-    is_batch_line = bool(stored.bill.summary.total.batch_id)
-    if record and (record.has_counts or not is_batch_line):  # A line can take several requests.
-        plan.usage.append(record)
-        if payment := compute_payment(stored.bill, record):
-            plan.payments.append(payment)
+    step = advance_bill(stored.bill, delivery, time_s)
+    _add_step(plan, request_id, stored.bill, step, is_new=bool(stored.new_outcome))
+    bill, is_batch_line = step.bill, bool(stored.bill.summary.total.batch_id)
     if new_outcome := stored.new_outcome:
         plan.new_outcomes[request_id] = new_outcome
         if new_outcome.has_text_key and (is_batch_line or not delivery.is_complete):

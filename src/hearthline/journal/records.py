@@ -8,6 +8,7 @@ import enum
 import msgspec
 
 from hearthline.billing.prices import Rates
+from hearthline.billing.spend import Reservation
 from hearthline.billing.usage import UNKNOWN_ATTEMPT, Delivery
 from hearthline.protocol.capabilities import PromptFeatures
 from hearthline.protocol.errors import Failure
@@ -60,7 +61,7 @@ class RequestInfo(Stored, frozen=True):
     project_id: str = ""
     batch_id: str = ""
     reserved_tokens: int = 0
-    """The output tokens reserved against a token or spend limit, or 0 without a limit."""
+    """The output tokens reserved against a limit on tokens, or 0 without a limit."""
     is_turn: bool = False
     """Whether a completion owes an append to the conversation that `api_context` names."""
 
@@ -124,6 +125,8 @@ class Record(Stored, frozen=True):
 
     Until then its only possible outcome is a refusal.
     """
+    reservation: Reservation | None = None
+    """Set if the request has a spend limit."""
 
 
 class FirstTokenTiming(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -273,14 +273,13 @@ class RecordReachedLimits(BaseChange, frozen=True):
     required_scope = "router"
     month: int
     billed_costs: dict[str, Annotated[int, msgspec.Meta(ge=0)]]
-    """The costs in nano-USD, by TENANT/SCOPE."""
+    """The costs in nano-USD, by TENANT/SCOPE. One below its limit includes reservations."""
 
     def apply(self, registry: Registry, author: Author) -> None:
         for name, cost in self.billed_costs.items():
             tenant, separator, scope = name.partition("/")
-            if separator and (limit := registry.get_spend_limit(tenant, scope)) is not None:
-                reached = ReachedLimit(self.month, cost) if cost >= limit else None
-                registry.reached_limits[name] = reached
+            if separator and registry.get_spend_limit(tenant, scope) is not None:
+                registry.reached_limits[name] = ReachedLimit(self.month, cost) if cost else None
 
 
 AccountChange: TypeAlias = (

@@ -312,7 +312,7 @@ class Registry:
         return min((_NANO_USD_PER_CENT * each for each in limits if each is not None), default=None)
 
     def get_reached_cost(self, tenant: str, scope: str, month: int) -> int:
-        """Return what was billed in `month` when a limit of `scope` was last reached, or 0."""
+        """Return the last cost in `month` that a `RecordReachedLimits` has given, or 0."""
         reached = self.reached_limits.get(f"{tenant}/{scope}")
         return reached.billed_nano_usd if reached and reached.month == month else 0
 

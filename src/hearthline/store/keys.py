@@ -82,6 +82,9 @@ OWED_OUTCOME = PREFIX + b"owed-outcome/"
 BILL = PREFIX + b"bill/"
 """The `StoredBill` of a finished request until it is closed, by request ID."""
 
+SPEND_LEDGER = PREFIX + b"spend-ledger/"
+"""The `SpendState` of a spend limit that this metro coordinates, by TENANT/SCOPE."""
+
 QUEUE = PREFIX + b"queue/"
 """The `Delivery` of each request whose bill needs an update, by journal time. See `queue.py`."""
 

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import math
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 
@@ -19,7 +19,9 @@ from hearthline.billing.buckets import (
     UsageQuery,
     add_results,
 )
-from hearthline.journal.archive_position import open_archive
+from hearthline.billing.spend import MetroCosts, sum_costs
+from hearthline.journal.archive_position import open_archive, read_journal_view
+from hearthline.journal.requests import RequestJournal
 from hearthline.journal.sessions import Membership
 from hearthline.objects.interface import ObjectStore
 from hearthline.protocol.errors import Failure, RequestError
@@ -34,12 +36,18 @@ from hearthline.storage_errors import StorageError
 from hearthline.store.interface import Store
 
 QUERY_TIMEOUT_S = 30.0
+MAX_SCAN_AGE_S = 30.0
+"""A complete `SpendAnswer` has every request that was committed this long ago."""
 
 _REFRESH_INTERVAL_S = 1.0
 _MAX_AGE_S = 5.0
 """A meter that has not reached the log's end for this long gives no answer."""
 _LOAD_TIMEOUT_S = 20.0
+_SPEND_TIMEOUT_S = 1.5
+"""Below the timeout of a poll, so that a coordinator can tell a slow store from a failed metro."""
 _IDLE_TIMEOUT_S = 6 * 3600.0
+_SCAN_INTERVAL_S = 10.0
+_SCAN_IDLE_TIMEOUT_S = 120.0
 _MAX_RUNNING_QUERIES = 4
 _TOO_MANY_RESULTS = Failure(
     400,
@@ -61,10 +69,35 @@ class _UsageAnswer(msgspec.Struct, frozen=True):
     """The metro's log lacks usage of earlier minutes, which an old release has exported."""
 
 
+class SpendQuery(msgspec.Struct, frozen=True):
+    month: int
+    period: int
+    """The first period that `MetroCosts.settled` leaves out."""
+    name_lists: list[list[str]]
+    """For each limit, the TENANT/SCOPE of each cost that counts against it."""
+
+
+class SpendAnswer(msgspec.Struct, frozen=True):
+    costs: list[MetroCosts]
+    is_complete: bool
+    """False while the archiver lags. `costs` are then lower bounds."""
+
+
+class _Scan(NamedTuple):
+    """A scan of the journal's reservations. It misses the finished requests that the log lacks."""
+
+    started_at: float
+    end_journal_s: float
+    finished_ids: list[str]
+    """The requests of earlier scans that it did not find."""
+
+
+_READ_SPEND = FirstRouterMethod[SpendQuery, SpendAnswer]("read_spend", SpendQuery, SpendAnswer)
 _READ_USAGE = FirstRouterMethod[_UsageCall, _UsageAnswer]("read_usage", _UsageCall, _UsageAnswer)
 _READ_COSTS = FirstRouterMethod[tuple[int, list[str]], list[int]](
     "read_costs", tuple[int, list[str]], list[int]
 )
+"""What release 0.9.0 has instead of `_READ_SPEND`. A fleet has both during its upgrade."""
 
 
 class Metering:
@@ -79,6 +112,7 @@ class Metering:
         membership: Membership,
         store: Store,
         objects: ObjectStore,
+        journal: RequestJournal,
         tenants: Tenants,
         first_routers: FirstRouters,
     ) -> None:
@@ -86,14 +120,19 @@ class Metering:
         self._membership = membership
         self._store = store
         self._objects = objects
+        self._journal = journal
         self._tenants = tenants
         self._first_routers = first_routers
         self._meter: UsageMeter | None = None
         self._task: asyncio.Task[None] | None = None
         self._used_at = self._refreshed_at = -math.inf
+        self._spend_read_at = self._scanned_at = -math.inf
+        """The second is the start of the last scan that the log has caught up with."""
+        self._scan: _Scan | None = None
         self._has_failed = False
         self._query_slots = TenantSlots(1, _MAX_RUNNING_QUERIES)
         first_routers.register_handler(_READ_USAGE, self._answer_usage)
+        first_routers.register_handler(_READ_SPEND, self._answer_spend)
         first_routers.register_handler(_READ_COSTS, self._answer_costs)
 
     async def read_usage(
@@ -126,12 +165,17 @@ class Metering:
             raise _create_incomplete_period_error(first_minute * MINUTE_S)
         return sums
 
-    async def read_costs(self, metro: str, month: int, names: list[str]) -> list[int] | None:
-        """Return what `metro` has billed to each of `names`, or None if it cannot tell."""
-        with contextlib.suppress(PeerUnavailableError, RequestError):
-            costs = await self._first_routers.call(metro, _READ_COSTS, (month, names))
-            return costs if len(costs) == len(names) else None
-        return None
+    async def read_spend(self, metro: str, query: SpendQuery) -> SpendAnswer:
+        """Return the costs in `metro`, or raise its `RequestError`, or `PeerUnavailableError`."""
+        try:
+            answer = await self._first_routers.call(metro, _READ_SPEND, query)
+        except PeerUnavailableError:
+            request = query.month, [names[0] for names in query.name_lists]
+            costs = await self._first_routers.call(metro, _READ_COSTS, request)
+            answer = SpendAnswer([MetroCosts(each, each, each) for each in costs], False)
+        if len(answer.costs) != len(query.name_lists):
+            raise PeerUnavailableError
+        return answer
 
     async def _answer_usage(self, call: _UsageCall, caller_metro: str) -> _UsageAnswer:
         self._tenants.check_key_proof(call.key, call.tenant, caller_metro, is_admin=True)
@@ -149,12 +193,53 @@ class Metering:
         (month, names), meter = request, await self._wait_for_meter()
         return [meter.get_cost(month, name) for name in names]
 
-    async def _wait_for_meter(self) -> UsageMeter:
+    async def _answer_spend(self, query: SpendQuery, _: str) -> SpendAnswer:
+        self._spend_read_at = self._runtime.get_time()
+        meter = await self._wait_for_meter(_SPEND_TIMEOUT_S)
+        costs = [
+            sum_costs(meter.get_spend(name, query.month, query.period) for name in names)
+            for names in query.name_lists
+        ]
+        return SpendAnswer(costs, self._runtime.get_time() < self._scanned_at + MAX_SCAN_AGE_S)
+
+    async def _refresh_meter(self, meter: UsageMeter) -> None:
+        """Follow the log, and while coordinators poll, scan the journal's reservations."""
+        now, scan = self._runtime.get_time(), self._scan
+        is_archived = scan is not None and await self._is_archived(scan)
+        await meter.refresh()
+        if scan and is_archived:
+            meter.unbilled_costs.remove_reservations(scan.finished_ids)
+            self._scanned_at, self._scan = scan.started_at, None
+        is_polled = now < self._spend_read_at + _SCAN_IDLE_TIMEOUT_S
+        if is_polled and not self._scan and now >= self._scanned_at + _SCAN_INTERVAL_S:
+            with contextlib.suppress(StoreUnavailableError):
+                self._scan = await self._scan_reservations(meter)
+
+    async def _is_archived(self, scan: _Scan) -> bool:
+        """Return whether the log has every outcome that was committed before the scan's end."""
+        try:
+            position = (await read_journal_view(self._store)).position
+        except StoreUnavailableError:
+            return False
+        return position is not None and position.archived_journal_s > scan.end_journal_s
+
+    async def _scan_reservations(self, meter: UsageMeter) -> _Scan:
+        started_at, metro = self._runtime.get_time(), self._first_routers.metro
+        reservations = {
+            each.request_id: each.record.reservation
+            async for page in self._journal.scan_records(metro, self._runtime.get_wall_time())
+            for each in page
+            if each.record.reservation
+        }
+        end_journal_s = (await read_journal_view(self._store)).time_s
+        return _Scan(started_at, end_journal_s, meter.unbilled_costs.add_reservations(reservations))
+
+    async def _wait_for_meter(self, timeout_s: float = _LOAD_TIMEOUT_S) -> UsageMeter:
         get_time = self._runtime.get_time
         self._used_at = started_at = get_time()
         self._task = self._task or self._runtime.spawn_task(self._run_meter())
         while not self._meter or get_time() > self._refreshed_at + _MAX_AGE_S:
-            if self._has_failed or not self._task or get_time() > started_at + _LOAD_TIMEOUT_S:
+            if self._has_failed or not self._task or get_time() > started_at + timeout_s:
                 raise RequestError(failures.ARCHIVE_UNAVAILABLE)
             await asyncio.sleep(0.02)
         return self._meter
@@ -170,13 +255,14 @@ class Metering:
                     if not self._meter:
                         archive, _ = await open_archive(self._store, self._objects)
                         self._meter = UsageMeter(archive, runtime.get_wall_time)
-                    await self._meter.refresh()
+                    await self._refresh_meter(self._meter)
                     self._refreshed_at, self._has_failed = runtime.get_time(), False
                 except StorageError:
                     self._has_failed = True
                 await asyncio.sleep(_REFRESH_INTERVAL_S)
         finally:
-            self._meter = self._task = None
+            self._meter = self._task = self._scan = None
+            self._scanned_at = -math.inf
             self._refreshed_at, self._has_failed = -math.inf, False
 
 

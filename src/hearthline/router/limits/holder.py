@@ -8,23 +8,22 @@ import msgspec
 from msgspec.structs import replace
 
 from hearthline.archive.months import get_month
+from hearthline.billing.spend import Reservation, get_period, list_scopes
 from hearthline.billing.usage import UsageRecord
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.router import failures
-from hearthline.router.limits.coordinator import (
-    MAX_BATCH_COUNT,
-    RENEW_LEASES,
-    Coordinator,
-    select_coordinator,
-)
+from hearthline.router.limits.coordinator import RENEW_LEASES, Coordinator
 from hearthline.router.limits.leases import (
     DEFAULT_OUTPUT_TOKENS,
+    MAX_BATCH_COUNT,
     MAX_RENEWAL_INTERVAL_S,
     Holding,
     Lease,
     get_capacity,
 )
-from hearthline.router.limits.quotas import Charge, Quota, Quotas, Unit, compute_amount
+from hearthline.router.limits.quotas import Charge, Quota, Quotas, Unit, select_coordinator
+from hearthline.router.limits.spend_coordinator import SETTLEMENT_DELAY_S
+from hearthline.router.limits.spend_holding import SpendHolding, compute_first_allowances
 from hearthline.router.metros.first_routers import FirstRouters
 from hearthline.router.rpc.methods import PeerUnavailableError
 from hearthline.runtime import Runtime
@@ -33,6 +32,8 @@ MIN_RENEWAL_INTERVAL_S = 0.5
 
 _FIRST_RENEWAL_DELAY_S = 0.05
 _RENEWAL_TIMEOUT_S = 2.0
+_SPEND_FAILOVER_S = 5.0
+"""Exceeds the time in which another router becomes a metro's first, and reads its spend ledgers."""
 _UNIT_NAMES = {
     Unit.REQUESTS_PER_S: "requests per second",
     Unit.REQUESTS_PER_MINUTE: "requests per minute",
@@ -57,6 +58,8 @@ class Decision(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The status of the limit with the least remaining, for `requests` and for `tokens`."""
     blocked_s: float = 0.0
     """How long the tenant's request rate will refuse every request."""
+    reservation: Reservation | None = None
+    """Set if a spend limit has admitted the request."""
 
 
 class LeaseHolder:
@@ -77,8 +80,12 @@ class LeaseHolder:
         self._coordinator = coordinator
         self._holdings: dict[Quota, Holding] = {}
         self._new_holdings: dict[Quota, Holding] = {}
-        """The holdings that have used a provisional lease, and are renewed at once."""
-        self._failed_metros: dict[str, None] = {}
+        """The holdings that are renewed at once."""
+        self._low_balances: dict[Quota, tuple[float, float]] = {}
+        """The limit and the balance of each idle spend limit that has less than an allowance."""
+        self._month = get_month(runtime.get_wall_time())
+        self._failed_metros: dict[str, float] = {}
+        """The time of the first failure, by metro."""
         self._probed_metros: dict[str, None] = {}
         self._metro_count = 1
         self._task: asyncio.Task[None] | None = None
@@ -92,20 +99,21 @@ class LeaseHolder:
         The caller has refused `refused_count` others by itself, because of `Decision.blocked_s`.
         """
         now, limits = self._runtime.get_time(), self._quotas.list_limits(charge)
+        self._check_month()
         holdings = [self._open_holding(quota) for quota, _ in limits]
-        means = [each.lease.output_tokens for each in holdings if not each.quota.unit.is_requests]
-        output_tokens = 0
-        if means:
-            mean_tokens = next(filter(None, reversed(means)), DEFAULT_OUTPUT_TOKENS)
-            output_tokens = max(1, min(max_output_tokens, mean_tokens))
-        amounts = [charge.compute_amount(quota.unit, output_tokens) for quota, _ in limits]
-        failure, blocked_s = None, 0.0
+        means = [e.lease.output_tokens for e in holdings if e.quota.unit is Unit.TOKENS_PER_MINUTE]
+        mean_tokens = next(filter(None, reversed(means)), DEFAULT_OUTPUT_TOKENS)
+        output_tokens = max(1, min(max_output_tokens, mean_tokens))
+        cost = charge.compute_cost(charge.max_output_tokens or output_tokens)
+        amounts = [
+            cost if unit is Unit.NANO_USD_PER_MONTH else charge.compute_amount(unit, output_tokens)
+            for unit in (each.quota.unit for each in holdings)
+        ]
+        failure, blocked_s, reservation = None, 0.0, None
         for holding, (quota, limit), amount in zip(holdings, limits, amounts, strict=True):
-            is_spend = quota.unit is Unit.NANO_USD_PER_MONTH
+            is_spend = isinstance(holding, SpendHolding)
             billed = self._quotas.get_reached_cost(quota, holding.month) if is_spend else 0
             holding.prepare_offer(limit, self._metro_count, billed, now)
-            if holding.lease.is_provisional:
-                self._new_holdings[quota] = holding
             if refusal := self._check_holding(holding, limit, charge, amount, now):
                 holding.report.offered += amount
                 if not failure or (failure.retry_after_ms or math.inf) < (
@@ -117,32 +125,60 @@ class LeaseHolder:
                 blocked_s = holding.find_wait_s(1, now) or 0.0
         for holding, amount in () if failure else zip(holdings, amounts, strict=True):
             holding.report.offered += amount
-            holding.add_amount(amount, now)
-        return Decision(failure, output_tokens, _build_statuses(holdings, limits, now), blocked_s)
+            if isinstance(holding, SpendHolding):
+                reservation = reservation or self._create_reservation(charge, cost, holdings)
+                holding.add_reservation(reservation.period, reservation.reservation_id, cost)
+            else:
+                holding.add_amount(amount, now)
+        self._new_holdings |= {each.quota: each for each in holdings if each.needs_early_renewal}
+        statuses = _build_statuses(holdings, limits, now)
+        return Decision(failure, output_tokens if means else 0, statuses, blocked_s, reservation)
 
     def refund_request(self, charge: Charge, output_tokens: int) -> None:
+        """Return a refused request's share of its rate limits."""
         for quota, _ in self._quotas.list_limits(charge):
-            if holding := self._holdings.get(quota):
+            if (holding := self._holdings.get(quota)) and not isinstance(holding, SpendHolding):
                 amount = charge.compute_amount(quota.unit, output_tokens)
                 holding.add_amount(-amount, self._runtime.get_time())
 
     def correct_request(self, charge: Charge, output_tokens: int, usage: UsageRecord) -> None:
-        """Replace the reservation of a finished request, which any holder may have made."""
-        counts = usage.prompt_tokens, usage.cached_tokens, usage.completion_tokens
+        """Replace the tokens that any holder has reserved for a finished request."""
         for quota, _ in self._quotas.list_limits(charge):
-            if not quota.unit.is_requests:
+            if quota.unit is Unit.TOKENS_PER_MINUTE:
                 report = self._open_holding(quota).report
-                report.used += compute_amount(quota.unit, charge.rates, *counts)
+                report.used += usage.prompt_tokens + usage.completion_tokens
                 report.used -= charge.compute_amount(quota.unit, output_tokens)
                 report.finished_count += 1
                 report.output_tokens += usage.completion_tokens
 
-    def extend_reservation(self, charge: Charge, output_tokens: int) -> None:
-        """Report that a request is still running, so that its spend stays reserved."""
-        for quota, _ in self._quotas.list_limits(charge):
-            if quota.unit is Unit.NANO_USD_PER_MONTH:
-                report = self._open_holding(quota).report
-                report.running += charge.compute_amount(quota.unit, output_tokens)
+    def set_cost(self, reservation: Reservation, cost: int | None) -> None:
+        """Replace one of this holder's reservations with its request's cost. None is a refund."""
+        for scope in list_scopes(reservation.key_id, reservation.project_id):
+            holding = self._holdings.get(Quota(reservation.tenant, Unit.NANO_USD_PER_MONTH, scope))
+            if isinstance(holding, SpendHolding):
+                holding.set_cost(reservation.period, reservation.reservation_id, cost)
+
+    def _create_reservation(
+        self, charge: Charge, cost: int, holdings: list[Holding]
+    ) -> Reservation:
+        """Return a new reservation.
+
+        Its period also follows the coordinators' clocks, so that a slow clock settles none early.
+        """
+        settled = max(each.settlement.period for each in holdings if isinstance(each, SpendHolding))
+        period = get_period(self._runtime.get_wall_time())
+        period = max(period, settled + get_period(SETTLEMENT_DELAY_S))
+        names = charge.tenant, charge.key_id, charge.project_id
+        reservation_id = self._runtime.rng.getrandbits(63)
+        return Reservation(*names, period, cost, self._link_address, reservation_id)
+
+    def _check_month(self) -> None:
+        if (month := get_month(self._runtime.get_wall_time())) != self._month:
+            self._month = month
+            self._low_balances.clear()
+            for holding in self._holdings.values():
+                if isinstance(holding, SpendHolding):
+                    holding.start_month(month)
 
     def _check_holding(
         self, holding: Holding, limit: float, charge: Charge, amount: int, now: float
@@ -153,16 +189,15 @@ class LeaseHolder:
         """
         quota, lease, wait_s = holding.quota, holding.lease, holding.find_wait_s(amount, now)
         if quota.unit is Unit.NANO_USD_PER_MONTH:
-            # Only the logs make a refusal final: a closed stream is billed below its reservation.
-            # Some metro's lease admits a request after a mean of `amount` / remainder renewals.
-            # So a remainder is final only if it is below half of an accurate estimate.
-            is_accurate = lease.output_tokens and not charge.is_flex
-            margin = amount / 2 if is_accurate and wait_s is not None else 0
-            if lease.billed + margin >= limit:
+            # Only the logs make a refusal final: most requests cost less than their reservations.
+            if lease.billed >= limit:
                 scope = quota.scope
                 kind = "api_key" if scope == charge.key_id else "project"
                 return failures.SPEND_LIMITS_EXCEEDED[kind if scope else "organization"]
-            message = "Recent requests have reserved this metro's share of a spend limit."
+            message = (
+                "Running requests and unread answers have reserved this metro's share of a spend "
+                "limit. A request with a lower `max_tokens` reserves less."
+            )
         else:
             owner = "project" if quota.scope else "organization"
             message = f"The {owner} is at its limit of {limit:.10g} {_UNIT_NAMES[quota.unit]}."
@@ -177,9 +212,14 @@ class LeaseHolder:
 
     def _open_holding(self, quota: Quota) -> Holding:
         if not (holding := self._holdings.get(quota)):
-            holding = self._holdings[quota] = Holding(
-                quota, get_month(self._runtime.get_wall_time())
-            )
+            holding = Holding(quota, self._month)
+            if quota.unit is Unit.NANO_USD_PER_MONTH:
+                limit, balance = self._low_balances.pop(quota, (None, 0.0))
+                balance = balance if limit == self._quotas.get_limit(quota) else math.inf
+                holding = SpendHolding(
+                    quota, self._month, self._runtime.rng.getrandbits(63), balance
+                )
+            self._holdings[quota] = holding
             if not self._task:
                 self._metro_count = len(self._first_routers.list_metros())
                 self._task = self._runtime.spawn_task(self._repeat_renewals())
@@ -206,29 +246,42 @@ class LeaseHolder:
             self._task = None
 
     def _select_due_holdings(self, now: float, *, is_full: bool) -> dict[Quota, Holding]:
-        due, month = {}, get_month(self._runtime.get_wall_time())
+        self._check_month()
+        due = {}
         for quota, holding in list(self._holdings.items()):
             is_active = holding.is_active(now)
-            if holding.month != month and quota.unit is Unit.NANO_USD_PER_MONTH:
-                del self._holdings[quota]
-            elif (
+            if (
                 holding.report.finished_count
-                or holding.report.running
                 or holding.is_running_out
                 or (is_active and (is_full or holding.lease.is_provisional))
             ):
                 due[quota] = holding
             elif not (is_active or holding.is_renewing):
                 del self._holdings[quota]
+                if isinstance(holding, SpendHolding):
+                    self._release_lease(holding)
+                    due[quota] = holding
         return due
 
+    def _release_lease(self, holding: SpendHolding) -> None:
+        """Remember a low balance, because the registry lacks the costs during an outage."""
+        quota, balance = holding.quota, holding.release_lease()
+        limit, hint = (
+            self._quotas.get_limit(quota),
+            self._quotas.get_reached_cost(quota, self._month),
+        )
+        if limit and balance < compute_first_allowances(limit, hint) / self._metro_count:
+            self._low_balances[quota] = limit, balance
+
     def _start_renewals(self, holdings: list[Holding]) -> None:
-        all_metros = self._first_routers.list_metros()
-        self._metro_count = len(all_metros)
-        metros = tuple(each for each in all_metros if each not in self._failed_metros)
+        all_metros, now = self._first_routers.list_metros(), self._runtime.get_time()
+        self._metro_count, failed = len(all_metros), self._failed_metros
+        rate_metros = tuple(each for each in all_metros if each not in failed)
+        spend_metros = tuple(e for e in all_metros if now < failed.get(e, now) + _SPEND_FAILOVER_S)
         batches = collections.defaultdict[str, list[Holding]](list)
         for holding in holdings:
             if not holding.is_renewing:
+                metros = spend_metros if isinstance(holding, SpendHolding) else rate_metros
                 metro = select_coordinator(holding.quota.tenant, metros) if metros else ""
                 if len(batches[metro]) < MAX_BATCH_COUNT:
                     holding.is_renewing = True
@@ -261,7 +314,7 @@ class LeaseHolder:
             if holdings and metro not in self._failed_metros:
                 # In a partition, trying the other metros in turn would take a timeout for each.
                 self._probe_metros(self._first_routers.list_metros())
-            self._failed_metros[metro] = None
+            self._failed_metros.setdefault(metro, get_time())
             for holding, report in zip(holdings, renewal[1], strict=True):
                 holding.restore_report(report)
         if not holdings:

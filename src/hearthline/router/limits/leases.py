@@ -4,17 +4,17 @@ import math
 
 import msgspec
 
-from hearthline.router.limits.counters import WINDOW_S, Bucket, Counter, MonthlySpend, Window
+from hearthline.router.limits.counters import WINDOW_S, Bucket, Counter, Window
 from hearthline.router.limits.quotas import Quota, Unit
 
 DEFAULT_OUTPUT_TOKENS = 256
-"""What a request reserves until the mean output of its quota is known."""
+"""What a request reserves of a limit on tokens until the mean output of its quota is known."""
+MAX_BATCH_COUNT = 5000
+"""The limit on the quotas in one call."""
 MAX_RENEWAL_INTERVAL_S = 2.0
 HOLDER_TIMEOUT_S = 5.0
 IDLE_TIMEOUT_S = 120.0
 
-_FIRST_SPEND_SHARE = 0.1
-"""The share of a spend limit that all metros together may use without a lease."""
 _FIRST_REPORTS_S = 0.5
 """The time in which other metros may be using their first allowances without having reported."""
 _BUCKET_SLACK_S = 1.5
@@ -26,6 +26,29 @@ _OUTPUT_SAMPLE_COUNT = 50
 _MIN_FINISHED_SHARE = 0.9
 """Short outputs finish first, so their mean is too low until most requests have finished."""
 _MAX_LEASE_AGE_S = 30.0
+
+
+class Settlement(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The metros' count of the requests under a spend limit that were reserved before `period`."""
+
+    month: int = 0
+    period: int = 0
+    """0 until every metro has given a complete answer."""
+    cost: int = 0
+    billed: int = 0
+    """The month's billed costs, which also include those of later requests."""
+
+
+class SpendReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A `SpendHolding`'s whole state, so a lost or repeated report changes no sum."""
+
+    holding_id: int = 0
+    sequence: int = 0
+    costs: dict[int, int] = {}
+    """The reservations and the finished requests' costs, by period."""
+    balance: float = 0.0
+    settlement: Settlement = Settlement()
+    """From the last lease. A coordinator in another metro continues from it."""
 
 
 class Report(msgspec.Struct, array_like=True, gc=False):
@@ -47,7 +70,8 @@ class Report(msgspec.Struct, array_like=True, gc=False):
     known_expiry_s: tuple[float, float] = (0.0, 0.0)
     """The times until the first and the last of `known_used` leave a window."""
     running: float = 0.0
-    """The spend that long requests of this router still reserve. It is not new use."""
+    """Unused. Release 0.9.0 sends a value at this position."""
+    spend: SpendReport | None = None
 
 
 class Lease(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -70,6 +94,7 @@ class Lease(msgspec.Struct, frozen=True, array_like=True, gc=False):
     billed: int
     is_provisional: bool = False
     """The coordinator may not know every holder yet, so it is small, and is renewed when used."""
+    settlement: Settlement | None = None
 
 
 def get_capacity(unit: Unit, limit: float) -> float:
@@ -123,6 +148,10 @@ class Holding:
     def is_running_out(self) -> bool:
         return self.report.offered > 0 and 10 * self.report.offered > self._balance
 
+    @property
+    def needs_early_renewal(self) -> bool:
+        return self.lease.is_provisional
+
     def prepare_offer(self, limit: float, metro_count: int, billed: int, now: float) -> None:
         """Prepare the holding for a request under `limit`.
 
@@ -131,16 +160,14 @@ class Holding:
         self.offered_at, unit = now, self.quota.unit
         if limit != self._limit:
             self._limit, self._leased_at = limit, -math.inf
-            used, billed = max(self.get_used(now), billed), max(self.lease.billed, billed)
+            used = max(0.0, self.get_used(now))
             rate_per_s, threshold, amount = 0.0, 0.0, limit / metro_count
             if unit is Unit.REQUESTS_PER_S:
                 rate_per_s, threshold, amount, used = limit, 1.0, limit + 1, 0.0
-            elif unit is Unit.NANO_USD_PER_MONTH:
-                amount *= _FIRST_SPEND_SHARE
             amount = min(amount, get_capacity(unit, limit) - used)
             output_tokens = self.lease.output_tokens
             self.lease = Lease(
-                amount, rate_per_s, threshold, used, 0, (0, 0), output_tokens, billed, True
+                amount, rate_per_s, threshold, used, 0, (0, 0), output_tokens, 0, True
             )
             self._balance, self._used_since_lease, self._refilled_at = amount, 0.0, now
         refilled = self._balance + self.lease.rate_per_s * (now - self._refilled_at)
@@ -193,7 +220,6 @@ class Holding:
         """Repeat a report without a reply. A bucket has refilled meanwhile, and needs none."""
         if self.quota.unit is not Unit.REQUESTS_PER_S:
             self.report.used += report.used
-            self.report.running += report.running
 
     def set_lease(self, lease: Lease, now: float) -> None:
         self.lease, self._leased_at, self._refilled_at = lease, now, now
@@ -218,7 +244,7 @@ class _Holder(msgspec.Struct, gc=False):
 
 
 class Ledger:
-    """The coordinator's state of one quota."""
+    """The coordinator's state of one rate limit."""
 
     __slots__ = (
         "_counter",
@@ -232,23 +258,14 @@ class Ledger:
         "_reported_use",
         "_started_count",
         "created_at",
-        "is_known",
-        "month",
-        "polled_at",
         "reported_at",
-        "spend",
         "unit",
     )
 
-    def __init__(self, unit: Unit, month: int, billed: int, now: float) -> None:
+    def __init__(self, unit: Unit, now: float) -> None:
         self.unit = unit
-        self.month = month
-        self.spend = MonthlySpend(billed, now) if unit is Unit.NANO_USD_PER_MONTH else None
-        self.is_known = not self.spend
-        """False until it is known what the month has cost so far. No lease is granted before."""
         self.created_at = self.reported_at = now
-        self.polled_at = -math.inf
-        self._counter = self.spend or _create_counter(unit)
+        self._counter = _create_counter(unit)
         self._holders: dict[str, _Holder] = {}
         self._demand_per_s = 0.0
         """The sum over `_holders`."""
@@ -269,8 +286,6 @@ class Ledger:
             self._continue_from(report, limit, now)
         self.reported_at = now
         self._counter.add_amount(report.used, limit, now)
-        if self.spend:
-            self.spend.extend_reservations(report.running, now)
         self._reported_use += report.used
         self._started_count += report.started_count
         if count := report.finished_count:
@@ -294,7 +309,7 @@ class Ledger:
     def grant_lease(
         self, holder_name: str, limit: float, metro_count: int, random_fraction: float, now: float
     ) -> Lease:
-        """Divide what remains by the holders' demand. While it is ample, the leases overlap."""
+        """Divide what remains by the holders' demand. Only a bucket's leases can overlap."""
         holders, holder, unit = self._holders, self._holders[holder_name], self.unit
         is_bucket, capacity = unit is Unit.REQUESTS_PER_S, get_capacity(unit, limit)
         used, refill_per_s = self._counter.get_used(limit, now), limit * is_bucket
@@ -302,12 +317,13 @@ class Ledger:
         remaining, expected_use = capacity - used, self._demand_per_s * MAX_RENEWAL_INTERVAL_S
         if expected_use > remaining / 10:
             remaining -= self._predict_unreported_use(now)
-        share = holder.demand_per_s / self._demand_per_s if self._demand_per_s > 1e-9 else 1.0
+        has_demand, equal_share = self._demand_per_s > 1e-9, 1 / len(holders)
+        share = holder.demand_per_s / self._demand_per_s if has_demand else equal_share
         threshold = float(is_bucket)
         if expected_use <= remaining + refill_per_s * MAX_RENEWAL_INTERVAL_S and (
             is_bucket or remaining >= unit.is_requests
         ):
-            share = 1.0 if is_bucket else max(share, 1 / len(holders))
+            share = 1.0 if is_bucket else (share + equal_share) / 2
         else:
             threshold = random_fraction if share < 0.99 else float(unit.is_requests)
         holder.amount, holder.rate_per_s = share * remaining, share * refill_per_s
@@ -323,7 +339,7 @@ class Ledger:
             get_wait_s(capacity - 1 + slack, limit, now),
             (get_wait_s(used - 1e-3, limit, now), get_wait_s(0, limit, now)),
             math.ceil(max(1.0, self._output_tokens)) if self._is_mean_known else 0,
-            self.spend.billed if self.spend else 0,
+            0,
             is_new,
         )
 
@@ -343,9 +359,6 @@ class Ledger:
             # Holders change coordinators one by one, so `known_used` lacks the earlier ones' use.
             # Later, it may come from this ledger's own lease.
             used += self._reported_use
-        if self.spend and report.month == self.month:
-            self.spend.raise_estimate(used)
-            self.is_known = True
-        elif isinstance(self._counter, Window) and used > self._counter.get_used(limit, now):
+        if isinstance(self._counter, Window) and used > self._counter.get_used(limit, now):
             expiry_times = (now + min(WINDOW_S, each) for each in report.known_expiry_s)
             self._counter.fill_evenly(used, *expiry_times)

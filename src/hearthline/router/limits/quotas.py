@@ -1,14 +1,16 @@
 """Which limits apply to a request, and how much of each it uses."""
 
 import enum
+import functools
 from collections.abc import Iterator
 
 import msgspec
 
-from hearthline.billing.buckets import get_project_scope
 from hearthline.billing.prices import Rates
+from hearthline.billing.spend import list_scopes
 from hearthline.registry.state import RateLimit
 from hearthline.router.admission.tenants import RegistryCopy, Tenants
+from hearthline.router.rendezvous import rank_by_hash
 
 _NO_RATE_LIMIT = RateLimit()
 
@@ -42,18 +44,21 @@ class Charge(msgspec.Struct, frozen=True, array_like=True, gc=False):
     rates: Rates | None
     is_flex: bool
     is_batch: bool
+    max_output_tokens: int = 0
+    """The longest possible output, which a spend limit reserves. Release 0.9.0 sends none."""
 
     def compute_amount(self, unit: Unit, output_tokens: int) -> int:
-        """Return the estimate that the request reserves."""
-        return compute_amount(unit, self.rates, self.prompt_tokens, 0, output_tokens)
+        """Return what the request reserves of a rate limit."""
+        return 1 if unit.is_requests else self.prompt_tokens + output_tokens
+
+    def compute_cost(self, output_tokens: int) -> int:
+        return self.rates.compute_cost(self.prompt_tokens, 0, output_tokens) if self.rates else 0
 
 
-def compute_amount(
-    unit: Unit, rates: Rates | None, prompt_tokens: int, cached_tokens: int, output_tokens: int
-) -> int:
-    if unit is Unit.NANO_USD_PER_MONTH:
-        return rates.compute_cost(prompt_tokens, cached_tokens, output_tokens) if rates else 0
-    return 1 if unit.is_requests else prompt_tokens + output_tokens
+@functools.lru_cache(maxsize=1 << 16)
+def select_coordinator(tenant: str, metros: tuple[str, ...]) -> str:
+    """Return one of `metros`, by rendezvous hashing."""
+    return rank_by_hash(tenant, metros)[0]
 
 
 class Quotas:
@@ -88,6 +93,10 @@ class Quotas:
     def get_reached_cost(self, quota: Quota, month: int) -> int:
         return self._registry.current.get_reached_cost(quota.tenant, quota.scope, month)
 
+    def list_cost_names(self, quota: Quota) -> list[str]:
+        """Return the TENANT/SCOPE of each cost that counts against a spend limit, its own first."""
+        return [f"{quota.tenant}/{quota.scope}"]
+
     def list_limits(self, charge: Charge) -> list[tuple[Quota, float]]:
         """Spend limits come first, because their refusal is final."""
         limits = ((each, self.get_limit(each)) for each in _iterate_quotas(charge))
@@ -101,8 +110,8 @@ class Quotas:
 
 def _iterate_quotas(charge: Charge) -> Iterator[Quota]:
     tenant = charge.tenant
-    if charge.rates:
-        for scope in dict.fromkeys(("", get_project_scope(charge.project_id), charge.key_id)):
+    if charge.rates and not charge.rates.is_free:
+        for scope in list_scopes(charge.key_id, charge.project_id):
             yield Quota(tenant, Unit.NANO_USD_PER_MONTH, scope)
     if not charge.is_batch:  # Otherwise a batch would use up the rates of its tenant's chats.
         yield Quota(tenant, Unit.REQUESTS_PER_S)

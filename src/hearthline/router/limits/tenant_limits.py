@@ -12,19 +12,18 @@ from collections.abc import Awaitable, Callable
 
 import msgspec
 
-from hearthline.billing.usage import UsageRecord
-from hearthline.journal.records import Work
+from hearthline.billing.spend import Reservation
+from hearthline.billing.usage import OutcomeSummary
+from hearthline.journal.records import Record, Work
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.registry.state import KEY_ID_LENGTH
 from hearthline.router import failures
-from hearthline.router.limits.counters import WINDOW_S
 from hearthline.router.limits.holder import Decision, LeaseHolder, RateStatus, build_status
 from hearthline.router.limits.quotas import Charge, Quota, Quotas, Unit
 from hearthline.router.rendezvous import rank_by_hash
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.interfaces import RequestHandle, Submission
-from hearthline.router.requests.table import RequestTable
 from hearthline.router.rpc.methods import Method, PeerUnavailableError
 from hearthline.router.rpc.peers import Peers
 from hearthline.router.submission.repeats import Repeats
@@ -33,12 +32,16 @@ _TIMEOUTS_S = (0.1, 0.04)
 """The timeouts of the holder and its standby. Together they are below `TARGET_BUSY_REPLY_S`."""
 _MAX_BLOCK_S = 0.2
 _MAX_STATUS_COUNT = 20_000
-_EXTENSION_INTERVAL_S = WINDOW_S / 3
-_REQUESTS_PER_STEP = 200
+_COST_TIMEOUT_S = 2.0
+_DEFAULT_CONTEXT_TOKENS = 1 << 17
+"""For a model whose context neither the catalogue nor a linked home states."""
 _DECIDE = Method[tuple[Charge, int, int], Decision](
     "decide_request", tuple[Charge, int, int], Decision
 )
 _REFUND = Method[tuple[Charge, int], None]("refund_request", tuple[Charge, int], None)
+_SET_COST = Method[tuple[Reservation, int | None], None](
+    "set_cost", tuple[Reservation, int | None], None, is_fleet_wide=True
+)
 
 
 class _Block(msgspec.Struct, gc=False):
@@ -76,6 +79,7 @@ class TenantLimits:
         """
         peers.register_handler(_DECIDE, self._answer_decision)
         peers.register_handler(_REFUND, self._answer_refund)
+        peers.register_handler(_SET_COST, self._answer_cost)
         dependencies.usage_listeners.append(self._correct_request)
 
     def check_headers(self, tenant: str, now: float) -> Failure | None:
@@ -117,45 +121,55 @@ class TenantLimits:
             self._remember_decision(submission, decision)
         if decision.failure:
             return await self._open_repeat(submission, decision.failure)
+        submission = msgspec.structs.replace(
+            submission, reserved_tokens=decision.output_tokens, reservation=decision.reservation
+        )
         try:
-            reserved_tokens = decision.output_tokens
-            handle = await submit(
-                msgspec.structs.replace(submission, reserved_tokens=reserved_tokens)
-            )
+            handle = await submit(submission)
         except RequestError:
             self._start_refund(address, charge, decision)
+            raise
+        except asyncio.CancelledError:
+            if decision.reservation and submission.idempotency_key is None:
+                self._report_cost(decision.reservation, None)
             raise
         if handle.is_repeat:
             self._start_refund(address, charge, decision)
         return handle
 
-    async def extend_reservations(self, requests: RequestTable) -> None:
-        """Report this router's long requests, because a coordinator forgets a reservation."""
-        while True:
-            await asyncio.sleep(_EXTENSION_INTERVAL_S)
-            max_created_at = self._runtime.get_wall_time() - _EXTENSION_INTERVAL_S
-            for index, request in enumerate(list(requests.by_id.values()), 1):
-                work, info = request.context.work, request.info
-                if info.reserved_tokens and info.rates and info.created_at < max_created_at:
-                    self._holder.extend_reservation(_restore_charge(work), info.reserved_tokens)
-                if not index % _REQUESTS_PER_STEP:
-                    await asyncio.sleep(0)
-
     def _build_charge(self, submission: Submission) -> Charge:
         dependencies, key_hash = self._dependencies, submission.key.key_hash
+        prompt, catalogue = submission.prompt, dependencies.catalogue
+        context_tokens = catalogue.find_context_tokens(submission.model) or _DEFAULT_CONTEXT_TOKENS
         return Charge(
             submission.tenant,
             dependencies.tenants.get_project_id(key_hash),
             key_hash[:KEY_ID_LENGTH],
             submission.model,
-            submission.prompt.token_count,
-            dependencies.catalogue.get_rates(submission.model, submission.is_flex),
+            prompt.token_count,
+            catalogue.get_rates(submission.model, submission.is_flex),
             submission.is_flex,
             bool(submission.batch_id),
+            prompt.features.limit_tokens(context_tokens),
         )
 
-    def _correct_request(self, work: Work, usage: UsageRecord) -> None:
-        self._holder.correct_request(_restore_charge(work), work.info.reserved_tokens, usage)
+    def _correct_request(self, work: Work, record: Record, summary: OutcomeSummary) -> None:
+        if reserved_tokens := work.info.reserved_tokens:
+            self._holder.correct_request(_restore_charge(work), reserved_tokens, summary.total)
+        if record.reservation:
+            self._report_cost(record.reservation, summary.compute_max_cost())
+
+    def _report_cost(self, reservation: Reservation, cost: int | None) -> None:
+        """Tell the holder of `reservation`. If that fails, a settlement replaces it."""
+        if reservation.holder_address == self._link_address:
+            self._holder.set_cost(reservation, cost)
+        else:
+            self._runtime.spawn_task(self._send_cost(reservation, cost))
+
+    async def _send_cost(self, reservation: Reservation, cost: int | None) -> None:
+        with contextlib.suppress(PeerUnavailableError, RequestError, TimeoutError):
+            async with asyncio.timeout(_COST_TIMEOUT_S):
+                await self._peers.call(reservation.holder_address, _SET_COST, (reservation, cost))
 
     def _remember_decision(self, submission: Submission, decision: Decision) -> None:
         now, key_hash = self._runtime.get_time(), submission.key.key_hash
@@ -196,6 +210,8 @@ class TenantLimits:
         return self._link_address, self._holder.decide_request(*request)
 
     def _start_refund(self, address: str, charge: Charge, decision: Decision) -> None:
+        if decision.reservation:
+            self._report_cost(decision.reservation, None)
         if address == self._link_address:
             self._holder.refund_request(charge, decision.output_tokens)
         else:
@@ -211,6 +227,9 @@ class TenantLimits:
 
     async def _answer_refund(self, request: tuple[Charge, int]) -> None:
         self._holder.refund_request(*request)
+
+    async def _answer_cost(self, request: tuple[Reservation, int | None]) -> None:
+        self._holder.set_cost(*request)
 
     def _rank_holders(self, tenant: str) -> list[str]:
         """Return the addresses of the metro's routers, by rendezvous hashing."""

@@ -59,10 +59,10 @@ class FirstRouters:
         """Return every metro that has not been given up, this one included."""
         routing = self._get_routing()
         lost_metros = routing.lost_metros if routing else ()
-        return [
-            self.metro,
-            *(each for each in self._list_other_metros() if each not in lost_metros),
-        ]
+        return [e for e in self.list_all_metros() if e == self.metro or e not in lost_metros]
+
+    def list_all_metros(self) -> list[str]:
+        return [self.metro, *self._list_other_metros()]
 
     def register_handler(
         self,

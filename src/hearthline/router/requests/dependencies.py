@@ -3,8 +3,8 @@
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
-from hearthline.billing.usage import UsageRecord
-from hearthline.journal.records import Work
+from hearthline.billing.usage import OutcomeSummary
+from hearthline.journal.records import Record, Work
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.sessions import Membership
 from hearthline.router.admission.control import AdmissionControl
@@ -41,5 +41,7 @@ class Dependencies:
     tenants: Tenants
     transfer_request: Callable[[str, int, bool], Awaitable[bool]]
     """`Transfers.transfer_request`."""
-    usage_listeners: list[Callable[[Work, UsageRecord], None]] = field(default_factory=list)
-    """Called after the outcome's commit of an accepted request that has `reserved_tokens`."""
+    usage_listeners: list[Callable[[Work, Record, OutcomeSummary], None]] = field(
+        default_factory=list
+    )
+    """Called after the outcome's commit of an accepted request that a limit counts."""

@@ -11,6 +11,7 @@ from typing import Protocol
 import msgspec
 
 from hearthline.archive.conversation_objects import ObjectCall, ObjectReply
+from hearthline.billing.spend import Reservation
 from hearthline.journal.conversations import ConversationCopy
 from hearthline.journal.records import AttemptOutput, Mode, Outcome, Prompt, Receipt, RequestInfo
 from hearthline.protocol.errors import Failure
@@ -77,6 +78,8 @@ class Submission(msgspec.Struct, frozen=True):
     """Whether a conversation must list the request, which is therefore held, also with a key."""
     may_have_started: bool = False
     """Whether this keyed call may have started a generation, so that another awaits the vote."""
+    reservation: Reservation | None = None
+    """Stored as `Record.reservation`."""
 
     @property
     def policy(self) -> RequestPolicy:

@@ -219,6 +219,8 @@ class JournalEffects:
                     counts.completion_tokens,
                 )
                 summary = replace(summary, work=work)
+        if reservation := state.record.reservation:
+            summary = replace(summary, reserved_period=reservation.period)
         self.usage = summary.total
         send = functools.partial(
             dependencies.journal.finalize_request,
@@ -232,7 +234,7 @@ class JournalEffects:
             outcome,
             summary,
         )
-        self._start_write(send, functools.partial(self._handle_outcome, outcome))
+        self._start_write(send, functools.partial(self._handle_outcome, outcome, summary))
 
     def close(self) -> None:
         """Stop retrying the write, and remove the prompt from the tenant's journal share."""
@@ -273,11 +275,11 @@ class JournalEffects:
     def _handle_update(self, current: VersionedRecord) -> None:
         self.context.handle_event(events.Committed(current.revision))
 
-    def _handle_outcome(self, outcome: Outcome, revision: int) -> None:
-        self.outcome = outcome
-        if outcome.info.reserved_tokens and self.usage and not was_refused(outcome):
+    def _handle_outcome(self, outcome: Outcome, summary: OutcomeSummary, revision: int) -> None:
+        self.outcome, record = outcome, self.context.state.record
+        if (outcome.info.reserved_tokens or record.reservation) and not was_refused(outcome):
             for listener in self.context.dependencies.usage_listeners:
-                listener(self.context.work, self.usage)
+                listener(self.context.work, record, summary)
         if self._creation and was_refused(outcome):
             self._creation.withdraw()
         self.context.handle_event(events.Committed(revision))

@@ -111,6 +111,7 @@ class RequestTable:
             started_count=0,
             large_work_bytes=byte_count if byte_count > LARGE_WORK_BYTES else 0,
             is_held=submission.is_held or submission.names_conversation,
+            reservation=submission.reservation,
         )
         state = RequestState(
             record,

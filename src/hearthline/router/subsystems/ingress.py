@@ -12,6 +12,7 @@ from hearthline.router.forwarding.owner import Owner
 from hearthline.router.limits.coordinator import Coordinator
 from hearthline.router.limits.holder import LeaseHolder
 from hearthline.router.limits.quotas import Quotas
+from hearthline.router.limits.spend_coordinator import SpendCoordinator
 from hearthline.router.limits.tenant_limits import TenantLimits
 from hearthline.router.lookup.reader import RequestReader
 from hearthline.router.lookup.resolver import Resolver
@@ -67,7 +68,13 @@ class Ingress:
         )
         self.account_writer = AccountWriter(storage.registry, first_routers, runtime)
         self.metering = Metering(
-            runtime, storage.membership, storage.store, storage.objects, tenants, first_routers
+            runtime,
+            storage.membership,
+            storage.store,
+            storage.objects,
+            storage.journal,
+            tenants,
+            first_routers,
         )
         reader = RequestReader(metro, dependencies, tenants, self.resolver)
         serve_queries(peers, reader.answer_peer)
@@ -105,13 +112,19 @@ class Ingress:
         )
         forwarder = Forwarder(metro, dependencies, get_routing, metros, reader, owner)
         quotas = Quotas(tenants, storage.registry)
-        coordinator = Coordinator(
-            runtime, membership, storage.registry, quotas, first_routers, self.metering
+        spend = SpendCoordinator(
+            runtime,
+            membership,
+            storage.store,
+            storage.registry,
+            quotas,
+            first_routers,
+            self.metering,
         )
+        coordinator = Coordinator(runtime, quotas, first_routers, spend)
         holder = LeaseHolder(storage.link_address, runtime, quotas, first_routers, coordinator)
         limits = TenantLimits(storage.link_address, dependencies, peers, quotas, holder, repeats)
         self._jobs = storage.jobs
-        self._limits, self._requests = limits, execution.requests
         submitter = Submitter(dependencies, limits, forwarder, local)
         self.service = RouterService(
             dependencies, tenants, limits, submitter, forwarder, reader, repeats
@@ -122,7 +135,6 @@ class Ingress:
             self._claim_maintenance.follow_homes(self._jobs),
             self._claim_maintenance.sweep_claims(self._jobs),
             self._voting.keep_links_open(),
-            self._limits.extend_reservations(self._requests),
             self.metros.run(),
             self.metros.discover_routers(),
         ]

@@ -1,0 +1,137 @@
+"""A holder's state of one spend limit: its lease, and the requests that the metros do not count."""
+
+import math
+
+import msgspec
+
+from hearthline.router.limits.leases import Holding, Lease, Report, Settlement, SpendReport
+from hearthline.router.limits.quotas import Quota
+
+LEASE_DURATION_S = 20.0
+"""The time after a report for which its lease is usable."""
+
+_FIRST_SHARE = 0.1
+_MAX_PERIOD_COUNT = 64
+"""While no period is settled, the oldest ones beyond this count are merged."""
+
+
+def compute_first_allowances(limit: float, hint: int) -> float:
+    """Return what all metros together may reserve without a lease. `hint` is the registry's cost.
+
+    A coordinator never leases this amount.
+    """
+    return max(0, math.floor(_FIRST_SHARE * (limit - hint)))
+
+
+class _Period(msgspec.Struct, gc=False):
+    cost: int = 0
+    reservations: dict[int, int] = {}
+    """The part of `cost` of each request without an outcome, by reservation ID."""
+
+
+class SpendHolding(Holding):
+    __slots__ = (
+        "_holding_id",
+        "_periods",
+        "_reported_at",
+        "_reported_costs",
+        "_sequence",
+        "_usable_until",
+        "settlement",
+    )
+
+    def __init__(self, quota: Quota, month: int, holding_id: int, max_allowance: float) -> None:
+        """`max_allowance` is what an earlier holding of `quota` has left."""
+        super().__init__(quota, month)
+        self.settlement = Settlement()
+        self._balance = max_allowance
+        self._holding_id = holding_id
+        self._periods: dict[int, _Period] = {}
+        self._reported_costs: dict[int, int] = {}
+        self._sequence = 0
+        self._reported_at = self._usable_until = -math.inf
+
+    @property
+    def is_running_out(self) -> bool:
+        return super().is_running_out or self.report.used < 0
+
+    @property
+    def needs_early_renewal(self) -> bool:
+        amount = self.lease.amount
+        return self.lease.is_provisional or (amount > 0 and self._balance < amount / 2)
+
+    def prepare_offer(self, limit: float, metro_count: int, billed: int, now: float) -> None:
+        self.offered_at = now
+        if limit != self._limit:
+            self._balance += limit - (self._limit or limit)
+            self._limit, self._usable_until = limit, -math.inf
+        if now >= self._usable_until:
+            allowance = compute_first_allowances(limit, billed) / metro_count
+            self._balance = min(self._balance, allowance)
+            billed = max(billed, self.lease.billed)
+            # Each new holder has an allowance, so only its first request may be larger than that.
+            threshold = float(
+                any(any(each.reservations.values()) for each in self._periods.values())
+            )
+            used = self.lease.used
+            self.lease = Lease(self._balance, 0, threshold, used, 0, (0, 0), 0, billed, True)
+
+    def start_month(self, month: int) -> None:
+        """Return to a first allowance. Unfinished requests still count in the new month."""
+        self.month, self.settlement = month, Settlement()
+        self.lease = Lease(0, 0, 0, 0, 0, (0, 0), 0, 0, True)
+        self._balance, self._usable_until = math.inf, -math.inf
+
+    def add_reservation(self, period: int, reservation_id: int, cost: int) -> None:
+        entry = self._periods.setdefault(period, _Period())
+        entry.reservations[reservation_id] = cost
+        self._add_cost(entry, cost)
+        if len(self._periods) > _MAX_PERIOD_COUNT:
+            oldest = self._periods.pop(min(self._periods))
+            entry = self._periods[min(self._periods)]
+            entry.cost += oldest.cost
+            entry.reservations |= {key: each for key, each in oldest.reservations.items() if each}
+
+    def set_cost(self, period: int, reservation_id: int, cost: int | None) -> None:
+        """Replace a reservation with its request's `cost`, unless the metros count it already.
+
+        None is a refund. After a 503 the request may exist, so a cost can still follow.
+        """
+        period = min((each for each in self._periods if each >= period), default=0)
+        if (entry := self._periods.get(period)) and reservation_id in entry.reservations:
+            self._add_cost(entry, (cost or 0) - entry.reservations.pop(reservation_id))
+            if cost is None:
+                entry.reservations[reservation_id] = 0
+
+    def release_lease(self) -> float:
+        """Give up the lease with the next report, and return its balance."""
+        balance, self._balance, self._limit = self._balance, 0.0, None
+        return balance
+
+    def take_report(self, now: float) -> Report:
+        report = super().take_report(now)
+        self._sequence, self._reported_at = self._sequence + 1, now
+        self._reported_costs = {period: each.cost for period, each in self._periods.items()}
+        balance = self._balance if math.isfinite(self._balance) else 0.0
+        report.spend = SpendReport(
+            self._holding_id, self._sequence, self._reported_costs, balance, self.settlement
+        )
+        return report
+
+    def set_lease(self, lease: Lease, now: float) -> None:
+        settlement = lease.settlement or Settlement(self.month)
+        if settlement.month != self.month:  # One of the two clocks has not reached the new month.
+            return
+        self.lease, self._leased_at = lease, now
+        self._usable_until = self._reported_at + LEASE_DURATION_S
+        reported = sum(cost for p, cost in self._reported_costs.items() if p >= settlement.period)
+        held = sum(each.cost for p, each in self._periods.items() if p >= settlement.period)
+        self._balance = lease.amount + reported - held
+        if settlement.period >= self.settlement.period:
+            self.settlement = settlement
+            self._periods = {p: each for p, each in self._periods.items() if p >= settlement.period}
+
+    def _add_cost(self, entry: _Period, cost: int) -> None:
+        entry.cost += cost
+        self.report.used += cost
+        self._balance -= cost

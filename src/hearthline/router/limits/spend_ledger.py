@@ -1,0 +1,209 @@
+"""The coordinator's state of one spend limit. See journal/spend-limits.md.
+
+A request counts in exactly one of two sums, by the period of its reservation:
+
+| Reserved                   | Counted by                                                  |
+|----------------------------|-------------------------------------------------------------|
+| Before `Settlement.period` | The metros: usage records, open bills and journal records   |
+| Later                      | Its holder: its reservation, and after its outcome its cost |
+
+These sums, the holders' unused leases and the first allowances together never exceed the limit.
+"""
+
+import math
+from collections.abc import Mapping, Sequence
+
+import msgspec
+from msgspec.structs import replace
+
+from hearthline.billing.spend import MetroCosts, get_period, sum_costs
+from hearthline.router.limits.leases import Lease, Report, Settlement, SpendReport
+from hearthline.router.limits.spend_holding import LEASE_DURATION_S, compute_first_allowances
+
+_LEASED_SHARE = 0.5
+"""The share of the remainder that is leased, so that a further holder gets a lease at once."""
+_TOLERANCE = 0.25
+"""A lease that is this close to its target stays, which saves a write to the journal."""
+_END_MARGIN_S = 10.0
+"""Added to a lease's end, so that not every renewal needs a write."""
+_DEMAND_TIME_CONSTANT_S = 3.0
+_EXPIRED_HOLDERS, _UNKNOWN_HOLDERS = "expired", "unknown"
+
+
+class _Holder(msgspec.Struct, array_like=True, gc=False):
+    costs: dict[int, int]
+    """As `SpendReport.costs`."""
+    balance: float
+    """The most that it can have reserved since that report."""
+    end_period: int
+    """Its lease is unusable from this period on."""
+    sequence: int = 0
+    demand: float = 0.0
+    """The offered amounts, which decay with time."""
+
+
+class SpendState(msgspec.Struct, omit_defaults=True):
+    """What the journal stores. It is written before a lease grows."""
+
+    settlement: Settlement
+    holders: dict[str, _Holder] = {}
+    is_known: bool = False
+    """False until it is known what the month has cost so far. No lease is granted before."""
+    metros: list[str] = []
+    """Every metro that may have costs, also one that has since been removed."""
+    absent_metros: list[str] = []
+    """Those that the last settlement did without."""
+    absent_costs: MetroCosts = MetroCosts()
+    """The sum of their costs."""
+
+
+class SpendLedger:
+    def __init__(self, state: SpendState, revision: int, now: float) -> None:
+        self.state = state
+        self.revision = revision
+        """The revision of `state` in the journal."""
+        self.needs_write = False
+        self.created_at = self.reported_at = now
+        self.polled_at = self.hinted_at = -math.inf
+        self._polled_total = 0
+        """A lower bound on `get_used`, which also has the requests that no holder has reported."""
+        self._answer_count = 0
+        self._decayed_at = now
+
+    def get_used(self) -> float:
+        """Return the highest cost that the month's admitted requests can have."""
+        return max(self._sum_reported_costs(), self._polled_total)
+
+    def sum_expired_leases(self, wall_time: float) -> float:
+        """Return what failed holders may have reserved. It counts as spent until it is settled."""
+        holders, period = self.state.holders.values(), get_period(wall_time)
+        return sum(max(0.0, each.balance) for each in holders if each.end_period <= period)
+
+    def renew_lease(
+        self, name: str, report: Report, limit: float, hint: int, now: float, wall_time: float
+    ) -> Lease | None:
+        """Record `report`, and return the holder's new lease. `hint` is the registry's cost."""
+        state, spend = self.state, report.spend or SpendReport()
+        name, self.reported_at = f"{name} {spend.holding_id}", now
+        is_new, earlier_used = name not in state.holders, self._sum_reported_costs()
+        if not (holder := self._add_report(name, spend, wall_time)):
+            return None
+        if is_new and report.known_used and spend.settlement.month == state.settlement.month:
+            self._continue_from(max(earlier_used, report.known_used) + report.used, wall_time)
+        self._add_demand(holder, report.offered, now)
+        if not (state.is_known and report.needs_lease):
+            return None
+        used, period = self.get_used(), get_period(wall_time)
+        others = [each for each in state.holders.values() if each is not holder]
+        remainder = limit - compute_first_allowances(limit, hint) - used
+        amount = remainder - sum(max(0.0, each.balance) for each in others)
+        active = [holder, *(each for each in others if each.end_period > period)]
+        remainder -= self.sum_expired_leases(wall_time)
+        share, demand = 1 / len(active), sum(each.demand for each in active)
+        share = (share + holder.demand / demand) / 2 if demand > 1e-9 else share
+        target = max(0.0, _LEASED_SHARE * share * remainder)
+        is_close = abs(spend.balance - target) <= _TOLERANCE * target
+        # A negative amount keeps the end of a large reservation from freeing more than remains.
+        amount = min(amount, spend.balance if is_close else target)
+        self.needs_write |= amount > spend.balance
+        holder.balance = max(amount, spend.balance)  # The reply may be lost.
+        settlement = state.settlement
+        return Lease(amount, 0, 0, used, 0, (0, 0), 0, settlement.billed, settlement=settlement)
+
+    def add_lower_bound(self, costs: Sequence[MetroCosts], hint: int, limit: float) -> None:
+        """Record a poll that cannot settle a period. `hint` is 0 if every metro has answered."""
+        state, polled = self.state, sum_costs([*costs, self.state.absent_costs])
+        cost = state.settlement.cost
+        if not state.settlement.period and len(costs) > self._answer_count:
+            self._answer_count, cost = len(costs), polled.settled
+        if not (state.settlement.period or state.is_known):
+            cost = max(cost, hint)
+        billed = max(state.settlement.billed, polled.billed, hint if hint >= limit else 0)
+        self._set_settlement(replace(state.settlement, cost=cost, billed=billed))
+        self._polled_total = polled.total
+
+    def settle_period(
+        self, period: int, costs: Mapping[str, MetroCosts], metros: list[str], hint: int
+    ) -> None:
+        """Replace the holders' count of the requests before `period` with the metros' `costs`.
+
+        Those of `metros` that `costs` lacks keep all that the others do not account for.
+        """
+        state, polled = self.state, sum_costs(costs.values())
+        if period < state.settlement.period:
+            return
+        state.metros = list(dict.fromkeys([*state.metros, *metros]))
+        absent_metros = [each for each in state.metros if each not in costs]
+        if not absent_metros:
+            state.absent_costs = MetroCosts()
+        elif absent_metros != state.absent_metros:
+            held = (c for e in state.holders.values() for p, c in e.costs.items() if p < period)
+            cost = max(state.settlement.cost + sum(held), 0 if state.settlement.period else hint)
+            billed = max(0, state.settlement.billed - polled.billed)
+            cost = max(billed, cost - polled.settled)
+            state.absent_costs = MetroCosts(billed, cost, cost)
+        state.absent_metros, state.is_known = absent_metros, True
+        polled = sum_costs([polled, state.absent_costs])
+        self._set_settlement(
+            Settlement(state.settlement.month, period, polled.settled, polled.billed)
+        )
+        self._polled_total = polled.total
+
+    def merge_expired_holders(self, wall_time: float) -> None:
+        """Bound the number of holders while no period can be settled."""
+        holders, period = self.state.holders, get_period(wall_time - 3 * LEASE_DURATION_S)
+        if len(names := [name for name, each in holders.items() if each.end_period < period]) > 1:
+            expired = [holders.pop(name) for name in names]
+            end_period = max(each.end_period for each in expired)
+            costs = {end_period - 1: sum(sum(each.costs.values()) for each in expired)}
+            balance = sum(max(0.0, each.balance) for each in expired)
+            holders[_EXPIRED_HOLDERS] = _Holder(costs, balance, end_period)
+
+    def _add_report(self, name: str, report: SpendReport, wall_time: float) -> _Holder | None:
+        """Return None for a report that a later one has overtaken."""
+        state, known = self.state, report.settlement
+        if known.month == state.settlement.month and known.period > state.settlement.period:
+            state.is_known, state.absent_metros, state.absent_costs = True, [], MetroCosts()
+            self._set_settlement(replace(known, billed=max(known.billed, state.settlement.billed)))
+        holder = state.holders.setdefault(name, _Holder({}, 0.0, 0))
+        if report.sequence < holder.sequence:
+            return None
+        holder.costs = {p: cost for p, cost in report.costs.items() if p >= state.settlement.period}
+        self.needs_write |= report.balance < min(0.0, holder.balance)
+        holder.balance, holder.sequence = report.balance, report.sequence
+        if holder.end_period <= get_period(wall_time + LEASE_DURATION_S):
+            holder.end_period = 1 + get_period(wall_time + LEASE_DURATION_S + _END_MARGIN_S)
+            self.needs_write = True
+        return holder
+
+    def _continue_from(self, used: float, wall_time: float) -> None:
+        """Count the part of another coordinator's `used` whose holders have not reported here."""
+        state, period = self.state, get_period(wall_time)
+        state.holders.pop(_UNKNOWN_HOLDERS, None)
+        if (cost := math.ceil(used - self._sum_reported_costs())) > 0:
+            state.holders[_UNKNOWN_HOLDERS] = _Holder({period - 1: cost}, 0.0, period)
+        state.is_known = True
+
+    def _sum_reported_costs(self) -> int:
+        holders = self.state.holders.values()
+        return self.state.settlement.cost + sum(sum(each.costs.values()) for each in holders)
+
+    def _add_demand(self, holder: _Holder, offered: float, now: float) -> None:
+        decay, self._decayed_at = math.exp((self._decayed_at - now) / _DEMAND_TIME_CONSTANT_S), now
+        for each in self.state.holders.values():
+            each.demand *= decay
+        holder.demand += offered
+
+    def _set_settlement(self, settlement: Settlement) -> None:
+        """Set `settlement`, and remove what it includes from the holders.
+
+        A holder may have used a finished request's reservation again without reporting that, so
+        until its next report, the amounts move to its balance.
+        """
+        state, period = self.state, settlement.period
+        self.needs_write |= settlement != state.settlement
+        state.settlement = settlement
+        state.holders = {k: each for k, each in state.holders.items() if each.end_period > period}
+        for holder in state.holders.values():
+            for each in [each for each in holder.costs if each < period]:
+                holder.balance += holder.costs.pop(each)

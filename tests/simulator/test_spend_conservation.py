@@ -1,0 +1,159 @@
+"""A spend limit is neither exceeded nor enforced early, with random traffic and random faults."""
+
+import asyncio
+import collections
+import random
+from unittest import mock
+
+import pytest
+
+from hearthline.billing.prices import Rates
+from hearthline.registry.changes import UpdateTenant
+from hearthline.router.catalogue import Catalogue
+from hearthline.testbed.fake_engine.config import MODEL
+from hearthline.testbed.scenario import GpuClass, Metro
+from hearthline.testbed.simulator.usage import list_written_usage
+from tests.support.simulation.restores import commit_change
+from tests.support.sweep.fleet import Fleet
+
+NANO_USD_PER_TOKEN = 100_000
+MAX_TOKENS = 300
+MAX_REQUEST_CENTS = 3
+METROS = (Metro("north", nodes=1, routers=2), Metro("south", nodes=1, routers=2))
+SPEND_CODE = "organization_spend_limit_exceeded"
+
+pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+
+
+class SpendingTenant:
+    """Sends requests through every router. Only output has a price: 100 tokens cost a cent."""
+
+    def __init__(self, seed, limit_cents):
+        gpu_classes = (GpuClass("gpu", 1, 64, 50_000, 40, 0.0, 50, 4),)
+        self.fleet = Fleet(metros=METROS, forwarding=False, gpu_classes=gpu_classes, seed=seed)
+        self.rng = random.Random(seed)
+        self.codes = collections.Counter()
+        self._limit_cents = limit_cents
+        self._unread_ids, self._tasks = [], []
+
+    def run(self, send_traffic):
+        """Return the billed cents, after every unread answer has been fetched."""
+        cluster = self.fleet.cluster
+
+        async def run_steps():
+            change = UpdateTenant("tenant", spend_limit_cents=self._limit_cents)
+            await commit_change(cluster, self.select_router(), change)
+            await asyncio.sleep(5)
+            await send_traffic()
+            await asyncio.gather(*self._tasks)
+            await asyncio.sleep(15)
+            for request_id in self._unread_ids:
+                await self.fleet.call_like_sdk(
+                    self.select_router(), "GET", f"responses/{request_id}"
+                )
+            await asyncio.sleep(35)
+            records = (r for each in METROS for r in list_written_usage(cluster, each.name))
+            return sum(each.cost_nano_usd for each in records) / 10**7
+
+        rates = Rates(0, 0, 1000 * NANO_USD_PER_TOKEN)
+        with mock.patch.object(Catalogue, "get_rates", lambda *_: rates):
+            return self.fleet.run(run_steps)
+
+    def select_router(self):
+        return self.rng.choice(list(self.fleet.cluster.routers))
+
+    async def send_request(self, token_count, router_id=None, kind="blocking", **fields):
+        body = {"model": MODEL, "input": "hi", "fake_output_tokens": token_count}
+        body |= {"max_output_tokens": MAX_TOKENS} | fields
+        body |= {"service_tier": "flex", "background": True} if kind == "flex" else {}
+        router_id, key = router_id or self.select_router(), f"key-{self.rng.getrandbits(40)}"
+        if kind == "unread":
+            return await self._close_stream(router_id, body | {"stream": True}, key)
+        reply = await self.fleet.call(router_id, "POST", "responses", body)
+        if reply.status:
+            self.codes[reply.body["error"]["code"] if reply.status != 200 else None] += 1
+
+    async def send_requests(self, rate_per_s, duration_s, kinds=("blocking",), token_count=None):
+        for _ in range(round(rate_per_s * duration_s)):
+            kind, count = self.rng.choice(kinds), token_count or self.rng.randint(1, MAX_TOKENS)
+            self._tasks.append(asyncio.create_task(self.send_request(count, kind=kind)))
+            await asyncio.sleep(self.rng.expovariate(rate_per_s))
+
+    async def send_burst(self):
+        await self.send_requests(1000, 0.03, token_count=MAX_TOKENS)
+
+    async def _close_stream(self, router_id, body, key):
+        """Leave after the acknowledgement. The key lets the request finish."""
+        earlier = set(self.fleet.exchanges)
+        call = asyncio.create_task(self.fleet.call(router_id, "POST", "responses", body, key=key))
+        await asyncio.sleep(0)
+        exchanges = [each for each in self.fleet.exchanges if each not in earlier][:1]
+        await asyncio.wait([call], timeout=0.4)
+        for exchange in exchanges if not call.done() else ():
+            exchange.disconnect()
+        if request_id := (await call).headers.get("x-request-id"):
+            self._unread_ids.append(request_id)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_limit_is_exceeded_by_at_most_one_request_for_each_metro(seed):
+    """K1014, K1267, K1268, K1269, K1281 and K1660."""
+    tenant = SpendingTenant(seed, limit_cents=100)
+    fleet, rng = tenant.fleet, tenant.rng
+
+    async def restart_router():
+        fleet.restart_router(tenant.select_router())
+        await asyncio.sleep(4)
+
+    async def pause_object_store():
+        await fleet.cluster.pause("object_store", "objects")
+        await tenant.send_requests(0.5, 70)
+        await restart_router()
+        await tenant.send_burst()
+        await fleet.cluster.resume("object_store", "objects")
+
+    steps = [
+        restart_router,
+        pause_object_store,
+        tenant.send_burst,
+        lambda: asyncio.sleep(130),
+        lambda: tenant.send_requests(1, 20, ["unread"]),
+        lambda: tenant.send_requests(2, 5, ["blocking", "flex"]),
+    ]
+
+    async def send_traffic():
+        await tenant.send_requests(1, 10)
+        for step in rng.sample(steps, len(steps)):
+            await step()
+        await tenant.send_requests(1, 120)
+
+    cents = tenant.run(send_traffic)
+    assert 90 <= cents <= 100 + len(METROS) * MAX_REQUEST_CENTS
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_tenant_below_nine_tenths_of_its_limit_is_refused_nothing(seed):
+    tenant = SpendingTenant(seed, limit_cents=500)
+
+    async def send_traffic():
+        for _ in range(3):
+            await tenant.send_requests(1, 74, ["blocking", "flex"], token_count=200)
+            await asyncio.sleep(tenant.rng.choice([5, 130]))
+
+    assert tenant.run(send_traffic) == 444
+    assert set(tenant.codes) == {None}
+
+
+def test_consecutive_requests_without_max_tokens_use_a_limit_below_one_reservation():
+    tenant = SpendingTenant(1, limit_cents=10)
+
+    async def send_traffic():
+        for index in range(10):
+            await tenant.send_request(100, f"north-router-{index % 2}", max_output_tokens=None)
+            await asyncio.sleep(0.01)
+        assert tenant.codes == {None: 10}
+        await asyncio.sleep(10)
+        await tenant.send_request(100)
+
+    assert tenant.run(send_traffic) == 10
+    assert tenant.codes[SPEND_CODE] == 1
