@@ -21,6 +21,7 @@ class Reservation(msgspec.Struct, frozen=True, array_like=True, gc=False):
     period: int
     """`get_period` of the holder's clock at the admission."""
     cost_nano_usd: int
+    holder_metro: str
     holder_address: str
     reservation_id: int
 

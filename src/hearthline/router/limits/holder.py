@@ -170,7 +170,8 @@ class LeaseHolder:
         period = max(period, settled + get_period(SETTLEMENT_DELAY_S))
         names = charge.tenant, charge.key_id, charge.project_id
         reservation_id = self._runtime.rng.getrandbits(63)
-        return Reservation(*names, period, cost, self._link_address, reservation_id)
+        holder = self._first_routers.metro, self._link_address
+        return Reservation(*names, period, cost, *holder, reservation_id)
 
     def _check_month(self) -> None:
         if (month := get_month(self._runtime.get_wall_time())) != self._month:

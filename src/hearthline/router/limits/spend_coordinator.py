@@ -8,7 +8,6 @@ from collections.abc import Iterable, Sequence
 from hearthline.archive.months import get_month
 from hearthline.billing.spend import MetroCosts, get_period
 from hearthline.journal.sessions import Membership
-from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.protocol.errors import RequestError
 from hearthline.registry.account_changes import RecordReachedLimits
 from hearthline.registry.state import RegistryError
@@ -21,6 +20,7 @@ from hearthline.router.registry.changes import ChangedNames
 from hearthline.router.registry.follower import RegistryFollower
 from hearthline.router.rpc.methods import PeerUnavailableError
 from hearthline.runtime import Runtime
+from hearthline.storage_errors import StorageError
 from hearthline.store import keys
 from hearthline.store.corruption import decode_entry
 from hearthline.store.interface import ABSENT, Entry, Store, StoreUnavailableError, Transaction
@@ -264,7 +264,7 @@ class SpendCoordinator:
         if not (hints and (is_urgent or now > self._hinted_at + _HINT_INTERVAL_S)):
             return
         change = RecordReachedLimits(month, {f"{q.tenant}/{q.scope}": c for q, c in hints.items()})
-        with contextlib.suppress(ObjectStoreUnavailableError, RegistryError):
+        with contextlib.suppress(StorageError, RegistryError):
             await self._registry.append_changes(lambda _: [change])  # The next poll repeats it.
             self._hinted_at = now
             for quota in hints:

@@ -169,7 +169,8 @@ class TenantLimits:
     async def _send_cost(self, reservation: Reservation, cost: int | None) -> None:
         with contextlib.suppress(PeerUnavailableError, RequestError, TimeoutError):
             async with asyncio.timeout(_COST_TIMEOUT_S):
-                await self._peers.call(reservation.holder_address, _SET_COST, (reservation, cost))
+                address, metro = reservation.holder_address, reservation.holder_metro
+                await self._peers.call(address, _SET_COST, (reservation, cost), metro=metro)
 
     def _remember_decision(self, submission: Submission, decision: Decision) -> None:
         now, key_hash = self._runtime.get_time(), submission.key.key_hash
