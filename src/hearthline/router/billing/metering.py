@@ -212,14 +212,14 @@ class Metering:
             self._scanned_at, self._scan = scan.started_at, None
         is_polled = now < self._spend_read_at + _SCAN_IDLE_TIMEOUT_S
         if is_polled and not self._scan and now >= self._scanned_at + _SCAN_INTERVAL_S:
-            with contextlib.suppress(StoreUnavailableError):
+            with contextlib.suppress(StorageError):
                 self._scan = await self._scan_reservations(meter)
 
     async def _is_archived(self, scan: _Scan) -> bool:
         """Return whether the log has every outcome that was committed before the scan's end."""
         try:
             position = (await read_journal_view(self._store)).position
-        except StoreUnavailableError:
+        except StorageError:
             return False
         return position is not None and position.archived_journal_s > scan.end_journal_s
 
