@@ -1,7 +1,7 @@
 """Moves finished requests and their usage from the journal to the archive.
 
 1. Plan the next log entry from a page of the queue, and create it. Another archiver may be first.
-2. Upload the segments that the stored entry names.
+2. Upload the segments that the stored entry names, and write its pay and its closed bills.
 3. Apply the stored entry to the journal, on condition of the position, and advance that.
 4. Now and then, add the latest entries to the index. Only then do their outcomes leave the journal.
 
@@ -39,6 +39,7 @@ from hearthline.journal.queue import (
     read_queue_pages,
     read_queued_requests,
 )
+from hearthline.ledger.payments import write_payments
 from hearthline.objects.interface import ObjectStore
 from hearthline.protocol.request_ids import parse_creation_time
 from hearthline.runtime import Runtime
@@ -81,7 +82,7 @@ class JournalUpdate(Stored, frozen=True):
     removal_s: float = 0.0
     """The journal time from which the entry's outcomes may leave the journal."""
     payments: list[Payment] = []
-    """The homes' pay for the entry's usage."""
+    """Only in entries of release 0.9.0, whose archiver pays them once it has applied the entry."""
 
 
 class Archiver:
@@ -92,12 +93,7 @@ class Archiver:
         store: Store,
         objects: ObjectStore,
         retention: Retention,
-        record_payments: Callable[[list[Payment]], None] = lambda _: None,
     ) -> None:
-        """At most one of all archivers calls `record_payments` for a log entry."""
-        self._record_payments = record_payments
-        self._payment_lock = asyncio.Lock()
-        """Held from the last write of an entry until its payments are recorded."""
         self._metro = metro
         self._runtime = runtime
         self._store = store
@@ -115,7 +111,7 @@ class Archiver:
             return
         name = view.position.archive_name if view.position else self._metro
         archive = Archive(self._objects, name)
-        run = _Pass(self._runtime, self._store, archive, self._retention, view, self._commit_entry)
+        run = _Pass(self._runtime, self._store, archive, self._retention, view, self._metro)
         was_interrupted, self._is_interrupted = self._is_interrupted, True
         if not view.is_current:
             self._positions.clear()
@@ -125,17 +121,6 @@ class Archiver:
             await run.replay_entries()
         await run.archive_queue(self._find_compacted_time(view))
         self._is_interrupted = False
-
-    async def stop(self) -> None:
-        """Wait for the payments of an entry that is being committed, and commit no further one."""
-        await self._payment_lock.acquire()
-
-    async def _commit_entry(
-        self, write: Callable[[], Awaitable[None]], payments: list[Payment]
-    ) -> None:
-        async with self._payment_lock:
-            await write()
-            self._record_payments(payments)
 
     def _find_compacted_time(self, view: JournalView) -> float:
         """Return the journal time before which the queue's deleted keys have been compacted.
@@ -166,9 +151,9 @@ class _Pass:
         archive: Archive,
         retention: Retention,
         view: JournalView,
-        commit_entry: Callable[[Callable[[], Awaitable[None]], list[Payment]], Awaitable[None]],
+        metro: str,
     ) -> None:
-        self._commit_entry = commit_entry
+        self._metro = metro
         self._runtime = runtime
         self._store = store
         self._archive = archive
@@ -230,7 +215,7 @@ class _Pass:
         if self._number < end_number:
             tail = await log.read_entry(end_number - 1)
             await self._upload_segments(tail.segments)
-            await self._archive.closed_bills.create_versions(tail.closed_bills, end_number - 1)
+            await self._write_billing_objects(tail, end_number - 1)
             await self._save_position(
                 next_number=end_number,
                 indexed_number=tail.indexed_number,
@@ -305,7 +290,6 @@ class _Pass:
             plan.text_expiries,
             [each for each in discarded_ids if requests[each].is_new],
             self._view.time_s + min(JOURNAL_RETENTION_S, retention_s),
-            plan.payments,
         )
         return replace(
             self._build_entry(time_s),
@@ -313,6 +297,7 @@ class _Pass:
             segments=plan_segments(layout, self._number),
             journal_update=encode_object(update),
             keys={name: each.key for name, each in plan.new_outcomes.items() if each.key},
+            payments=plan.payments,
             spend_changes=plan.spend_changes,
             closed_bills=plan.closed_bills,
         )
@@ -365,7 +350,7 @@ class _Pass:
             return
         if should_upload:
             await self._upload_segments(entry.segments)
-        await self._archive.closed_bills.create_versions(entry.closed_bills, number)
+        await self._write_billing_objects(entry, number)
         if entry.cluster_id != cluster_id or self._position.stale_revision == _ALL_REVISIONS:
             # The entry changes other bills than this recovered journal has.
             await self._save_position(next_number=number + 1, stale_revision=_ALL_REVISIONS)
@@ -382,8 +367,7 @@ class _Pass:
             index_due_s = max(index_due_s, self._view.time_s)
         if entry.segments:
             index_due_s = min(index_due_s, update.removal_s)
-        write = functools.partial(
-            self._save_position,
+        await self._save_position(
             puts,
             deletes,
             next_number=number + 1,
@@ -391,8 +375,16 @@ class _Pass:
             index_due_s=index_due_s,
         )
         # A restored journal repeats the entries of an earlier cluster, which has paid them.
-        is_own_entry = entry.cluster_id == self._view.cluster_id
-        await self._commit_entry(write, update.payments if is_own_entry else [])
+        if entry.cluster_id == self._view.cluster_id:
+            await self._write_payments(entry, number, update.payments)
+
+    async def _write_billing_objects(self, entry: LogEntry, number: int) -> None:
+        await self._archive.closed_bills.create_versions(entry.closed_bills, number)
+        await self._write_payments(entry, number, entry.payments)
+
+    async def _write_payments(self, entry: LogEntry, number: int, payments: list[Payment]) -> None:
+        # A restored object store reuses entry numbers, while a neighbour may have kept the delta.
+        await write_payments(self._archive, self._metro, f"{number}/{entry.written_at}", payments)
 
     async def _upload_segments(
         self, segments: Sequence[Segment], is_logged: Callable[[], Awaitable[bool]] | None = None

@@ -3,15 +3,18 @@
 | Object below `ledger/METRO` | Content                                                        |
 |-----------------------------|----------------------------------------------------------------|
 | `deltas/HOUR-ID`            | A `Delta` that may not be merged yet. It never changes         |
+| `outbox/METRO/HOUR-ID`      | A `Delta` for a neighbour's ledger, until that has it          |
 | `hours/HOUR/COUNT-ID`       | A version of an `Hour` that has COUNT deltas. It never changes |
 | `months/YYYY-MM`            | A `Month`. Its conditional write commits a merge               |
+| `bills/`                    | See `ClosedBills`                                              |
 | `rates`                     | The `Schedule`                                                 |
 """
 
 import asyncio
 import contextlib
 import itertools
-from collections.abc import Callable, Iterable, Sequence
+import secrets
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import TypeVar
 
 import msgspec
@@ -54,14 +57,47 @@ class LedgerStore:
     Each method may raise `ObjectStoreUnavailableError`, and can then be repeated.
     """
 
-    def __init__(self, objects: ObjectStore, name: str, generate_secret: Callable[[int], bytes]):
+    def __init__(
+        self,
+        objects: ObjectStore,
+        name: str,
+        generate_secret: Callable[[int], bytes] = secrets.token_bytes,
+    ) -> None:
         self._objects = objects
         self._directory = f"ledger/{name}"
         self._generate_secret = generate_secret
 
-    async def write_delta(self, name: str, data: bytes) -> None:
-        """Store `data`, an encoded `Delta`. However often it is written, it counts once."""
-        await self._objects.create_object(f"{self._directory}/deltas/{name}", data)
+    async def write_delta(self, name: str, data: bytes, other_metro: str = "") -> None:
+        """Store `data`, an encoded `Delta`. However often it is written, it counts once.
+
+        A router's credential covers only its own metro, so that of `other_metro` is forwarded.
+        """
+        directory = f"outbox/{other_metro}" if other_metro else "deltas"
+        await self._objects.create_object(f"{self._directory}/{directory}/{name}", data)
+
+    async def list_outbox_metros(self) -> list[str]:
+        """Return the metros for which a delta waits."""
+        directory, metros, after = f"{self._directory}/outbox", [], ""
+        while infos := await self._objects.list_objects(directory, after, limit=1):
+            metro_directory = infos[0].path.rpartition("/")[0]
+            metros.append(_get_name(metro_directory))
+            after = f"{metro_directory}/z"  # Each name starts with a digit.
+        return metros
+
+    async def forward_deltas(
+        self, metro: str, send_delta: Callable[[str, bytes], Awaitable[None]]
+    ) -> None:
+        """Call `send_delta` with the name and the data of each delta for `metro`, and delete it."""
+
+        async def forward_delta(path: str) -> None:
+            if stored := await self._objects.get_object(path):
+                await send_delta(_get_name(path), stored.data)
+            await self._objects.delete_object(path)
+
+        infos = None
+        while infos is None or len(infos) == MAX_LIST_COUNT:
+            infos = await self._objects.list_objects(f"{self._directory}/outbox/{metro}")
+            await map_concurrently(forward_delta, (each.path for each in infos))
 
     async def merge_deltas(self) -> list[str]:
         """Add every written delta to its hour and month. Return the paths that damage prevents."""

@@ -1,15 +1,12 @@
 """Periodic maintenance of the journal: its time, archiving, expiry, compaction and quota."""
 
 import asyncio
-import contextlib
 import functools
-from collections.abc import Callable
 
 from hearthline.archive import janitor
 from hearthline.archive.archive import INDEX_MARGIN_S, Archive
 from hearthline.archive.totals import Totals
 from hearthline.archive.usage import read_acknowledged_number
-from hearthline.billing.bills import Payment
 from hearthline.jobs import JobRunner
 from hearthline.journal.archive_position import JournalView, open_archive, read_journal_view
 from hearthline.journal.archiver import Archiver, FencedError
@@ -26,7 +23,6 @@ from hearthline.store.interface import BACKGROUND_DELAY_S, Store
 
 _INTERVAL_S = 1.0
 _ARCHIVE_INTERVAL_S = 2.0
-_ARCHIVER_STOP_TIMEOUT_S = 1.0
 _ARCHIVE_CLEANUP_INTERVAL_S = 15.0
 _TOTALS_INTERVAL_S = 60.0
 _SLOW_JOB_MAX_AGE_S = 900.0
@@ -47,7 +43,6 @@ class JournalMaintenance:
         outcomes: OutcomeStore,
         store: Store,
         objects: ObjectStore,
-        record_payments: Callable[[list[Payment]], None],
     ) -> None:
         self._membership = membership
         self._outcomes = outcomes
@@ -56,9 +51,7 @@ class JournalMaintenance:
         self._runtime = runtime
         self._clock = JournalClock(store, membership.journal_state, runtime)
         metro = membership.journal_state.metro
-        self._archiver = Archiver(
-            metro, runtime, store, objects, outcomes.retention, record_payments
-        )
+        self._archiver = Archiver(metro, runtime, store, objects, outcomes.retention)
         self._is_archive_due = True
         """Before the first pass, and after one that took longer than the interval."""
         self._totalled_number = 0
@@ -81,6 +74,9 @@ class JournalMaintenance:
             free_space("segment_expiry", self._expire_segments, _ARCHIVE_CLEANUP_INTERVAL_S),
             free_space("index_expiry", self._expire_index, _ARCHIVE_CLEANUP_INTERVAL_S),
             free_space("log_expiry", self._expire_log, _ARCHIVE_CLEANUP_INTERVAL_S),
+            run_job(
+                "bill_expiry", self._expire_bills, _TOTALS_INTERVAL_S, max_age_s=_SLOW_JOB_MAX_AGE_S
+            ),
             free_space("text_expiry", self._expire_texts, _INTERVAL_S),
             free_space("outcome_removal", self._remove_outcomes, _INTERVAL_S),
             free_space(
@@ -90,11 +86,6 @@ class JournalMaintenance:
         async with asyncio.TaskGroup() as group:
             for loop in loops:
                 group.create_task(loop)
-
-    async def stop_archiver(self) -> None:
-        """End the archiver's payments. Another router continues once this session has ended."""
-        with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(self._archiver.stop(), _ARCHIVER_STOP_TIMEOUT_S)
 
     @property
     def _should_free_space(self) -> bool:
@@ -159,6 +150,11 @@ class JournalMaintenance:
         end_number = min(exported_number, indexed_number, self._totalled_number) - 1
         max_time_s = time_s - self._outcomes.retention.max_s - INDEX_MARGIN_S
         await janitor.delete_old_entries(archive, end_number, max_time_s)
+
+    async def _expire_bills(self) -> None:
+        archive, _ = await open_archive(self._store, self._objects)
+        max_age_s = self._outcomes.retention.max_s + INDEX_MARGIN_S
+        await archive.closed_bills.delete_bills(self._runtime.get_wall_time() - max_age_s)
 
     async def _total_usage(self) -> None:
         archive, _ = await open_archive(self._store, self._objects)

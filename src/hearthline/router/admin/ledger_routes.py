@@ -113,7 +113,7 @@ class LedgerRoutes:
         month = _parse_query(request, _PayoutQuery).month or current_month
         store = await self._ledger.open_current_store(0)
         totals, terms = (await store.read_month(month)).gpus, await store.read_schedule()
-        metro, problems = self._router.config.metro, self._ledger.list_problems(month)
+        metro, problems = self._router.config.metro, await self._ledger.list_problems(month)
         statements = build_statements(month, metro, totals, terms.find_terms(month))
         return _create_response(PayoutReport(month, statements, month < current_month, problems))
 

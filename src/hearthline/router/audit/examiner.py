@@ -32,6 +32,8 @@ _CANARY_TIMEOUT_S = 60.0
 _CHECK_INTERVAL_S = 0.1
 _MAX_CANARY_COUNT = 60
 """An examination that has reached neither score by then is inconclusive."""
+_MAX_PROBE_CANARIES = 4
+"""Rounding errors can make an honest engine fail one."""
 _SLOT_TIMEOUT_S = 30.0
 _MAX_WAITING_CANARIES = 4
 """The limit on waiting canaries, which share `MAX_REPEATED_SEARCH_COUNT` with moved requests."""
@@ -111,17 +113,27 @@ class Examiner:
                 return f"{failure_count} of {index + 1} canaries failed; the last {failure}"
         raise InconclusiveError
 
-    async def probe_gpu(self, gpu: Gpu, text: str) -> bool:
-        """Return whether `gpu` accepts a stream with the prompt `text`, and completes it."""
-        canary = Canary(text, pattern="^")
-        tenant = self._runtime.generate_secret(SECRET_BYTES).hex()
-        prompt = self._build_prompt(gpu, canary, tenant)[1]
+    async def probe_gpu(self, gpu: Gpu, model: Model, tenant: str, text: str) -> bool:
+        """Return whether `gpu` accepts a stream of `tenant` with the prompt `text`, and answers it.
+
+        That answer has no reference, so one of the model's canaries must then pass too.
+        """
+        canaries = self._runtime.rng.sample(model.canaries, len(model.canaries))
         try:
-            offer = await self._reserve_slot(gpu, tenant, prompt, (STREAMING,), should_wait=False)
-            result, _ = await self._run_attempt(offer, tenant, prompt, canary)
+            if not await self._check_stream(gpu, Canary(text, pattern="^"), tenant):
+                return False
+            for canary in canaries[:_MAX_PROBE_CANARIES]:
+                if (await self._score_canary(gpu, model, canary, tenant, should_wait=True))[0] > 0:
+                    return True
         except InconclusiveError:
             return False
-        return isinstance(result, Completed)
+        return not canaries
+
+    async def _check_stream(self, gpu: Gpu, canary: Canary, tenant: str) -> bool:
+        prompt = self._build_prompt(gpu, canary, tenant)[1]
+        offer = await self._reserve_slot(gpu, tenant, prompt, (STREAMING,), should_wait=False)
+        result, _ = await self._run_attempt(offer, tenant, prompt, canary)
+        return isinstance(result, Completed) and bool(evidence.extract_text(result.events).strip())
 
     async def find_anomaly(
         self, model: Model, answer: Answer, known_prompt_tokens: int | None = None

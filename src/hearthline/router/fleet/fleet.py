@@ -6,7 +6,6 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
-from hearthline.billing.bills import Payment
 from hearthline.journal.sessions import Membership
 from hearthline.protocol import parameters
 from hearthline.protocol.link import Link
@@ -104,11 +103,6 @@ class Fleet:
         node.observer, node.handle_call = self.observer, self.handle_call
         self._links[node] = self.poller.watched_links[node] = None
         return node
-
-    def record_payments(self, payments: Iterable[Payment]) -> None:
-        if self.observer:
-            for payment in payments:
-                self.observer.record_payment(payment)
 
     def add_node(self, node: NodeLink) -> None:
         previous, self.nodes[node.node_id] = self.nodes.get(node.node_id), node

@@ -5,7 +5,6 @@ import math
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple, Protocol, TypeAlias
 
-from hearthline.billing.bills import Payment
 from hearthline.protocol.capabilities import CAPABILITIES_OF_0_8_0, Capability
 from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.grants import compress_grant
@@ -65,9 +64,6 @@ class WorkObserver(Protocol):
 
     def record_attempt(self, attempt: Any, result: Any) -> None:
         """Record an attempt that has ended at this router, with the argument of `Attempt.end`."""
-
-    def record_payment(self, payment: Payment) -> None:
-        """Record tokens that have been billed. Any router of the metro may have relayed them."""
 
 
 class PollerListener(Protocol):

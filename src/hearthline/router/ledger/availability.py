@@ -7,9 +7,11 @@ average, for that share. journal/ledger.md has the alternatives.
 
 import asyncio
 import functools
+import itertools
 from dataclasses import dataclass
 
 from hearthline.ledger.records import GpuKey
+from hearthline.registry.models import Model
 from hearthline.router.core import Router
 from hearthline.router.fleet.node_link import Gpu
 from hearthline.router.ledger.recorder import Recorder
@@ -23,6 +25,7 @@ MAX_PROBE_DELAY_S = 1.0
 """Spreads the probes of one sample."""
 
 _MAX_PROBES_PER_SAMPLE = 50
+_MAX_TENANT_SAMPLES = 1000
 _MAX_PROBE_WORDS = 400
 """A GPU that prefills 1,000 tokens/s starts these within a stream's deadline."""
 _WORDS = (
@@ -46,8 +49,8 @@ class AvailabilityMonitor:
     """
 
     def __init__(self, router: Router, recorder: Recorder) -> None:
-        self.is_probing = False
-        """True while availability has a rate."""
+        self.is_probing = True
+        """False once the rates are known to have none for availability."""
         self._router = router
         self._recorder = recorder
         self._states: dict[GpuKey, _ProbeState] = {}
@@ -56,6 +59,8 @@ class AvailabilityMonitor:
         It outlasts a link, or a home could undo a failure by redialling.
         """
         self._sampled_at = router.runtime.get_time()
+        self._tenant = router.runtime.generate_secret(8).hex()
+        """The tenant of the latest probe. It stays while this router has no request."""
 
     async def run(self) -> None:
         while True:
@@ -69,10 +74,10 @@ class AvailabilityMonitor:
         elapsed_s, self._sampled_at = min(now - self._sampled_at, 2 * SAMPLE_INTERVAL_S), now
         if not self.is_probing:
             self._states.clear()
-        probe_count = 0
+        probe_count, failing_gpus = 0, self._recorder.list_failing_gpus()
         for gpu in self._list_offering_gpus(now):
-            state = self._states.setdefault((gpu.node.node_id, gpu.index), _ProbeState())
-            if state.has_passed is not False:
+            state = self._states.setdefault(key := (gpu.node.node_id, gpu.index), _ProbeState())
+            if state.has_passed is not False and key not in failing_gpus:
                 duration_s = min(elapsed_s, now - gpu.node.opened_at)
                 self._recorder.record_availability(gpu, duration_s, is_paid=bool(state.has_passed))
             if not self.is_probing or state.is_running:
@@ -107,14 +112,20 @@ class AvailabilityMonitor:
     async def _probe_gpu(self, gpu: Gpu, state: _ProbeState) -> None:
         """Send a probe to `gpu`, and record its result.
 
-        The prompt's size varies, so that a home cannot accept only small requests.
+        A home decides from the reservation alone, so that has a customer's tenant and a varying
+        size. A home that recognises the prompt and fails the other grants becomes a failing GPU.
         """
-        runtime = self._router.runtime
+        router, runtime = self._router, self._router.runtime
         await asyncio.sleep(MAX_PROBE_DELAY_S * runtime.rng.random())
         words = runtime.rng.choices(_WORDS, k=runtime.rng.randint(10, _MAX_PROBE_WORDS))
         text = f"Summarize this text: {' '.join(words)}"
+        if requests := list(itertools.islice(router.requests.by_id.values(), _MAX_TENANT_SAMPLES)):
+            self._tenant = runtime.rng.choice(requests).info.tenant
+        model = router.catalogue.entries.get(gpu.info.model, Model())
         try:
-            state.has_passed = await self._router.auditor.examiner.probe_gpu(gpu, text)
+            state.has_passed = await router.auditor.examiner.probe_gpu(
+                gpu, model, self._tenant, text
+            )
         finally:
             state.is_running = False
 

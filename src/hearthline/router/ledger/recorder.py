@@ -6,14 +6,14 @@ from collections.abc import Awaitable
 
 import msgspec
 
-from hearthline.billing.bills import Payment
 from hearthline.billing.totals import HOUR_S
+from hearthline.journal.sessions import SESSION_TIMEOUT_S
 from hearthline.ledger.records import (
     TICKS_PER_HOUR,
     TICKS_PER_S,
     Delta,
     GpuHour,
-    add_counts,
+    GpuKey,
     add_interval,
 )
 from hearthline.router.fleet.fleet import Fleet
@@ -28,6 +28,9 @@ _BATCH_SIZE = 128
 _PAID_WAIT_S = 10.0
 _PAID_S_PER_BYTE = 0.05
 """An attempt proves availability for at most these two, so a home gains nothing by delaying it."""
+_MAX_CONSECUTIVE_LOSSES = 3
+_LOSS_TIMEOUT_S = 3600.0
+"""After this time without a customer's attempt, a GPU's losses are forgotten."""
 _UNCOUNTED_CAUSES = frozenset(
     {
         *(LossCause.INVALID_REQUEST, LossCause.CONTEXT_OVERFLOW, LossCause.INVALID_OUTPUT),
@@ -48,10 +51,11 @@ class _EndedAttempt(msgspec.Struct, gc=False):
     is_late: bool
     is_completed: bool
     loss_cause: LossCause | None
+    is_canary: bool
 
 
 class Recorder:
-    """Records each GPU's attempts, tokens and availability, as the fleet's `WorkObserver`."""
+    """Records each GPU's attempts and availability, as the fleet's `WorkObserver`."""
 
     def __init__(self, metro: str, fleet: Fleet, runtime: Runtime) -> None:
         self._metro = metro
@@ -60,6 +64,15 @@ class Recorder:
         self._recent = RecentStatistics()
         self._attempts: list[_EndedAttempt] = []
         self._deltas = defaultdict[tuple[str, int], Delta](Delta)
+        self._losses: dict[GpuKey, tuple[int, float]] = {}
+        """The count and the last time of each GPU's consecutive losses of customers' attempts."""
+
+    def list_failing_gpus(self) -> dict[GpuKey, None]:
+        """Return the GPUs that lose every customer's attempt, whatever they do with probes."""
+        self._add_batch()
+        oldest_at = self._runtime.get_time() - _LOSS_TIMEOUT_S
+        self._losses = {key: each for key, each in self._losses.items() if each[1] > oldest_at}
+        return {key: None for key, (n, _) in self._losses.items() if n >= _MAX_CONSECUTIVE_LOSSES}
 
     def record_attempt(self, attempt: Attempt, result: Completed | AttemptLost | None) -> None:
         is_timed = attempt.gpu_index is not None and not attempt.is_canary
@@ -69,25 +82,17 @@ class Recorder:
                 _get_gpu(attempt),
                 attempt.started_at,
                 attempt.first_event_at if is_timed else math.inf,
-                attempt.ended_at,
+                self._limit_end(attempt, attempt.ended_at),
                 attempt.token_count,
                 attempt.output_bytes if is_completed or not attempt.is_canary else 0,
                 attempt.is_late,
                 is_completed,
                 result.cause if type(result) is AttemptLost else None,
+                attempt.is_canary,
             )
         )
         if len(self._attempts) >= _BATCH_SIZE:
             self._add_batch()
-
-    def record_payment(self, payment: Payment) -> None:
-        work, hour = payment.work, int(payment.finished_at // HOUR_S)
-        rows = self._deltas[work.metro, hour].gpus
-        counts = {
-            f"prompt_tokens:{payment.model}": work.prompt_tokens,
-            f"completion_tokens:{payment.model}": work.completion_tokens,
-        }
-        add_counts(rows.setdefault((payment.node_id, work.gpu_index), GpuHour()).counts, counts)
 
     def record_availability(self, gpu: Gpu, duration_s: float, *, is_paid: bool) -> None:
         """Record that `gpu` was available for the last `duration_s`."""
@@ -114,7 +119,14 @@ class Recorder:
         for node in self._fleet.nodes.values():
             for receiver in node.receivers.values():
                 if isinstance(receiver, Attempt):
-                    self._add_work(_get_gpu(receiver), wall_time, now - receiver.started_at, 0.0)
+                    output_bytes = 0 if receiver.is_canary else receiver.output_bytes
+                    started_at, ended_at = receiver.started_at, self._limit_end(receiver, now)
+                    self._add_work(
+                        _get_gpu(receiver),
+                        wall_time + started_at - now,
+                        ended_at - started_at,
+                        output_bytes,
+                    )
         deltas, self._deltas = self._deltas, defaultdict(Delta)
         return deltas
 
@@ -126,11 +138,11 @@ class Recorder:
 
     def _add_attempt(self, attempt: _EndedAttempt, wall_offset_s: float) -> None:
         node, ended_at, cause = attempt.gpu.node, attempt.ended_at, attempt.loss_cause
-        duration_s, paid_s = ended_at - attempt.started_at, 0.0
-        if attempt.output_bytes and not cause:
-            paid_s = min(duration_s, _PAID_WAIT_S + _PAID_S_PER_BYTE * attempt.output_bytes)
-        row = self._add_work(attempt.gpu, ended_at + wall_offset_s, duration_s, paid_s)
+        started_at, duration_s = attempt.started_at + wall_offset_s, ended_at - attempt.started_at
+        row = self._add_work(attempt.gpu, started_at, duration_s, attempt.output_bytes)
         row.counts["attempts"] = row.counts.get("attempts", 0) + 1
+        if (cause or self._losses) and not attempt.is_canary:
+            self._count_loss(attempt)
         statistics = (
             self._recent.get_current(node.node_id, ended_at) if node.is_local else HomeStatistics()
         )
@@ -148,15 +160,41 @@ class Recorder:
             statistics.decode_ms += int(1000 * (ended_at - attempt.first_event_at))
             statistics.output_tokens += attempt.token_count
 
-    def _add_work(self, gpu: Gpu, wall_time: float, duration_s: float, paid_s: float) -> GpuHour:
-        """Add a busy time that ends at `wall_time` with `paid_s`. Return the row of its end."""
-        end = round(wall_time * TICKS_PER_S)
-        start, paid_start = end - round(duration_s * TICKS_PER_S), end - round(paid_s * TICKS_PER_S)
+    def _count_loss(self, attempt: _EndedAttempt) -> None:
+        """Count a loss only if its grant followed the last one, since one power cut causes many."""
+        key = attempt.gpu.node.node_id, attempt.gpu.index
+        loss_count, lost_at = self._losses.get(key, (0, -math.inf))
+        if attempt.is_completed:
+            self._losses.pop(key, None)
+        elif attempt.loss_cause and attempt.loss_cause not in _UNCOUNTED_CAUSES:
+            self._losses[key] = loss_count + (attempt.started_at > lost_at), attempt.ended_at
+
+    def _limit_end(self, attempt: Attempt, ended_at: float) -> float:
+        """Return `ended_at`, or the start of a suspension of this router that has just ended.
+
+        Another router has adopted the attempt meanwhile, and records the rest.
+        """
+        stall_s = self._fleet.loop_lag.get_stall_s(ended_at)
+        is_suspension = stall_s > SESSION_TIMEOUT_S
+        return max(attempt.started_at, ended_at - stall_s) if is_suspension else ended_at
+
+    def _add_work(
+        self, gpu: Gpu, started_at: float, duration_s: float, output_bytes: int
+    ) -> GpuHour:
+        """Add an attempt's time so far from the wall time `started_at`. Return the row of its end.
+
+        The paid part starts with the attempt, so a later call for the same attempt only extends it.
+        """
+        paid_s = (
+            min(duration_s, _PAID_WAIT_S + _PAID_S_PER_BYTE * output_bytes) if output_bytes else 0
+        )
+        start = round(started_at * TICKS_PER_S)
+        end, paid_end = (round((started_at + each) * TICKS_PER_S) for each in (duration_s, paid_s))
         for hour in range(start // TICKS_PER_HOUR, end // TICKS_PER_HOUR + 1):
             row, offset = self._get_row(gpu, hour), hour * TICKS_PER_HOUR
-            hour_end = min(end - offset, TICKS_PER_HOUR)
-            add_interval(row.busy, max(start - offset, 0), hour_end)
-            add_interval(row.paid, max(paid_start - offset, 0), hour_end)
+            hour_start = max(start - offset, 0)
+            add_interval(row.busy, hour_start, min(end - offset, TICKS_PER_HOUR))
+            add_interval(row.paid, hour_start, min(paid_end - offset, TICKS_PER_HOUR))
         return row
 
     def _get_row(self, gpu: Gpu, hour: int) -> GpuHour:

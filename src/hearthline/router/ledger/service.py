@@ -1,7 +1,11 @@
-"""Writes this router's observations to the ledger of each home's metro, and reads its own."""
+"""Writes this router's observations to the ledger of each home's metro, and reads its own.
+
+The archiver writes the pay for tokens. See `ledger/payments.py`.
+"""
 
 import asyncio
 import contextlib
+import functools
 import logging
 import math
 from collections import defaultdict, deque
@@ -12,6 +16,7 @@ import msgspec
 
 from hearthline.archive.encoding import encode_object
 from hearthline.billing.totals import HOUR_S
+from hearthline.jobs import process_items
 from hearthline.journal.archive_position import open_archive
 from hearthline.ledger.pay import Schedule, TermsChange
 from hearthline.ledger.records import format_month
@@ -22,7 +27,7 @@ from hearthline.router.ledger.availability import AvailabilityMonitor
 from hearthline.router.ledger.recent import HomeStatistics
 from hearthline.router.ledger.recorder import Recorder
 from hearthline.router.rpc.methods import IncomingCall, Method, PeerUnavailableError, StreamMethod
-from hearthline.storage_errors import StorageError
+from hearthline.storage_errors import OutageError, StorageError
 
 WRITE_INTERVAL_S = 30.0
 """A router's crash loses the observations of at most this long, while the store is available."""
@@ -30,10 +35,10 @@ MAX_QUEUED_BYTES = 64 << 20
 """The limit for each metro, beyond which the oldest unwritten deltas are dropped."""
 
 _MERGE_INTERVAL_S = 300.0
+_FORWARDING_INTERVAL_S = 10.0
 _ROUTER_TIMEOUT_S = 1.5
 _STOP_TIMEOUT_S = 2.0
 _STOP_RETRY_DELAY_S = 0.2
-_OUTAGES = (StorageError, PeerUnavailableError)
 
 _T = TypeVar("_T")
 _logger = logging.getLogger(__name__)
@@ -74,29 +79,27 @@ class LedgerService:
         self._writes: dict[str, asyncio.Task[bool]] = {}
         self._recorded_streams: dict[str, float] = {}
         self._merge: asyncio.Task[ObjectStoreUnavailableError | None] | None = None
-        self._merged_at = -math.inf
-        """The start of the last merge that succeeded."""
+        self._created_at, self._merged_at = router.runtime.get_time(), -math.inf
+        """The second is the start of the last merge that succeeded."""
         router.peers.register_stream_handler(_WRITE_DELTA, self._accept_delta)
         router.peers.register_handler(_FLUSH, lambda _: self._flush_and_read_rates())
         router.peers.register_handler(_SUM_RECENT, self.recorder.sum_recent_statistics)
 
     async def run(self) -> None:
-        runtime = self._router.runtime
-        merge_at = runtime.get_time() + _MERGE_INTERVAL_S
-        runtime.spawn_task(self._read_rates())
-        while True:
-            await asyncio.sleep(WRITE_INTERVAL_S)
-            runtime.spawn_task(self._flush_and_read_rates())
-            if runtime.get_time() >= merge_at and self._router.membership.is_first_member:
-                merge_at = runtime.get_time() + _MERGE_INTERVAL_S
-                self._start_merge()
+        jobs, max_age_s = self._router.jobs, 3 * _MERGE_INTERVAL_S
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._repeat_writes())
+            group.create_task(
+                jobs.run_job(
+                    "ledger_merge", self._merge_if_due, WRITE_INTERVAL_S, max_age_s=max_age_s
+                )
+            )
+            group.create_task(
+                jobs.run_job("ledger_outbox", self._forward_deltas, _FORWARDING_INTERVAL_S)
+            )
 
     async def stop(self) -> None:
-        """Write the remaining observations, for at most `_STOP_TIMEOUT_S`.
-
-        The archiver stops first, because no write would include its later payments.
-        """
-        await self._router.execution.maintenance.stop_archiver()
+        """Write the remaining observations, for at most `_STOP_TIMEOUT_S`."""
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_STOP_TIMEOUT_S):
                 self._start_writes()
@@ -109,9 +112,13 @@ class LedgerService:
     def count_queued_bytes(self) -> int:
         return sum(len(delta.data) for queue in self._queues.values() for delta in queue)
 
-    def list_problems(self, month: str) -> list[str]:
+    async def list_problems(self, month: str) -> list[str]:
         """Return why the last merge may have left `month` incomplete."""
         problems = [f"the router {each} may have unwritten work" for each in self._unflushed_ids]
+        problems += [
+            f"some work of the homes of {e} has not reached its ledger"
+            for e in await self._forward_deltas()
+        ]
         paths = [p for p in self._unmerged_paths if format_month(parse_hour(p) * HOUR_S) == month]
         if paths:
             problems.append(f"{len(paths)} deltas or their hours are damaged, such as {paths[0]}")
@@ -151,6 +158,17 @@ class LedgerService:
                 sums[node_id].add_statistics(statistics)
         return dict(sums)
 
+    async def _repeat_writes(self) -> None:
+        runtime = self._router.runtime
+        runtime.spawn_task(self._read_rates())
+        while True:
+            await asyncio.sleep(WRITE_INTERVAL_S)
+            runtime.spawn_task(self._flush_and_read_rates())
+
+    async def _merge_if_due(self) -> None:
+        if self._router.runtime.get_time() > self._created_at + _MERGE_INTERVAL_S:
+            await self.open_current_store(_MERGE_INTERVAL_S)
+
     def _start_merge(self) -> asyncio.Task[ObjectStoreUnavailableError | None]:
         if not self._merge or self._merge.done():
             self._merge = self._router.runtime.spawn_task(self._merge_deltas())
@@ -162,7 +180,7 @@ class LedgerService:
         self._unflushed_ids = [name for name, is_written in results.items() if not is_written]
         try:
             self._unmerged_paths = await (await self.open_store()).merge_deltas()
-        except _OUTAGES as error:
+        except StorageError as error:
             return ObjectStoreUnavailableError(str(error))
         self._merged_at = started_at
         return None
@@ -176,7 +194,7 @@ class LedgerService:
         return not write or write.result()
 
     async def _read_rates(self) -> None:
-        with contextlib.suppress(*_OUTAGES):
+        with contextlib.suppress(StorageError):
             schedule = await (await self.open_store()).read_schedule()
             terms = schedule.find_terms(format_month(self._router.runtime.get_wall_time()))
             self.availability.is_probing = bool(terms and terms.available_hour)
@@ -205,28 +223,34 @@ class LedgerService:
         """
         while queue:
             try:
-                await self._write_delta(delta := queue[0])
-            except _OUTAGES:
+                store, delta = await self.open_store(), queue[0]
+                is_own = delta.metro == self._router.config.metro
+                await store.write_delta(delta.name, delta.data, "" if is_own else delta.metro)
+            except StorageError:
                 return False
             if queue and queue[0] is delta:
                 queue.popleft()
         return True
 
-    async def _write_delta(self, delta: _EncodedDelta) -> None:
-        """Write `delta` to this metro's ledger, or send it to a router of its own metro.
+    async def _forward_deltas(self) -> list[str]:
+        """Send the outbox to the neighbours' routers. Return the metros for which some remains."""
+        store = await self.open_store()
 
-        A router's credential for the object store covers only its own metro.
-        """
-        router = self._router
-        if delta.metro == router.config.metro:
-            await (await self.open_store()).write_delta(delta.name, delta.data)
-            return
-        metros = (metro for metro in router.config.metros if metro.name == delta.metro)
-        for address in (address for metro in metros for address in metro.link_addresses):
-            with contextlib.suppress(PeerUnavailableError):
-                await router.peers.call(address, _WRITE_DELTA, delta, metro=delta.metro)
+        async def forward_deltas(metro: str) -> None:
+            await store.forward_deltas(metro, functools.partial(self._send_delta, metro))
+
+        return await process_items(await store.list_outbox_metros(), forward_deltas)
+
+    async def _send_delta(self, metro: str, name: str, data: bytes) -> None:
+        router, delta = self._router, _EncodedDelta(metro, name, data)
+        for address in (
+            a for e in router.config.metros if e.name == metro for a in e.link_addresses
+        ):
+            with contextlib.suppress(PeerUnavailableError, TimeoutError):
+                async with asyncio.timeout(_ROUTER_TIMEOUT_S):
+                    await router.peers.call(address, _WRITE_DELTA, delta, metro=metro)
                 return
-        raise PeerUnavailableError
+        raise OutageError(f"no router of {metro} has accepted the delta {name}")
 
     async def _accept_delta(self, delta: _EncodedDelta, call: IncomingCall[None]) -> bool:
         """Write a neighbour's `delta` and return True, or raise `PeerUnavailableError`.
@@ -236,8 +260,8 @@ class LedgerService:
         config = self._router.config
         is_neighbour = any(m.is_neighbour and m.name == call.caller_metro for m in config.metros)
         if is_neighbour and delta.metro == config.metro:
-            with contextlib.suppress(*_OUTAGES):
-                await self._write_delta(delta)
+            with contextlib.suppress(StorageError):
+                await (await self.open_store()).write_delta(delta.name, delta.data)
                 return True
         raise PeerUnavailableError
 

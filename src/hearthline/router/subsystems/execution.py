@@ -49,7 +49,6 @@ class Execution:
             storage.journal,
             storage.store,
             storage.objects,
-            capacity.fleet.record_payments,
         )
         capacity.fleet.unclaimed_listeners.append(self.recovery.handle_unclaimed)
         storage.session_end_listeners.append(self.requests.release_all_requests)
