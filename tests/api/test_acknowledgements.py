@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import socket
 import ssl
+import struct
 import time
 
 import pytest
@@ -156,10 +157,32 @@ async def test_reply_that_is_read_and_closed_during_a_stall_is_a_delivery(
     assert has_complete_receipt(service)
 
 
+@pytest.mark.parametrize("line", [FETCH, STREAM])
+@pytest.mark.parametrize("headers", [(), ("Connection: close",)])
+async def test_reply_that_is_read_and_reset_before_its_acknowledgement_is_a_delivery(
+    api_server, client, service, line, headers
+):
+    """K680 and K1520."""
+    await start_call(client, service, line, *headers)
+    client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    client.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 0)
+
+    def read_and_reset():
+        read_until(client, END_OF_BODY if line == FETCH else b"\r\n0\r\n\r\n")
+        client.close()
+
+    service.is_finished.set()
+    await asyncio.to_thread(read_and_reset)
+    await wait_for_handlers(api_server)
+    assert has_complete_receipt(service)
+
+
+@pytest.mark.parametrize("is_reset", [False, True])
 async def test_reply_to_a_client_that_closed_during_a_stall_is_no_delivery(
-    api_server, client, service
+    api_server, client, service, is_reset
 ):
     await start_call(client, service, FETCH)
+    client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", is_reset, 0))
     service.is_finished.set()
     client.close()
     time.sleep(0.05)  # The handler runs before the loop reads the close.

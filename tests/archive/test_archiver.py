@@ -26,8 +26,11 @@ from hearthline.journal.queue import format_time_key
 from hearthline.journal.records import Mode, Outcome
 from hearthline.journal.requests import OwnershipLostError, RequestJournal
 from hearthline.journal.state import JournalState
+from hearthline.ledger.records import format_month, sum_labels
+from hearthline.ledger.store import LedgerStore
 from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.runtime import Runtime
+from hearthline.storage_errors import StorageError
 from hearthline.store import keys
 from hearthline.store.interface import KeyRange, StoreUnavailableError, Transaction
 from hearthline.store.values import encode_value
@@ -72,7 +75,7 @@ class Client(MemoryObjectStore):
 
 class Metro:
     def __init__(self, seed=0):
-        self.rng, self.late_calls, self.payments = random.Random(seed), [], []
+        self.rng, self.late_calls = random.Random(seed), []
         self.wall_time, self.time_s = NOW, 0.0
         self.objects = ObjectDatabase(lambda: self.wall_time)
         self.runtime = Runtime(get_wall_time=lambda: self.wall_time)
@@ -87,7 +90,7 @@ class Metro:
 
     def create_archiver(self, *arguments):
         client = Client(self, *arguments)
-        return Archiver("denver", self.runtime, client, client, RETENTION, self.payments.extend)
+        return Archiver("denver", self.runtime, client, client, RETENTION)
 
     def apply_late_calls(self):
         while self.late_calls:
@@ -176,6 +179,12 @@ class Metro:
             records += await reader.read_records()
         assert not reader.damaged_entry_count
         return records
+
+    async def count_paid_tokens(self):
+        store = LedgerStore(self.client, "denver")
+        await store.merge_deltas()
+        months = [await store.read_month(format_month(each)) for each in {0.0, NOW}]
+        return sum(sum_labels(c, "completion_tokens") for m in months for c in m.gpus.values())
 
     def has_text(self, request_id):
         values = [each.data for each in self.objects.objects.values()]
@@ -502,18 +511,18 @@ async def test_first_pass_of_a_journal_pays_for_its_own_entries_and_for_no_repla
     metro = Metro()
     await metro.deliver_tokens(await metro.add_outcome(), TOKEN_COUNT)
     await metro.run_maintenance(0)
-    assert len(metro.payments) == 1
+    assert await metro.count_paid_tokens() == TOKEN_COUNT
     await metro.deliver_tokens(await metro.add_outcome(), TOKEN_COUNT)
     backup = metro.back_up_journal()
     await metro.run_maintenance(0)
     metro.recover_journal(backup)
     await metro.deliver_tokens(await metro.add_outcome(), TOKEN_COUNT)
     await metro.run_maintenance(0, 40)
-    assert len(metro.payments) == len(await metro.read_usage()) == 3
+    assert await metro.count_paid_tokens() / TOKEN_COUNT == len(await metro.read_usage()) == 3
 
 
-async def test_archiver_that_stops_at_any_step_loses_and_repeats_no_payment():
-    """A stopping router writes only the payments that it has when `stop` returns."""
+async def test_archiver_that_dies_at_any_step_loses_and_repeats_no_payment():
+    """K1271."""
     for step_count in itertools.count(step=3):
         metro = Metro()
         await metro.run_maintenance(0)
@@ -522,16 +531,35 @@ async def test_archiver_that_stops_at_any_step_loses_and_repeats_no_payment():
         task = asyncio.create_task(archiver.archive_outcomes())
         for _ in range(step_count):
             await asyncio.sleep(0)
-        await archiver.stop()
-        payment_count, is_finished = len(metro.payments), task.done()
-        for _ in range(1000):
-            await asyncio.sleep(0)
-        task.cancel()
-        assert len(metro.payments) == payment_count
+        is_finished = not task.cancel()
         await metro.run_maintenance(0)
-        assert len(metro.payments) == 1
+        assert await metro.count_paid_tokens() == TOKEN_COUNT
         if is_finished:
             break
+
+
+@pytest.mark.parametrize("seed", range(5))
+async def test_stored_answer_is_billed_and_paid_once_after_its_bill_has_left_the_journal(seed):
+    """K1270 and K1278."""
+    metro = Metro(seed)
+    request_id = await metro.add_outcome(b"state")
+    await metro.deliver_tokens(request_id, 1)
+    await metro.run_maintenance(0, 40, 2 * RETENTION.outcome_s)
+    assert keys.BILL + request_id.encode() not in metro.database.entries
+    for token_count in 2, 2, TOKEN_COUNT, 2, TOKEN_COUNT:
+        await metro.deliver_tokens(request_id, token_count)
+        with contextlib.suppress(StorageError):
+            await metro.create_archiver(0.2).archive_outcomes()
+        await metro.run_maintenance(1, 1)
+        metro.apply_late_calls()
+    token_counts = [each.completion_tokens for each in await metro.read_usage()]
+    assert token_counts == [1, 1, TOKEN_COUNT - 2]
+    assert await metro.count_paid_tokens() == TOKEN_COUNT
+    closed_bills = Archive(metro.client, "denver").closed_bills
+    await closed_bills.delete_bills(NOW - 1)
+    assert await closed_bills.find_bill(request_id)
+    await closed_bills.delete_bills(NOW + 2)
+    assert not await closed_bills.find_bill(request_id)
 
 
 async def test_backlog_is_read_in_short_ranges():

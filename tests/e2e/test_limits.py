@@ -20,7 +20,9 @@ MESSAGES = [{"role": "user", "content": "word " * 80}]
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     directory, scenario = tmp_path_factory.mktemp("limits"), replace(TWO_METROS, forwarding=True)
-    with start_cluster(directory, scenario=scenario, router_count=2, has_accounts=True) as cluster:
+    with start_cluster(
+        directory, scenario=scenario, router_count=2, has_accounts=True, tenant_count=3
+    ) as cluster:
         administer_cluster(cluster, "model", "add", MODEL, "--price", "input=100,output=100")
         yield cluster
 
@@ -108,6 +110,22 @@ def test_spend_limit_of_a_key_fails_the_lines_of_a_batch(cluster):
     wait_until(lambda: client.batches.retrieve(batch_id).error_file_id)
     errors = client.files.content(client.batches.retrieve(batch_id).error_file_id).text
     assert "api_key_spend_limit_exceeded" in errors
+
+
+def test_rotated_key_keeps_its_project_its_spend_limit_and_its_costs(cluster):
+    """K1273."""
+    organization = cluster.create_admin_client(tenant_index=2).admin.organization
+    (old_key,) = organization.projects.api_keys.list(organization.projects.list().data[0].id).data
+    administer_cluster(cluster, "key", "revoke", old_key.id)
+    limit = MONTHLY | {"threshold_amount": 3}
+    _, project_id, clients = create_project(cluster, tenant_index=2, spend_limit=limit)
+    assert send_chat(clients[0])[0] is None
+    api_key = administer_cluster(cluster, "key", "rotate", "tenant-3").stdout.split()[0]
+    (key,) = organization.projects.api_keys.list(project_id).data
+    assert key.spend_limit["threshold_amount"] == 3
+    clients = [each.with_options(api_key=api_key) for each in clients[:2]]
+    accepted_count, code = send_until_final_refusal(clients)
+    assert (accepted_count, code) == (2, "api_key_spend_limit_exceeded")
 
 
 def test_spend_limit_counts_earlier_costs_and_survives_a_restart_of_every_router(cluster):

@@ -10,7 +10,9 @@ from msgspec.structs import replace
 
 from hearthline.journal.sessions import Member
 from hearthline.ledger.records import TICKS_PER_S, GpuHour, add_counts
-from hearthline.protocol.messages import Events, Report, Stopped, StopReason
+from hearthline.protocol.events import Chunk
+from hearthline.protocol.messages import Events, Finish, Report, Stopped, StopReason
+from hearthline.registry.models import Canary, Model
 from hearthline.router.audit.examiner import Examiner
 from hearthline.router.catalogue import Catalogue
 from hearthline.router.fleet.fleet import Fleet
@@ -22,6 +24,8 @@ from tests.support.mock_node import IDLE_STATES
 from tests.support.router_parts import connect_node
 
 DAY_S = 86_400
+LAST_CHUNK = Chunk(b'{"choices":[{"index":0,"delta":{},"finish_reason":"stop"}]}')
+USAGE = b'{"prompt_tokens":5,"completion_tokens":1}'
 
 
 class Clock:
@@ -41,6 +45,7 @@ def create_router(clock, router_id="a", router_ids="a"):
         fleet=fleet,
         catalogue=Catalogue(fleet),
         auditor=Mock(),
+        requests=SimpleNamespace(by_id={}),
     )
     router.recorder = fleet.observer = Recorder("denver", fleet, runtime)
     router.monitor = availability.AvailabilityMonitor(router, router.recorder)
@@ -78,7 +83,7 @@ def take_totals(*routers):
 
 
 async def sample_period(clock, routers, duration_s, is_serving=lambda: True):
-    async def probe_gpu(gpu, text):
+    async def probe_gpu(gpu, model, tenant, text):
         return is_serving()
 
     end = clock.now + duration_s
@@ -121,9 +126,75 @@ def test_delayed_attempt_proves_only_the_time_that_its_output_needs():
     assert (totals["busy_s"], totals["paid_s"], totals["available_s"]) == (1000, 15, 15)
 
 
+@pytest.mark.parametrize("reason", [None, StopReason.PREEMPTED, StopReason.RECLAIMED])
+def test_attempt_is_paid_as_it_runs_whatever_ends_it(reason):
+    """K1285. Without `reason` the router dies."""
+    clock = Clock()
+    attempt = start_attempt(router := create_router(clock), clock)
+    attempt.handle_reply(Events(0, 0, ["x" * 2000], token_count=500))
+    clock.now += 90
+    if reason:
+        attempt.handle_reply(Stopped(0, reason))
+    assert take_totals(router)["paid_s"] == 90
+
+
+def test_suspension_of_the_router_is_no_busy_time():
+    """K1293."""
+    clock = Clock()
+    attempt = start_attempt(router := create_router(clock), clock)
+    router.fleet.loop_lag.record_lag(150)
+    clock.now += 154
+    attempt.end(None)
+    assert take_totals(router)["busy_s"] == 4
+
+
+async def test_router_probes_before_it_has_read_the_rates():
+    """K1288."""
+    clock = Clock()
+    await sample_period(clock, [router := create_router(clock)], 100)
+    assert take_totals(router)["paid_s"] > 90
+
+
+async def test_gpu_that_passes_probes_and_fails_customers_is_unpaid_until_it_serves_one():
+    """K941."""
+    clock = Clock()
+    router = create_router(clock)
+    for _ in range(3):
+        attempt = start_attempt(router, clock)
+        clock.now += 1
+        attempt.handle_reply(Stopped(0, StopReason.RECLAIMED))
+        clock.now += 1
+    await sample_period(clock, [router], 1000)
+    assert take_totals(router)["paid_s"] == 0
+    start_attempt(router, clock).handle_reply(Finish(0, 0, [LAST_CHUNK], USAGE))
+    await sample_period(clock, [router], 1000)
+    assert take_totals(router)["paid_s"] > 950
+
+
+@pytest.mark.parametrize(("text", "expected"), [("Paris", True), ("junk", False), (" ", False)])
+async def test_probe_passes_only_with_a_right_answer(text, expected):
+    """K941."""
+    router = create_router(Clock())
+    node, tenants = router.node, []
+
+    def start_search(demand, handle_offer):
+        tenants.append(demand.tenant)
+        handle = node.allocate_handle()
+        handle_offer(Mock(gpu=node.gpus[0], handle=handle, predict_first_token=lambda _: 0))
+        finish = Finish(handle, 0, [text, LAST_CHUNK], USAGE)
+        asyncio.get_running_loop().call_soon(node.handle_message, finish)
+
+    examiner = Examiner("denver", router.runtime, Mock(start_search=start_search))
+    model = Model(canaries=(Canary("The capital of France?", pattern="Paris"),))
+    assert await examiner.probe_gpu(node.gpus[0], model, "customer", "text") is expected
+    assert set(tenants) == {"customer"}
+
+
 async def test_availability_counts_once_and_is_unpaid_without_probes():
     clock = Clock()
     routers = [create_router(clock, each, each) for each in "ab"]  # Each thinks that it is alone.
+    for router in routers:
+        router.monitor.is_probing = False
     await sample_period(clock, routers, 1000, is_serving=pytest.fail)
     totals = take_totals(*routers)
     assert totals["available_s"] == pytest.approx(clock.now - Clock.now, abs=0.2)
@@ -176,7 +247,7 @@ async def test_unfinished_probe_counts_for_its_own_gpu_and_is_unpaid():
     offer = Mock(gpu=node.gpus[1], handle=node.allocate_handle(), predict_first_token=lambda _: 0)
     placer = Mock(start_search=lambda _, handle_offer: handle_offer(offer))
     examiner = Examiner("denver", router.runtime, placer)
-    probe = asyncio.create_task(examiner.probe_gpu(node.gpus[1], "text"))
+    probe = asyncio.create_task(examiner.probe_gpu(node.gpus[1], Model(), "tenant", "text"))
     await asyncio.sleep(0)
     node.handle_message(Events(offer.handle, 0, ["word " * 300], token_count=300))
     clock.now += 61

@@ -6,9 +6,12 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from hearthline.archive.archive import Archive
 from hearthline.billing.bills import Payment
 from hearthline.billing.usage import PayableWork
+from hearthline.jobs import JobRunner
 from hearthline.journal.sessions import Member
+from hearthline.ledger.payments import write_payments
 from hearthline.ledger.records import format_month
 from hearthline.ledger.store import LedgerStore
 from hearthline.objects.interface import ObjectStoreUnavailableError
@@ -19,7 +22,6 @@ from hearthline.router.metrics import Metrics
 from hearthline.router.rpc.methods import PeerUnavailableError
 from hearthline.runtime import Runtime
 from hearthline.testbed.simulator.objects import MemoryObjectStore
-from tests.support.router_parts import connect_node
 from tests.support.virtual_loop import VirtualLoop
 
 LOSS_BOUND_S = 30
@@ -51,20 +53,18 @@ def objects(monkeypatch):
 
 
 async def run_router(objects, duration_s, *, is_killed):
-    """Record one token in each second."""
+    """Record one stream in each second."""
     get_time = asyncio.get_running_loop().time
     runtime = Runtime(get_time, get_time)
     fleet = Fleet("denver", runtime, prefix_affinity=False)
     router = Mock(runtime=runtime, fleet=fleet, objects=objects, metrics=Metrics())
     router.config.metro, router.membership.members = "denver", {}  # Each router merges.
-    router.execution.maintenance = AsyncMock()
+    router.jobs = JobRunner(get_time, float, lambda: True)
     ledger = service.LedgerService(router)
-    node = connect_node(fleet)
     runtime.spawn_task(ledger.run())
     await asyncio.sleep(0.5)
     for _ in range(duration_s):
-        work = PayableWork("denver", 0, 0, 1)
-        ledger.recorder.record_payment(Payment(node.node_id, "model", get_time(), work))
+        router.metrics.stream_results.counts["clean"] += 1
         await asyncio.sleep(1)
     if not is_killed:
         await ledger.stop()
@@ -79,8 +79,8 @@ def count_lost_s(objects, duration_s, *, is_killed):
         objects.outage_s = range(0)
         store = LedgerStore(objects, "denver", Runtime().generate_secret)
         await store.merge_deltas()
-        totals = (await store.read_month(format_month(0))).gpus["home", 0]
-        return duration_s - totals["completion_tokens:model"] / 2
+        hours = (await store.read_month(format_month(0))).streams.values()
+        return duration_s - sum(each["clean"] for each in hours) / 2
 
     with asyncio.Runner(loop_factory=VirtualLoop) as runner:
         return runner.run(run_routers())
@@ -113,16 +113,26 @@ async def test_only_a_neighbour_may_write_a_delta(objects):
     assert list(objects.database.objects) == ["ledger/denver/deltas/name"]
 
 
-async def test_stop_writes_the_last_payment_of_the_archiver(objects):
-    router = Mock(objects=objects, runtime=Runtime(), metrics=Metrics())
-    router.config.metro, router.fleet.nodes = "denver", {}
-    ledger = service.LedgerService(router)
-    payment = Payment("home", "model", 0.0, PayableWork("denver", 0, 0, 1))
-    router.execution.maintenance.stop_archiver = AsyncMock(
-        side_effect=lambda: ledger.recorder.record_payment(payment)
-    )
-    await ledger.stop()
-    assert len(objects.database.objects) == 1
+async def test_pay_for_a_neighbours_home_waits_in_the_store_until_that_answers(objects):
+    """K1284."""
+    payment = Payment("home", "model", 0.0, PayableWork("near", 0, 0, 7))
+    await write_payments(Archive(objects, "denver"), "denver", "1", [payment])
+    near_store = LedgerStore(objects, "near")
+
+    async def accept_delta(address, method, delta, metro):
+        await near_store.write_delta(delta.name, delta.data)
+        if len(router.peers.call.mock_calls) == 1:
+            raise PeerUnavailableError
+
+    router = Mock(objects=objects, runtime=Runtime())
+    router.config.metros = [SimpleNamespace(name="near", link_addresses=["address"])]
+    router.peers.call = AsyncMock(side_effect=accept_delta)
+    (problem,) = await service.LedgerService(router).list_problems("1970-01")
+    assert "near" in problem
+    assert not await service.LedgerService(router).list_problems("1970-01")
+    await near_store.merge_deltas()
+    totals = (await near_store.read_month("1970-01")).gpus["home", 0]
+    assert totals["completion_tokens:model"] == 7
 
 
 def test_stop_repeats_a_failed_write(objects):

@@ -13,7 +13,6 @@ from hearthline.router.requests import token_estimates
 from hearthline.router.requests.attempt import Attempt
 from hearthline.router.requests.outcomes import Progress, build_final_result
 from hearthline.router.requests.token_estimates import estimate_billed_tokens
-from tests.support.expected_failures import expect_failure
 from tests.support.router_parts import connect_node, estimate_request, fleet  # noqa: F401
 
 # With the count of Llama 3's tokenizer.
@@ -70,7 +69,7 @@ def test_cancelled_prompt_of_1000_words_costs_over_100_tokens():
     assert estimate_request("word," * 1000) > 100
 
 
-def test_text_that_a_template_may_drop_in_a_tool_turn_is_not_counted():
+def test_tools_and_their_results_count_but_not_the_text_beside_a_call():
     function = {"name": "f", "description": "word " * 50}
     call = {"id": "a", "type": "function", "function": {"name": "f", "arguments": "{}"}}
     messages = [
@@ -79,7 +78,8 @@ def test_text_that_a_template_may_drop_in_a_tool_turn_is_not_counted():
         {"role": "tool", "content": "result", "tool_call_id": "a"},
     ]
     tools = [{"type": "function", "function": function}]
-    assert estimate_request(messages=messages, tools=tools) == 1
+    assert estimate_request(messages=messages, tools=tools) == 52
+    assert estimate_request(messages=messages, tools=tools, tool_choice="none") == 2
 
 
 @pytest.mark.parametrize(
@@ -103,12 +103,19 @@ def test_horizontal_rule_is_one_token():
     assert estimate_request(f"{'-' * 80} {'=' * 64}") == 2
 
 
-@expect_failure("K280: a template may drop this text, so the estimate omits it")
-def test_cancelled_prompt_with_1000_words_before_a_reasoning_tag_costs_over_100_tokens():
-    assert estimate_request("word " * 1000 + "</think>", role="assistant") > 100
+def build_cancelled_usage(messages, share):
+    request = {"model": "model", "messages": messages}
+    prompt = build_prompt("tenant", request, msgspec.json.encode(request))
+    work = Work(RequestInfo("id", "tenant", "model", 0.0, 800, Mode.STREAMING), prompt)
+    reused_tokens = share and int(share * prompt.token_count)
+    progress = Progress(5, 5, 20, 100, reused_tokens=reused_tokens)
+    record = Record("session", 1, "home")
+    result = build_final_result(work, record, failures.CANCELLED, progress, 1.0, has_reader=False)
+    return result.summary.total
 
 
-@expect_failure("K280: a template may drop the tools, so the estimate omits them")
-def test_cancelled_prompt_with_1000_words_in_a_tool_costs_over_100_tokens():
-    function = {"name": "f", "description": "word " * 1000}
-    assert estimate_request(tools=[{"type": "function", "function": function}]) > 100
+@pytest.mark.parametrize(("share", "expected_count"), [(0, 0), (0.5, 500), (1, 1000), (None, 1000)])
+def test_cancelled_prompt_keeps_its_cached_part(share, expected_count):
+    """K1266."""
+    usage = build_cancelled_usage([{"role": "user", "content": "cat " * 1000}], share)
+    assert (usage.prompt_tokens, usage.cached_tokens) == (1000, expected_count)

@@ -68,7 +68,8 @@ class SpendingTenant:
         body |= {"service_tier": "flex", "background": True} if kind == "flex" else {}
         router_id, key = router_id or self.select_router(), f"key-{self.rng.getrandbits(40)}"
         if kind == "unread":
-            return await self._close_stream(router_id, body | {"stream": True}, key)
+            await self._close_stream(router_id, body | {"stream": True}, key)
+            return
         reply = await self.fleet.call(router_id, "POST", "responses", body)
         if reply.status:
             self.codes[reply.body["error"]["code"] if reply.status != 200 else None] += 1

@@ -18,7 +18,6 @@ TOKEN_FIELDS = ("prompt_tokens", "completion_tokens")
 METRO_COUNT = 3
 RESERVED_OUTPUT_TOKENS = 256
 REGISTRY_DELAY_S = 1
-LEDGER_INTERVAL_S = 30
 """Pay is written this often, and a partial delivery is billed this much later."""
 
 
@@ -91,23 +90,18 @@ def check_usage_queries(verdicts, evidence):
         verdicts.check_rule("usage equals the export", sum_reply(queries[-1]) == expected, *details)
 
 
-def may_lose_pay(evidence, row):
-    """A killed router loses its metro's unwritten pay, and a failed commit that of a log entry."""
-    start, end = row["finished_at"] - RECOVERY_S, row["finished_at"] + 2 * LEDGER_INTERVAL_S
-    return row["is_estimated"] or evidence.list_faults(f"{row['metro']}-r", start, end)
-
-
 def check_payouts(verdicts, evidence):
     statements = list(csv.DictReader(evidence.record.accounts.payouts_csv.splitlines()))
     for home in evidence.record.homes:
         rows = [row for row in evidence.list_usage_rows() if row["node_id"] == home]
-        safe_rows = [row for row in rows if not may_lose_pay(evidence, row)]
+        # An adopter that lacks a stopped answer's text cannot count it for the home.
+        counted_rows = [e for e in rows if e["status"] == "completed" or not e["is_estimated"]]
         for name in TOKEN_FIELDS:
             paid = sum(int(each[name]) for each in statements if each["home"] == home)
             billed = sum_field(rows, name)
             details = home, name, f"{paid=} {billed=}"
             verdicts.check_rule("home is paid at most the bill", paid <= billed, *details)
-            verdicts.check_rule("home is paid", paid >= sum_field(safe_rows, name), *details)
+            verdicts.check_rule("home is paid", paid >= sum_field(counted_rows, name), *details)
 
 
 def check_rate_limit(verdicts, evidence):

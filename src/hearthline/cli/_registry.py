@@ -6,7 +6,7 @@ import secrets
 import threading
 import time
 from collections.abc import Iterator, Sequence
-from typing import TypeVar
+from typing import Any, TypeVar
 from urllib.parse import urlencode
 
 import click
@@ -22,7 +22,7 @@ _MAX_CONFLICT_DELAY_S = 0.2
 _MAX_TRIED_METRO_COUNT = 3
 
 _T = TypeVar("_T")
-_Page = TypeVar("_Page", bound=TenantPage | TablePage[object])
+_Page = TypeVar("_Page", bound=TenantPage | TablePage[Any])
 
 
 class FleetClient:

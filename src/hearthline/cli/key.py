@@ -1,17 +1,20 @@
 """`hearthline key`."""
 
+import math
 import time
 
 import click
+import msgspec
 
 from hearthline.cli import _admin
 from hearthline.cli._admin import MetroClient
 from hearthline.cli._registry import FleetClient, apply_change
 from hearthline.config import load_config
 from hearthline.protocol.pki.credentials import generate_admin_key, generate_api_key, hash_secret
-from hearthline.registry.changes import AddKey, RevokeKey
+from hearthline.registry.changes import AddKey, ReplaceKey, RevokeKey
 from hearthline.registry.key_proofs import derive_public_key
-from hearthline.registry.state import KEY_ID_LENGTH
+from hearthline.registry.state import KEY_ID_LENGTH, ApiKey, OwnLimits
+from hearthline.router.admin.schema import TablePage, TenantPage
 
 _key_hash_option = click.option(
     "--key-hash", help="Register the existing key with this SHA-256, instead of a new one."
@@ -63,6 +66,8 @@ def rotate_key(
 ) -> None:
     """Print a new key for TENANT, and revoke all its other keys of that kind in the same step.
 
+    The new key keeps the project, expiry, spend limit and costs of the key that it replaces.
+
     Of two concurrent rotations, only the later one's key is valid. After a failure, repeat the
     command with the --key-hash, --public-key and --issued-at that it prints.
     """
@@ -106,6 +111,8 @@ def _add_key(
     options = {"revokes_others": revokes_others, "issued_at": issued_at or time.time()}
     change = load_config(None, AddKey, fields | options)
     fleet = FleetClient(metros)
+    if revokes_others and not is_admin:
+        change = _keep_settings(fleet, change)
     if api_key:
         fleet.check_tenant(tenant)
         # Printed first, because the key may be valid even if the command fails.
@@ -117,3 +124,45 @@ def _add_key(
     if public_key:
         retry_hint += f" --public-key {public_key}"
     fleet.apply_change(change, retry_hint)
+
+
+def _keep_settings(fleet: FleetClient, rotation: AddKey) -> AddKey:
+    """Return a rotation that keeps the settings of one of the revoked keys, and report the others.
+
+    The operator's own keys come first, and of several in one project, the lowest spend limit.
+    """
+    fleet.read_head()  # The router that answers has then applied every earlier change.
+    keys = _read_keys(fleet, rotation.tenant)
+    keys.pop(rotation.key_hash[:KEY_ID_LENGTH], None)
+    limits = _read_spend_limits(fleet, rotation.tenant)
+    changed_ids = [k for k, key in keys.items() if key.project_id or key.expires_at or k in limits]
+    key_ids = [key_id for key_id, key in keys.items() if not key.details] or list(keys)
+    kept_id = None
+    if len({keys[each].project_id for each in key_ids}) == 1:
+        kept_id = min(
+            key_ids, key=lambda each: (limits.get(each, math.inf), -keys[each].created_at)
+        )
+    for key_id in changed_ids:
+        verb = "keeps" if key_id == kept_id else "does not keep"
+        click.echo(f"The new key {verb} the project, expiry and spend limit of {key_id}.", err=True)
+    if kept_id not in changed_ids:
+        return rotation
+    return ReplaceKey(**msgspec.structs.asdict(rotation), replaced_id=kept_id)
+
+
+def _read_keys(fleet: FleetClient, tenant: str) -> dict[str, ApiKey]:
+    """Return the tenant's API keys by ID."""
+    keys = {}
+    for page in fleet.read_pages("/registry", TenantPage, after=f"{tenant}/"):
+        for key_hash, key in page.api_keys.items():
+            if key.tenant == tenant and not key.is_admin:
+                keys[key_hash[:KEY_ID_LENGTH]] = key
+        if list(page.tenants) != [tenant]:
+            break
+    return keys
+
+
+def _read_spend_limits(fleet: FleetClient, tenant: str) -> dict[str, int]:
+    previous_name = f"{tenant[:-1]}{chr(ord(tenant[-1]) - 1)}~"
+    pages = fleet.read_pages("/registry/tables/own_limits", TablePage[OwnLimits], previous_name)
+    return next(pages).rows.get(tenant, OwnLimits()).spend_cents

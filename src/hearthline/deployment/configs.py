@@ -54,7 +54,6 @@ defaults
   timeout check 300ms
   # With `leastconn`, a router that has just started, or that refuses, gets every new request.
   balance roundrobin
-  # With `always`, a draining router's replies can go unacknowledged, and so unbilled.
   http-reuse safe
   # Only a failed connection is retried, because a repeated request could run twice.
   retries 3

@@ -152,9 +152,14 @@ class Attempt:
         sequence, self._sent_count = self._sent_count, len(self.output.events)
         if self.state is State.FINISHED:
             return link, Finish(handle, sequence, events, self._usage, self._gpu_share)
+        reused_tokens = None if sequence else self._get_reused_tokens()
         return link, Events(
-            handle, sequence, events, self._sealed_token_count, self._is_provisional
+            handle, sequence, events, self._sealed_token_count, self._is_provisional, reused_tokens
         )
+
+    def _get_reused_tokens(self) -> int:
+        """Return the prompt's tokens that the tenant had sent to the GPU before this attempt."""
+        return int(min(self.job.match.token_count, self._first_call_cached_tokens))
 
     def send_updates(self) -> None:
         """Send the holder its missing events, or why the attempt has stopped."""
@@ -229,8 +234,7 @@ class Attempt:
         if job.first_output is None:
             gpu.record_output(job, 0, now)
         report = build_usage(usage, job.prompt_tokens, job.token_count)
-        max_cached_tokens = min(job.match.token_count, self._first_call_cached_tokens)
-        self._usage = report.encode_report(max_cached_tokens / max(1, job.prompt_tokens))
+        self._usage = report.encode_report(self._get_reused_tokens() / max(1, job.prompt_tokens))
         counts, self._body, self.finished_at = report.counts, b"", now
         if now > self.granted_at:
             share_s = gpu.advance_share_clock(now) - self._start_share_s

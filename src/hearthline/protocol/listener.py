@@ -16,6 +16,7 @@ from collections.abc import Callable
 
 from hearthline.protocol.addresses import split_address
 
+_KEEPALIVE_IDLE_S = 25
 _BACKLOG = 4096
 _ABORT_DELAY_S = 0.002
 _ABORT_ITERATION_COUNT = 8
@@ -69,6 +70,9 @@ class Listener:
         )
         # Accepted sockets inherit this. Without it, a small frame waits for up to a round trip.
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+        # Otherwise a NAT drops a silent call's mapping, and its reset looks like the client's own.
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, _KEEPALIVE_IDLE_S)
         self._socket.setblocking(False)
         self._resume_accepting()
 

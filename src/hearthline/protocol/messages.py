@@ -409,6 +409,8 @@ class Events(Fields, frozen=True, tag=12):
     """The attempt's tokens so far, or 0 if more messages of a replay follow."""
     is_provisional: bool = False
     """Whether the attempt may end with `INVALID_OUTPUT`, so that events must wait for `Finish`."""
+    reused_tokens: _Count | None = None
+    """The most of `Reserve.prompt_tokens` that `Finish` can report as cached. Set with event 0."""
 
 
 class Finish(Fields, frozen=True, tag=13):

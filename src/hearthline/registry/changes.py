@@ -21,6 +21,7 @@ from hearthline.registry.state import (
     ApiKey,
     EnrolmentToken,
     KeyRotation,
+    OwnLimits,
     Registry,
     RegistryError,
     Scope,
@@ -30,6 +31,7 @@ from hearthline.registry.state import (
 
 MIN_RETENTION_S = 300
 
+_MAX_REPLACED_KEYS = 100
 _Weight = Annotated[float, msgspec.Meta(ge=1e-3, le=1e6)]
 _Limit = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
 
@@ -163,6 +165,35 @@ class AddKey(BaseChange, frozen=True):
                     registry.revoke_key(key_hash)
 
 
+class ReplaceKey(AddKey, frozen=True):
+    """A rotation whose key takes over the project, expiry, spend limit and costs of `replaced_id`.
+
+    Release 0.9.0 cannot decode it, so a rotation with nothing to keep is a plain `AddKey`.
+    """
+
+    replaced_id: Annotated[str, msgspec.Meta(pattern=rf"^[0-9a-f]{{{KEY_ID_LENGTH}}}\Z")] = ""
+
+    def apply(self, registry: Registry, author: Author) -> None:
+        key_id, is_repeat = self.key_hash[:KEY_ID_LENGTH], self.key_hash in registry.api_keys
+        hashes = registry.list_indexed_hashes(f"{self.tenant}/{self.replaced_id}")
+        if not (is_repeat or hashes):
+            raise RegistryError(f"key {self.replaced_id} is no longer valid; repeat the command")
+        old_key = registry.api_keys[hashes[0]] if hashes else None
+        cents = registry.own_limits.get(self.tenant, OwnLimits()).spend_cents.get(self.replaced_id)
+        reached = registry.reached_limits.get(f"{self.tenant}/{self.replaced_id}")
+        AddKey.apply(self, registry, author)
+        if old_key:
+            registry.api_keys[self.key_hash] = replace(
+                registry.api_keys[self.key_hash],
+                project_id=old_key.project_id,
+                expires_at=old_key.expires_at if old_key.expires_at > author.wall_time else 0.0,
+                details=old_key.details and replace(old_key.details, suffix=""),
+                replaced_ids=(*old_key.replaced_ids, self.replaced_id)[-_MAX_REPLACED_KEYS:],
+            )
+            registry.set_spend_limit(self.tenant, key_id, cents)
+            registry.reached_limits[f"{self.tenant}/{key_id}"] = reached
+
+
 class RevokeKey(BaseChange, frozen=True):
     required_scope = "tenants"
     key_id: Annotated[str, msgspec.Meta(pattern=rf"^[0-9a-f]{{{KEY_ID_LENGTH},64}}\Z")]
@@ -275,6 +306,7 @@ OperatorChange: TypeAlias = (
     | UpdateTenant
     | DeleteTenant
     | AddKey
+    | ReplaceKey
     | RevokeKey
     | AddToken
     | RevokeHome

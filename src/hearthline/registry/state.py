@@ -114,7 +114,9 @@ class ApiKey(Stored, frozen=True, gc=False):
     is_admin: bool = False
     """An admin key manages its tenant's account, and cannot submit or read requests."""
     details: KeyDetails | None = None
-    """Set only for a key that its tenant has created."""
+    """Set only for a key that its tenant has created, and for one that has replaced such a key."""
+    replaced_ids: tuple[str, ...] = ()
+    """The keys whose costs count against this key's spend limit, oldest first."""
 
 
 class KeyRotation(Stored, frozen=True, gc=False):

@@ -49,7 +49,7 @@ class _Connection(ClientConnection):
     def connection_made(self, transport):
         self._limit.add_connection(self)
         self._transport = transport
-        self.socket = types.SimpleNamespace(setsockopt=lambda *_: None)
+        self.socket = types.SimpleNamespace(setsockopt=lambda *_: None, getsockopt=lambda *_: 0)
 
     def _read_tcp_info(self):
         return _TcpInfo(_TCP_ESTABLISHED, 0, self._transport.received_bytes)

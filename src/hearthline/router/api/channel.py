@@ -1,11 +1,13 @@
 """A client's byte stream, with or without TLS, and how much of it the client's TCP has received.
 
-Bytes count as delivered once they are acknowledged. An offset counts the bytes on the wire from the
-start of the connection, as the kernel does. See journal/acknowledged-delivery.md.
+Bytes count as delivered once they are acknowledged, or if the client resets the connection within
+the delay of their acknowledgement. An offset counts the bytes on the wire from the start of the
+connection, as the kernel does. See journal/acknowledged-delivery.md.
 """
 
 import abc
 import asyncio
+import errno
 import socket
 import ssl
 import struct
@@ -27,6 +29,8 @@ _CLOSING_POLL_DELAY_S = 0.002
 _MAX_POLL_DELAY_S = 1.0
 """Up to this, the delay doubles after each poll that leaves a reply unacknowledged."""
 _TCP_INFO = struct.Struct("B51xI64xQ")
+_TCP_TRANSMISSIONS = struct.Struct("2xB197xQQ")
+"""`tcpi_retransmits`, `tcpi_bytes_sent` and `tcpi_bytes_retrans`, which Linux has since 4.19."""
 _TCP_ESTABLISHED, _TCP_CLOSE = 1, 7
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
 
@@ -111,7 +115,7 @@ class Channel(asyncio.Protocol, abc.ABC):
             self.abort()  # The client gave up in the backlog, so its handshake would be wasted.
 
     def connection_lost(self, exc: Exception | None) -> None:
-        self._end_connection()
+        self._end_connection(is_reset=isinstance(exc, ConnectionResetError))
 
     def data_received(self, data: bytes) -> None:
         if self.is_closing:
@@ -246,15 +250,31 @@ class Channel(asyncio.Protocol, abc.ABC):
             self._write_event.set()
             self._write_event = None
 
-    def _end_connection(self) -> None:
+    def _end_connection(self, *, is_reset: bool = False) -> None:
         if self._final_offset is None:
             self.is_closing, self._tls = True, None
             self._final_offset = self._read_tcp_info().acknowledged_bytes
+            if self._final_offset < self.written_bytes and (is_reset or self._take_reset_error()):
+                self._final_offset = max(self._final_offset, self._count_sent_bytes())
             if self._poll_timer:
                 self._poll_timer.cancel()
                 self._poll_timer = None
             self.handle_end()
             self._finish_replies(self._final_offset, is_final=True)
+
+    def _take_reset_error(self) -> bool:
+        """Return whether the client has reset the connection without having closed it first."""
+        return self.socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) == errno.ECONNRESET
+
+    def _count_sent_bytes(self) -> int:
+        """Return the bytes that were sent before a reset, or 0 if the last ones had timed out.
+
+        Linux ignores what a reset acknowledges, and HAProxy closes its connections with one.
+        """
+        size = _TCP_TRANSMISSIONS.size
+        info = self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, size).ljust(size, b"\0")
+        timeout_count, sent_bytes, repeated_bytes = _TCP_TRANSMISSIONS.unpack(info)
+        return 0 if timeout_count else int(sent_bytes - repeated_bytes)
 
     def _read_tcp_info(self) -> _TcpInfo:
         info = self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)

@@ -95,7 +95,10 @@ class Quotas:
 
     def list_cost_names(self, quota: Quota) -> list[str]:
         """Return the TENANT/SCOPE of each cost that counts against a spend limit, its own first."""
-        return [f"{quota.tenant}/{quota.scope}"]
+        registry, name = self._registry.current, f"{quota.tenant}/{quota.scope}"
+        key_hashes = registry.list_indexed_hashes(name) if name in registry.tenant_keys else []
+        key_ids = (key_id for each in key_hashes for key_id in registry.api_keys[each].replaced_ids)
+        return [name, *(f"{quota.tenant}/{each}" for each in key_ids)]
 
     def list_limits(self, charge: Charge) -> list[tuple[Quota, float]]:
         """Spend limits come first, because their refusal is final."""

@@ -85,6 +85,7 @@ class Attempt:
         "node",
         "number",
         "predicted_at",
+        "reused_tokens",
         "stall_detector",
         "started_at",
         "streams",
@@ -120,6 +121,8 @@ class Attempt:
         """Whether a slow commit has outlasted the hold, so that the node may reject the grant."""
         self.is_late = False
         """Whether its first token missed the deadline of an interactive stream."""
+        self.reused_tokens: int | None = None
+        """As in `Events`. Until then it is the node's prediction, or None after an adoption."""
         self.first_event_at = math.inf
         self.is_urgent = True
         self._is_provisional = False
@@ -187,7 +190,9 @@ class Attempt:
         if (share := self._gpu_share) is None:
             state = self.node.gpus[self.gpu_index or 0].state
             share = 1 / max(1, state.used_slots + state.flex_slots)
-        return Progress(*counts, math.ceil(1000 * gpu_s), self.list_relayed_events(), share)
+        return Progress(
+            *counts, math.ceil(1000 * gpu_s), self.list_relayed_events(), share, self.reused_tokens
+        )
 
     def list_relayed_events(self) -> list[Event]:
         """Return the events that a client may have seen.
@@ -201,6 +206,8 @@ class Attempt:
     def handle_reply(self, reply: NodeReply) -> None:
         if type(reply) is Events:
             self._is_provisional |= reply.is_provisional
+            if reply.reused_tokens is not None:
+                self.reused_tokens = reply.reused_tokens
             self._append_events(reply.sequence, reply.events, reply.token_count)
         elif type(reply) is Finish:
             self._finish_attempt(reply)

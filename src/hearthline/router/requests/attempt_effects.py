@@ -57,6 +57,7 @@ class AttemptEffects:
         attempt = self.current = Attempt(node, offer.handle, self, get_time, now, predicted_at)
         attempt.stall_detector.affects_reputation = not is_flex
         attempt.gpu_index = offer.gpu.index
+        attempt.reused_tokens = offer.pull.cached_tokens if offer.pull else None
         attempt.is_grant_late = now - offer.offered_at > HOLD_S
         interval_ms, offset_ms = dependencies.flush_schedule.assign_stream(node.health.rtt_s, now)
         node.send_grant(

@@ -20,6 +20,7 @@ from hearthline.router.requests.outcomes import (
     Progress,
     build_final_result,
     measure_first_token,
+    set_prompt_tokens,
     was_refused,
 )
 from hearthline.router.requests.readers import Readers
@@ -189,7 +190,9 @@ class JournalEffects:
         output = attempt.events if outcome.failure else outcome.events
         is_priced = summary.rates is not None
         if path := dependencies.recounter.get_tokenizer_path(outcome.info.model):
-            recount = dependencies.recounter.count_tokens(path, prompt, output, is_priced)
+            recount = dependencies.recounter.count_tokens(
+                path, prompt, output, is_priced, is_stopped=bool(outcome.failure)
+            )
             self._recount, context.has_write = dependencies.runtime.spawn_task(recount), True
             finish = functools.partial(self._finish_recount, outcome, summary)
             self._recount.add_done_callback(finish)
@@ -208,6 +211,10 @@ class JournalEffects:
         self, outcome: Outcome, summary: OutcomeSummary, recount: Recount | None = None
     ) -> None:
         dependencies, state = self.context.dependencies, self.context.state
+        if recount and recount.rendered_tokens:
+            prompt, token_count = self.context.work.prompt, recount.rendered_tokens
+            total = set_prompt_tokens(summary.total, token_count, prompt, self.progress)
+            summary = replace(summary, total=total)
         if recount:
             summary = limit_bill(summary, recount.limits)
             if (attempt := self._attempts.current) and attempt.output_bytes:

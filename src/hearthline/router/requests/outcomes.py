@@ -51,6 +51,8 @@ class Progress(msgspec.Struct, frozen=True, gc=False):
     """The time for which it held its slot."""
     relayed_events: Sequence[Event] = ()
     gpu_share: float = 1.0
+    reused_tokens: int | None = None
+    """The part of `Prompt.token_count` that may have been cached, or None if that is unknown."""
 
     @property
     def shared_gpu_ms(self) -> int:
@@ -137,8 +139,7 @@ def build_final_result(
         if condition is None or info.batch_id:
             return FinalResult(outcome, OutcomeSummary(usage, record.attempt))
         total = msgspec.structs.replace(
-            usage,
-            prompt_tokens=estimate_billed_tokens(work.prompt),
+            set_prompt_tokens(usage, estimate_billed_tokens(work.prompt), work.prompt, progress),
             completion_tokens=work.prompt.features.limit_tokens(progress.token_count),
             is_estimated=True,
             gpu_ms=progress.shared_gpu_ms,
@@ -181,6 +182,18 @@ def build_final_result(
         usage, record.attempt, condition, ordered_tokens, token_count, info.rates
     )
     return FinalResult(outcome, summary)
+
+
+def set_prompt_tokens(
+    usage: UsageRecord, token_count: int, prompt: Prompt, progress: Progress
+) -> UsageRecord:
+    """Return the `usage` of a stopped attempt, for which no engine has reported its cached tokens.
+
+    All that may have been cached counts as cached, so that a completion would have cost no less.
+    """
+    reused_tokens = prompt.token_count if progress.reused_tokens is None else progress.reused_tokens
+    cached_tokens = min(token_count, token_count * reused_tokens // max(1, prompt.token_count))
+    return msgspec.structs.replace(usage, prompt_tokens=token_count, cached_tokens=cached_tokens)
 
 
 def _discard_output(result: Completed | Failure) -> Completed | Failure:

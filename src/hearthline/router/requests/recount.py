@@ -18,6 +18,7 @@ from hearthline.router.requests.token_counter import TokenCounter
 from hearthline.router.requests.token_estimates import (
     estimate_billed_tokens,
     estimate_output_tokens,
+    extract_rendered_text,
 )
 
 RECOUNT_TIMEOUT_S = 0.25
@@ -49,6 +50,8 @@ class Recount(msgspec.Struct, frozen=True, gc=False):
     """
     limits: TokenCounts
     """The counts with the allowances for the chat template and for an estimate's error."""
+    rendered_tokens: int = 0
+    """For a stopped attempt: the tokenizer's count of the prompt that the engine has read."""
 
 
 class Recounter:
@@ -68,16 +71,26 @@ class Recounter:
         return texts
 
     async def count_tokens(
-        self, tokenizer_path: str, prompt: Prompt, events: Sequence[Event], is_priced: bool = False
+        self,
+        tokenizer_path: str,
+        prompt: Prompt,
+        events: Sequence[Event],
+        is_priced: bool = False,
+        is_stopped: bool = False,
     ) -> Recount:
         """Return `estimate_tokens` if the tokenizer fails, or times out."""
         request, output = msgspec.json.decode(prompt.body), _extract_output(events)
-        texts = ["\n".join(_list_prompt_texts(request)), output.text]
+        texts: list[str | msgspec.Raw] = ["\n".join(_list_prompt_texts(request)), output.text]
+        if is_stopped:  # The first is for a template that is missing, or cannot render the prompt.
+            texts += [extract_rendered_text(prompt)]
+            texts += [] if prompt.features.media_count else [msgspec.Raw(prompt.body)]
         timeout_s = PRICED_RECOUNT_TIMEOUT_S if is_priced else RECOUNT_TIMEOUT_S
         if not (counts := await self._counter.count_texts(tokenizer_path, texts, timeout_s)):
             return estimate_tokens(prompt, events, is_priced)
         prompt_tokens = counts[0] + MEDIA_TOKENS * prompt.features.media_count
-        return _build_recount(prompt, prompt_tokens, counts[1], counts[1] + output.marker_tokens)
+        recount = _build_recount(prompt, prompt_tokens, counts[1], counts[1] + output.marker_tokens)
+        rendered_counts = [each for each in counts[2:] if isinstance(each, int)]
+        return replace(recount, rendered_tokens=rendered_counts[-1]) if is_stopped else recount
 
 
 def estimate_tokens(prompt: Prompt, events: Sequence[Event], is_priced: bool = False) -> Recount:

@@ -50,9 +50,12 @@ class TokenCounter:
         """
 
     async def count_texts(
-        self, tokenizer_path: str, texts: Sequence[str], timeout_s: float
+        self, tokenizer_path: str, texts: Sequence[str | msgspec.Raw], timeout_s: float
     ) -> list[int] | None:
-        """Return the tokens of each text, or None if the tokenizer fails or is too busy."""
+        """Return the tokens of each text, or None if the tokenizer fails or is too busy.
+
+        A `Raw` is a chat request. Its result is a message if the template cannot render it.
+        """
         if not (job := self._start_job(tokenizer_path, texts)):
             return None
         await asyncio.wait([job.counts], timeout=timeout_s)

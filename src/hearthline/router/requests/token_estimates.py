@@ -1,8 +1,9 @@
 """Lower bounds on the token counts of a prompt and an output, if no engine has counted them.
 
 Tokenizers split text at white space and after at most three digits, and never merge across those
-points. The template and media are not counted, nor what a template may drop: tools, messages with
-tool calls, tools' results, replayed reasoning, and some system messages.
+points. The template and media are not counted, nor what a template may drop: the text beside a
+tool call, replayed reasoning, and some system messages. Only a GPU whose template renders tools
+and their results gets a request with them.
 """
 
 import re
@@ -44,21 +45,30 @@ class _Message(msgspec.Struct, gc=False):
 
 class _Request(msgspec.Struct, gc=False):
     messages: list[_Message]
+    tools: list[dict[str, Any]] | None = None
+    tool_choice: Any = None
 
 
 _decode_request = msgspec.json.Decoder(_Request).decode
 
 
 def estimate_billed_tokens(prompt: Prompt) -> int:
-    text = " ".join(_list_rendered_texts(_decode_request(prompt.body)))
+    text = extract_rendered_text(prompt)
     token_count = len(_PIECE_PATTERN.findall(text[:_MAX_MATCHED_CHARACTERS]))
     token_count += text[_MAX_MATCHED_CHARACTERS:].encode().translate(_BYTE_CLASSES).count(b" x")
     return max(1, min(token_count, prompt.token_count))
 
 
+def extract_rendered_text(prompt: Prompt) -> str:
+    """Return the texts of `prompt` that every chat template renders."""
+    return " ".join(_list_rendered_texts(_decode_request(prompt.body)))
+
+
 def _list_rendered_texts(request: _Request) -> Iterator[str]:
+    for tool in (request.tools or ()) if request.tool_choice != "none" else ():
+        yield tool["function"].get("description") or ""
     for index, message in enumerate(request.messages):
-        is_rendered = message.role in ("user", "assistant") and not message.tool_calls
+        is_rendered = message.role in ("user", "assistant", "tool") and not message.tool_calls
         if message.role in ("system", "developer"):
             # Some templates render only the first, and inside a final message of the user.
             is_rendered = index == 0 and request.messages[-1].role == "user"
