@@ -16,18 +16,17 @@ TEXT = "the cat sat far off and ate " * 100
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("cancels")
-    with start_cluster(directory, node_count=1, router_count=1) as cluster:
+    with start_cluster(directory, node_count=1, router_count=1, has_accounts=True) as cluster:
         price = "input=1,cached_input=0.1,output=2"
         administer_cluster(cluster, "model", "add", MODEL, "--price", price)
         yield cluster
 
 
 def build_messages(first_word):
-    call = {"id": "call_1", "type": "function", "function": {"name": "search", "arguments": "{}"}}
     return [
         {"role": "user", "content": f"{first_word} {'x' * 2000}"},
-        {"role": "assistant", "content": f"{TEXT}</think>", "tool_calls": [call]},
-        {"role": "tool", "tool_call_id": "call_1", "content": TEXT},
+        {"role": "assistant", "content": f"{TEXT}</think>"},
+        {"role": "user", "content": TEXT},
     ]
 
 

@@ -176,6 +176,7 @@ async def test_probe_passes_only_with_a_right_answer(text, expected):
     """K941."""
     router = create_router(Clock())
     node, tenants = router.node, []
+    node.link.defer = Mock()
 
     def start_search(demand, handle_offer):
         tenants.append(demand.tenant)

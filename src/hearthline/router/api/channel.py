@@ -231,7 +231,8 @@ class Channel(asyncio.Protocol, abc.ABC):
         info, self._poll_timer = self._read_tcp_info(), None
         self._finish_replies(info.acknowledged_bytes)
         if info.state == _TCP_CLOSE:  # After a FIN, the event loop does not notice a reset.
-            self.abort()
+            if not self._transport.is_closing():  # Otherwise `connection_lost` gets the error.
+                self.abort()
         elif self._unacknowledged:
             self._schedule_poll(min(2 * delay_s, _MAX_POLL_DELAY_S))
         elif self.is_closing:
