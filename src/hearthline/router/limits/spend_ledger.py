@@ -22,6 +22,7 @@ from hearthline.router.limits.spend_holding import LEASE_DURATION_S, compute_fir
 
 _LEASED_SHARE = 0.5
 """The share of the remainder that is leased, so that a further holder gets a lease at once."""
+_KEPT_SHARE = 0.3
 _TOLERANCE = 0.25
 """A lease that is this close to its target stays, which saves a write to the journal."""
 _END_MARGIN_S = 10.0
@@ -103,6 +104,9 @@ class SpendLedger:
         share = (share + holder.demand / demand) / 2 if demand > 1e-9 else share
         target = max(0.0, _LEASED_SHARE * share * remainder)
         is_close = abs(spend.balance - target) <= _TOLERANCE * target
+        if amount > max(0.0, spend.balance):
+            # The others shrink only at their renewals, so further holders need some of the rest.
+            amount = max(spend.balance, amount - _KEPT_SHARE * remainder, _KEPT_SHARE * amount)
         # A negative amount keeps the end of a large reservation from freeing more than remains.
         amount = min(amount, spend.balance if is_close else target)
         self.needs_write |= amount > spend.balance
