@@ -675,6 +675,10 @@ components:
           - {$ref: '#/components/schemas/KeyDetails'}
           - {type: 'null'}
           default: null
+        replaced_ids:
+          type: array
+          items: {type: string}
+          default: []
       required: [tenant]
     Canary:
       type: object
@@ -1140,6 +1144,7 @@ components:
       - {$ref: '#/components/schemas/UpdateTenant'}
       - {$ref: '#/components/schemas/DeleteTenant'}
       - {$ref: '#/components/schemas/AddKey'}
+      - {$ref: '#/components/schemas/ReplaceKey'}
       - {$ref: '#/components/schemas/RevokeKey'}
       - {$ref: '#/components/schemas/AddToken'}
       - {$ref: '#/components/schemas/RevokeHome'}
@@ -1150,10 +1155,10 @@ components:
       discriminator:
         propertyName: type
         mapping: {CreateTenant: '#/components/schemas/CreateTenant', UpdateTenant: '#/components/schemas/UpdateTenant',
-          DeleteTenant: '#/components/schemas/DeleteTenant', AddKey: '#/components/schemas/AddKey', RevokeKey: '#/components/schemas/RevokeKey',
-          AddToken: '#/components/schemas/AddToken', RevokeHome: '#/components/schemas/RevokeHome', DrainHome: '#/components/schemas/DrainHome',
-          ReleaseHome: '#/components/schemas/ReleaseHome', SetModel: '#/components/schemas/SetModel',
-          SetRouting: '#/components/schemas/SetRouting'}
+          DeleteTenant: '#/components/schemas/DeleteTenant', AddKey: '#/components/schemas/AddKey', ReplaceKey: '#/components/schemas/ReplaceKey',
+          RevokeKey: '#/components/schemas/RevokeKey', AddToken: '#/components/schemas/AddToken', RevokeHome: '#/components/schemas/RevokeHome',
+          DrainHome: '#/components/schemas/DrainHome', ReleaseHome: '#/components/schemas/ReleaseHome',
+          SetModel: '#/components/schemas/SetModel', SetRouting: '#/components/schemas/SetRouting'}
     Overview:
       type: object
       properties:
@@ -1299,6 +1304,25 @@ components:
           enum: [ReleaseHome]
         node_id: {type: string, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$'}
       required: [type, node_id]
+      additionalProperties: false
+    ReplaceKey:
+      type: object
+      properties:
+        type:
+          enum: [ReplaceKey]
+        tenant: {type: string, pattern: '^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$'}
+        key_hash: {type: string, pattern: '^(?!e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855(?#the
+            hash of an empty secret))[0-9a-f]{64}$'}
+        revokes_others: {type: boolean, default: false}
+        issued_at:
+          anyOf:
+          - {type: number, exclusiveMinimum: 0, maximum: 10000000000.0}
+          - {type: 'null'}
+          default: null
+        public_key: {type: string, pattern: '^([0-9a-f]{64})?$', default: ''}
+        is_admin: {type: boolean, default: false}
+        replaced_id: {type: string, pattern: '^[0-9a-f]{12}$', default: ''}
+      required: [type, tenant, key_hash]
       additionalProperties: false
     RequestHistory:
       type: object

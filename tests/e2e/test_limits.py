@@ -122,7 +122,7 @@ def test_rotated_key_keeps_its_project_its_spend_limit_and_its_costs(cluster):
     assert send_chat(clients[0])[0] is None
     api_key = administer_cluster(cluster, "key", "rotate", "tenant-3").stdout.split()[0]
     (key,) = organization.projects.api_keys.list(project_id).data
-    assert key.spend_limit["threshold_amount"] == 3
+    assert key.spend_limit.threshold_amount == 3
     clients = [each.with_options(api_key=api_key) for each in clients[:2]]
     accepted_count, code = send_until_final_refusal(clients)
     assert (accepted_count, code) == (2, "api_key_spend_limit_exceeded")

@@ -148,17 +148,11 @@ def test_suspension_of_the_router_is_no_busy_time():
     assert take_totals(router)["busy_s"] == 4
 
 
-async def test_router_probes_before_it_has_read_the_rates():
-    """K1288."""
-    clock = Clock()
-    await sample_period(clock, [router := create_router(clock)], 100)
-    assert take_totals(router)["paid_s"] > 90
-
-
 async def test_gpu_that_passes_probes_and_fails_customers_is_unpaid_until_it_serves_one():
     """K941."""
     clock = Clock()
     router = create_router(clock)
+    router.monitor.is_probing = True
     for _ in range(3):
         attempt = start_attempt(router, clock)
         clock.now += 1
@@ -194,8 +188,6 @@ async def test_probe_passes_only_with_a_right_answer(text, expected):
 async def test_availability_counts_once_and_is_unpaid_without_probes():
     clock = Clock()
     routers = [create_router(clock, each, each) for each in "ab"]  # Each thinks that it is alone.
-    for router in routers:
-        router.monitor.is_probing = False
     await sample_period(clock, routers, 1000, is_serving=pytest.fail)
     totals = take_totals(*routers)
     assert totals["available_s"] == pytest.approx(clock.now - Clock.now, abs=0.2)

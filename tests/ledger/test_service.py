@@ -69,6 +69,7 @@ async def run_router(objects, duration_s, *, is_killed):
     if not is_killed:
         await ledger.stop()
     await runtime.cancel_tasks()
+    return ledger
 
 
 def count_lost_s(objects, duration_s, *, is_killed):
@@ -133,6 +134,15 @@ async def test_pay_for_a_neighbours_home_waits_in_the_store_until_that_answers(o
     await near_store.merge_deltas()
     totals = (await near_store.read_month("1970-01")).gpus["home", 0]
     assert totals["completion_tokens:model"] == 7
+
+
+@pytest.mark.parametrize(("outage_s", "expected"), [(3, False), (100, True)])
+def test_router_that_starts_in_an_outage_probes_until_it_has_the_rates(objects, outage_s, expected):
+    """K1288."""
+    objects.outage_s = range(outage_s)
+    with asyncio.Runner(loop_factory=VirtualLoop) as runner:
+        ledger = runner.run(run_router(objects, 20, is_killed=True))
+    assert ledger.availability.is_probing is expected
 
 
 def test_stop_repeats_a_failed_write(objects):

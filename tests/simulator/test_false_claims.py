@@ -4,29 +4,24 @@ import asyncio
 
 import pytest
 
+from hearthline.ledger.records import format_month, sum_labels
+from hearthline.ledger.store import LedgerStore
 from hearthline.protocol.events import TokenCounts
-from hearthline.router.ledger.recorder import Recorder
 from hearthline.router.requests.attempt import Attempt
+from hearthline.testbed.simulator.objects import MemoryObjectStore
 from hearthline.testbed.simulator.usage import list_written_usage
 from tests.support.simulator import METRO, create_cluster, make_call, submit_request
 
 SANITIZE_USAGE = "hearthline.router.requests.attempt.sanitize_usage"
 
 
-def attach_recorder(cluster):
-    """Give every router one recorder, since any of them can archive."""
-    fleets = [each.router.fleet for each in cluster.routers.values()]
-    recorder = Recorder(METRO, fleets[0], cluster.runtime)
-    for fleet in fleets:
-        fleet.observer = recorder
-    return recorder
-
-
-def take_paid_counts(recorder):
-    rows = [row for delta in recorder.take_deltas().values() for row in delta.gpus.values()]
-    counts = [item for row in rows for item in row.counts.items()]
-    prefixes = "prompt_tokens:", "completion_tokens:"
-    return [sum(n for name, n in counts if name.startswith(prefix)) for prefix in prefixes]
+async def read_paid_counts(cluster):
+    store = LedgerStore(MemoryObjectStore(cluster.object_service.database), METRO)
+    await store.merge_deltas()
+    rows = (await store.read_month(format_month(cluster.runtime.get_wall_time()))).gpus.values()
+    return [
+        sum(sum_labels(e, name) for e in rows) for name in ("prompt_tokens", "completion_tokens")
+    ]
 
 
 def test_home_is_paid_for_a_closed_stream_only_as_its_client_receives_it():
@@ -35,7 +30,6 @@ def test_home_is_paid_for_a_closed_stream_only_as_its_client_receives_it():
 
     async def compare_pay_and_bills():
         await cluster.wait_until_ready()
-        recorder = attach_recorder(cluster)
         submission = asyncio.ensure_future(
             submit_request(cluster, router_id, 900, idempotency_key="key")
         )
@@ -43,13 +37,12 @@ def test_home_is_paid_for_a_closed_stream_only_as_its_client_receives_it():
         submission.cancel()
         await asyncio.sleep(90)
         (first,) = list_written_usage(cluster, METRO)
-        _, paid_count = take_paid_counts(recorder)
+        prompt_count, paid_count = await read_paid_counts(cluster)
         assert first.status == "completed"
         assert 0 < paid_count <= first.completion_tokens < 200
         await submit_request(cluster, router_id, 900, idempotency_key="key")
         await asyncio.sleep(10)
-        prompt_count, further_count = take_paid_counts(recorder)
-        assert (prompt_count, paid_count + further_count) == (0, 900)
+        assert await read_paid_counts(cluster) == [prompt_count, 900]
 
     cluster.scheduler.run(compare_pay_and_bills())
 
@@ -60,14 +53,13 @@ def test_home_is_not_paid_for_tokens_that_it_has_kept_off_the_bill(monkeypatch, 
     cluster = create_cluster()
     owner, *_ = cluster.routers.values()
 
-    async def read_paid_counts():
+    async def run_request():
         await cluster.wait_until_ready()
-        recorder = attach_recorder(cluster)
         await submit_request(cluster, owner.host.name)
         await asyncio.sleep(6)
-        return take_paid_counts(recorder)
+        return await read_paid_counts(cluster)
 
-    paid_counts = cluster.scheduler.run(read_paid_counts())
+    paid_counts = cluster.scheduler.run(run_request())
     (usage,) = list_written_usage(cluster, METRO)
     expected = [claim.prompt_tokens, claim.completion_tokens]
     assert paid_counts == [usage.prompt_tokens, usage.completion_tokens] == expected

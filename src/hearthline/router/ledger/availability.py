@@ -49,8 +49,8 @@ class AvailabilityMonitor:
     """
 
     def __init__(self, router: Router, recorder: Recorder) -> None:
-        self.is_probing = True
-        """False once the rates are known to have none for availability."""
+        self.is_probing = False
+        """True while availability has a rate, or the rates cannot be read."""
         self._router = router
         self._recorder = recorder
         self._states: dict[GpuKey, _ProbeState] = {}

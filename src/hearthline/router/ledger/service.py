@@ -37,6 +37,7 @@ MAX_QUEUED_BYTES = 64 << 20
 _MERGE_INTERVAL_S = 300.0
 _FORWARDING_INTERVAL_S = 10.0
 _ROUTER_TIMEOUT_S = 1.5
+_RATES_TIMEOUT_S = 10.0
 _STOP_TIMEOUT_S = 2.0
 _STOP_RETRY_DELAY_S = 0.2
 
@@ -73,6 +74,7 @@ class LedgerService:
         self._unflushed_ids: list[str] = []
         """The routers that did not confirm their writes before the last merge."""
         self._router = router
+        self._has_rates = False
         self._store: LedgerStore | None = None
         self._queues = defaultdict[str, deque[_EncodedDelta]](deque)
         """Each metro's unwritten deltas, oldest first."""
@@ -160,10 +162,19 @@ class LedgerService:
 
     async def _repeat_writes(self) -> None:
         runtime = self._router.runtime
-        runtime.spawn_task(self._read_rates())
+        runtime.spawn_task(self._read_first_rates())
         while True:
             await asyncio.sleep(WRITE_INTERVAL_S)
             runtime.spawn_task(self._flush_and_read_rates())
+
+    async def _read_first_rates(self) -> None:
+        """Start probes if the rates stay unknown, because time without a probe is never paid."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_RATES_TIMEOUT_S):
+                while not self._has_rates:
+                    await self._read_rates()
+                    await asyncio.sleep(1)
+        self.availability.is_probing |= not self._has_rates
 
     async def _merge_if_due(self) -> None:
         if self._router.runtime.get_time() > self._created_at + _MERGE_INTERVAL_S:
@@ -198,6 +209,7 @@ class LedgerService:
             schedule = await (await self.open_store()).read_schedule()
             terms = schedule.find_terms(format_month(self._router.runtime.get_wall_time()))
             self.availability.is_probing = bool(terms and terms.available_hour)
+            self._has_rates = True
 
     def _start_writes(self) -> None:
         runtime, totals = self._router.runtime, dict(self._router.metrics.stream_results.counts)
