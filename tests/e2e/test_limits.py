@@ -120,6 +120,7 @@ def test_rotated_key_keeps_its_project_its_spend_limit_and_its_costs(cluster):
     limit = MONTHLY | {"threshold_amount": 3}
     _, project_id, clients = create_project(cluster, tenant_index=2, spend_limit=limit)
     assert send_chat(clients[0])[0] is None
+    wait_until(lambda: organization.usage.costs(start_time=int(time.time()) - 600).data[-1].results)
     api_key = administer_cluster(cluster, "key", "rotate", "tenant-3").stdout.split()[0]
     (key,) = organization.projects.api_keys.list(project_id).data
     assert key.spend_limit.threshold_amount == 3

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import sys
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -196,10 +197,11 @@ class Metering:
     async def _answer_spend(self, query: SpendQuery, _: str) -> SpendAnswer:
         self._spend_read_at = self._runtime.get_time()
         meter = await self._wait_for_meter(_SPEND_TIMEOUT_S)
-        costs = [
-            sum_costs(meter.get_spend(name, query.month, query.period) for name in names)
-            for names in query.name_lists
-        ]
+        costs = []
+        for name, *replaced_names in query.name_lists:
+            # No holder of the limit counts a replaced key's requests, so all of those are settled.
+            replaced = (meter.get_spend(each, query.month, sys.maxsize) for each in replaced_names)
+            costs.append(sum_costs([meter.get_spend(name, query.month, query.period), *replaced]))
         return SpendAnswer(costs, self._runtime.get_time() < self._scanned_at + MAX_SCAN_AGE_S)
 
     async def _refresh_meter(self, meter: UsageMeter) -> None:

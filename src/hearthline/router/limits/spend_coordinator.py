@@ -231,7 +231,7 @@ class SpendCoordinator:
             limit, state = self._quotas.get_limit(quota) or 0, ledger.state
             has_all_costs = costs.keys() >= {*all_metros, *state.metros}
             hint = 0 if has_all_costs else self._quotas.get_reached_cost(quota, month)
-            ledger.add_lower_bound(list(costs.values()), hint, limit)
+            ledger.add_lower_bound(period, list(costs.values()), hint, limit)
             if is_complete:
                 ledger.settle_period(period, costs, all_metros, hint)
             ledger.polled_at = now

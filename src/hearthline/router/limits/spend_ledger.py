@@ -68,7 +68,7 @@ class SpendLedger:
         self.polled_at = self.hinted_at = -math.inf
         self._polled_total = 0
         """A lower bound on `get_used`, which also has the requests that no holder has reported."""
-        self._answer_count = 0
+        self._answer_count = self._first_hint = 0
         self._decayed_at = now
 
     def get_used(self) -> float:
@@ -114,14 +114,20 @@ class SpendLedger:
         settlement = state.settlement
         return Lease(amount, 0, 0, used, 0, (0, 0), 0, settlement.billed, settlement=settlement)
 
-    def add_lower_bound(self, costs: Sequence[MetroCosts], hint: int, limit: float) -> None:
+    def add_lower_bound(
+        self, period: int, costs: Sequence[MetroCosts], hint: int, limit: float
+    ) -> None:
         """Record a poll that cannot settle a period. `hint` is 0 if every metro has answered."""
         state, polled = self.state, sum_costs([*costs, self.state.absent_costs])
         cost = state.settlement.cost
-        if not state.settlement.period and len(costs) > self._answer_count:
-            self._answer_count, cost = len(costs), polled.settled
-        if not (state.settlement.period or state.is_known):
-            cost = max(cost, hint)
+        if not state.is_known:
+            self._first_hint = hint
+        if not state.settlement.period:
+            # Once the holders have old periods, the metros' costs would count those again.
+            is_update = len(costs) == self._answer_count and not self._sum_held_costs(period)
+            if is_update or len(costs) > self._answer_count:
+                self._answer_count, cost = len(costs), polled.settled
+            cost = max(cost, self._first_hint) if hint else cost
         billed = max(state.settlement.billed, polled.billed, hint if hint >= limit else 0)
         self._set_settlement(replace(state.settlement, cost=cost, billed=billed))
         self._polled_total = polled.total
@@ -141,8 +147,10 @@ class SpendLedger:
         if not absent_metros:
             state.absent_costs = MetroCosts()
         elif absent_metros != state.absent_metros:
-            held = (c for e in state.holders.values() for p, c in e.costs.items() if p < period)
-            cost = max(state.settlement.cost + sum(held), 0 if state.settlement.period else hint)
+            cost = max(
+                state.settlement.cost + self._sum_held_costs(period),
+                0 if state.settlement.period else hint,
+            )
             billed = max(0, state.settlement.billed - polled.billed)
             cost = max(billed, cost - polled.settled)
             state.absent_costs = MetroCosts(billed, cost, cost)
@@ -191,6 +199,10 @@ class SpendLedger:
     def _sum_reported_costs(self) -> int:
         holders = self.state.holders.values()
         return self.state.settlement.cost + sum(sum(each.costs.values()) for each in holders)
+
+    def _sum_held_costs(self, end_period: int) -> int:
+        holders = self.state.holders.values()
+        return sum(cost for each in holders for p, cost in each.costs.items() if p < end_period)
 
     def _add_demand(self, holder: _Holder, offered: float, now: float) -> None:
         decay, self._decayed_at = math.exp((self._decayed_at - now) / _DEMAND_TIME_CONSTANT_S), now
