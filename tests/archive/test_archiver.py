@@ -181,7 +181,7 @@ class Metro:
         return records
 
     async def count_paid_tokens(self):
-        store = LedgerStore(self.client, "denver")
+        store = LedgerStore(self.client, "denver", self.runtime.generate_secret)
         await store.merge_deltas()
         months = [await store.read_month(format_month(each)) for each in {0.0, NOW}]
         return sum(sum_labels(c, "completion_tokens") for m in months for c in m.gpus.values())

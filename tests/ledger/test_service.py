@@ -117,8 +117,8 @@ async def test_only_a_neighbour_may_write_a_delta(objects):
 async def test_pay_for_a_neighbours_home_waits_in_the_store_until_that_answers(objects):
     """K1284."""
     payment = Payment("home", "model", 0.0, PayableWork("near", 0, 0, 7))
-    await write_payments(Archive(objects, "denver"), "denver", "1", [payment])
-    near_store = LedgerStore(objects, "near")
+    await write_payments(Archive(objects, "denver"), Runtime(), "denver", "1", [payment])
+    near_store = LedgerStore(objects, "near", Runtime().generate_secret)
 
     async def accept_delta(address, method, delta, metro):
         await near_store.write_delta(delta.name, delta.data)

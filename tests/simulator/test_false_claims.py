@@ -16,7 +16,9 @@ SANITIZE_USAGE = "hearthline.router.requests.attempt.sanitize_usage"
 
 
 async def read_paid_counts(cluster):
-    store = LedgerStore(MemoryObjectStore(cluster.object_service.database), METRO)
+    store = LedgerStore(
+        MemoryObjectStore(cluster.object_service.database), METRO, cluster.runtime.generate_secret
+    )
     await store.merge_deltas()
     rows = (await store.read_month(format_month(cluster.runtime.get_wall_time()))).gpus.values()
     return [

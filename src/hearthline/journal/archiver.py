@@ -384,7 +384,8 @@ class _Pass:
 
     async def _write_payments(self, entry: LogEntry, number: int, payments: list[Payment]) -> None:
         # A restored object store reuses entry numbers, while a neighbour may have kept the delta.
-        await write_payments(self._archive, self._metro, f"{number}/{entry.written_at}", payments)
+        entry_id = f"{number}/{entry.written_at}"
+        await write_payments(self._archive, self._runtime, self._metro, entry_id, payments)
 
     async def _upload_segments(
         self, segments: Sequence[Segment], is_logged: Callable[[], Awaitable[bool]] | None = None

@@ -15,10 +15,11 @@ from hearthline.billing.bills import Payment
 from hearthline.billing.totals import HOUR_S
 from hearthline.ledger.records import Delta, GpuHour, add_counts
 from hearthline.ledger.store import LedgerStore, format_delta_name
+from hearthline.runtime import Runtime
 
 
 async def write_payments(
-    archive: Archive, metro: str, entry_id: str, payments: Iterable[Payment]
+    archive: Archive, runtime: Runtime, metro: str, entry_id: str, payments: Iterable[Payment]
 ) -> None:
     """Write `payments` to the ledger of `metro`, and those of other metros' homes to its outbox.
 
@@ -35,7 +36,7 @@ async def write_payments(
         }
         add_counts(rows.setdefault((payment.node_id, work.gpu_index), GpuHour()).counts, counts)
     digest = hashlib.blake2s(f"{archive.name}/{entry_id}".encode(), digest_size=16).digest()
-    store = LedgerStore(archive.objects, archive.name)
+    store = LedgerStore(archive.objects, archive.name, runtime.generate_secret)
 
     async def write_delta(key: tuple[str, int]) -> None:
         home_metro, hour = key

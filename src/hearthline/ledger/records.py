@@ -1,12 +1,12 @@
 """The ledger's values. Counts are added and intervals are united, so their order is irrelevant."""
 
 import bisect
-import time
 from collections.abc import Mapping
 from typing import TypeAlias, TypeVar
 
 import msgspec
 
+from hearthline.archive.months import get_month
 from hearthline.billing.totals import HOUR_S
 
 TICKS_PER_S = 10
@@ -117,9 +117,10 @@ def sum_labels(counts: Counts, name: str) -> int:
     return sum(count for key, count in counts.items() if key.startswith(f"{name}:"))
 
 
-def format_month(wall_time: float) -> str:
-    return time.strftime("%Y-%m", time.gmtime(wall_time))
+def format_month(wall_time: float, month_offset: int = 0) -> str:
+    year_count, month_index = divmod(get_month(wall_time) + month_offset, 12)
+    return f"{1970 + year_count}-{1 + month_index:02}"
 
 
 def format_previous_month(wall_time: float) -> str:
-    return format_month(wall_time - 24 * HOUR_S * time.gmtime(wall_time).tm_mday)
+    return format_month(wall_time, -1)

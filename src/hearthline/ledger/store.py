@@ -13,7 +13,6 @@
 import asyncio
 import contextlib
 import itertools
-import secrets
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from typing import TypeVar
 
@@ -61,7 +60,7 @@ class LedgerStore:
         self,
         objects: ObjectStore,
         name: str,
-        generate_secret: Callable[[int], bytes] = secrets.token_bytes,
+        generate_secret: Callable[[int], bytes],
     ) -> None:
         self._objects = objects
         self._directory = f"ledger/{name}"
