@@ -3,16 +3,20 @@
 import pytest
 
 from hearthline.replica.election_timeout import Sample
-from tests.support.expected_failures import expect_failure
 from tests.support.replica_states import list_timeouts_ms
 
 HEALTHY = Sample(slowest_fsync_s=0.002, has_leader=1, commit_index=7, fsync_count=0)
 
 
+def test_ten_failed_elections_raise_the_timeout_on_disks_that_can_elect_a_leader():
+    samples = [Sample(0.25, 0, 7, 500 + count) for count in range(11)]
+    assert list_timeouts_ms(samples) == [200] * 10 + [1000]
+
+
 @pytest.mark.parametrize(("fsync_s", "expected_ms"), [(0.35, 1400), (30, 10_000)])
-def test_ten_failed_elections_on_slow_disks_raise_the_timeout(fsync_s, expected_ms):
-    samples = [Sample(fsync_s, 0, 7, 500 + count) for count in range(11)]
-    assert list_timeouts_ms(samples) == [200] * 10 + [expected_ms]
+def test_timeout_rises_although_elections_cease_at_another_replicas_restart(fsync_s, expected_ms):
+    samples = [Sample(fsync_s, 0, 7, min(count, 1)) for count in range(4)]
+    assert list_timeouts_ms(samples) == [200] * 3 + [expected_ms]
 
 
 def test_slow_disk_counts_while_its_replica_restarts_etcd():
@@ -49,6 +53,5 @@ def test_replica_that_the_majority_needs_keeps_its_timeout():
     assert set(list_timeouts_ms([HEALTHY] * 50, 1400, is_spare=False)) == {1400}
 
 
-@expect_failure("K439: ten elections fail before the timeout rises")
 def test_election_timeout_rises_within_5_seconds_on_slow_disks():
     assert list_timeouts_ms([Sample(0.35, 0, 7, count) for count in range(5)])[-1] > 350

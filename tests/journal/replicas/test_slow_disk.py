@@ -8,6 +8,7 @@ from prometheus_client import CollectorRegistry
 
 from hearthline.store.interface import ABSENT, PRESENT, Transaction
 from hearthline.store.witness.metrics import WitnessCollector
+from tests.support.expected_failures import expect_failure
 from tests.support.journal import ReplicaGroup, assert_recovered, start_router_load
 from tests.support.waiting import wait_for_result
 
@@ -42,14 +43,19 @@ async def test_leader_with_a_slow_disk_hands_over_unless_every_disk_is_slow(tmp_
         await assert_recovered(group, load)
 
 
-async def test_leader_is_elected_although_each_fsync_exceeds_the_election_timeout(tmp_path):
+async def test_leader_is_elected_although_each_fsync_exceeds_the_election_timeout(
+    request, tmp_path
+):
     with contextlib.closing(ReplicaGroup(tmp_path, 3, election_timeout_ms=125)) as group:
         group.enable_fsync_delays()
         await group.bootstrap()
         leader_name = await group.wait_for_leader()
+        etcd_processes = {name: group.list_children(name)[0] for name in group.names}
         group.set_fsync_delay(0.3, *group.names)
         group.kill(leader_name)
-        assert await group.wait_for_leader() != leader_name
+        assert (successor_name := await group.wait_for_leader()) != leader_name
+        request.applymarker(expect_failure("K439: the longer timeout needs a restart of etcd"))
+        assert etcd_processes[successor_name].is_running()
 
 
 async def test_overlapping_batches_keep_each_chain_and_the_fence_through_faults(tmp_path):
