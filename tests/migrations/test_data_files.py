@@ -23,11 +23,11 @@ from tests.support.release_data import (
     unpack_release,
 )
 from tests.support.release_recorder import Recorder, create_state_directory
-from tests.support.releases import RELEASE_COMMITS, extract_release
+from tests.support.releases import MIGRATED_RELEASES, extract_release, shift_clock
 from tests.support.waiting import wait_until
 
 
-@pytest.mark.parametrize("release", RELEASE_COMMITS)
+@pytest.mark.parametrize("release", MIGRATED_RELEASES)
 def test_state_directory_opens_whole(tmp_path, release):
     recorded = unpack_release(release, directory := tmp_path / "state")
     questions, started_at = recorded["questions"], time.time()
@@ -47,6 +47,16 @@ def test_state_directory_opens_whole(tmp_path, release):
             [410, "request_deleted"] if "unstored" in name else answer,
             other_body_answer,
         ]
+
+
+def test_state_directory_with_an_object_store_opens_whole(tmp_path):
+    recorded = unpack_release("0.9.0", directory := tmp_path / "state")
+    questions = recorded["questions"]
+    program = shift_clock(HEARTHLINE, recorded["reopened_at"], tmp_path)
+    with run_local_cluster(program, directory) as cluster:
+        differences = list_differences(recorded["answers"], collect_answers(cluster, questions))
+        assert not differences, "\n".join(differences)
+        assert sum_usage(export_all_usage(cluster), questions) == recorded["usage"]
 
 
 def assert_usage_starts_after_the_upgrade(cluster, bills, started_at):

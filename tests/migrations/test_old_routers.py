@@ -11,13 +11,13 @@ from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.testbed.cluster.ports import PortReservations
 from tests.support.commands import HEARTHLINE
 from tests.support.operations import call_url, run_program
-from tests.support.releases import RELEASE_COMMITS, extract_release
+from tests.support.releases import MIGRATED_RELEASES, extract_release
 from tests.support.waiting import wait_until
 
 API_KEY = "test-only-key"
 
 
-@pytest.mark.parametrize("release", RELEASE_COMMITS)
+@pytest.mark.parametrize("release", MIGRATED_RELEASES)
 def test_old_router_exits_whether_it_was_running_or_starts_later(tmp_path, release):
     authority = Authority.create(tmp_path)
     with contextlib.ExitStack() as stack:

@@ -26,7 +26,7 @@ from tests.support.registry import (
     start_log,
 )
 from tests.support.release_data import unpack_release
-from tests.support.releases import RELEASE_COMMITS
+from tests.support.releases import MIGRATED_RELEASES
 from tests.support.simulator import MemoryStore
 
 
@@ -53,7 +53,7 @@ def load_release(directory, release, objects, metro="local"):
     return migration, {hash_secret(key): status for key, status in statuses.items()}
 
 
-@pytest.mark.parametrize("release", RELEASE_COMMITS)
+@pytest.mark.parametrize("release", MIGRATED_RELEASES)
 async def test_keys_keep_their_state_and_a_repeat_adds_no_entry(tmp_path, release):
     migration, statuses = load_release(tmp_path, release, objects := MemoryObjectStore())
     await step.check_import(migration)

@@ -21,7 +21,7 @@ from hearthline.store.witness.messages import Phase
 from tests.support.commands import HEARTHLINE
 from tests.support.journal import ReplicaGroup, assert_recovered, start_router_load
 from tests.support.release_data import unpack_release
-from tests.support.releases import RELEASE_COMMITS, extract_release
+from tests.support.releases import MIGRATED_RELEASES, extract_release
 from tests.support.sqlite_journal import open_journal
 from tests.support.waiting import wait_for_result
 
@@ -54,7 +54,7 @@ async def read_old_value(store):
 
 @pytest.mark.parametrize(
     ("release", "replica_count", "has_tls"),
-    [("0.6.0", 3, False), ("0.6.0", 1, False), *((each, 3, True) for each in RELEASE_COMMITS)],
+    [("0.6.0", 3, False), ("0.6.0", 1, False), *((each, 3, True) for each in MIGRATED_RELEASES)],
 )
 async def test_replicas_keep_their_data_and_cluster(tmp_path, release, replica_count, has_tls):
     """The last replica starts late. Afterwards it forms a bare majority with a restarted one."""
@@ -109,7 +109,7 @@ async def test_etcd_backup_is_restored(tmp_path, release):
             await store.close()
 
 
-@pytest.mark.parametrize("release", RELEASE_COMMITS)
+@pytest.mark.parametrize("release", MIGRATED_RELEASES)
 async def test_sqlite_backup_is_restored_unless_it_is_damaged(tmp_path, release):
     def restore_backup():
         arguments = "restore", backup_path, "--sqlite-path", tmp_path / "restored"
@@ -135,7 +135,7 @@ async def test_sqlite_backup_is_restored_unless_it_is_damaged(tmp_path, release)
     assert result.entries[0].value == UNVERIFIED_PREFIX + value
 
 
-@pytest.mark.parametrize("release", RELEASE_COMMITS)
+@pytest.mark.parametrize("release", MIGRATED_RELEASES)
 def test_authority_gets_an_issuer_and_keeps_its_credentials(tmp_path, release):
     def issue_router(program, name, *options):
         arguments = name, "--metro", "denver", "--output-directory", tmp_path / name

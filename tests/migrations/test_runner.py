@@ -30,7 +30,7 @@ from hearthline.testbed.simulator.credentials import ROOT_SIGNING_KEY
 from hearthline.testbed.simulator.scheduler import ProcessState, SimulationError
 from tests.support.journal_simulation import call_router, restore_database
 from tests.support.release_data import unpack_release
-from tests.support.releases import RELEASE_COMMITS
+from tests.support.releases import MIGRATED_RELEASES
 from tests.support.simulator import create_cluster, submit_request
 
 CURRENT_FORMAT = encode_value(JournalFormat(FORMAT_VERSION))
@@ -159,7 +159,7 @@ def fail_migrator(metro, action, write_index):
 
 
 @pytest.mark.parametrize("action", ["kill", "pause"])
-@pytest.mark.parametrize("release", RELEASE_COMMITS)
+@pytest.mark.parametrize("release", MIGRATED_RELEASES)
 def test_migrator_can_fail_after_any_write(release, action):
     for write_index in itertools.count():
         failed_routers = fail_migrator(metro := OldMetro(release), action, write_index)
@@ -171,7 +171,7 @@ def test_migrator_can_fail_after_any_write(release, action):
 
 @pytest.mark.parametrize("seed", range(12))
 def test_lost_replies_and_late_commits_change_nothing(seed):
-    release = list(RELEASE_COMMITS)[seed % len(RELEASE_COMMITS)]
+    release = list(MIGRATED_RELEASES)[seed % len(MIGRATED_RELEASES)]
     metro = OldMetro(release, seed=seed)
     metro.journal.fault_probability = metro.cluster.object_service.fault_probability = 0.05
     assert metro.run_migration() == migrate_without_faults(release)
@@ -189,7 +189,7 @@ def test_routers_use_no_old_journal():
     assert early_writes == []
 
 
-@pytest.mark.parametrize("release", RELEASE_COMMITS)
+@pytest.mark.parametrize("release", MIGRATED_RELEASES)
 def test_metro_serves_old_and_new_requests_while_its_outcomes_are_migrated(release, resume_steps):
     """An outcome that a read has converted gets the same entries, and its delete stays in force."""
     metro = OldMetro(release)

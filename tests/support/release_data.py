@@ -17,6 +17,7 @@ import openai
 import psutil
 
 from tests.support.operations import call_url, run_program
+from tests.support.release_objects import collect_object_answers
 from tests.support.waiting import wait_until
 
 DATA_DIRECTORY = Path(__file__).parents[1] / "migrations" / "data"
@@ -111,6 +112,8 @@ def collect_answers(cluster: LocalCluster, questions: dict) -> dict:
             for name in questions["follow_ups"]
         },
     }
+    if "objects" in questions:
+        answers["objects"] = collect_object_answers(cluster, questions)
     return json.loads(json.dumps(answers))
 
 
