@@ -37,10 +37,22 @@ async def update_catalogue(configs: ConfigBuilder) -> None:
     models = {name: model for each in seeds for name, model in each.models.items()}
     if previous := state.saved.file_models:
         expected = dict.fromkeys(previous, Model(is_removed=True)) | models
-        changes = [SetModel(name, m) for name, m in expected.items() if previous.get(name) != m]
+        changes = [
+            SetModel(name, model, changed_fields=_list_changed_fields(previous.get(name), model))
+            for name, model in expected.items()
+            if previous.get(name) != model
+        ]
         for metro in metros if changes else ():
             await _post_changes(metro.routers[0].admin_address, state.saved.admin_token, changes)
     state.saved.file_models = models
+
+
+def _list_changed_fields(previous: Model | None, model: Model) -> tuple[str, ...] | None:
+    """Return None for all. The other fields keep what `model add` has set."""
+    if not previous or model.is_removed:
+        return None
+    names = Model.__struct_fields__
+    return tuple(name for name in names if getattr(previous, name) != getattr(model, name))
 
 
 async def add_admin_keys(configs: ConfigBuilder) -> None:
