@@ -4,8 +4,10 @@ import asyncio
 import contextlib
 import functools
 import gc
+import itertools
 import socket
 import time
+from types import SimpleNamespace
 
 import pytest
 from grpclib import GRPCError, Status
@@ -108,6 +110,27 @@ async def test_try_that_timed_out_can_still_answer(open_mock_store):
 
     store, _ = await open_mock_store(succeed_after_retry, hang_on_retry)
     assert (await store.transact(Transaction())).is_applied
+
+
+@pytest.mark.parametrize("has_new_leader", [False, True])
+async def test_large_write_is_repeated_only_after_a_change_of_leader(
+    open_mock_store, monkeypatch, has_new_leader
+):
+    terms = itertools.count(1, has_new_leader)
+
+    async def fetch_status(store, endpoint):
+        return SimpleNamespace(raft_term=next(terms))
+
+    async def answer_slowly(request):
+        await asyncio.sleep(3)
+        return await succeed(request)
+
+    monkeypatch.setattr(EtcdStore, "_poll_status", lambda _: asyncio.sleep(0))
+    monkeypatch.setattr(EtcdStore, "_fetch_voter_status", fetch_status)
+    store, tried_indexes = await open_mock_store(answer_slowly, succeed)
+    write = Transaction(puts=[(b"key", bytes(2_000_000))], needs_confirmation=False)
+    assert (await store.transact(write)).is_applied
+    assert tried_indexes == [0, 1][: 1 + has_new_leader]
 
 
 async def test_long_stall_draws_few_tries(open_mock_store):

@@ -11,7 +11,11 @@ from typing import NamedTuple
 from hearthline.runtime import Runtime
 from hearthline.store.checksums import verify_result
 from hearthline.store.commit_queue import TRANSACTION_TIMEOUT_S, BatchResult
-from hearthline.store.commit_scheduler import CommitScheduler, create_failed_future
+from hearthline.store.commit_scheduler import (
+    MAX_SHARED_BYTES,
+    CommitScheduler,
+    create_failed_future,
+)
 from hearthline.store.etcd import maintenance
 from hearthline.store.etcd.codec import (
     TRANSACT_PATH,
@@ -43,6 +47,8 @@ PIPELINE_DEPTH = 4
 _STALL_SHARE = 0.5
 """Tries are this share of a stall's duration apart, so that a long stall draws few of them."""
 _MIN_THROUGHPUT_BYTES_PER_S = 4e6
+_MAX_LARGE_WRITE_S = 20.0
+"""How long one copy of a large value may take through a member that keeps its leader."""
 _BULK_PROCESSING_S = 0.2
 """Added to the timeouts of a batch that may have thousands of operations."""
 _REFUSAL_BACKOFF_S = 0.05
@@ -261,6 +267,8 @@ class EtcdStore:
                 done, _ = await asyncio.wait(
                     tries, timeout=min(timeout_s, deadline - now), return_when="FIRST_COMPLETED"
                 )
+                if not done and _has_large_value(batch):
+                    done = await self._wait_for_large_write(tries, endpoint)
                 for response in done:
                     responder, sent_at = tries.pop(response)
                     try:
@@ -295,6 +303,22 @@ class EtcdStore:
             for response in tries:
                 if not response.cancel():
                     response.exception()  # Marks a failure as retrieved.
+
+    async def _wait_for_large_write(
+        self, tries: _Tries, endpoint: Endpoint
+    ) -> set[asyncio.Future[bytes]]:
+        """Return the answered `tries`, or none once `endpoint` may have dropped the write.
+
+        On a slow link each further copy would be replicated too, ahead of every heartbeat.
+        """
+        timeout_at, terms = self._loop.time() + _MAX_LARGE_WRITE_S, set()
+        while self._loop.time() < timeout_at and not any(each.done() for each in tries):
+            if status := await self._fetch_voter_status(endpoint):
+                terms.add(status.raft_term)
+            if not status or len(terms) > 1:
+                break
+            await asyncio.wait(tries, timeout=MAX_TRY_TIMEOUT_S, return_when="FIRST_COMPLETED")
+        return {each for each in tries if each.done()}
 
     def _accept_response(
         self,
@@ -367,6 +391,10 @@ class EtcdStore:
             return None
         self._used_bytes = status.db_size_in_use
         return status
+
+
+def _has_large_value(batch: list[Transaction]) -> bool:
+    return any(len(value) > MAX_SHARED_BYTES for each in batch for _, value in each.puts)
 
 
 async def restart_on_error(run_loop: Callable[[], Awaitable[None]]) -> None:
