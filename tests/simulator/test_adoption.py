@@ -24,7 +24,7 @@ from tests.support.background_requests import (
 from tests.support.expected_failures import expect_failure, expect_failure_if
 from tests.support.simulation.failover import start_long_request
 from tests.support.simulation.large_adoptions import count_runs_after_adoption
-from tests.support.simulator import METRO, create_cluster, make_call
+from tests.support.simulator import METRO, create_cluster, make_call, submit_request
 
 
 def assert_one_complete_run_each(cluster, request_count):
@@ -175,6 +175,24 @@ def test_adopted_stream_is_relayed_if_the_link_opens_after_the_claim(monkeypatch
         return await make_call(cluster, record, "resume", adopter_id, 1, 0, timeout_s=10)
 
     assert cluster.scheduler.run(open_link_after_claim()).first_token_at
+
+
+@pytest.mark.parametrize("router_count", [1, 3])
+def test_reset_of_every_link_of_a_home_only_pauses_its_stream(router_count):
+    cluster = create_uniform_metro(2, router_count)
+
+    async def reset_links():
+        await cluster.wait_until_ready()
+        stream = asyncio.ensure_future(submit_request(cluster, next(iter(cluster.routers)), 900))
+        for _ in range(3):
+            await asyncio.sleep(4)
+            (record,) = read_records(cluster).values()
+            for link in list_links(cluster, record.node_id):
+                link.reset()
+        return await stream
+
+    assert cluster.scheduler.run(reset_links()).calls[0].result == "completed"
+    assert len(cluster.collect_history(0, [], []).engine_runs) == 1
 
 
 @pytest.mark.parametrize("pause_delay_s", [3.0, 4.0, 4.8])

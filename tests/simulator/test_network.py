@@ -119,7 +119,7 @@ def test_reset_loses_data_in_flight_and_closes_both_ends():
         pair.home.link.reset()
 
     assert pair.run_connected(script) == []
-    assert pair.home.close_reasons == pair.router.close_reasons == ["reset"]
+    assert pair.home.close_reasons == pair.router.close_reasons == ["connection lost: reset"]
 
 
 @pytest.mark.parametrize(

@@ -18,6 +18,8 @@ class TrustUpdate(Fields, frozen=True, tag=62):
 
 Message: TypeAlias = NodeMessage | PeerMessage | TrustUpdate
 
+CONNECTION_LOST = "connection lost"
+"""Starts the reason of a close that neither end has chosen, so that the peer may still be alive."""
 SERIAL_RANDOM_BITS = 64
 """A certificate's serial number is its generation, followed by this many random bits."""
 GENERATIONS_PER_ENROLMENT = 1 << 12

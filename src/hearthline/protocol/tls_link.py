@@ -14,6 +14,7 @@ from typing import cast
 from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.framing import MAX_FRAME_BYTES, FrameDecoder, encode_frame
 from hearthline.protocol.link import (
+    CONNECTION_LOST,
     HandlerFactory,
     Identity,
     LinkHandler,
@@ -164,7 +165,7 @@ class TlsLink(asyncio.Protocol):
             if not self._is_open and tls.is_established:
                 self._start_handler()
             if tls.has_input_ended:
-                reason = "connection lost: end of stream"
+                reason = f"{CONNECTION_LOST}: end of stream"
                 asyncio.get_running_loop().call_soon(self._end_link, reason)
             return self._decoder.decode_messages(data) if self._is_open else ()
         except ssl.SSLError as error:
@@ -237,7 +238,7 @@ class TlsLink(asyncio.Protocol):
             self._handshake.set_result(error)
         elif self._is_open:
             self._transport.abort()
-            self._end_link(f"connection lost: {error}")
+            self._end_link(f"{CONNECTION_LOST}: {error}")
 
     def _reject_input(self, error: ProtocolError) -> None:
         _logger.warning("protocol error", extra={"peer": self.peer.name, "error": str(error)})

@@ -98,20 +98,22 @@ class Transfers:
             if unchanged and (addresses := self._sample_addresses()):
                 await self._offer_waiting_requests(addresses[0], unchanged)
 
-    async def transfer_request(self, request_id: str, revision: int, was_silent: bool) -> bool:
+    async def transfer_request(self, request_id: str, revision: int, may_redial: bool) -> bool:
         """Return whether a router that reaches its home took the request.
 
-        With `was_silent`, that may be this router, after the home has redialled.
+        With `may_redial`, that may be this router, after the same agent has redialled.
         """
         get_time = self._runtime.get_time
         timeout_at = get_time() + _REDIAL_TIMEOUT_S
         if await self._offer_request(request_id, revision):
             return True
-        while was_silent and get_time() < timeout_at:
+        while may_redial and get_time() < timeout_at:
             await asyncio.sleep(_REDIAL_POLL_INTERVAL_S)
             if not (request := self._get_request(request_id, revision, Phase.TRANSFERRING)):
                 break
             node = self._fleet.nodes.get(request.state.record.node_id or "")
+            if node and request.has_agent_restarted(node):
+                break  # An adoption would only lose what this owner knows about the relayed text.
             if node and not node.health.is_unresponsive:
                 is_taken = await self._take_request(_Offer(request_id, revision))
                 return is_taken or await self._offer_request(request_id, revision)

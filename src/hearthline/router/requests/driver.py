@@ -12,9 +12,11 @@ from typing import Any
 from hearthline.journal.records import Outcome, RequestInfo, Work
 from hearthline.journal.requests import OwnershipLostError, VersionedRecord
 from hearthline.protocol.errors import Failure, RequestError
+from hearthline.protocol.link import CONNECTION_LOST
 from hearthline.protocol.messages import Confirm
 from hearthline.router import failures
 from hearthline.router.admission.permits import AdmissionPermit
+from hearthline.router.fleet.node_link import NodeLink
 from hearthline.router.placement.demand import Demand
 from hearthline.router.requests import events
 from hearthline.router.requests.abandoned_outputs import select_abandoned_outputs
@@ -173,14 +175,21 @@ class OwnedRequest:
         get_target, handler = _EFFECT_HANDLERS[type(effect)]
         handler(get_target(self) if get_target else self, effect, now)
 
+    def has_agent_restarted(self, node: NodeLink) -> bool:
+        """Return whether `node` is a later process than the one that has started the attempt."""
+        earlier = attempt.node.hello if (attempt := self._attempts.current) else None
+        return bool(earlier and node.hello and earlier.instance_id != node.hello.instance_id)
+
     def _start_transfer(self, effect: events.Transfer, now: float) -> None:
         self._dependencies.runtime.spawn_task(self._transfer_request())
 
     async def _transfer_request(self) -> None:
-        attempt = self._attempts.current
+        attempt, loss = self._attempts.current, self.state.early_result
+        is_lost = isinstance(loss, events.AttemptLost) and loss.message.startswith(CONNECTION_LOST)
+        may_redial = bool(attempt and (is_lost or attempt.node.was_silent))
         try:
             is_taken = await self._dependencies.transfer_request(
-                self.info.request_id, self.state.revision, bool(attempt and attempt.node.was_silent)
+                self.info.request_id, self.state.revision, may_redial
             )
         except Exception:
             self.context.handle_exception()

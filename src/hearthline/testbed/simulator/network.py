@@ -15,7 +15,7 @@ from typing import Any
 
 from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.framing import FrameDecoder, encode_frame
-from hearthline.protocol.link import HandlerFactory, Identity, LinkHandler, Message
+from hearthline.protocol.link import CONNECTION_LOST, HandlerFactory, Identity, LinkHandler, Message
 from hearthline.protocol.tls_network import CONNECT_TIMEOUT_S
 from hearthline.testbed.simulator.scheduler import Process, ProcessState, Scheduler
 
@@ -209,19 +209,20 @@ class SimulatedLink:
 
     def close(self, reason: str) -> None:
         self._send_deferred()
-        self.close_socket(reason)
+        self.close_socket(reason, f"closed by peer: {reason}")
 
-    def close_socket(self, reason: str) -> None:
+    def close_socket(self, reason: str, peer_reason: str) -> None:
         """Close as the kernel does for a dead process, which loses its deferred messages."""
         if self._is_open:
             remote = self.remote
-            self._channel.transmit(0, remote._arrive, remote.end_link, f"closed by peer: {reason}")
+            self._channel.transmit(0, remote._arrive, remote.end_link, peer_reason)
             self.end_link(reason)
 
     def reset(self) -> None:
         """Break the connection as a NAT does: data in flight is lost, and both ends are told."""
         for link in (self, self.remote):
-            link.owner.process.deliver_at(self._fabric.scheduler.now, link.end_link, "reset")
+            reason = f"{CONNECTION_LOST}: reset"
+            link.owner.process.deliver_at(self._fabric.scheduler.now, link.end_link, reason)
 
     def end_link(self, reason: str) -> None:
         if self._is_open:
@@ -341,4 +342,4 @@ class SimulatedNetwork:
     def _close_links(self) -> None:
         self.is_listening = False
         for link in list(self.links):
-            link.close_socket("process exited")
+            link.close_socket("process exited", f"{CONNECTION_LOST}: end of stream")
