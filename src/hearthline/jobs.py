@@ -135,17 +135,20 @@ async def process_items(
     get_tenant: Callable[[_Item], Hashable] | None = None,
     concurrency: int = DEFAULT_CONCURRENCY,
     timeout_s: float | None = None,
+    max_try_count: int = 1,
 ) -> list[_Item]:
     """Call `process_item` for each of `items`, and return those that are left for a later pass.
 
-    An error fails only its item. With `get_tenant`, the tenants take turns. No item starts after
-    `timeout_s`, and the next pass then follows at once, so that new items need not wait for a
-    backlog. An item must compare equal in each pass, and have no text in its `repr`.
+    An error fails only its item, and an outage only after `max_try_count` tries. With `get_tenant`,
+    the tenants take turns. No item starts after `timeout_s`, and the next pass then follows at
+    once, so that new items need not wait for a backlog. An item must compare equal in each pass,
+    and have no text in its `repr`.
     """
     loop, current = asyncio.get_running_loop(), _current_pass.get()
     timeout_at = None if timeout_s is None else loop.time() + timeout_s
     waiting = collections.deque(_interleave_tenants(items, get_tenant) if get_tenant else items)
     failed: list[_Item] = []
+    try_counts = collections.Counter[_Item]()
     outage_count = 0
 
     async def run_worker() -> None:
@@ -159,11 +162,13 @@ async def process_items(
             try:
                 await process_item(item)
             except Exception as error:
-                failed.append(item)
-                outage_count += isinstance(error, OutageError)
+                is_outage = isinstance(error, OutageError)
+                outage_count += is_outage
+                try_counts[item] += 1
+                (waiting if is_outage and try_counts[item] < max_try_count else failed).append(item)
                 status = current.status if current else None
                 is_new = not (status and item in status.unfinished_since)
-                should_log = is_new and not isinstance(error, OutageError)
+                should_log = is_new and not is_outage
                 _report_failure(status, error, item, should_log=should_log)
             else:
                 outage_count = 0

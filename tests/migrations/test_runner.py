@@ -362,7 +362,10 @@ def test_journal_that_has_served_since_a_rollback_is_refused_unchanged():
     metro.cluster.scheduler.run(roll_back())
     values = {key: entry.value for key, entry in metro.database.entries.items()}
     assert metro.old_values.items() <= values.items()
-    assert all("After a rollback" in each.router.store._refusal for each in metro.routers.values())
+    assert all(
+        "After a rollback" in each.router.storage.migrated_store._refusal
+        for each in metro.routers.values()
+    )
 
 
 @pytest.mark.parametrize(("retention_s", "expected_s"), [(None, 3600), (86_400.0, 86_400)])

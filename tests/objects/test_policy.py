@@ -34,6 +34,11 @@ async def test_credential_opens_only_its_metro_and_deletes_nothing_shared(config
     assert len(await east.list_objects("registry/entries")) == 1
 
 
+def test_policy_of_a_renamed_metro_fits_a_managed_policy():
+    policy = format_policy("b" * 20, "fleet", ["bay-area", "san-francisco"])
+    assert len(b"".join(policy.split())) <= 6144
+
+
 @pytest.fixture
 def configs(tmp_path):
     """Yield the configurations of an administrator and of the metro `east`."""

@@ -58,3 +58,20 @@ async def test_damaged_file_is_unavailable(tmp_path):
     (path := tmp_path / "objects.sqlite").write_bytes(b"not a database" * 100)
     with pytest.raises(ObjectStoreUnavailableError, match="not a database"):
         await SqliteObjectStore(path).get_object("a")
+
+
+async def test_delete_during_a_backup_leaves_the_files_once_that_has_ended(tmp_path, monkeypatch):
+    monkeypatch.setattr("hearthline.objects.sqlite._TRUNCATION_INTERVAL_S", 0.05)
+    store = SqliteObjectStore(path := tmp_path / "objects.db")
+
+    def has_text():
+        return any(b"erased text" in each.read_bytes() for each in tmp_path.iterdir())
+
+    await store.create_object("a", b"erased text")
+    with contextlib.closing(sqlite3.connect(path)) as backup:
+        backup.executescript("BEGIN; SELECT count(*) FROM objects")
+        await store.delete_object("a")
+    async with asyncio.timeout(20):
+        while has_text():
+            await asyncio.sleep(0.05)
+    await store.close()

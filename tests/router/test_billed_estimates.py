@@ -49,6 +49,15 @@ def test_cancelled_prompt_costs_no_more_than_a_completed_one(text, true_count):
     assert true_count / 4 <= result.summary.total.prompt_tokens <= true_count
 
 
+def test_refused_request_keeps_no_instructions():
+    request = {"model": "model", "messages": [{"role": "user", "content": "text"}]}
+    info = RequestInfo("id", "tenant", "model", 0.0, 800, Mode.BACKGROUND, api_context=b"secret")
+    work = Work(info, build_prompt("tenant", request, msgspec.json.encode(request)))
+    record, failure = Record("session", 1, "home"), failures.NEVER_ACKNOWLEDGED
+    result = build_final_result(work, record, failure, Progress(), 1.0, has_reader=False)
+    assert result.outcome.info.api_context == b""
+
+
 async def test_long_tokens_of_a_node_without_counts_are_not_overcounted(fleet):
     node = connect_node(fleet)
     attempt = Attempt(node, 1, Mock(), float, 0.0, 0.0)

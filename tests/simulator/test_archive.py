@@ -104,14 +104,16 @@ def test_outage_of_the_object_store_fails_no_stream_and_loses_nothing(state):
 
 def test_other_routers_archive_if_only_the_first_lacks_the_object_store(monkeypatch):
     cluster, run_call = create_cluster(), SimulatedObjectStore._run_call
+    first_id = next(iter(cluster.routers))
 
     async def run_call_of_others(store, *arguments):
-        if cluster.routers[store._host.name].router.membership.is_first_member:
+        if store._host.name == first_id:
             raise ObjectStoreUnavailableError("no route to the store")
         return await run_call(store, *arguments)
 
     async def run_steps():
         await asyncio.sleep(3)
+        assert cluster.routers[first_id].router.membership.is_first_member
         monkeypatch.setattr(SimulatedObjectStore, "_run_call", run_call_of_others)
         request_id = (await submit_request(cluster, next(iter(cluster.routers)))).request_id
         await asyncio.sleep(30)

@@ -6,6 +6,7 @@ from unittest.mock import Mock
 
 import pytest
 
+from hearthline.journal.queue import StoredBill
 from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.registry.changes import (
     AddKey,
@@ -16,7 +17,7 @@ from hearthline.router import maintenance as journal_maintenance
 from hearthline.store import keys
 from hearthline.store.corruption import count_corrupt_values
 from hearthline.store.interface import Transaction
-from hearthline.store.values import encode_value
+from hearthline.store.values import decode_value, encode_value
 from hearthline.testbed.scenario import Journal
 from tests.support.journal_simulation import fetch_result, run_script
 from tests.support.simulation.restores import commit_change
@@ -52,15 +53,25 @@ def test_metro_serves_and_expires_outcomes_after_corruption_of(name):
         records.append(await submit_request(cluster, second_id, **options))
         prefix = PREFIXES[name]
         targets = [key for key in database.entries if key.startswith(prefix)] or [prefix + b"0"]
+        bills = {k: e for k, e in database.entries.items() if k.startswith(keys.BILL)}
+        lost_keys = [
+            key
+            for key in targets
+            if name != "OUTCOME"
+            or (
+                (bill := bills.get(key.replace(keys.OUTCOME, keys.BILL)))
+                and decode_value(bill.value, StoredBill).new_outcome
+            )
+        ]  # The archive has a copy of every other outcome.
         puts = [(k, rng.choice(CORRUPT_VALUES)) for k in (targets if b"/" in prefix else [prefix])]
         database.apply_transaction(Transaction(puts=puts))
         cluster.routers[second_id].kill()
         cluster.routers[second_id].start()
         await asyncio.sleep(3)
         results = [await fetch_result(cluster, first_id, each.request_id) for each in records]
-        assert results == [predict_result(each.request_id, targets) for each in records]
+        assert results == [predict_result(each.request_id, lost_keys) for each in records]
         if name in ("RECORD", "WORK", "OUTCOME"):
-            assert "internal_error" in results and count_corrupt_values()
+            assert ("internal_error" in results) == bool(lost_keys) and count_corrupt_values()
         assert await fetch_result(cluster, second_id, "", "revoked") == "invalid_api_key"
         assert KEY_HASH in cluster.routers[second_id].router.registry.current.revoked_keys
 

@@ -43,7 +43,8 @@ def test_erasure_continues_while_the_first_router_lacks_the_store(monkeypatch, o
         await call_router(cluster, other_id, lambda each: each.service.delete("tenant", request_id))
         await asyncio.sleep(60)
         segments = [each.data for path, each in objects.items() if path.startswith("outcomes/")]
-        assert segments and not any(b"".join(segments))
+        assert segments and not any(request_id.encode() in each for each in segments)
+        assert max(map(len, segments)) < 32
         blocked_ids.clear()
         await asyncio.sleep(5)
         assert list_first_members(cluster) == [first_id]

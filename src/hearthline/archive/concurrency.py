@@ -1,7 +1,6 @@
 """Concurrent calls to the object store, of which background work may have only a few open."""
 
 import asyncio
-import itertools
 from collections.abc import Awaitable, Callable, Iterable
 from typing import TypeVar
 
@@ -12,12 +11,24 @@ _R = TypeVar("_R")
 
 
 async def map_concurrently(call: Callable[[_A], Awaitable[_R]], items: Iterable[_A]) -> list[_R]:
-    """Return the results in the order of `items`. No call is still running after an error."""
-    results: list[_R] = []
-    remaining = iter(items)
-    while group := list(itertools.islice(remaining, MAX_CONCURRENT_CALLS)):
-        for result in await asyncio.gather(*map(call, group), return_exceptions=True):
-            if isinstance(result, BaseException):
-                raise result
-            results.append(result)
-    return results
+    """Return the results in the order of `items`. No call is still running after an error.
+
+    This is for calls that only count together. Independent ones use `jobs.process_items`.
+    """
+    arguments = list(items)
+    remaining, results, errors = enumerate(arguments), dict[int, _R](), list[Exception]()
+
+    async def run_worker() -> None:
+        for index, argument in remaining:
+            try:
+                results[index] = await call(argument)
+            except Exception as error:
+                errors.append(error)
+            if errors:
+                return
+
+    await asyncio.gather(*(run_worker() for _ in arguments[:MAX_CONCURRENT_CALLS]))
+    if errors:
+        del errors[1:]
+        raise errors.pop()  # A reference from this frame would form a cycle with the traceback.
+    return [results[index] for index in range(len(arguments))]

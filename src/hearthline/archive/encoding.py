@@ -1,6 +1,7 @@
 """The encoding of the archive's structured objects: msgpack in a zstd frame with a checksum."""
 
 import logging
+from collections.abc import Iterator
 from typing import TypeVar
 
 import msgspec
@@ -34,6 +35,14 @@ def decode_object(path: str, data: bytes | None, value_type: type[_T]) -> _T:
         return msgspec.msgpack.decode(_decompressor.decompress(data), type=value_type)
     except (ValueError, zstandard.ZstdError) as error:
         raise report_damage(path, str(error)) from error
+
+
+def split_frames(data: bytes) -> Iterator[bytes]:
+    """Yield the results of `encode_object` that were joined into the undamaged `data`."""
+    while data:
+        (decompressor := _decompressor.decompressobj()).decompress(data)
+        yield data[: len(data) - len(decompressor.unused_data)]
+        data = decompressor.unused_data
 
 
 def report_damage(path: str, cause: str) -> DamagedObjectError:

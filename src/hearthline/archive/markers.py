@@ -4,8 +4,7 @@ A marker hides the request at once, and is never deleted, because a backup of an
 A second object lists the request until the janitor has erased its archived bytes.
 """
 
-from hearthline.archive.concurrency import map_concurrently
-from hearthline.objects.interface import ObjectInfo, ObjectStore
+from hearthline.objects.interface import MAX_LIST_COUNT, ObjectInfo, ObjectStore
 from hearthline.protocol.request_ids import parse_metro
 
 _MARKERS = "erased"
@@ -15,6 +14,12 @@ _CONTENT = b"erased\n"
 
 async def create_marker(objects: ObjectStore, request_id: str) -> None:
     await objects.create_object(_get_path(_MARKERS, request_id), _CONTENT)
+
+
+async def ensure_marker(objects: ObjectStore, request_id: str) -> None:
+    """Create a marker that probably exists, which takes one call instead of two."""
+    if not await has_marker(objects, request_id):
+        await create_marker(objects, request_id)
 
 
 async def request_erasure(objects: ObjectStore, request_id: str) -> None:
@@ -44,16 +49,17 @@ async def is_erasure_requested(objects: ObjectStore, request_id: str) -> bool:
 
 async def list_pending_erasures(
     objects: ObjectStore, metro: str, after_id: str
-) -> dict[str, ObjectInfo]:
-    """Return one page, by request ID."""
+) -> tuple[dict[str, ObjectInfo], str]:
+    """Return one page by request ID, and the `after_id` of the next, or "" if there is none."""
     directory = f"{_PENDING_ERASURES}/{metro}"
     infos = await objects.list_objects(directory, after_id and f"{directory}/{after_id}")
-    return {each.path.rpartition("/")[2]: each for each in infos}
+    page = {each.path.removeprefix(f"{directory}/"): each for each in infos}
+    next_id = max(page) if len(infos) == MAX_LIST_COUNT else ""
+    return {key: info for key, info in page.items() if parse_metro(key)}, next_id
 
 
-async def finish_erasures(objects: ObjectStore, request_ids: list[str]) -> None:
-    paths = (_get_path(_PENDING_ERASURES, each) for each in request_ids)
-    await map_concurrently(objects.delete_object, paths)
+async def finish_erasure(objects: ObjectStore, request_id: str) -> None:
+    await objects.delete_object(_get_path(_PENDING_ERASURES, request_id))
 
 
 def _get_path(directory: str, request_id: str) -> str:

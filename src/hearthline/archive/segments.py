@@ -1,11 +1,13 @@
 """Segments: the objects that hold the archive's text.
 
 A segment is a series of records that expire together. A record is an encoded outcome and a
-checksum, so it is read with one ranged call. Its erasure replaces it with zeros.
+checksum, so it is read with one ranged call. Its erasure replaces it with zeros,
+and a trailer stands in for the zeros at a segment's end, which frees their space.
 """
 
+import re
 import zlib
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Iterable, Iterator, Mapping, Sequence
 
 import msgspec
 
@@ -15,11 +17,18 @@ from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableErro
 MAX_SEGMENT_BYTES = 4 << 20
 """The size limit of a segment with several records. An erasure rewrites the whole segment."""
 
+_MAX_SHARED_RECORD_BYTES = 256 << 10
+"""A larger record has a segment of its own, so that its erasure frees its space."""
 _CHECKSUM_BYTES = 4
+_TRAILER = bytes(_CHECKSUM_BYTES) + b"the rest is zeros"
+"""Its own zeros complete a checksum that ends in zeros."""
+_MAX_TIME_SKEW_S = 60.0
+"""How far the archive time of the router that deletes expired segments can be ahead."""
+_NAME = re.compile(r"\d{12,}-(\d+)-\d+")
 
 
 class SegmentExpiredError(Exception):
-    """The segment was deleted, like every one that expires earlier."""
+    """The segment was deleted by an archive time slightly ahead of the reader's."""
 
 
 class Location(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -59,11 +68,13 @@ def plan_segments(outcomes: Iterable[tuple[str, int, int]], entry_number: int) -
     open_segments: dict[int, tuple[Segment, int]] = {}
     for request_id, size_bytes, expires_s in outcomes:
         segment, used_bytes = open_segments.get(expires_s, (None, 0))
-        if not segment or used_bytes + size_bytes > MAX_SEGMENT_BYTES:
+        is_shared = size_bytes <= _MAX_SHARED_RECORD_BYTES
+        if not (segment and is_shared) or used_bytes + size_bytes > MAX_SEGMENT_BYTES:
             segment, used_bytes = Segment(f"{expires_s:012}-{entry_number}-{len(segments)}", {}), 0
             segments.append(segment)
         segment.sizes[request_id] = size_bytes
-        open_segments[expires_s] = segment, used_bytes + size_bytes + _CHECKSUM_BYTES
+        if is_shared:
+            open_segments[expires_s] = segment, used_bytes + size_bytes + _CHECKSUM_BYTES
     return segments
 
 
@@ -88,22 +99,27 @@ class Segments:
                 records += value, _compute_checksum(request_id, value)
             else:
                 records.append(bytes(size_bytes + _CHECKSUM_BYTES))
-        await self._objects.create_object(f"{self._directory}/{segment.name}", b"".join(records))
+        path = f"{self._directory}/{segment.name}"
+        await self._objects.create_object(path, _trim_zeros(b"".join(records)))
 
-    async def read_record(self, request_id: str, location: Location) -> bytes | None:
-        """Return the encoded outcome, or None if it is erased."""
+    async def has_segment(self, segment: Segment) -> bool:
+        return await self._objects.get_range(f"{self._directory}/{segment.name}", 0, 1) is not None
+
+    async def read_record(self, request_id: str, location: Location, time_s: float) -> bytes | None:
+        """Return the encoded outcome, or None if it is erased. `time_s` is the archive time."""
         path = f"{self._directory}/{location.segment_name}"
-        record = await self._objects.get_range(path, location.offset, location.end_offset)
+        start, end = location.offset, location.end_offset
+        record = await self._objects.get_range(path, start, end)
         if record is None:
-            # Segments are deleted in the order of their names, perhaps by a later time than ours.
-            oldest = await self._objects.list_objects(self._directory, limit=1)
-            if not oldest or oldest[0].path > path:
+            if location.expires_s <= time_s + _MAX_TIME_SKEW_S:
                 raise SegmentExpiredError
             raise report_damage(path, "it is absent")
         value, checksum = record[:-_CHECKSUM_BYTES], record[-_CHECKSUM_BYTES:]
         if checksum == _compute_checksum(request_id, value):
             return value
-        if record == bytes(location.end_offset - location.offset):
+        if record != bytes(end - start) and (stored := await self._objects.get_object(path)):
+            record = _restore_zeros(stored.data, end)[start:end]
+        if record == bytes(end - start):
             return None
         raise report_damage(path, f"the checksum of {request_id} does not match")
 
@@ -111,22 +127,51 @@ class Segments:
         path = f"{self._directory}/{segment_name}"
         if not (stored := await self._objects.get_object(path)):
             return
-        data = bytearray(stored.data)
+        data = bytearray(_restore_zeros(stored.data, len(stored.data) + 1))
         for each in locations:
-            data[each.offset : each.end_offset] = bytes(each.end_offset - each.offset)
-        if data == stored.data:
+            end = min(each.end_offset, len(data))
+            data[each.offset : end] = bytes(max(0, end - each.offset))
+        if (erased := _trim_zeros(bytes(data))) == stored.data:
             return
-        if not await self._objects.replace_object(path, bytes(data), stored.version):
+        if not await self._objects.replace_object(path, erased, stored.version):
             raise ObjectStoreUnavailableError(f"{path} was changed during its erasure")
 
     async def has_unexpired_segment(self, time_s: float) -> bool:
         after = f"{self._directory}/{int(time_s) + 1:012}"
         return bool(await self._objects.list_objects(self._directory, after, limit=1))
 
-    async def list_expired_paths(self, time_s: float) -> list[str]:
-        """Return the first of the segments that have expired at the archive time `time_s`."""
-        paths = (each.path for each in await self._objects.list_objects(self._directory))
-        return [path for path in paths if parse_expiry_s(path.rpartition("/")[2]) <= time_s]
+    async def iterate_expired_paths(self, time_s: float) -> AsyncIterator[list[str]]:
+        """Yield pages of the segments that have expired at the archive time `time_s`."""
+        async for names in self._iterate_names():
+            yield (
+                paths := [f"{self._directory}/{e}" for e in names if parse_expiry_s(e) <= time_s]
+            )
+            if len(paths) < len(names):
+                return
+
+    async def delete_entry_segments(self, entry_number: int) -> None:
+        """Delete the segments of a log entry that cannot be read. This lists every segment."""
+        async for names in self._iterate_names():
+            for name in names:
+                if name.split("-")[1] == str(entry_number):
+                    await self._objects.delete_object(f"{self._directory}/{name}")
+
+    async def _iterate_names(self) -> AsyncIterator[list[str]]:
+        async for page in self._objects.iterate_pages(self._directory):
+            names = (each.path.removeprefix(f"{self._directory}/") for each in page)
+            yield [each for each in names if _NAME.fullmatch(each)]
+
+
+def _trim_zeros(data: bytes) -> bytes:
+    trimmed = data.rstrip(b"\0") + _TRAILER
+    return trimmed if len(trimmed) < len(data) else data
+
+
+def _restore_zeros(data: bytes, size_bytes: int) -> bytes:
+    """Undo `_trim_zeros`, for at least the first `size_bytes`."""
+    if not data.endswith(_TRAILER):
+        return data
+    return data[: -len(_TRAILER)].ljust(size_bytes, b"\0")
 
 
 def _compute_checksum(request_id: str, value: bytes) -> bytes:

@@ -14,10 +14,10 @@ from collections.abc import Collection, Iterable
 
 from msgspec.structs import replace
 
-from hearthline.archive.encoding import decode_object, encode_object
+from hearthline.archive.encoding import DamagedObjectError, decode_object, encode_object
 from hearthline.claims.election import Ballot, Election
 from hearthline.claims.records import HASH_BYTES
-from hearthline.objects.interface import ObjectStore
+from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableError, StoredObject
 from hearthline.registry.routing import Route, Routing
 from hearthline.runtime import Runtime
 from hearthline.store.values import Stored
@@ -166,6 +166,43 @@ async def write_homes(objects: ObjectStore, homes: KeyHomes, object_version: str
     if object_version is None:
         return await objects.create_object(HOMES_PATH, encode_object(homes))
     return await objects.replace_object(HOMES_PATH, encode_object(homes), object_version)
+
+
+class HomesCopy:
+    """One metro's copy of the shared object, from which it repairs damage to that."""
+
+    def __init__(self, objects: ObjectStore, metro: str) -> None:
+        self._objects = objects
+        self._path = f"claims/archive/{metro}/homes"
+        self._saved: KeyHomes | None = None
+
+    async def save_homes(self, homes: KeyHomes) -> None:
+        if homes != self._saved:
+            await self._overwrite_object(
+                self._path, homes, await self._objects.get_object(self._path)
+            )
+            self._saved = homes
+
+    async def repair_homes(self) -> None:
+        """Replace the shared object with this copy, if it is still damaged."""
+        stored = await self._objects.get_object(HOMES_PATH)
+        try:
+            decode_object(HOMES_PATH, stored and stored.data, KeyHomes)
+        except DamagedObjectError:
+            copy = await self._objects.get_object(self._path)
+            homes = decode_object(self._path, copy and copy.data, KeyHomes)
+            await self._overwrite_object(HOMES_PATH, homes, stored)
+
+    async def _overwrite_object(
+        self, path: str, homes: KeyHomes, stored: StoredObject | None
+    ) -> None:
+        data = encode_object(homes)
+        if not await (
+            self._objects.replace_object(path, data, stored.version)
+            if stored
+            else self._objects.create_object(path, data)
+        ):
+            raise ObjectStoreUnavailableError(f"another router has written {path}")
 
 
 def _sort_metros(metros: Iterable[str]) -> tuple[str, ...]:

@@ -111,6 +111,15 @@ async def open_archive(store: Transactor, objects: ObjectStore) -> tuple[Archive
     return Archive(objects, view.require_position().archive_name), view
 
 
+async def has_journal_archive(store: Transactor, objects: ObjectStore) -> bool:
+    """Return whether `objects` has the last log entry that the journal has applied, if any."""
+    position = (await read_journal_view(store)).position
+    if not (position and position.next_number):
+        return True
+    entry = await Archive(objects, position.archive_name).log.find_entry(position.next_number - 1)
+    return entry is not None and entry.cluster_id == position.cluster_id
+
+
 async def may_have_requests(store: Store, objects: ObjectStore) -> bool:
     """Return whether the metro stores a request, a file or a batch, and True if that is unknown."""
     if await has_any_request(store):  # First, because outcomes move from there to the archive.

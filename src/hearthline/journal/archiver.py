@@ -10,6 +10,7 @@ Each step can be repeated, so an archiver may die anywhere, and several may run 
 
 import asyncio
 import collections
+import contextlib
 import functools
 import math
 from collections.abc import Awaitable, Callable, Mapping, Sequence
@@ -30,6 +31,7 @@ from hearthline.journal.expiry import ExpiringKeys, encode_expiry, get_archived_
 from hearthline.journal.queue import (
     BULK_KEY_COUNT,
     BillUpdate,
+    NewOutcome,
     Put,
     QueuedRequest,
     QueuePage,
@@ -40,12 +42,12 @@ from hearthline.journal.queue import (
     read_queued_requests,
 )
 from hearthline.ledger.payments import write_payments
-from hearthline.objects.interface import ObjectStore
+from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableError
 from hearthline.protocol.request_ids import parse_creation_time
 from hearthline.runtime import Runtime
 from hearthline.store import keys
 from hearthline.store.interface import Result, Store, StoreUnavailableError, Transaction
-from hearthline.store.values import Stored, encode_value
+from hearthline.store.values import Stored, decode_value, encode_value
 
 MAX_ENTRY_REQUESTS = 5000
 """The most requests in one log entry. It exceeds what a journal can commit in one second."""
@@ -62,6 +64,8 @@ _COMPACTION_S = 180.0
 _IDLE_INTERVAL_S = 5.0
 _MIN_OPEN_BILL_S = 240.0
 """The shortest retention that a tenant can have, less a margin for clock skew."""
+_MIN_EXPIRY_STEP_S = 5.0
+_MAX_EXPIRY_STEP_COUNT = 64
 _ALL_REVISIONS = 1 << 62
 
 
@@ -117,6 +121,9 @@ class Archiver:
             self._positions.clear()
             await run.recover_journal()
         elif was_interrupted:
+            # An entry that the store has no room for must not delay the erasure of earlier ones.
+            with contextlib.suppress(ObjectStoreUnavailableError):
+                await run.index_due_entries()
             # This also keeps an outage of the object store from repeating the reads of a backlog.
             await run.replay_entries()
         await run.archive_queue(self._find_compacted_time(view))
@@ -187,19 +194,36 @@ class _Pass:
             await self._apply_entry(stored, should_upload=stored is not entry)
             if stored is not entry:
                 return
-            await self._index_due_entries()
-        await self._index_due_entries()
+            await self.index_due_entries()
+        await self.index_due_entries()
         if time_s >= self._position.archived_journal_s + _IDLE_INTERVAL_S:
             await self._save_position(archived_journal_s=time_s)
 
     async def replay_entries(self, uploaded_number: int = 0) -> None:
         """Apply the entries that the journal lacks. Those below `uploaded_number` are complete."""
         log = self._archive.log
-        while numbers := range(self._number, uploaded_number)[:MAX_CONCURRENT_CALLS]:
-            for complete_entry in await map_concurrently(log.read_entry, numbers):
-                await self._apply_entry(complete_entry, should_upload=False)
-        while entry := await log.find_entry(self._number):
+        with contextlib.suppress(DamagedObjectError):
+            while numbers := range(self._number, uploaded_number)[:MAX_CONCURRENT_CALLS]:
+                for complete_entry in await map_concurrently(log.read_entry, numbers):
+                    await self._apply_entry(complete_entry, should_upload=False)
+        while True:
+            try:
+                entry = await log.find_entry(self._number)
+            except DamagedObjectError:
+                await self._skip_damaged_entry()
+                continue
+            if not entry:
+                return
             await self._apply_entry(entry)
+
+    async def _skip_damaged_entry(self) -> None:
+        """Pass over the next entry. The queue still has its requests, for a later one."""
+        if not self._view.is_current:
+            await self._save_position(next_number=self._number + 1, stale_revision=_ALL_REVISIONS)
+            return
+        if not await self._read_archived_keys(self._number):  # No index will lead an erasure there.
+            await self._archive.segments.delete_entry_segments(self._number)
+        await self._save_position(next_number=self._number + 1)
 
     async def recover_journal(self) -> None:
         """Bring a new or restored journal to the log's end, and fence every earlier one."""
@@ -213,9 +237,9 @@ class _Pass:
         if view.position and end_number - self._number <= MAX_REPLAYED_ENTRIES:
             await self.replay_entries(uploaded_number=end_number - 1)
         if self._number < end_number:
-            tail = await log.read_entry(end_number - 1)
+            tail_number, tail = await log.read_intact_entry(end_number - 1, step=-1)
             await self._upload_segments(tail.segments)
-            await self._write_billing_objects(tail, end_number - 1)
+            await self._write_billing_objects(tail, tail_number)
             await self._save_position(
                 next_number=end_number,
                 indexed_number=tail.indexed_number,
@@ -253,8 +277,8 @@ class _Pass:
         """
         time_s, is_recovery = self._view.time_s, self._view.is_restored
         if self._number:
-            tail = await self._archive.log.read_entry(self._number - 1)
-            age_s = await self._archive.log.measure_age_s(self._number - 1)
+            number, tail = await self._archive.log.read_intact_entry(self._number - 1, step=-1)
+            age_s = await self._archive.log.measure_age_s(number)
             age_s = min(age_s, self._runtime.get_wall_time() - tail.written_at)
             time_s = tail.time_s + max(0.0, age_s)
             is_recovery |= tail.cluster_id != 0
@@ -279,10 +303,7 @@ class _Pass:
                 if requests[e].revision <= self._position.recovered_revision
             ],
         )
-        layout = [
-            (request_id, each.size_bytes, math.ceil(time_s + each.retention_s))
-            for request_id, each in plan.new_outcomes.items()
-        ]
+        layout = _plan_expiries(plan.new_outcomes, self._view.time_s, self._position.time_offset_s)
         retention_s = min((each.retention_s for each in plan.new_outcomes.values()), default=0.0)
         update = JournalUpdate(
             plan.update,
@@ -399,6 +420,8 @@ class _Pass:
             self._latest_result = None
 
         async def upload_segment(segment: Segment) -> None:
+            if not is_logged and await self._archive.segments.has_segment(segment):
+                return
             reads = [Transaction(reads=each, is_bulk=True) for each in _group_outcome_keys(segment)]
             async with lock:
                 results = await map_concurrently(self.transact, reads)
@@ -416,7 +439,7 @@ class _Pass:
             upload_segment, (each for each in segments if parse_expiry_s(each.name) > expired_s)
         )
 
-    async def _index_due_entries(self) -> None:
+    async def index_due_entries(self) -> None:
         position = self._position
         entry_count = position.next_number - position.indexed_number
         is_due = entry_count and self._view.time_s >= position.index_due_s
@@ -426,7 +449,7 @@ class _Pass:
     async def _index_entries(self) -> None:
         start = self._position.indexed_number
         end = min(self._number, start + _MAX_INDEXED_ENTRIES)
-        entries = await map_concurrently(self._archive.log.read_entry, range(start, end))
+        entries = await map_concurrently(self._read_entry_to_index, range(start, end))
         rows: dict[str, Location] = {}
         expires_s = 0.0
         for entry in entries:
@@ -440,6 +463,21 @@ class _Pass:
         if rows and end == self._number:
             index_due_s = self._view.time_s + INDEX_INTERVAL_S
         await self._save_position(indexed_number=end, index_due_s=index_due_s)
+
+    async def _read_entry_to_index(self, number: int) -> LogEntry:
+        """Return the entry, or for a damaged one the segments that the journal has recorded."""
+        try:
+            return await self._archive.log.read_entry(number)
+        except DamagedObjectError:
+            archived = await self._read_archived_keys(number)
+            if archived and not archived.layout:
+                raise
+        segments = archived.list_segments() if archived else []
+        return LogEntry(time_s=self._archive_time_s, segments=segments)
+
+    async def _read_archived_keys(self, number: int) -> ExpiringKeys | None:
+        entries = (await self.transact(Transaction(reads=[get_archived_key(number)]))).entries
+        return decode_value(entries[0].value, ExpiringKeys) if entries else None
 
     async def _save_position(
         self, puts: Sequence[Put] = (), deletes: Sequence[bytes] = (), **changes: object
@@ -463,6 +501,25 @@ class _Pass:
         self._revision, self._position = result.revision, position
 
 
+def _plan_expiries(
+    outcomes: Mapping[str, NewOutcome], time_s: float, time_offset_s: float
+) -> list[tuple[str, int, int]]:
+    """Return the ID, the size and the expiry in archive time of each of `outcomes`.
+
+    The retention counts from the commit. That is rounded up, because each expiry needs a segment.
+    """
+    commit_times = {key: min(time_s, each.committed_journal_s) for key, each in outcomes.items()}
+    first_s, last_s = min(commit_times.values(), default=0), max(commit_times.values(), default=0)
+    step_s = max(_MIN_EXPIRY_STEP_S, (last_s - first_s) / _MAX_EXPIRY_STEP_COUNT)
+    layout = []
+    for key, each in outcomes.items():
+        rounded_s = last_s - (last_s - commit_times[key]) // step_s * step_s
+        layout.append(
+            (key, each.size_bytes, math.ceil(rounded_s + time_offset_s + each.retention_s))
+        )
+    return layout
+
+
 def _group_outcome_keys(segment: Segment) -> list[list[bytes]]:
     """Return the keys of each read, which has about `_MAX_READ_BYTES`."""
     groups: dict[tuple[int, int], list[bytes]] = {}
@@ -483,8 +540,8 @@ def _list_writes(
     for due_s, request_ids in update.text_expiries.items():
         text_keys = [keys.TEXT + each.encode() for each in request_ids]
         puts.append(encode_expiry(text_keys, due_s, str(number)))
-    if outcome_keys := [keys.OUTCOME + key.encode() for each in segments for key in each.sizes]:
-        expiring_keys = ExpiringKeys(outcome_keys, update.removal_s)
+    if segments:
+        expiring_keys = ExpiringKeys.from_segments(segments, update.removal_s)
         puts.append((get_archived_key(number), encode_value(expiring_keys)))
     prefixes = keys.OUTCOME, keys.TEXT
     discarded_keys = [

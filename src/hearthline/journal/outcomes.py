@@ -7,14 +7,18 @@ from collections.abc import Callable, Mapping, Sequence
 from msgspec.structs import replace
 
 from hearthline.archive.archive import INDEX_MARGIN_S, Absence, Archive
-from hearthline.archive.concurrency import map_concurrently
 from hearthline.archive.index import IndexCache
 from hearthline.archive.log import KeyEvidence
 from hearthline.archive.markers import create_marker, is_erasure_requested, request_erasure
 from hearthline.billing.bills import Bill
 from hearthline.billing.usage import LOST_STATUS, Delivery, OutcomeSummary
-from hearthline.journal.archive_position import VIEW_KEYS, ArchivePosition, decode_journal_view
-from hearthline.journal.clock import MAX_STEP_S
+from hearthline.jobs import process_items
+from hearthline.journal.archive_position import (
+    VIEW_KEYS,
+    ArchivePosition,
+    decode_journal_view,
+)
+from hearthline.journal.clock import MAX_STEP_S, decode_reading
 from hearthline.journal.config import Retention
 from hearthline.journal.conversations import ConversationCopies
 from hearthline.journal.expiry import encode_expiry
@@ -49,8 +53,8 @@ from hearthline.store.interface import (
     Transaction,
     select_prefix,
 )
-from hearthline.store.scans import PAGE_SIZE
-from hearthline.store.values import Stored, encode_value
+from hearthline.store.scans import PAGE_SIZE, read_pages
+from hearthline.store.values import Stored, decode_value, encode_value
 
 UNDELIVERED_RETENTION_S = 3600.0
 """The retention of a `store: false` text that nobody receives, and of a failure's open bill."""
@@ -107,7 +111,10 @@ def build_tombstone(outcome: Outcome) -> Outcome:
 
 def encode_outcome(outcome: Outcome, bill: Bill, retention_s: float, time_s: float) -> list[Put]:
     """Return the puts of a new outcome at the journal time `time_s`, its `OUTCOME` key's first."""
-    name, value = outcome.info.request_id.encode(), encode_value(outcome)
+    committed_s = time_s + _MAX_TIME_LAG_S
+    expires_s = committed_s + retention_s if outcome.info.is_stored else bill.closes_journal_s
+    name = outcome.info.request_id.encode()
+    value = encode_value(replace(outcome, expires_journal_s=expires_s))
     text_puts = []
     if not (outcome.info.is_stored or outcome.is_deleted):
         text_puts, value = [(keys.TEXT + name, value)], encode_value(build_tombstone(outcome))
@@ -115,13 +122,24 @@ def encode_outcome(outcome: Outcome, bill: Bill, retention_s: float, time_s: flo
     if info.body_hash and outcome.key_status is not KeyStatus.REFUSED:
         has_won = outcome.key_status is KeyStatus.WON
         key = KeyEvidence(info.idempotency_hash, info.body_hash, info.key_retention_s, has_won)
-    stored_bill = StoredBill(bill, NewOutcome(len(value), retention_s, bool(text_puts), key))
+    stored_bill = StoredBill(
+        bill, NewOutcome(len(value), retention_s, bool(text_puts), key, committed_s)
+    )
     return [
         (keys.OUTCOME + name, value),
         *text_puts,
         (keys.BILL + name, encode_value(stored_bill)),
         encode_outcome_entry(outcome.info.request_id, time_s),
     ]
+
+
+def is_same_outcome(stored: Entry, value: bytes) -> bool:
+    """Return whether another try of the commit of `value`, at any journal time, wrote `stored`."""
+    outcome = replace(decode_value(value, Outcome), expires_journal_s=math.inf)
+    found = decode_entry(stored, Outcome)
+    return bool(
+        found and replace(found, expires_journal_s=math.inf) in (outcome, build_tombstone(outcome))
+    )
 
 
 class OutcomeStore:
@@ -169,7 +187,13 @@ class OutcomeStore:
             raise StoreUnavailableError("the journal was restored after the last heartbeat")
         if not (entry := result.find_entry(text_key) or result.find_entry(outcome_key)):
             return await self._read_archived_outcome(unknown_info, None, result)
-        outcome = _decode_outcome(entry, unknown_info)
+        if not (outcome := _decode_outcome(entry)):
+            if entry.key == text_key:
+                return build_corrupt_outcome(unknown_info)
+            return await self._replace_corrupt_outcome(unknown_info)
+        clock = decode_reading(result.find_entry(keys.CLOCK))
+        if clock and clock.time_s >= outcome.expires_journal_s:
+            return None if entry.key == outcome_key else build_tombstone(outcome)
         if outcome.failure and outcome.failure.code == LOST_STATUS:
             return await self._read_archived_outcome(unknown_info, outcome, result)
         if outcome.is_deleted or not predates_restore(entry, result):
@@ -199,6 +223,13 @@ class OutcomeStore:
             with contextlib.suppress(StoreFullError):  # A `TEXT` key is deleted without a put.
                 await self._store.transact(intent)
         await self.complete_erasure(request_id, outcome)
+
+    async def has_request(self, request_id: str) -> bool:
+        """Return whether the journal has the request, and so may yet archive it."""
+        reads = [each + request_id.encode() for each in (keys.RECORD, keys.OUTCOME)]
+        result = await self._store.transact(Transaction(reads=[*reads, *VIEW_KEYS], is_bulk=True))
+        decode_journal_view(result).require_position()
+        return any(map(result.find_entry, reads))
 
     async def complete_erasure(self, request_id: str, outcome: Outcome) -> None:
         """Create the marker, which outlasts a restore, and only then commit the tombstone."""
@@ -258,16 +289,23 @@ class OutcomeStore:
         return puts + encode_owed_turn(outcome, time_s) if info.is_turn else puts
 
     async def _read_archived_outcome(
-        self, unknown_info: RequestInfo, restored: Outcome | None, read: Result
+        self,
+        unknown_info: RequestInfo,
+        restored: Outcome | None,
+        read: Result,
+        *,
+        may_be_unindexed: bool = False,
     ) -> Outcome | None:
         """Read an archived outcome, which overrides `restored`, a recovered journal's copy."""
         view = decode_journal_view(read)
         request_id, position = unknown_info.request_id, view.require_position()
         archive = Archive(self._objects, position.archive_name)
         time_s = view.convert_to_archive_time(view.time_s + self.unwritten_s)
-        found = await archive.read_outcome(request_id, time_s, self._index_cache)
+        unindexed = range(position.indexed_number, position.next_number if may_be_unindexed else 0)
+        found = await archive.read_outcome(request_id, time_s, self._index_cache, unindexed)
         if isinstance(found, bytes):
-            return _decode_outcome(Entry(request_id.encode(), found, ABSENT), unknown_info)
+            outcome = _decode_outcome(Entry(request_id.encode(), found, ABSENT))
+            return outcome or build_corrupt_outcome(unknown_info)
         if found is Absence.ERASED:
             return build_tombstone(restored or Outcome(unknown_info, 1, None, 0.0))
         if found is Absence.LOST:
@@ -278,15 +316,24 @@ class OutcomeStore:
             return build_lost_outcome(unknown_info, 0.0)
         return restored
 
+    async def _replace_corrupt_outcome(self, info: RequestInfo) -> Outcome | None:
+        """Return the archive's copy of a corrupt outcome, or a failure if it has none."""
+        failed, key = build_corrupt_outcome(info), keys.BILL + info.request_id.encode()
+        result = await self._store.transact(Transaction(reads=[key, *VIEW_KEYS]))
+        entry = result.find_entry(key)
+        if entry and (stored := decode_entry(entry, StoredBill)) and stored.new_outcome:
+            return failed
+        return await self._read_archived_outcome(info, failed, result, may_be_unindexed=True)
+
     def _predates_index(self, request_id: str) -> bool:
         """Return whether the request is so old that the index may no longer have it."""
         age_s = self._get_wall_time() - (parse_creation_time(request_id) or math.inf)
         return age_s > self.retention.max_s + INDEX_MARGIN_S
 
 
-def _decode_outcome(entry: Entry, unknown_info: RequestInfo) -> Outcome:
+def _decode_outcome(entry: Entry) -> Outcome | None:
     outcome = decode_entry(entry, Outcome)
-    return outcome if outcome and outcome.info.tenant else build_corrupt_outcome(unknown_info)
+    return outcome if outcome and outcome.info.tenant else None
 
 
 def _predates_recovery(request_id: str, position: ArchivePosition) -> bool:
@@ -312,5 +359,5 @@ async def finish_erasures(store: Store, objects: ObjectStore, outcomes: OutcomeS
         delete = Transaction([(entry.key, entry.revision)], deletes=[entry.key], is_bulk=True)
         await store.transact(delete)
 
-    read = Transaction(reads=[select_prefix(keys.ERASURE, PAGE_SIZE)])
-    await map_concurrently(finish_erasure, (await store.transact(read)).entries)
+    async for page in read_pages(store, select_prefix(keys.ERASURE, PAGE_SIZE)):
+        await process_items(page, finish_erasure)

@@ -60,6 +60,8 @@ class NewOutcome(Stored, frozen=True):
     retention_s: float
     has_text_key: bool = False
     key: KeyEvidence | None = None
+    committed_journal_s: float = math.inf
+    """An upper bound on the journal time of the commit, from which `retention_s` counts."""
 
 
 class StoredBill(Stored, frozen=True):

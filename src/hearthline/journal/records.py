@@ -4,6 +4,7 @@ A request is a `Record` and its `Work` while unfinished, and an `Outcome` afterw
 """
 
 import enum
+import math
 
 import msgspec
 
@@ -187,6 +188,8 @@ class Outcome(Stored, frozen=True):
     retention_s: int = 0
     """The minimum retention of an outcome with `conversation_state`. Its commit sets this."""
     key_status: KeyStatus = KeyStatus.WON
+    expires_journal_s: float = math.inf
+    """Its commit sets this. It applies only to that journal's copy, and not to the archive's."""
 
 
 class Receipt(Stored, frozen=True):

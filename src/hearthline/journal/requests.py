@@ -24,8 +24,8 @@ from hearthline.journal.outcomes import (
     OutcomeStore,
     build_corrupt_outcome,
     build_lost_outcome,
-    build_tombstone,
     build_unknown_info,
+    is_same_outcome,
 )
 from hearthline.journal.records import (
     AttemptOutput,
@@ -276,7 +276,7 @@ class RequestJournal(OutcomeStore):
         if not result.is_applied:
             result = yield Transaction(reads=[outcome_key], is_bulk=True, tenant=info.tenant)
             stored = result.find_entry(outcome_key)
-            if not stored or stored.value not in (value, encode_value(build_tombstone(outcome))):
+            if not stored or not is_same_outcome(stored, value):
                 raise OwnershipLostError
             revision = stored.revision
         text_bytes = sum(len(text) for key, text in write.puts if key.startswith(keys.TEXT))

@@ -21,8 +21,9 @@ from hearthline.objects.interface import (
 from hearthline.runtime import Runtime
 from hearthline.storage_errors import StorageError
 from hearthline.store import keys
-from hearthline.store.interface import ABSENT, Store, Transaction
-from hearthline.store.values import decode_value, encode_value
+from hearthline.store.corruption import decode_entry
+from hearthline.store.interface import ABSENT, Entry, Store, Transaction
+from hearthline.store.values import encode_value
 
 IDENTITY_PATH = "identity"
 VERIFICATION_INTERVAL_S = 10.0
@@ -54,6 +55,8 @@ class VerifiedObjectStore(ObjectStore):
             _fetch_no_identities
         )
         """Returns the identity of the store of each other metro that answers."""
+        self.has_journal_archive: Callable[[ObjectStore], Awaitable[bool]] = _find_no_archive
+        """Returns whether a store has the log entry that the journal has applied last."""
         self.found_identity = b""
         """What the store had at the last comparison, also if the journal has not recorded it."""
         self.failure_count = 0
@@ -139,9 +142,22 @@ class VerifiedObjectStore(ObjectStore):
             (entry,) = (await self._journal.transact(write)).entries
         elif not stored:  # Another router may have created both between the two reads.
             stored = await self._objects.get_object(IDENTITY_PATH)
-        identity = decode_value(entry.value, bytes)
+        if (identity := decode_entry(entry, bytes)) is None:
+            identity = await self._replace_corrupt_record(entry, stored)
         _compare_identity(stored, identity)
         self._identity, self.found_identity = identity, identity.strip()
+
+    async def _replace_corrupt_record(self, entry: Entry, stored: StoredObject | None) -> bytes:
+        """Record the store's identity again, if it has the archive that the journal has written."""
+        if not (stored and (self._identity or await self.has_journal_archive(self._objects))):
+            raise WrongStoreError(
+                f"the journal's value {keys.OBJECT_STORE.decode()} is corrupt, and this store "
+                "lacks the journal's archive; check `[object_store]`"
+            )
+        put = entry.key, encode_value(stored.data)
+        write = Transaction([(entry.key, entry.revision)], [put], is_quota_exempt=True)
+        await self._journal.transact(write)
+        return stored.data
 
     async def _check_other_metros(self) -> None:
         """Refuse a store's first use if other metros answer, and none of them uses it."""
@@ -158,6 +174,10 @@ class VerifiedObjectStore(ObjectStore):
         if not (stored := await self._objects.get_object(IDENTITY_PATH)):
             raise ObjectStoreUnavailableError(f"`{IDENTITY_PATH}` is absent after its creation")
         return stored
+
+
+async def _find_no_archive(_: ObjectStore) -> bool:
+    return False
 
 
 def _compare_identity(stored: StoredObject | None, identity: bytes) -> None:

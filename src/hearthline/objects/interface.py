@@ -6,6 +6,7 @@ letters, digits and `._=-`, joined by slashes, and no path may be the directory 
 
 import abc
 import re
+from collections.abc import AsyncIterator
 from typing import NamedTuple
 
 from hearthline.storage_errors import OutageError
@@ -13,6 +14,7 @@ from hearthline.storage_errors import OutageError
 MAX_OBJECT_BYTES = 64 << 20
 MAX_LIST_COUNT = 1000
 
+_MAX_WRITE_COUNT = 3
 _PATH = re.compile(r"(?!(.*/)?\.\.?(/|$))[\w.=-]{1,200}(/[\w.=-]{1,200}){0,8}", re.ASCII)
 
 
@@ -64,7 +66,7 @@ class ObjectStore(abc.ABC):
 
     @abc.abstractmethod
     async def get_range(self, path: str, start: int, end: int) -> bytes | None:
-        """Return `data[start:end]`, or None if `path` is absent. It must have a byte at `start`."""
+        """Return `data[start:end]`, or None if `path` is absent. `start` must be below `end`."""
 
     @abc.abstractmethod
     async def list_objects(
@@ -74,6 +76,16 @@ class ObjectStore(abc.ABC):
 
         `directory` is a path, without a final slash. A shorter result is the last.
         """
+
+    async def iterate_pages(
+        self, directory: str, after: str = "", limit: int = MAX_LIST_COUNT
+    ) -> AsyncIterator[list[ObjectInfo]]:
+        """Yield all that `list_objects` finds after `after`, `limit` at a time."""
+        while page := await self.list_objects(directory, after, limit):
+            yield page
+            if len(page) < limit:
+                return
+            after = page[-1].path
 
     @abc.abstractmethod
     async def delete_object(self, path: str) -> None:
@@ -87,12 +99,13 @@ class ObjectStore(abc.ABC):
             raise ValueError(f"{path!r} is not a valid object path")
         if len(data) > MAX_OBJECT_BYTES:
             raise ValueError(f"{path} has {len(data)} bytes, limit {MAX_OBJECT_BYTES}")
-        if await self.write_object(path, data, version):
-            return True
-        stored = await self.get_object(path)
-        if stored and stored.data == data:
-            return True
-        if (stored.version if stored else None) == version:
+        for _ in range(_MAX_WRITE_COUNT):
+            if await self.write_object(path, data, version):
+                return True
+            stored = await self.get_object(path)
+            if stored and stored.data == data:
+                return True
             # S3 also refuses a write beside a concurrent one, which may then fail itself.
-            raise ObjectStoreUnavailableError(f"another write of {path} was in progress")
-        return False
+            if (stored.version if stored else None) != version:
+                return False
+        raise ObjectStoreUnavailableError(f"another write of {path} was in progress")

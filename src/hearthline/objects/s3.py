@@ -3,11 +3,17 @@
 import asyncio
 import configparser
 import contextlib
+import logging
+import math
+import os
+import random
+import re
+import secrets
 import ssl
-from collections.abc import AsyncIterator
+from collections.abc import Awaitable, Callable, Iterator
 from datetime import timedelta
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, TypeVar
 
 from obstore import exceptions
 from obstore.store import S3Store
@@ -22,18 +28,30 @@ from hearthline.objects.interface import (
     ObjectStoreUnavailableError,
     StoredObject,
 )
-from hearthline.objects.limits import CALL_TIMEOUT_S, CallLimiter, compute_timeout_s
+from hearthline.objects.limits import MIN_TRANSFER_BYTES, CallLimiter, compute_timeout_s
 
 if TYPE_CHECKING:
     from obstore.store import ClientConfig, RetryConfig
 
-_MAX_RUNNING_CALLS = 128
+_MAX_RUNNING_CALLS = 256
 _MAX_ERROR_LENGTH = 600
-_RETRY_CONFIG: "RetryConfig" = {
-    "max_retries": 4,
-    "retry_timeout": timedelta(seconds=CALL_TIMEOUT_S),
-    "backoff": {"init_backoff": timedelta(seconds=0.02), "max_backoff": timedelta(seconds=0.3)},
-}
+_TRY_TIMEOUT_S = 2.0
+"""A small call is repeated on a new connection after this time, as Amazon advises."""
+_WRITE_TRY_TIMEOUT_S = 3.5
+"""SeaweedFS answers the loser of two concurrent writes only after 2 to 3 s."""
+_MIN_TRY_S = 1.0
+_FIRST_RETRY_DELAY_S, _MAX_RETRY_DELAY_S = 0.02, 0.5
+_RETRY_CONFIG: "RetryConfig" = {"max_retries": 0}
+"""The library repeats neither a stalled call nor an interrupted conditional write."""
+_FINAL_ERROR = re.compile(r"status code: 4(?!08|09|29)\d\d(?!.*<Code>RequestTimeout<)", re.DOTALL)
+_VERSIONING_CHECK_INTERVAL_S = 10.0
+
+_T = TypeVar("_T")
+_logger = logging.getLogger(__name__)
+
+
+class VersionedBucketError(ObjectStoreUnavailableError):
+    """The bucket keeps old versions, and so would keep erased text."""
 
 
 class S3ObjectStore(ObjectStore):
@@ -46,30 +64,31 @@ class S3ObjectStore(ObjectStore):
         }
         if config.authority_path:
             options["root_certificate"] = _read_authority(config.authority_path)
-        self._store = S3Store(
-            config.bucket,
-            prefix=config.prefix.rstrip("/") or None,
-            endpoint=config.endpoint.rstrip("/"),
-            region=config.region,
-            access_key_id=key_id,
-            secret_access_key=secret,
-            disable_bulk_delete=True,
-            client_options=options,
-            retry_config=_RETRY_CONFIG,
-        )
+        with _hide_aws_variables():
+            self._store = S3Store(
+                config.bucket,
+                prefix=config.prefix.rstrip("/") or None,
+                endpoint=config.endpoint.rstrip("/"),
+                region=config.region,
+                access_key_id=key_id,
+                secret_access_key=secret,
+                disable_bulk_delete=True,
+                client_options=options,
+                retry_config=_RETRY_CONFIG,
+            )
         self._limiter = CallLimiter(_MAX_RUNNING_CALLS)
+        self._is_down = False
+        """Whether the last call to end has used up its retries. Calls then fail at their first."""
+        self._is_versioned: bool | None = None
+        self._versioning_checked_at = -math.inf
 
     async def write_object(self, path: str, data: bytes, version: str | None) -> bool:
-        async with self._run_call(path, len(data)):
-            with contextlib.suppress(exceptions.AlreadyExistsError, exceptions.PreconditionError):
-                await self._store.put_async(
-                    path, data, mode="create" if version is None else {"e_tag": version}
-                )
-                return True
-        return False
+        if self._is_versioned is not False:
+            await self._check_versioning()
+        return await self._put_object(path, data, version)
 
     async def get_object(self, path: str) -> StoredObject | None:
-        async with self._run_call(path, may_be_absent=True) as timeout:
+        async def get(handle_size: Callable[[int], None]) -> StoredObject:
             result = await self._store.get_async(path)
             size_bytes, version = result.meta["size"], result.meta["e_tag"]
             if size_bytes > MAX_OBJECT_BYTES or not version:
@@ -77,44 +96,129 @@ class S3ObjectStore(ObjectStore):
                     f"{path} has {size_bytes} bytes and the ETag {version}, "
                     f"expected an ETag and at most {MAX_OBJECT_BYTES} bytes"
                 )
-            timeout.reschedule(asyncio.get_running_loop().time() + compute_timeout_s(size_bytes))
+            handle_size(size_bytes)
             return StoredObject(bytes(await result.bytes_async()), version)
-        return None
+
+        return await self._run_call(path, get, may_be_absent=True)
 
     async def get_range(self, path: str, start: int, end: int) -> bytes | None:
-        async with self._run_call(path, end - start, may_be_absent=True):
-            return bytes(await self._store.get_range_async(path, start=start, end=end))
-        return None
+        async def get(_: object) -> bytes:
+            try:
+                return bytes(await self._store.get_range_async(path, start=start, end=end))
+            except exceptions.BaseError as error:
+                if "status code: 416" not in str(error):
+                    raise
+            return b""
+
+        return await self._run_call(path, get, end - start, may_be_absent=True)
 
     async def list_objects(
         self, directory: str, after: str = "", limit: int = MAX_LIST_COUNT
     ) -> list[ObjectInfo]:
-        async with self._run_call(directory):
-            pages = self._store.list(directory, offset=after or None, chunk_size=limit)
-            async for page in pages:
-                return [
-                    ObjectInfo(each["path"], each["size"], each["last_modified"].timestamp())
-                    for each in page
-                ]
-        return []
+        async def list_pages(_: object) -> list[ObjectInfo]:
+            infos: list[ObjectInfo] = []
+            async for page in self._store.list(directory, offset=after or None, chunk_size=limit):
+                for each in page:
+                    # A console's folder is an empty object, whose final slash the library removes.
+                    if infos and each["path"].startswith(f"{infos[-1].path}/"):
+                        infos.pop()
+                    if each["path"] > max(directory, after) or each["size"]:
+                        modified_at = each["last_modified"].timestamp()
+                        infos.append(ObjectInfo(each["path"], each["size"], modified_at))
+                if len(infos) > limit or (len(infos) == limit and infos[-1].size_bytes):
+                    break
+            return infos[:limit]
+
+        return await self._run_call(directory, list_pages) or []
 
     async def delete_object(self, path: str) -> None:
-        async with self._run_call(path, may_be_absent=True):
-            await self._store.delete_async(path)
+        await self._run_call(path, lambda _: self._store.delete_async(path), may_be_absent=True)
 
-    @contextlib.asynccontextmanager
+    async def _put_object(self, path: str, data: bytes, version: str | None) -> bool:
+        async def put(_: object) -> bool:
+            with contextlib.suppress(exceptions.AlreadyExistsError, exceptions.PreconditionError):
+                result = await self._store.put_async(
+                    path, data, mode="create" if version is None else {"e_tag": version}
+                )
+                is_versioned = result["version"] not in (None, "null")
+                if is_versioned and not self._is_versioned:
+                    _logger.error("the bucket has versioning, so nothing is written to it")
+                self._is_versioned = is_versioned
+                return True
+            return False
+
+        return bool(await self._run_call(path, put, len(data), is_write=True))
+
+    async def _check_versioning(self) -> None:
+        """Write an object without text, and raise if that has a version."""
+        now = asyncio.get_running_loop().time()
+        if (
+            not self._is_versioned
+            or now > self._versioning_checked_at + _VERSIONING_CHECK_INTERVAL_S
+        ):
+            self._versioning_checked_at = now
+            await self._put_object(path := f"checks/versioning-{secrets.token_hex(8)}", b"?", None)
+            await self.delete_object(path)
+        if self._is_versioned:
+            raise VersionedBucketError(
+                "the bucket has versioning, which would keep erased text; suspend it, and delete "
+                "the old versions"
+            )
+
     async def _run_call(
-        self, path: str, size_bytes: int = 0, *, may_be_absent: bool = False
-    ) -> AsyncIterator[asyncio.Timeout]:
-        """Translate the block's errors. With `may_be_absent`, an absent object ends the block."""
-        try:
-            async with self._limiter.limit_call(path, size_bytes) as timeout:
-                yield timeout
-        except (exceptions.BaseError, OSError) as error:
-            # A missing bucket and a proxy without a route also give 404.
-            if not (may_be_absent and "<Code>NoSuchKey</Code>" in str(error)):
-                cause = str(error).partition("\n\nDebug source")[0][:_MAX_ERROR_LENGTH]
-                raise ObjectStoreUnavailableError(cause) from None
+        self,
+        path: str,
+        try_call: Callable[[Callable[[int], None]], Awaitable[_T]],
+        size_bytes: int = 0,
+        *,
+        may_be_absent: bool = False,
+        is_write: bool = False,
+    ) -> _T | None:
+        """Repeat `try_call` until the call's timeout. With `may_be_absent`, None means absent.
+
+        `try_call` gets a function to which it can report a size that it has learnt.
+        """
+        loop, delay_s = asyncio.get_running_loop(), _FIRST_RETRY_DELAY_S
+        try_timeout_s = _WRITE_TRY_TIMEOUT_S if is_write else _TRY_TIMEOUT_S
+
+        def handle_size(size_bytes: int) -> None:
+            if size_bytes >= MIN_TRANSFER_BYTES:
+                try_timeout.reschedule(None)
+                self._limiter.transfers.add_transfer(timeout, size_bytes)
+
+        async with self._limiter.limit_call(path, size_bytes) as timeout:
+            while True:
+                try:
+                    async with asyncio.timeout(try_timeout_s) as try_timeout:
+                        if loop.time() + try_timeout_s + _MIN_TRY_S > (timeout.when() or 0):
+                            try_timeout.reschedule(None)
+                        handle_size(size_bytes)
+                        result = await try_call(handle_size)
+                    self._is_down = False
+                    return result
+                except TimeoutError:
+                    continue
+                except (exceptions.BaseError, OSError) as error:
+                    # A missing bucket and a proxy without a route also give 404.
+                    if may_be_absent and "<Code>NoSuchKey</Code>" in str(error):
+                        self._is_down = False
+                        return None
+                    cause = str(error).partition("\n\nDebug source")[0][:_MAX_ERROR_LENGTH]
+                self._is_down |= loop.time() + _MIN_TRY_S > (timeout.when() or 0)
+                if self._is_down or _FINAL_ERROR.search(cause):
+                    raise ObjectStoreUnavailableError(cause)
+                await asyncio.sleep(delay_s * random.uniform(0.5, 1.5))
+                delay_s = min(2 * delay_s, _MAX_RETRY_DELAY_S)
+
+
+@contextlib.contextmanager
+def _hide_aws_variables() -> Iterator[None]:
+    """The library lets them override the endpoint, and add to the credentials."""
+    hidden = {name: os.environ.pop(name) for name in list(os.environ) if name.startswith("AWS_")}
+    try:
+        yield
+    finally:
+        os.environ.update(hidden)
 
 
 def read_credentials(path: Path) -> tuple[str, str]:
@@ -125,6 +229,11 @@ def read_credentials(path: Path) -> tuple[str, str]:
         names = parser.sections()
         profile = parser[names[0] if len(names) == 1 else "default"]
         key_id, secret = profile["aws_access_key_id"], profile["aws_secret_access_key"]
+        if "aws_session_token" in profile:
+            raise ConfigError(
+                f"{path} has `aws_session_token`, but temporary credentials would expire; "
+                "use a user's access key"
+            )
     except OSError as error:
         raise ConfigError(f"cannot read {path}: {error.strerror}") from error
     except (configparser.Error, KeyError, UnicodeError):  # Their messages may quote the secret.

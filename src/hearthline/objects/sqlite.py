@@ -29,6 +29,9 @@ _READER_COUNT = 2
 _CHECKPOINT_TIMEOUT_MS = 200
 _MAX_RESERVED_BYTES = 16 << 20
 """The disk space kept free for the log of deletes and of writes to free pages."""
+_MAX_SMALL_BYTES = 4 << 10
+"""Such an object may use half of that space, because a delete needs a marker and an index."""
+_TRUNCATION_INTERVAL_S = 1.0
 _PAGE_QUERY = "SELECT * FROM pragma_page_size, pragma_page_count, pragma_freelist_count"
 _CREATION_SCRIPT = """
 PRAGMA journal_mode = WAL;
@@ -59,15 +62,22 @@ class SqliteObjectStore(ObjectStore):
         self._readers = ThreadPoolExecutor(_READER_COUNT, "object-reader")
         self._connections: dict[int, sqlite3.Connection] = {}
         """Each thread's connection, by thread ID."""
+        self._has_erased_data = False
+        """Whether a reader, such as a backup, has kept erased data in the files."""
+        self._truncation: asyncio.Task[None] | None = None
 
     async def write_object(self, path: str, data: bytes, version: str | None) -> bool:
         def write_row(connection: sqlite3.Connection) -> bool:
-            self._require_space(connection, len(data))
             row = secrets.token_hex(16), time.time(), data, path
+            query = "SELECT length(data) FROM objects WHERE path = ?"
+            (old_bytes,) = connection.execute(query, (path,)).fetchone() or (0,)
             if version is not None:
+                if len(data) > old_bytes:
+                    self._require_space(connection, len(data))
                 statement = "UPDATE objects SET version = ?, modified_at = ?, data = ?"
                 condition = " WHERE path = ? AND version = ?"
-                return _erase_data(connection, statement + condition, (*row, version))
+                return self._erase_data(connection, statement + condition, (*row, version))
+            self._require_space(connection, len(data))
             statement = "INSERT OR IGNORE INTO objects (version, modified_at, data, path)"
             return bool(connection.execute(statement + " VALUES (?, ?, ?, ?)", row).rowcount)
 
@@ -88,7 +98,7 @@ class SqliteObjectStore(ObjectStore):
                 if not (rows := connection.execute(query, (path,)).fetchall()):
                     return None
                 with connection.blobopen("objects", "data", rows[0][0], readonly=True) as blob:
-                    blob.seek(start)
+                    blob.seek(min(start, len(blob)))
                     return blob.read(end - start)
 
         return await self._run_call(self._readers, path, read_range, end - start)
@@ -107,30 +117,50 @@ class SqliteObjectStore(ObjectStore):
         return [ObjectInfo(*row) for row in rows]
 
     async def delete_object(self, path: str) -> None:
-        def delete_row(connection: sqlite3.Connection) -> None:
-            """Zero and delete the object.
-
-            Zeroing takes its size in the log, so a full disk only deletes.
-            """
-            statement = "DELETE FROM objects WHERE path = ?"
-            try:
-                _erase_data(connection, statement, (path,))
-            except sqlite3.OperationalError as error:
-                if error.sqlite_errorcode != sqlite3.SQLITE_FULL:
-                    raise
-                _truncate_log(connection)
-                connection.execute("PRAGMA secure_delete = FAST")
-                _erase_data(connection, statement, (path,))
-            finally:
-                connection.execute("PRAGMA secure_delete = ON")
-
-        await self._run_call(self._writer, path, delete_row)
+        statement = "DELETE FROM objects WHERE path = ?"
+        await self._run_call(
+            self._writer, path, lambda connection: self._erase_data(connection, statement, (path,))
+        )
 
     async def close(self) -> None:
+        if self._truncation:
+            self._truncation.cancel()
         for executor in (self._writer, self._readers):
             await asyncio.to_thread(executor.shutdown, cancel_futures=True)
         for connection in self._connections.values():
             connection.close()
+
+    def _erase_data(
+        self, connection: sqlite3.Connection, statement: str, values: tuple[object, ...]
+    ) -> bool:
+        """Run `statement`, and remove the replaced data from the file and its log.
+
+        Zeroing takes the data's size in the log, so a full disk only frees its pages.
+        """
+        try:
+            row_count = connection.execute(statement, values).rowcount
+        except sqlite3.OperationalError as error:
+            if error.sqlite_errorcode != sqlite3.SQLITE_FULL:
+                raise
+            _truncate_log(connection)
+            connection.execute("PRAGMA secure_delete = FAST")
+            try:
+                row_count = connection.execute(statement, values).rowcount
+            finally:
+                connection.execute("PRAGMA secure_delete = ON")
+        if row_count and not self._has_erased_data:  # Otherwise each would wait for the reader.
+            self._truncate_erased_data(connection)
+        return bool(row_count)
+
+    def _truncate_erased_data(self, connection: sqlite3.Connection) -> None:
+        self._has_erased_data = True
+        self._has_erased_data = not _truncate_log(connection)
+
+    async def _repeat_truncation(self) -> None:
+        while self._has_erased_data:
+            await asyncio.sleep(_TRUNCATION_INTERVAL_S)
+            with contextlib.suppress(ObjectStoreUnavailableError):
+                await self._run_call(self._writer, "the log", self._truncate_erased_data)
 
     async def _run_call(
         self,
@@ -144,6 +174,9 @@ class SqliteObjectStore(ObjectStore):
                 return await asyncio.wrap_future(executor.submit(lambda: call(self._connect())))
         except (sqlite3.Error, OSError) as error:
             raise ObjectStoreUnavailableError(f"{self._path}: {error}") from error
+        finally:
+            if self._has_erased_data and (not self._truncation or self._truncation.done()):
+                self._truncation = asyncio.create_task(self._repeat_truncation())
 
     def _require_space(self, connection: sqlite3.Connection, size_bytes: int) -> None:
         """Raise `OSError` unless the disk has space for `size_bytes` and a checkpoint.
@@ -160,7 +193,9 @@ class SqliteObjectStore(ObjectStore):
         usage, needed_bytes = shutil.disk_usage(self._path), size_bytes
         needed_bytes += max(0, page_count * page_bytes - self._path.stat().st_size)
         if (growth_bytes := size_bytes - free_count * page_bytes) > 0:
-            needed_bytes += growth_bytes + min(_MAX_RESERVED_BYTES, usage.total // 24)
+            reserved_bytes = min(_MAX_RESERVED_BYTES, usage.total // 24)
+            is_small = size_bytes <= _MAX_SMALL_BYTES
+            needed_bytes += growth_bytes + (reserved_bytes // 2 if is_small else reserved_bytes)
         return bool(needed_bytes <= usage.free)
 
     def _connect(self) -> sqlite3.Connection:
@@ -185,16 +220,10 @@ def _create_file(path: Path) -> None:
     sync_directory(path.parent)
 
 
-def _erase_data(connection: sqlite3.Connection, statement: str, values: tuple[object, ...]) -> bool:
-    """Run `statement`, and remove the replaced data from the log unless a reader still uses it."""
-    if not connection.execute(statement, values).rowcount:
-        return False
-    _truncate_log(connection)
-    return True
-
-
-def _truncate_log(connection: sqlite3.Connection) -> None:
-    connection.executescript(
-        f"PRAGMA busy_timeout = {_CHECKPOINT_TIMEOUT_MS}; PRAGMA wal_checkpoint(TRUNCATE);"
-        f"PRAGMA busy_timeout = {round(1000 * CALL_TIMEOUT_S)}"
-    )
+def _truncate_log(connection: sqlite3.Connection) -> bool:
+    """Return False if a reader still uses the log."""
+    connection.execute(f"PRAGMA busy_timeout = {_CHECKPOINT_TIMEOUT_MS}")
+    try:
+        return not connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()[0]
+    finally:
+        connection.execute(f"PRAGMA busy_timeout = {round(1000 * CALL_TIMEOUT_S)}")

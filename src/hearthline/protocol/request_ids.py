@@ -28,6 +28,11 @@ def format_id_prefix(metro: str, created_at: float) -> str:
     return f"req_{metro}_{int(created_at * 1000):011x}"
 
 
+def parse_prefix_time(prefix: str) -> float:
+    """Return the time in a result of `format_id_prefix`."""
+    return int(prefix.rpartition("_")[2], 16) / 1000
+
+
 def parse_request_id(request_id: str, tenant: str) -> RequestOrigin | None:
     """Return None unless `request_id` is well formed and was made for `tenant`."""
     match = _PATTERN.fullmatch(request_id)

@@ -24,6 +24,7 @@ from hearthline.store.interface import BACKGROUND_DELAY_S, Store
 _INTERVAL_S = 1.0
 _ARCHIVE_INTERVAL_S = 2.0
 _ARCHIVE_CLEANUP_INTERVAL_S = 15.0
+ERASURE_INTERVAL_S = 3.0
 _TOTALS_INTERVAL_S = 60.0
 _SLOW_JOB_MAX_AGE_S = 900.0
 _CLOCK_INTERVAL_S = MAX_STEP_S / 2
@@ -70,7 +71,13 @@ class JournalMaintenance:
             run_job("archiver", self._archive_outcomes, self._get_archive_interval_s),
             run_job("totals", self._total_usage, _TOTALS_INTERVAL_S, max_age_s=_SLOW_JOB_MAX_AGE_S),
             run_job("interrupted_deletes", self._finish_erasures, _INTERVAL_S),
-            free_space("erasure", self._erase_outcomes, _ARCHIVE_CLEANUP_INTERVAL_S),
+            free_space("erasure", self._erase_outcomes, ERASURE_INTERVAL_S),
+            run_job(
+                "index_repair",
+                self._repair_index,
+                _ARCHIVE_CLEANUP_INTERVAL_S,
+                max_age_s=_SLOW_JOB_MAX_AGE_S,
+            ),
             free_space("segment_expiry", self._expire_segments, _ARCHIVE_CLEANUP_INTERVAL_S),
             free_space("index_expiry", self._expire_index, _ARCHIVE_CLEANUP_INTERVAL_S),
             free_space("log_expiry", self._expire_log, _ARCHIVE_CLEANUP_INTERVAL_S),
@@ -131,9 +138,17 @@ class JournalMaintenance:
 
     async def _erase_outcomes(self) -> None:
         archive, _ = await open_archive(self._store, self._objects)
-        metro, retention_s = self._membership.journal_state.metro, self._outcomes.retention.max_s
-        wall_time = self._runtime.get_wall_time()
-        await janitor.erase_deleted_outcomes(archive, metro, wall_time, retention_s)
+        max_age_s = self._outcomes.retention.max_s + 2 * INDEX_MARGIN_S
+        await janitor.erase_deleted_outcomes(
+            archive,
+            self._membership.journal_state.metro,
+            self._runtime.get_wall_time() - max_age_s,
+            self._outcomes.has_request,
+        )
+
+    async def _repair_index(self) -> None:
+        archive, _ = await open_archive(self._store, self._objects)
+        await archive.repair_index()
 
     async def _expire_segments(self) -> None:
         archive, _, time_s = await self._open_archive()
@@ -171,7 +186,9 @@ class JournalMaintenance:
         await expire_copies(self._store, time)
 
     async def _remove_outcomes(self) -> None:
-        await remove_archived_outcomes(self._store, await self._clock.read_expiry_time())
+        await remove_archived_outcomes(
+            self._store, self._objects, await self._clock.read_expiry_time()
+        )
 
     async def _finish_erasures(self) -> None:
         await finish_erasures(self._store, self._objects, self._outcomes)

@@ -117,10 +117,7 @@ class _Bucket:
 
         The reply gives the range's end as the object's size, which no router uses.
         """
-        try:
-            data = await self._store.get_range(path, start, end)
-        except ValueError:  # `start` is beyond the end.
-            data = b""
+        data = await self._store.get_range(path, start, end)
         if data is None:
             return _create_error(HTTPStatus.NOT_FOUND, "NoSuchKey")
         if not data:

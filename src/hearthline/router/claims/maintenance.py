@@ -8,7 +8,7 @@ from collections.abc import Callable, Collection
 from msgspec.structs import replace
 
 from hearthline.claims.archive import SLICE_COUNT
-from hearthline.claims.homes import KeyHomes, read_homes, write_homes
+from hearthline.claims.homes import HomesCopy, KeyHomes, read_homes, write_homes
 from hearthline.claims.rebuild import ClaimRebuild
 from hearthline.claims.records import MAX_LIFETIME_S, RUN_MARGIN_S
 from hearthline.claims.sweep import SWEEP_DURATION_S, ClaimSweeper
@@ -20,6 +20,7 @@ from hearthline.journal.sessions import Membership
 from hearthline.objects.interface import ObjectStore
 from hearthline.registry.routing import Routing
 from hearthline.runtime import Runtime
+from hearthline.storage_errors import DamagedDataError
 from hearthline.store import keys
 from hearthline.store.interface import Result, Store, Transaction
 from hearthline.store.values import encode_value
@@ -64,6 +65,7 @@ class ClaimMaintenance:
         self._next_settlement_at = -math.inf
         self._sweep_step_s = SWEEP_DURATION_S / SLICE_COUNT
         self._next_step = -SLICE_COUNT
+        self._homes_copy = HomesCopy(objects, metro)
         self._sweeper = ClaimSweeper(store, objects, runtime)
 
     async def follow_homes(self, jobs: JobRunner) -> None:
@@ -144,6 +146,7 @@ class ClaimMaintenance:
             updated = replace(await self._remove_run_margin(state, time_s), homes=homes)
         if updated != state:
             await self._write_state(updated, result)
+        await self._homes_copy.save_homes(homes)
 
     async def _remove_run_margin(self, state: TableState, time_s: float) -> TableState:
         """Return `state` with an earlier settlement time, if that is safe.
@@ -170,7 +173,11 @@ class ClaimMaintenance:
 
         Every metro settles every version, so that write yields to the others after a conflict.
         """
-        stored, object_version = await read_homes(self._objects, self._runtime)
+        try:
+            stored, object_version = await read_homes(self._objects, self._runtime)
+        except DamagedDataError:
+            await self._homes_copy.repair_homes()
+            return None
         routing = self._get_routing()
         if state and stored.routing_version > (routing.version if routing else 0):
             return None  # The signed table must confirm the voters, since any metro can write them.

@@ -102,7 +102,8 @@ def build_final_result(
     timing: FirstTokenTiming | None = None,
 ) -> FinalResult:
     info, abandoned = work.info, record.abandoned_attempts
-    if record.is_held:  # The conversation that could erase its instructions may not know its ID.
+    is_refused = isinstance(result, Failure) and result.code == failures.NEVER_ACKNOWLEDGED.code
+    if record.is_held or is_refused:  # Whoever could erase its instructions may not know its ID.
         info = msgspec.structs.replace(info, api_context=b"")
     common = (info, record.attempt, record.node_id, finished_at, record.was_restarted)
     if work.prompt.features.is_prewarm:

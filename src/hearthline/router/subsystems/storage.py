@@ -1,9 +1,11 @@
 """What a router shares with others: the journal, the object store, the registry and its links."""
 
+import functools
 from collections.abc import Callable
 
 from hearthline.archive.conversation_objects import ConversationObjects
 from hearthline.jobs import JobRunner
+from hearthline.journal.archive_position import has_journal_archive
 from hearthline.journal.checked_store import CheckedStore
 from hearthline.journal.epochs import EpochStore
 from hearthline.journal.requests import RequestJournal
@@ -42,6 +44,7 @@ class Storage:
         self.member_listeners: list[Callable[[], None]] = []
         """Called after a router of the metro has started or ended a session."""
         self.objects = VerifiedObjectStore(objects, store, runtime)
+        self.objects.has_journal_archive = functools.partial(has_journal_archive, store)
         self.conversation_objects = ConversationObjects(
             self.objects, config.metro, config.conversation_limit_gib * 2**30, runtime
         )

@@ -1,0 +1,51 @@
+# Background jobs
+
+## The problem
+
+In 0.9.0 each background loop had its own error policy, and most ended a pass at their first error. Damage was a subclass of an outage, so a damaged object was retried for ever, ahead of everything behind it.
+The first router ran the jobs whether or not it could reach the object store, and three jobs had three different fallbacks. Independent model-run tests showed over a dozen bugs of these kinds, such as [K1246](bugs/K1246.md), [K1250](bugs/K1250.md) and [K1252](bugs/K1252.md).
+
+## The runner
+
+`jobs.py` repeats a job's pass and contains its errors. `process_items` fails one item at a time, and takes tenants in turn. `storage_errors.py` separates `DamagedDataError` from `OutageError`.
+
+The age of a job's oldest item is measured without any timestamp in the items: it is the time since the start of the last pass that saw all due work, or since a pass first left an item unfinished. A stored timestamp would have needed a format change in every queue, and a wall clock.
+
+## Which router runs them
+
+| Option | Result |
+|---|---|
+| Every router runs every job at a low rate | The jobs tolerate it, but the meter and the limits' coordinator need one router, and the store's load grows with the routers |
+| Rank routers by whether they reach the store | In an outage of the store itself, routers notice at different times, so the role would pass through each of them. Not built |
+| The first router yields once another has had the store for 10 s while it has not | Chosen. An outage of the store moves nothing |
+
+A router probes with a write only after a failed call, or while another reports a failure. Watching its own calls was not enough: the other routers write seldom, so with a full store each would have seemed healthy until it had the role.
+
+## Erasure
+
+`scripts/erasure-benchmark` runs the job in virtual time for 300 s, on a model store that answers in 20 to 150 ms and loses 2% of its replies. Half of those calls fail, and half are repeated after 2 s.
+Deletes arrive in random order over segments of 600 records.
+
+| Deletes a second | Median | 99% | Longest |
+|---|---|---|---|
+| 30 | 10 s | 17 s | 19 s |
+| 300 | 28 s | 43 s | 65 s |
+| 450 | 49 s | 84 s | 99 s |
+
+Release 0.9.0 finished about 30 a second without any loss, and none with it. The steps on the way, at 300 a second:
+
+| Version | Longest |
+|---|---|
+| One lookup for each minute of the index, 96 open calls | Not all erased 120 s after the last delete: a minute has 71 blocks, and one lost reply failed them all |
+| One lookup for each 5 s | 162 s |
+| 160 open calls | 145 s |
+| Three tries within a pass, and a pass every 3 s | 65 s |
+
+The first two rows ran for 90 s, with a model in which every lost reply failed its call after 2 s.
+
+Deletes that each hit another segment cost a read and a write of that segment. 300 a second of those would move about 180 MB/s, and were not measured.
+
+## Freeing space
+
+An erased record must keep the offsets of the others, which the index and routers of 0.9.0 use. So only zeros at a segment's end are replaced by a trailer.
+Deleting a wholly erased segment was rejected, because a late copy of its upload would bring the text back. Compressing a segment was rejected, because a router of 0.9.0 would write zeros into the compressed data.

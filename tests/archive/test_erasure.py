@@ -1,0 +1,251 @@
+"""Erasure keeps up with deletes, frees their space, and survives damage to any one object."""
+
+import asyncio
+import math
+import random
+
+import pytest
+
+from hearthline.archive import janitor
+from hearthline.archive.archive import Absence, Archive
+from hearthline.archive.encoding import DamagedObjectError
+from hearthline.archive.index import IndexCache
+from hearthline.archive.markers import request_erasure
+from hearthline.archive.segments import plan_segments
+from hearthline.journal.archiver import JOURNAL_RETENTION_S
+from hearthline.journal.queue import TEXT_RETENTION_S
+from hearthline.objects.interface import ObjectStoreUnavailableError
+from hearthline.store import keys
+from hearthline.store.interface import Transaction
+from hearthline.testbed.simulator.objects import MemoryObjectStore
+from tests.support.archive_metro import TOKEN_COUNT, Client, Metro
+from tests.support.erasure_load import measure_erasure
+from tests.support.records import RETENTION, build_id
+
+
+@pytest.fixture(autouse=True)
+def disable_compression(monkeypatch):
+    monkeypatch.setattr("hearthline.store.values._MIN_COMPRESSED_BYTES", 1 << 30)
+
+
+def list_paths(metro, prefix):
+    return sorted(each for each in metro.objects.objects if each.startswith(prefix))
+
+
+def damage_object(metro, path):
+    stored = metro.objects.objects[path]
+    metro.objects.objects[path] = stored._replace(
+        data=stored.data[:-1] + bytes([~stored.data[-1] & 255])
+    )
+
+
+def corrupt_value(metro, prefix):
+    key = min(each for each in metro.database.entries if each.startswith(prefix))
+    metro.database.apply_transaction(Transaction(puts=[(key, b"corrupt")]))
+
+
+async def add_archived_outcomes(metro, count):
+    request_ids = [await metro.add_outcome() for _ in range(count)]
+    await metro.run_maintenance(0, 40, JOURNAL_RETENTION_S)
+    assert not [each for each in metro.database.entries if each.startswith(keys.OUTCOME)]
+    return request_ids
+
+
+def test_erasure_keeps_up_with_300_deletes_a_second_although_replies_are_lost():
+    delays_s = measure_erasure(rate=300, duration_s=90, loss_probability=0.02)
+    assert len(delays_s) == 27_000
+    assert max(delays_s) < 45
+
+
+@pytest.mark.parametrize("seed", range(20))
+async def test_erasures_in_any_order_keep_the_other_records_and_free_the_space(seed):
+    rng, archive = random.Random(seed), Archive(objects := MemoryObjectStore(), "denver")
+    values = {
+        build_id(index): rng.randbytes(rng.choice([1, 9, 300])) + bytes(rng.choice([0, 0, 40]))
+        for index in range(8)
+    }
+    (segment,) = plan_segments([(key, len(value), 100) for key, value in values.items()], 0)
+    await archive.segments.create_segment(segment, values)
+    await archive.index.add_locations(locations := dict(segment.iterate_locations()), 100)
+    for request_id in rng.sample(list(values), len(values)):
+        await archive.segments.erase_records(segment.name, [locations[request_id]])
+        values[request_id] = Absence.LOST
+        assert {key: await archive.read_outcome(key, 0, IndexCache()) for key in values} == values
+    assert len(objects.database.objects[f"outcomes/denver/{segment.name}"].data) < 32
+
+
+@pytest.mark.parametrize("is_missing", [False, True])
+@pytest.mark.parametrize("name", ["manifest", "run"])
+async def test_damaged_index_is_rebuilt_and_never_reads_as_an_expiry(name, is_missing):
+    metro = Metro()
+    deleted_id, kept_id = await add_archived_outcomes(metro, 2)
+    await metro.delete_request(deleted_id)
+    path = list_paths(metro, "index/")[name == "manifest"]
+    (metro.objects.delete_object if is_missing else lambda each: damage_object(metro, each))(path)
+    metro.journal._index_cache = IndexCache()
+    if name == "run":
+        with pytest.raises(DamagedObjectError):
+            await metro.read_result(kept_id)
+    else:
+        assert await metro.read_result(kept_id) == "completed"
+    assert await metro.read_result(deleted_id) == "request_deleted"
+    await metro.run_maintenance(1, 1)
+    assert await metro.read_result(kept_id) == "completed"
+    assert not metro.has_text(deleted_id)
+    assert not list_paths(metro, "index/denver/damaged")
+
+
+async def test_minute_that_cannot_be_read_delays_no_other_erasure():
+    metro = Metro()
+    request_ids = await add_archived_outcomes(metro, 1) + await add_archived_outcomes(metro, 1)
+    for request_id in request_ids:
+        await metro.delete_request(request_id)
+    damage_object(metro, list_paths(metro, "index/")[0])
+    archive = Archive(metro.client, "denver")
+    await janitor.erase_deleted_outcomes(archive, "denver", math.inf, metro.journal.has_request)
+    assert list(map(metro.has_text, request_ids)) == [True, False]
+    assert len(list_paths(metro, "erasing/")) == 1
+
+
+async def test_missing_segment_is_damage_until_it_expires():
+    metro = Metro()
+    (request_id,) = await add_archived_outcomes(metro, 1)
+    metro.objects.delete_object(*list_paths(metro, "outcomes/"))
+    with pytest.raises(DamagedObjectError, match="absent"):
+        await metro.read_result(request_id)
+    await metro.run_maintenance(RETENTION.outcome_s)
+    assert await metro.read_result(request_id) == "request_expired"
+
+
+async def test_wall_clock_drops_no_erasure_of_a_request_that_is_not_indexed():
+    metro = Metro()
+    await metro.add_outcome()
+    await metro.run_maintenance(0)
+    request_id = await metro.add_outcome()
+    await metro.run_maintenance(1)
+    await metro.delete_request(request_id)
+    await request_erasure(metro.client, lost_id := build_id(999))
+    await metro.run_maintenance(1)
+    assert [each.rpartition("/")[2] for each in list_paths(metro, "erasing/")] == [request_id]
+    await metro.run_maintenance(40)
+    assert not metro.has_text(request_id)
+    assert await metro.read_result(lost_id) == "request_deleted"
+
+
+async def test_log_entry_that_is_damaged_before_its_indexing_loses_no_outcome():
+    metro = Metro()
+    await metro.add_outcome()
+    await metro.run_maintenance(0)
+    request_ids = [await metro.add_outcome(), await metro.add_outcome(conversation_state=b"{}")]
+    await metro.run_maintenance(1)
+    damage_object(metro, list_paths(metro, "log/")[-1])
+    request_ids += await add_archived_outcomes(metro, 1)
+    assert [await metro.read_result(each) for each in request_ids] == ["completed"] * 3
+
+
+async def test_log_entry_that_is_damaged_before_it_is_applied_is_replaced(monkeypatch):
+    metro = Metro()
+    await metro.run_maintenance(0)
+    await metro.deliver_tokens(request_id := await metro.add_outcome(), TOKEN_COUNT)
+
+    async def fail_to_apply(*_, **__):
+        raise ObjectStoreUnavailableError
+
+    with monkeypatch.context() as patch, pytest.raises(ObjectStoreUnavailableError):
+        patch.setattr("hearthline.journal.archiver._Pass._apply_entry", fail_to_apply)
+        await metro.run_maintenance(1)
+    damage_object(metro, list_paths(metro, "log/")[-1])
+    await metro.run_maintenance(1, 40, JOURNAL_RETENTION_S)
+    assert await metro.read_result(request_id) == "completed"
+    await metro.delete_request(request_id)
+    await metro.run_maintenance(1)
+    assert not metro.has_text(request_id)
+
+
+async def test_journal_recovers_although_the_last_log_entry_is_damaged():
+    metro = Metro()
+    (request_id,) = await add_archived_outcomes(metro, 1)
+    damage_object(metro, list_paths(metro, "log/")[-1])
+    metro.recover_journal(None)
+    await metro.run_maintenance(0)
+    assert await metro.read_result(request_id) == "completed"
+
+
+async def test_entry_that_does_not_fit_delays_no_erasure_and_repeats_no_upload(monkeypatch):
+    metro, written_paths = Metro(), []
+    await metro.add_outcome()
+    await metro.run_maintenance(0)
+    deleted_id = await metro.add_outcome()
+    await metro.run_maintenance(1)
+    await metro.delete_request(deleted_id)
+    await metro.add_outcome()
+    await metro.add_outcome(conversation_state=b"x" * 10_000)
+    write_object = Client.write_object
+
+    async def write_small_object(self, path, data, version):
+        if len(data) > 10_000:
+            await asyncio.sleep(0.01)
+            raise ObjectStoreUnavailableError("the disk is full")
+        written_paths.append(path)
+        return await write_object(self, path, data, version)
+
+    monkeypatch.setattr(Client, "write_object", write_small_object)
+    for duration_s in (1, 1, 40):
+        with pytest.raises(ObjectStoreUnavailableError, match="full"):
+            await metro.run_maintenance(duration_s)
+    assert sum(each.startswith("outcomes/") for each in written_paths) == 1
+    await metro.clean_stores(metro.client)
+    assert not metro.has_text(deleted_id)
+
+
+async def test_retention_counts_from_the_commit_although_nothing_is_archived():
+    metro = Metro()
+    await metro.run_maintenance(0)
+    request_ids = [await metro.add_outcome(), await metro.add_outcome(is_stored=False)]
+    metro.advance_time(RETENTION.outcome_s / 2)
+    later_id = await metro.add_outcome()
+    metro.advance_time(RETENTION.outcome_s / 2)
+    assert [await metro.read_result(each) for each in request_ids] == ["completed"] * 2
+    metro.advance_time(5)
+    results = [await metro.read_result(each) for each in request_ids]
+    assert results == ["request_expired", "request_deleted"]
+    await metro.run_maintenance(0, 40, JOURNAL_RETENTION_S)
+    assert not any(map(metro.has_text, request_ids))
+    assert await metro.read_result(later_id) == "completed"
+    await metro.run_maintenance(RETENTION.outcome_s / 2 - 100)
+    assert await metro.read_result(later_id) == "request_expired"
+
+
+async def test_repeated_commit_at_a_later_journal_time_finds_its_own_outcome():
+    metro = Metro()
+    started = await metro.start_request()
+    await metro.finish_request(*started)
+    metro.advance_time(1)
+    assert await metro.read_result(await metro.finish_request(*started)) == "completed"
+
+
+async def test_corrupt_outcome_is_read_from_the_archive():
+    metro = Metro()
+    request_id = await metro.add_outcome()
+    await metro.run_maintenance(0)
+    corrupt_value(metro, keys.OUTCOME)
+    assert await metro.read_result(request_id) == "completed"
+
+
+async def test_corrupt_list_of_archived_outcomes_leaves_none_in_the_journal():
+    metro = Metro()
+    await metro.add_outcome()
+    await metro.run_maintenance(0)
+    corrupt_value(metro, keys.ARCHIVED)
+    await add_archived_outcomes(metro, 0)
+
+
+async def test_corrupt_expiry_erases_its_own_texts_and_no_other():
+    metro = Metro()
+    request_ids = [await metro.add_outcome(is_stored=False) for _ in range(3)]
+    for request_id in request_ids[:2]:
+        await metro.deliver_tokens(request_id, TOKEN_COUNT, is_unstored=True)
+        await metro.run_maintenance(30)
+    corrupt_value(metro, keys.TEXT_EXPIRY)
+    await metro.run_maintenance(TEXT_RETENTION_S - 50)
+    assert list(map(metro.has_text, request_ids)) == [False, True, True]
