@@ -56,6 +56,9 @@ def test_state_directory_with_an_object_store_opens_whole(tmp_path):
     with run_local_cluster(program, directory) as cluster:
         differences = list_differences(recorded["answers"], collect_answers(cluster, questions))
         assert not differences, "\n".join(differences)
+        # The partial bill of a cancelled request is held for a later delivery.
+        names = recorded["usage"].keys()
+        wait_until(lambda: sum_usage(cluster.export_usage(), questions).keys() >= names)
         assert sum_usage(export_all_usage(cluster), questions) == recorded["usage"]
 
 
