@@ -1,6 +1,14 @@
 # K101: A replaced machine and its successor evicted each other
 
-**Status:** fixed.
+**Status:** partly fixed
+
+**Rank:** 3
+
+**Severity:** availability
+
+**Issue:** A replaced replica that boots again can evict its successor once
+
+**Workaround:** Update every replica's configuration first
 
 **Found by:** an independent model-run test.
 

@@ -1,5 +1,7 @@
 # K1070: After all replicas start together, one can wait 5 s longer
 
+**Rank:** 3
+
 **Severity:** availability
 
 **Issue:** After a kill of all replicas, the metro can take up to 14 s to serve again, against a goal of 10 s

@@ -1,5 +1,7 @@
 # K1072: The registry's log bounds the fleet's rate of changes
 
+**Rank:** 3
+
 **Severity:** limit
 
 **Issue:** The whole fleet applies about six registry changes a second. With 600 routers, their reads of the log then exceed the rate that S3 guarantees for one prefix

@@ -1,5 +1,7 @@
 # K118: On slow disks a dead router was never fenced
 
+**Rank:** 2
+
 **Severity:** availability
 
 **Issue:** A dead router's generations restart if a slow journal or large prompts delay their adoption by 10 s

@@ -1,6 +1,14 @@
 # K20: After a restore, usage records repeated between files
 
-**Status:** fixed for the files of one directory.
+**Status:** partly fixed
+
+**Rank:** 2
+
+**Severity:** limit
+
+**Issue:** After a restore, the usage export can repeat records of files that were moved away
+
+**Workaround:** Drop records with the same `request_id` and `is_adjustment`
 
 **Found by:** the project's records.
 

@@ -1,6 +1,14 @@
 # K233: Another metro's backup was restored, and billed twice
 
-**Status:** fixed
+**Status:** partly fixed
+
+**Rank:** 3
+
+**Severity:** availability
+
+**Issue:** `journal restore` accepts another metro's backup, and the routers then refuse the journal
+
+**Workaround:** Restore the metro's own backup
 
 **Found by:** an independent model-run test.
 

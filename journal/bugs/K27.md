@@ -1,5 +1,7 @@
 # K27: With SQLite, a paused router blocks the others
 
+**Rank:** 2
+
 **Severity:** availability
 
 **Issue:** With SQLite, a router that is paused inside a commit blocks the others

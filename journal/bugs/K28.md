@@ -1,5 +1,7 @@
 # K28: Slow starts and rejoins beside a silent member
 
+**Rank:** 3
+
 **Severity:** availability
 
 **Issue:** A silent replica or router delays a replica's start by 5 s, or by 60 s if most routers are down

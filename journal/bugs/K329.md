@@ -1,6 +1,12 @@
 # K329: A cancel or a reference that met an adoption took the streamed answer for empty
 
-**Status:** fixed
+**Status:** partly fixed
+
+**Rank:** 2
+
+**Severity:** wrong
+
+**Issue:** If a home is silent for 5 s after a router's crash, a cancel or a reference loses text that the user has seen
 
 **Found by:** an independent model-run test
 

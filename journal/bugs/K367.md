@@ -1,6 +1,14 @@
 # K367: With every database damaged, a forced recovery accepted a lagging replica
 
-**Status:** fixed
+**Status:** partly fixed
+
+**Rank:** 2
+
+**Severity:** limit
+
+**Issue:** `force-recovery` cannot tell that another replica has a few more writes
+
+**Workaround:** Recover from the last leader, if its disk survives
 
 **Found by:** a model-run review of `test_entry_without_an_intact_copy_becomes_undecodable`, which once reported a lost write
 

@@ -1,5 +1,7 @@
 # K390: A partition duplicates a generation if its adopter had been down
 
+**Rank:** 2
+
 **Severity:** limit
 
 **Issue:** Two attempts compute at once if a home and all running routers lose the journal, and another router starts

@@ -1,5 +1,7 @@
 # K414: A start waited for an election that needed a paused etcd
 
+**Rank:** 3
+
 **Severity:** checks
 
 **Issue:** On busy cores, two rounds of `scripts/journal-faults` took over 40 s to recover, without a lost write

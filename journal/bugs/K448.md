@@ -18,7 +18,7 @@
 
 **Test:** `tests/simulator/test_pending_receipts.py`
 
-**Cost:** While a journal or a metro is down, a drain can take 5 minutes longer, within `drain_timeout_s`. As in [K130](K130.md), a receipt is lost if every router that has it exits before the journal returns.
+**Cost:** While a journal or a metro is down, a drain can last until `drain_timeout_s` ([K1603](K1603.md)). As in [K130](K130.md), a receipt is lost if every router that has it exits before the journal returns.
 
 **Failed attempts:** None.
 

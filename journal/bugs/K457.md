@@ -1,5 +1,7 @@
 # K457: A slow journal failed every request while homes missed one router
 
+**Rank:** 2
+
 **Severity:** availability
 
 **Issue:** Long generations keep restarting while homes cannot reach one router and commits take over 4.8 s

@@ -1,6 +1,14 @@
 # K46: A forwarded request ran twice when its owner died
 
-**Status:** fixed
+**Status:** partly fixed
+
+**Rank:** 2
+
+**Severity:** limit
+
+**Issue:** After a forwarded call without an `Idempotency-Key` gets 503, its generation can go on unseen beside the client's retry
+
+**Workaround:** Send an `Idempotency-Key`
 
 **Found by:** the project's records, and an independent model-run test
 

@@ -1,5 +1,7 @@
 # K472: A queued flex chat was cancelled while its client polled it
 
+**Rank:** 2
+
 **Severity:** availability
 
 **Issue:** A polled flex request is cancelled if the polled router cannot reach its owner and has no memory left

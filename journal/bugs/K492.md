@@ -1,5 +1,7 @@
 # K492: A finished answer was generated again although another router reached its home
 
+**Rank:** 2
+
 **Severity:** availability
 
 **Issue:** An answer is generated again if its router is cut off in its last second

@@ -1,5 +1,7 @@
 # K508: Concurrent repeats of an idempotency key get a late 429
 
+**Rank:** 3
+
 **Severity:** availability
 
 **Issue:** Concurrent calls with one `Idempotency-Key` can wait over 800 ms for their 429

@@ -1,5 +1,7 @@
 # K521: After an adoption, a stream got `attempt_abandoned` before any token
 
+**Rank:** 3
+
 **Severity:** availability
 
 **Issue:** A stream by ID can get `attempt_abandoned` before any token, if its router and its home both fail

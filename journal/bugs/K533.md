@@ -1,5 +1,7 @@
 # K533: A start of all replicas on slow disks took minutes
 
+**Rank:** 2
+
 **Severity:** availability
 
 **Issue:** With fsyncs of 0.5 to 0.8 s, a start of all replicas takes 60 to 100 s

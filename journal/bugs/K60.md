@@ -1,5 +1,7 @@
 # K60: A repeat can be refused while its request exists
 
+**Rank:** 3
+
 **Severity:** limit
 
 **Issue:** A repeat of an accepted `Idempotency-Key` can get 429 or 503 although its request runs

@@ -1,5 +1,7 @@
 # K640: A key can run again if its request and every copy of its claim are lost
 
+**Rank:** 2
+
 **Severity:** limit
 
 **Issue:** An `Idempotency-Key` runs again if its request and every copy of its claim are lost
@@ -17,4 +19,4 @@
 **Why no fix exists:** Nothing that survives knows of the key, so its repeat equals a first call. Writing each claim to the object store before the acknowledgement would make every keyed
 request depend on that store. The first request's usage is lost with it, so the key is still billed once.
 
-**Test:** `tests/simulator/test_keys.py` covers the cases in which a copy survives.
+**Test:** `tests/simulator/test_keys.py` covers the cases in which a copy survives, and `tests/simulator/test_recovery_limits.py` has the expected failure.

@@ -1,5 +1,7 @@
 # K768: Some failures on busy cores are unexplained
 
+**Rank:** 3
+
 **Severity:** checks
 
 **Issue:** Three tests each got one unexplained 503 on busy cores

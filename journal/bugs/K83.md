@@ -1,5 +1,7 @@
 # K83: The test of load beyond neighbours was replaced
 
+**Rank:** 3
+
 **Severity:** availability
 
 **Issue:** Load does not pass beyond neighbouring metros without forwarding

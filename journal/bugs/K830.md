@@ -1,5 +1,7 @@
 # K830: A key stays undecided if two of its requests were adopted and its votes are unreliable
 
+**Rank:** 2
+
 **Severity:** limit
 
 **Issue:** After router failures in two metros and a journal's recovery or a change of voters, an `Idempotency-Key` can get 503 until it expires

@@ -1,5 +1,7 @@
 # K880: A loaded journal has stalled for about 10 s without a fault
 
+**Rank:** 2
+
 **Severity:** availability
 
 **Issue:** A journal can stall for seconds while other work saturates its disks or cores

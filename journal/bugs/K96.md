@@ -1,6 +1,14 @@
 # K96: One damaged SQLite page ended every router
 
-**Status:** fixed.
+**Status:** partly fixed
+
+**Rank:** 2
+
+**Severity:** availability
+
+**Issue:** An SQLite journal stays down if both its table and its index are damaged
+
+**Workaround:** Restore a backup
 
 **Found by:** an independent model-run test.
 

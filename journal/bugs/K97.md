@@ -1,6 +1,14 @@
 # K97: An SQLite journal that filled its disk never recovered
 
-**Status:** fixed
+**Status:** partly fixed
+
+**Rank:** 2
+
+**Severity:** availability
+
+**Issue:** A full SQLite journal stays down if another program takes the disk space that it has just freed
+
+**Workaround:** Free some space
 
 **Found by:** an independent model-run test.
 

@@ -108,3 +108,19 @@ def test_backup_removes_the_copy_that_a_killed_command_has_left(tmp_path):
         (running / "backup").touch()
         invoke_command("journal", "backup", *arguments, "--s3")
         assert list(tmp_path.glob(".backup-*")) == [running]
+
+
+def test_restore_holds_the_objects_once(tmp_path, monkeypatch):
+    """K1550."""
+    arguments = write_journal(tmp_path / "journal.db")
+    write_store(store_path := tmp_path / "object-store.db", entries=[bytes(2**20)] * 8)
+    invoke_command("journal", "backup", *arguments)
+    store_path.unlink()
+    sizes = []
+
+    async def measure_disk(*_):
+        sizes.extend(each.stat().st_size for each in tmp_path.glob(".restore-*/*"))
+
+    monkeypatch.setattr("hearthline.replica.object_backups.invalidate_cursors", measure_disk)
+    invoke_command("journal", "restore", *arguments, "--accept-data-loss")
+    assert 8 * 2**20 < sum(sizes) < 9 * 2**20

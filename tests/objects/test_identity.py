@@ -65,6 +65,20 @@ async def test_store_that_is_emptied_is_refused_until_it_returns(journal):
     assert await store.get_object("a") is None
 
 
+async def test_copy_from_before_a_routers_stop_is_refused(journal):
+    """K1385."""
+    objects, copy = MemoryObjectStore(), MemoryObjectStore()
+    for _ in range(2):
+        stores = [VerifiedObjectStore(objects, journal, Runtime()) for _ in range(3)]
+        await asyncio.gather(*(each.get_object("a") for each in stores))
+        copy.database.objects = dict(objects.database.objects)
+        await asyncio.gather(*(each.record_stop("east") for each in stores))
+        with pytest.raises(ObjectStoreUnavailableError, match="copy every object again"):
+            await VerifiedObjectStore(copy, journal, Runtime()).get_object("a")
+        copy.database.objects = dict(objects.database.objects)
+        assert await VerifiedObjectStore(copy, journal, Runtime()).get_object("a") is None
+
+
 async def test_store_without_atomic_writes_is_never_used(journal):
     objects = RacyStore()
     with pytest.raises(ObjectStoreUnavailableError, match="not atomic: 2 of 2"):

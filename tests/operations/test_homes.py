@@ -159,6 +159,15 @@ def test_home_of_the_next_version_enrols_renews_serves_and_is_revoked(cluster, t
     assert "abandoned: link_closed" in history
 
 
+def test_id_of_another_metros_home_needs_a_drain(cluster, tmp_path):
+    """K1548."""
+    enrol_home(write_home_config(cluster, tmp_path, "shed"), create_token(cluster, "shed"))
+    arguments = "home", "token", "shed", "--metro", "west"
+    assert "is enrolled in east" in administer_cluster(cluster, *arguments, exit_code=1).stderr
+    administer_cluster(cluster, "home", "drain", "shed")
+    administer_cluster(cluster, *arguments)
+
+
 def test_bad_token_enrols_nobody_and_is_not_spent(cluster, tmp_path):
     config_path = write_home_config(cluster, tmp_path, "attic")
     text = create_token(cluster, "attic")

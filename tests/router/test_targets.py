@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from hearthline.router import failures
 from hearthline.router.forwarding.forwarder import _compute_answer_timeout_s
 from hearthline.router.forwarding.targets import Refusal, Target, decide_next_target, select_failure
+from hearthline.router.metros.calls import GpuLimits
 from hearthline.router.metros.metros import RemoteRouter
 
 METROS = ("east", "north", "west")
@@ -17,7 +18,8 @@ UNAVAILABLE = failures.describe_unavailable_metro("east")
 
 
 class Fleet:
-    def __init__(self, down_metros=(), busy_metros=()):
+    def __init__(self, down_metros=(), busy_metros=(), limits=None):
+        self._limits = limits or {}
         self._down_metros, self._busy_metros = down_metros, busy_metros
 
     def select_target(self, metro, model, excluded):
@@ -30,6 +32,9 @@ class Fleet:
 
     def lacks_model(self, metro, model):
         return False
+
+    def list_gpu_limits(self, metro, model):
+        return self._limits.get(metro, [])
 
     def is_busy(self, metro, model):
         return metro in self._busy_metros
@@ -102,3 +107,21 @@ def test_large_prompt_gets_time_for_its_hop_within_its_deadline(
     """K1506."""
     submission = SimpleNamespace(byte_count=byte_count, deadline_ms=deadline_ms)
     assert _compute_answer_timeout_s(submission) == pytest.approx(expected_s)
+
+
+@pytest.mark.parametrize(
+    ("limits", "expected_metros"),
+    [
+        ([([], 8)] * 6 + [(["vision"], 4)], [0, 6]),
+        ([([], size) for size in (2, 1, 3, 4, 4, 5, 6)], [0, 2, 3, 5, 6]),
+        ([(["vision"], 8)] * 7, [0]),
+    ],
+)
+def test_unsupported_request_goes_to_each_metro_whose_gpus_can_do_more(limits, expected_metros):
+    metros = [str(index) for index in range(len(limits))]
+    fleet = Fleet(limits={str(i): [GpuLimits(frozenset(c), n)] for i, (c, n) in enumerate(limits)})
+    fleet.select_target = lambda metro, *_: Target(metro, RemoteRouter(metro, metro))
+    submission, refusals = SimpleNamespace(received_at=0.0, model="model"), []
+    while target := decide_next_target(submission, metros, refusals, fleet, 0.0):
+        refusals.append(Refusal(target, UNSUPPORTED))
+    assert [int(each.target.metro) for each in refusals] == expected_metros

@@ -23,6 +23,20 @@ def test_drain_waits_for_pending_receipts(monkeypatch):
     assert bill_delivery_during_outage(monkeypatch, OWNER_ROUTER, drain_router) == TOKEN_COUNT
 
 
+@expect_failure("K1603: only the router's memory has the receipt")
+def test_drained_router_exits_during_a_journal_outage(monkeypatch):
+    exits = []
+
+    async def drain_router(cluster):
+        simulated = cluster.routers[OWNER_ROUTER]
+        drain = simulated.process.start_task(simulated.router.drain(lambda: False))
+        await asyncio.sleep(30)
+        exits.append(drain.done())
+
+    billed_count = bill_delivery_during_outage(monkeypatch, OWNER_ROUTER, drain_router)
+    assert (billed_count, exits) == (TOKEN_COUNT, [True])
+
+
 @pytest.mark.parametrize("delay_s", [0.3, 5], ids=["during_first_try", "after_refusal"])
 def test_owning_metro_keeps_a_receipt_that_it_cannot_write(monkeypatch, delay_s):
     async def kill_entry(cluster):

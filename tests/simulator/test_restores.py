@@ -127,4 +127,4 @@ def test_completion_outlasts_a_restore(is_after_backup):
 def test_restore_returns_no_unstored_text(monkeypatch, disturb_router):
     """A restore drops all `store: false` text, because it can lose the delivery that erased it."""
     results, text_keys = restore_erased_texts(monkeypatch, disturb_router)
-    assert (results, text_keys) == (["request_deleted"] * 3, [])
+    assert (results, text_keys) == (["request_lost"] * 3, [])

@@ -279,7 +279,9 @@ def check_restored_request(verdicts, evidence, request):
         label, rows = get_label(request), evidence.usage[request.get_id()]
         has_backup = fault.label != "bootstrap"
         if has_backup and any(c.status == 200 and c.replied_at < fault.start for c in calls):
-            is_kept = all(call.error_code not in LOSS_CODES for call in request.list_calls())
+            is_unstored = request.fields.get("store") is False  # A recovery drops all such text.
+            loss_codes = {*LOSS_CODES} - ({"request_lost"} if is_unstored else set())
+            is_kept = all(call.error_code not in loss_codes for call in request.list_calls())
             # A request that is unfinished in the backup must not run again. Its failure has a
             # usage record, which a lost request lacks.
             is_failed = [row["status"] for row in rows] == ["request_lost"] and not any(

@@ -11,7 +11,6 @@ from hearthline.archive.segments import Segment
 from hearthline.journal.archive_position import read_journal_view
 from hearthline.journal.clock import ExpiryTime
 from hearthline.journal.epochs import end_older_epochs
-from hearthline.journal.generation import predates_restore
 from hearthline.journal.queue import BULK_KEY_COUNT, Put, StoredBill, format_time_key, parse_time_s
 from hearthline.objects.interface import ObjectStore
 from hearthline.store import keys
@@ -125,23 +124,6 @@ async def _expire_unlisted_texts(store: Store) -> None:
         for key in (key for each in page for key in decode_entry(each, list[bytes]) or ()):
             unbilled_keys.pop(key, None)
     await _delete_keys(store, None, list(unbilled_keys))
-
-
-async def drop_restored_texts(store: Store) -> None:
-    """Delete the `store: false` texts of a backup, whose deliveries may have been lost.
-
-    Their IDs sort before the later ones, so this ends at the first page without any.
-    """
-    while True:
-        reads: list[bytes | KeyRange] = [
-            select_prefix(keys.TEXT, _LARGE_PAGE_SIZE),
-            keys.GENERATION,
-        ]
-        result = await store.transact(Transaction(reads=reads, is_bulk=True))
-        texts = [each for each in result.entries if each.key != keys.GENERATION]
-        if not (deletes := [each.key for each in texts if predates_restore(each, result)]):
-            return
-        await store.transact(Transaction(deletes=deletes, is_bulk=True))
 
 
 async def _delete_keys(store: Store, holder: Entry | None, listed_keys: Sequence[bytes]) -> None:

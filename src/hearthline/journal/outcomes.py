@@ -9,7 +9,12 @@ from msgspec.structs import replace
 from hearthline.archive.archive import INDEX_MARGIN_S, Absence, Archive
 from hearthline.archive.index import IndexCache
 from hearthline.archive.log import KeyEvidence
-from hearthline.archive.markers import create_marker, is_erasure_requested, request_erasure
+from hearthline.archive.markers import (
+    create_marker,
+    has_marker,
+    is_erasure_requested,
+    request_erasure,
+)
 from hearthline.billing.bills import Bill
 from hearthline.billing.usage import LOST_STATUS, Delivery, OutcomeSummary
 from hearthline.jobs import process_items
@@ -95,6 +100,12 @@ def build_lost_outcome(info: RequestInfo, finished_at: float) -> Outcome:
     failure = replace(LOST, request_id=info.request_id)
     info = replace(info, api_context=b"")
     return Outcome(info, 1, None, finished_at, failure=failure, key_status=KeyStatus.UNKNOWN)
+
+
+def build_lost_text(outcome: Outcome) -> Outcome:
+    """Return what a `store: false` request gives after a recovery has dropped its text."""
+    lost = build_lost_outcome(outcome.info, outcome.finished_at)
+    return replace(lost, key_status=outcome.key_status, expires_journal_s=outcome.expires_journal_s)
 
 
 def build_tombstone(outcome: Outcome) -> Outcome:
@@ -194,13 +205,15 @@ class OutcomeStore:
         clock = decode_reading(result.find_entry(keys.CLOCK))
         if clock and clock.time_s >= outcome.expires_journal_s:
             return None if entry.key == outcome_key else build_tombstone(outcome)
-        if outcome.failure and outcome.failure.code == LOST_STATUS:
-            return await self._read_archived_outcome(unknown_info, outcome, result)
-        if outcome.is_deleted or not predates_restore(entry, result):
+        is_lost = outcome.failure and outcome.failure.code == LOST_STATUS
+        if not is_lost and (outcome.is_deleted or not predates_restore(entry, result)):
             return outcome
         # The lost commits may have included its delete, or the delivery that erases its text.
-        if not outcome.info.is_stored:
-            return build_tombstone(outcome)
+        if entry.key == text_key and not is_lost:
+            outcome = build_lost_text(outcome)
+        if entry.key == text_key:
+            is_deleted = await has_marker(self._objects, request_id)
+            return build_tombstone(outcome) if is_deleted else outcome
         return await self._read_archived_outcome(unknown_info, outcome, result)
 
     async def erase_request(self, request_id: str, outcome: Outcome) -> None:

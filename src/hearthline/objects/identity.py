@@ -5,6 +5,7 @@ store has a random identity, which the journal records at its first use.
 """
 
 import asyncio
+import contextlib
 import logging
 import math
 from collections.abc import Awaitable, Callable
@@ -18,6 +19,7 @@ from hearthline.objects.interface import (
     ObjectStoreUnavailableError,
     StoredObject,
 )
+from hearthline.objects.stop_count import StopCount, decode_stop_count, read_stop_count, record_stop
 from hearthline.runtime import Runtime
 from hearthline.storage_errors import StorageError
 from hearthline.store import keys
@@ -29,6 +31,7 @@ IDENTITY_PATH = "identity"
 VERIFICATION_INTERVAL_S = 10.0
 
 _RETRY_INTERVAL_S = 0.5
+_STOP_TIMEOUT_S = 1.0
 _IDENTITY_BYTES = 16
 
 _Arguments = TypeVarTuple("_Arguments")
@@ -66,6 +69,7 @@ class VerifiedObjectStore(ObjectStore):
         self._logged_error_type: type[Exception] | None = None
         self._identity: bytes | None = None
         """What the journal has recorded, once that is known."""
+        self._stop_count = StopCount()
         self._refusal: str | None = "the object store has not been verified"
         self._verification: asyncio.Task[None] | None = None
         self._verification_due_at = -math.inf
@@ -86,6 +90,13 @@ class VerifiedObjectStore(ObjectStore):
 
     async def delete_object(self, path: str) -> None:
         await self._call(self._objects.delete_object, path)
+
+    async def record_stop(self, metro: str) -> None:
+        """Call it after the router's last write. It gives up quickly if a store is down."""
+        if not self._refusal:
+            with contextlib.suppress(StorageError, TimeoutError):
+                async with asyncio.timeout(_STOP_TIMEOUT_S):
+                    await record_stop(self._objects, self._journal, metro)
 
     async def _call(
         self, method: Callable[[*_Arguments], Awaitable[_T]], *arguments: *_Arguments
@@ -127,7 +138,9 @@ class VerifiedObjectStore(ObjectStore):
         stored = await self._objects.get_object(IDENTITY_PATH)
         if self._identity:
             _compare_identity(stored, self._identity)
-        read = await self._journal.transact(Transaction(reads=[keys.OBJECT_STORE]))
+        read = await self._journal.transact(Transaction(reads=[keys.OBJECT_STORE, keys.STOP_COUNT]))
+        if stored:
+            await self._compare_stop_count(decode_stop_count(read))
         if not (entry := read.find_entry(keys.OBJECT_STORE)):
             stored = stored or await self._create_identity()
             self.found_identity = stored.data.strip()
@@ -166,6 +179,16 @@ class VerifiedObjectStore(ObjectStore):
             raise WrongStoreError(
                 f"the metro {min(identities)} uses another one; give all the same `[object_store]`"
             )
+
+    async def _compare_stop_count(self, expected: StopCount) -> None:
+        if not expected.count or expected == self._stop_count:
+            return
+        if (count := await read_stop_count(self._objects, expected.path)) < expected.count:
+            raise WrongStoreError(
+                f"its object `{expected.path}` holds {count}, and the journal expects "
+                f"{expected.count}; if it is a copy, stop the routers and copy every object again"
+            )
+        self._stop_count = expected
 
     async def _create_identity(self) -> StoredObject:
         identity = self._runtime.generate_secret(_IDENTITY_BYTES).hex()

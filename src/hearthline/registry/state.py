@@ -344,6 +344,15 @@ class Registry:
         if get_ordered_serial_number(peer) < self._get_used_serial_number(peer):
             raise RegistryError(f"another machine has used a later certificate for {peer.name}")
 
+    def check_move(self, node_id: str, metro: str) -> None:
+        """Refuse an enrolment in `metro` that would lock out another metro's working home."""
+        home = self.homes.get(node_id)
+        if home and home.metro != metro and not self.drained_homes.get(node_id):
+            raise RegistryError(
+                f"{node_id} is enrolled in {home.metro}; choose another ID, or to move the home, "
+                "run `home drain` first"
+            )
+
     def is_replaced(self, peer: Identity) -> bool:
         """Return whether a later enrolment's certificate was used. A renewal's does not count."""
         used_generation = self._get_used_serial_number(peer) >> SERIAL_RANDOM_BITS

@@ -211,9 +211,14 @@ def restore_sqlite(
                 (location,) = copy.execute("SELECT path FROM store_location").fetchone()
                 copy.execute("DROP TABLE store_location")
             if has_table(copy, "objects"):
-                store_path = store_path or sqlite_path.parent / location
-                is_store_restored = restore_objects(copy, store_path)
-                copy.executescript("DROP TABLE objects; VACUUM")
+                # The copy shrinks first, so that the disk never holds the objects twice.
+                copy.executescript(
+                    "PRAGMA journal_mode = OFF; PRAGMA secure_delete = OFF; "
+                    "DROP TABLE objects; VACUUM"
+                )
+                with _open_database(backup_path, "rw") as backup:
+                    store_path = store_path or sqlite_path.parent / location
+                    is_store_restored = restore_objects(backup, store_path)
             copy.execute("DROP TABLE IF EXISTS identity")
             copy.execute(f"CREATE TABLE identity AS SELECT {secrets.randbits(63)} AS cluster_id")
             _record_restore(copy)

@@ -96,13 +96,15 @@ def restore_objects(backup: sqlite3.Connection, store_path: Path) -> bool:
 
 def _write_store(backup: sqlite3.Connection, path: Path) -> None:
     async def copy_objects() -> None:
+        await SqliteObjectStore(path).close()
+        backup.execute("ATTACH ? AS store", [str(path)])
+        backup.executescript(
+            "PRAGMA store.journal_mode = OFF; "  # A write-ahead log would hold a second copy.
+            "INSERT INTO store.objects SELECT * FROM main.objects; DETACH store"
+        )
         async with contextlib.AsyncExitStack() as stack:
             objects = SqliteObjectStore(path)
             stack.push_async_callback(objects.close)
-            backup.execute("ATTACH ? AS store", [str(path)])
-            backup.executescript(
-                "INSERT INTO store.objects SELECT * FROM main.objects; DETACH store"
-            )
             await invalidate_cursors(objects, secrets.token_hex(8))
 
     asyncio.run(copy_objects())

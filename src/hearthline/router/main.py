@@ -84,6 +84,7 @@ async def serve_router(
                 credentials,
                 create_placer,
             )
+            stack.push_async_callback(router.objects.record_stop, config.metro)
             copies = SqliteObjectStore(state_directory / f"registry-{config.router_id}.db")
             stack.push_async_callback(copies.close)
             router.registry.mirror = LogMirror(router.registry.log, router.objects, copies)

@@ -13,8 +13,9 @@ from hearthline.journal.archiver import Archiver, FencedError
 from hearthline.journal.checked_store import CheckedStore
 from hearthline.journal.clock import MAX_STEP_S, JournalClock
 from hearthline.journal.conversations import expire_copies
-from hearthline.journal.expiry import drop_restored_texts, expire_texts, remove_archived_outcomes
+from hearthline.journal.expiry import expire_texts, remove_archived_outcomes
 from hearthline.journal.outcomes import OutcomeStore, finish_erasures
+from hearthline.journal.restored_texts import drop_restored_texts
 from hearthline.journal.sessions import Membership
 from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableError
 from hearthline.runtime import Runtime

@@ -25,6 +25,9 @@ MIGRATION = PREFIX + b"migration"
 OBJECT_STORE = PREFIX + b"object-store"
 """One key: the identity of the object store that this journal depends on."""
 
+STOP_COUNT = PREFIX + b"stop-count"
+"""One key: the `StopCount` that the object store must have reached."""
+
 TAKEOVER = PREFIX + b"takeover"
 """One key: rewritten when a router takes a request from a live owner that it cannot tell."""
 

@@ -5,12 +5,14 @@ import functools
 
 from msgspec.structs import replace
 
+from hearthline.journal.records import Outcome
 from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.protocol.errors import RequestError
 from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.registry.changes import CreateTenant
 from hearthline.store import keys
 from hearthline.store.interface import StoreUnavailableError, Transaction
+from hearthline.store.values import decode_value
 from hearthline.testbed.simulator.credentials import ROOT_SIGNING_KEY
 from tests.support.journal_simulation import (
     call_router,
@@ -91,4 +93,5 @@ def restore_erased_texts(monkeypatch, disturb_router=lambda simulated: None):
         results.extend([await fetch_result(cluster, other_id, r.request_id) for r in records])
 
     run_script(cluster, run_steps)
-    return results, [key for key in database.entries if key.startswith(keys.TEXT)]
+    entries = [each for key, each in database.entries.items() if key.startswith(keys.TEXT)]
+    return results, [each.key for each in entries if decode_value(each.value, Outcome).events]

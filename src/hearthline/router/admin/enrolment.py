@@ -85,6 +85,7 @@ class _Issuer:
         if not body.token_secret:
             raise web.HTTPForbidden(text="the enrolment token is empty")
         token = registry.get_valid_token(token_hash, router.config.metro, body.public_key, now)
+        registry.check_move(token.node_id, token.metro)
         if (node_id := token.node_id) in router.fleet.nodes:
             raise web.HTTPForbidden(
                 text=f"a machine is linked as {node_id}; stop its agent, or choose another ID"

@@ -154,7 +154,9 @@ class RegistryRoutes:
         for change in changes:
             check_change_scope(request, change)
         follower = self._follower
-        await follower.log.append_changes(self._select_signing_key(request), lambda _: changes)
+        await follower.log.append_changes(
+            self._select_signing_key(request), lambda registry: _check_moves(registry, changes)
+        )
         _log_changes(request, changes)
         await follower.synchronize_metro(follower.log.position.number)
         return self._describe_head()
@@ -191,6 +193,7 @@ class RegistryRoutes:
         changes = verify_entry(data, follower.current)[0].decode_changes()
         for change in changes:
             check_change_scope(request, change)
+        _check_moves(follower.current, changes)
         if not await follower.log.append_entry(data):
             raise web.HTTPPreconditionFailed(text="another change came first")
         _log_changes(request, changes)
@@ -242,6 +245,13 @@ def build_tenant_page(registry: Registry, after: str, limit: int) -> TenantPage:
             cursor, key_count = index_name, key_count + 1
         cursor = name
     return page
+
+
+def _check_moves(registry: Registry, changes: Sequence[Change]) -> Sequence[Change]:
+    for change in changes:
+        if isinstance(change, AddToken) and change.metro:
+            registry.check_move(change.node_id, change.metro)
+    return changes
 
 
 def _log_changes(request: web.Request, changes: Sequence[Change]) -> None:

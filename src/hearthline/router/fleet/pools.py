@@ -135,6 +135,9 @@ class Pool:
     def iterate_gpus(self) -> Iterator[Gpu]:
         return itertools.chain.from_iterable(self._gpus_by_context.values())
 
+    def list_kinds(self) -> list[GpuKind]:
+        return list(self._kind_counts)
+
     def is_usable(self, gpu: Gpu) -> bool:
         return gpu in (self.local if gpu.node.is_local else self.neighbours).slots_by_gpu
 

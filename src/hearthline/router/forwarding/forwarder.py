@@ -13,8 +13,15 @@ from hearthline.router import failures
 from hearthline.router.forwarding.owner import Owner
 from hearthline.router.forwarding.remote import ForwardedCall, RemoteHandle
 from hearthline.router.forwarding.shared_openings import SharedOpenings
-from hearthline.router.forwarding.targets import Refusal, Target, decide_next_target, select_failure
+from hearthline.router.forwarding.targets import (
+    Refusal,
+    Target,
+    decide_next_target,
+    list_gpu_limits,
+    select_failure,
+)
 from hearthline.router.lookup.reader import RequestReader
+from hearthline.router.metros.calls import GpuLimits
 from hearthline.router.metros.load import ForwardingThrottle
 from hearthline.router.metros.metros import RemoteMetros, RemoteRouter
 from hearthline.router.requests.dependencies import Dependencies
@@ -132,6 +139,11 @@ class Forwarder:
         if metro == self._metro:
             return not self._fleet.get_pool(model)
         return self._metros.lacks_model(metro, model)
+
+    def list_gpu_limits(self, metro: str, model: str) -> list[GpuLimits]:
+        if metro == self._metro:
+            return list_gpu_limits(self._fleet.get_pool(model))
+        return self._metros.list_gpu_limits(metro, model)
 
     async def _submit_remotely(self, router: RemoteRouter, submission: Submission) -> RequestHandle:
         if self._readiness.is_draining and not submission.is_drain_exempt:

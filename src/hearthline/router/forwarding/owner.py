@@ -11,6 +11,7 @@ from hearthline.protocol.errors import RequestError
 from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.router import failures
 from hearthline.router.admission.tenants import Tenants
+from hearthline.router.forwarding.targets import list_gpu_limits
 from hearthline.router.lookup.reader import RequestReader
 from hearthline.router.metros.calls import (
     GET_STATUS,
@@ -160,6 +161,7 @@ class Owner:
             {model: self._dependencies.fleet.count_slots(model) for model in models},
             self._dependencies.membership.is_session_certain,
             self._get_store_identity(),
+            {each: list_gpu_limits(self._dependencies.fleet.get_pool(each)) for each in models},
         )
 
     def _build_report(self) -> RouterReport:

@@ -8,6 +8,8 @@ from msgspec.structs import replace
 
 from hearthline.protocol.errors import Failure
 from hearthline.router import failures
+from hearthline.router.fleet.pools import Pool
+from hearthline.router.metros.calls import GpuLimits
 from hearthline.router.metros.load import is_router_busy
 from hearthline.router.metros.metros import RemoteRouter
 from hearthline.router.placement.demand import MAX_SEARCH_S
@@ -69,6 +71,21 @@ class FleetView(Protocol):
 
     def lacks_model(self, metro: str, model: str) -> bool: ...
 
+    def list_gpu_limits(self, metro: str, model: str) -> list[GpuLimits]:
+        """Return an empty list if they are unknown."""
+
+
+def list_gpu_limits(pool: Pool | None) -> list[GpuLimits]:
+    """Return the limits of the metro's own GPUs in `pool`, or an empty list if one is unknown."""
+    contexts: dict[frozenset[str], int] = {}
+    for kind in pool.list_kinds() if pool else ():
+        if kind.capabilities is None:
+            return []
+        if kind.is_local:
+            names = frozenset(each.value for each in kind.capabilities)
+            contexts[names] = max(contexts.get(names, 0), kind.context_tokens)
+    return [GpuLimits(*each) for each in contexts.items()]
+
 
 def decide_next_target(
     submission: Submission,
@@ -121,12 +138,28 @@ def select_failure(ranked_metros: Sequence[str], refusals: Sequence[Refusal]) ->
 def _list_counted_refusals(
     submission: Submission, refusals: Sequence[Refusal], fleet: FleetView
 ) -> list[Refusal]:
-    """Omit the refusals of metros that have turned out to lack the model, and so did no search."""
+    """Omit the refusals that a metro's reports explain, because it did no search."""
     return [
         each
         for each in refusals
-        if each.is_router_failure or not fleet.lacks_model(each.target.metro, submission.model)
+        if each.is_router_failure
+        or not (
+            fleet.lacks_model(each.target.metro, submission.model)
+            or _list_exceeded_limits(submission, each, fleet)
+        )
     ]
+
+
+def _list_exceeded_limits(
+    submission: Submission, refusal: Refusal, fleet: FleetView
+) -> list[GpuLimits]:
+    if refusal.failure.code not in _METRO_LIMIT_CODES:
+        return []
+    return fleet.list_gpu_limits(refusal.target.metro, submission.model)
+
+
+def _is_ruled_out(limits: Sequence[GpuLimits], exceeded_limits: Sequence[GpuLimits]) -> bool:
+    return bool(limits) and all(any(e.covers(each) for e in exceeded_limits) for each in limits)
 
 
 def _is_final(submission: Submission, refusal: Refusal) -> bool:
@@ -165,7 +198,10 @@ def _select_target(
         if last_refusals[name].failure.code not in _METRO_LIMIT_CODES
         and not fleet.lacks_model(name, submission.model)
     ]
+    exceeded = [e for each in refusals for e in _list_exceeded_limits(submission, each, fleet)]
     for metro in metros if len(searched_metros) < _MAX_METRO_COUNT else ():
+        if exceeded and _is_ruled_out(fleet.list_gpu_limits(metro, submission.model), exceeded):
+            continue
         if metro not in refusing_metros and (
             target := fleet.select_target(metro, model, failed_routers)
         ):

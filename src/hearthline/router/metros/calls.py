@@ -39,6 +39,18 @@ class RouterReport(_Fields, frozen=True):
     """If so, a refusal that accompanies the report concerns only its own submission."""
 
 
+class GpuLimits(_Fields, frozen=True):
+    """The largest context among a metro's own GPUs that have the same model and capabilities."""
+
+    capabilities: frozenset[str]
+    context_tokens: int
+
+    def covers(self, other: "GpuLimits") -> bool:
+        return (
+            self.capabilities >= other.capabilities and self.context_tokens >= other.context_tokens
+        )
+
+
 class RouterStatus(_Fields, frozen=True):
     report: RouterReport
     is_ready: bool
@@ -53,6 +65,8 @@ class RouterStatus(_Fields, frozen=True):
     """Whether `link_addresses` is current, also if the router has no homes and so is unready."""
     store_identity: bytes = b""
     """The identity of the router's object store, if it has read that."""
+    gpu_limits: dict[str, list[GpuLimits]] = {}
+    """By model. A model is absent if they are unknown."""
 
 
 class ForwardedSubmission(_Fields, frozen=True):

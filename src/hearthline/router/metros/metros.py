@@ -18,6 +18,7 @@ from hearthline.router.metros.calls import (
     GET_STATUS,
     SUBMIT,
     ForwardedSubmission,
+    GpuLimits,
     RouterReport,
     RouterStatus,
     SubmissionAnswer,
@@ -187,6 +188,11 @@ class RemoteMetros:
         routers = self._routers.get(metro, {}).values()
         statuses = [router.status for router in routers if router.status and not router.is_spare]
         return bool(statuses) and all(model not in status.models for status in statuses)
+
+    def list_gpu_limits(self, metro: str, model: str) -> list[GpuLimits]:
+        routers = self._routers.get(metro, {}).values()
+        statuses = [router.status for router in routers if router.status and not router.is_spare]
+        return [each for status in statuses for each in status.gpu_limits.get(model, ())]
 
     def _may_serve(self, router: RemoteRouter, model: str) -> bool:
         """Return whether `router` may have `model`. An unpolled one has the models of its metro."""
