@@ -1543,6 +1543,7 @@ components:
           type: object
           additionalProperties: {type: integer}
           default: {}
+        has_rates: {type: boolean, default: true}
       required: []
     TermsChange:
       type: object

@@ -49,6 +49,7 @@ def objects(monkeypatch):
         return SimpleNamespace(name="denver"), None
 
     monkeypatch.setattr(service, "open_archive", open_archive)
+    monkeypatch.setattr(service, "read_journal_view", AsyncMock(return_value=Mock(unarchived_s=0)))
     return OutageStore()
 
 

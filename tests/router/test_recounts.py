@@ -7,6 +7,8 @@ from unittest.mock import Mock
 import pytest
 from tokenizers import Tokenizer, models, pre_tokenizers
 
+from hearthline.billing.bills import Bill, advance_bill
+from hearthline.billing.prices import Price, Rates
 from hearthline.billing.usage import (
     BillingCondition,
     Delivery,
@@ -14,13 +16,17 @@ from hearthline.billing.usage import (
     UsageRecord,
     compute_usage,
 )
+from hearthline.journal.records import Mode, RequestInfo, Work
 from hearthline.protocol.events import ChunkSanitizer, TokenCounts
 from hearthline.registry.models import Model
 from hearthline.router.placement.prompts import build_prompt
 from hearthline.router.requests import token_counter
-from hearthline.router.requests.recount import Recounter, estimate_tokens, limit_bill
+from hearthline.router.requests.outcomes import Progress
+from hearthline.router.requests.recount import ClaimedBill, Recounter, estimate_tokens, limit_bill
+from hearthline.runtime import Runtime
 from tests.support.api import build_chunk
 from tests.support.commands import find_children
+from tests.support.waiting import wait_for_result
 
 REQUEST = {"model": "m", "messages": [{"role": "user", "content": "internationalization " * 1000}]}
 PROMPT = build_prompt("tenant", REQUEST, json.dumps(REQUEST).encode())
@@ -34,27 +40,70 @@ async def count_tokens(tmp_path):
     tokenizer.save(path := str(tmp_path / "tokenizer.json"))
     counter = token_counter.TokenCounter()
     assert await counter.count_texts(path, ["a b"], 20) == [2]
-    yield lambda events, suffix="": Recounter(Mock(), counter).count_tokens(
-        path + suffix, PROMPT, events
-    )
+    recounter = Recounter(Mock(entries={}), counter, Runtime())
+
+    def count_tokens(events, suffix=""):
+        return recounter.count_tokens(path + suffix, PROMPT, events)
+
+    count_tokens.recounter, count_tokens.path = recounter, path
+    yield count_tokens
     counter.close()
     await asyncio.sleep(0.05)
 
 
 async def test_concurrent_recounts_get_their_own_results(count_tokens, monkeypatch):
-    monkeypatch.setattr("hearthline.router.requests.recount.RECOUNT_TIMEOUT_S", 20)
+    monkeypatch.setattr(token_counter, "MAX_QUEUED_BYTES", 100_000)  # K1279: they wait for space.
     results = await asyncio.gather(*(count_tokens(EVENTS[:count]) for count in range(100)))
     assert [each.limits for each in results] == [TokenCounts(1053, n + 1) for n in range(100)]
 
 
-@pytest.mark.parametrize("cause", ["missing file", "full queue", "timeout"])
+def build_bill(tokenizer_path, rates=None):
+    """Return the bill of a model that the catalogue lacks, for 2,000 tokens in 1,000 words."""
+    request = {"model": "m", "messages": [{"role": "user", "content": "a, " * 1000}]}
+    prompt = build_prompt("tenant", request, json.dumps(request).encode())
+    info = RequestInfo("req", "tenant", "m", 0.0, 800, Mode.BLOCKING)
+    total = UsageRecord("req", "tenant", "m", "node", 0.0, "completed", 2000, 100)
+    summary = OutcomeSummary(total, max_tokens=100, rates=rates)
+    work = Work(info, prompt, tokenizer_path=tokenizer_path)
+    return ClaimedBill(work, summary, Progress(), EVENTS, ("denver", 0))
+
+
+@pytest.mark.parametrize("cause", ["missing file", "timeout"])
 async def test_estimate_applies_without_the_tokenizer(count_tokens, monkeypatch, cause):
-    if cause == "full queue":
-        monkeypatch.setattr(token_counter, "MAX_QUEUED_BYTES", 100)
-    if cause == "timeout":
-        monkeypatch.setattr("hearthline.router.requests.recount.RECOUNT_TIMEOUT_S", 0)
-    counts = await count_tokens(EVENTS * 500, ".absent" * (cause == "missing file"))
-    assert counts == estimate_tokens(PROMPT, EVENTS * 500)
+    timeout_s = 0 if cause == "timeout" else 20
+    monkeypatch.setattr("hearthline.router.requests.recount.RECOUNT_TIMEOUT_S", timeout_s)
+    recounter = count_tokens.recounter
+    bill = build_bill(count_tokens.path + ".absent" * (cause == "missing file"))
+    summary = await recounter.wait_for_count(bill, recounter.start_count(bill))
+    assert summary == recounter.estimate_bill(bill)
+
+
+@pytest.mark.parametrize(("delay_s", "record_count"), [(1, 1), (60, 2)])
+async def test_late_count_corrects_the_estimate_of_a_price(
+    count_tokens, monkeypatch, delay_s, record_count
+):
+    """K1276, K1279 and K1283."""
+    monkeypatch.setattr("hearthline.router.requests.recount.RECOUNT_TIMEOUT_S", 0)
+    recounter, claimed = count_tokens.recounter, build_bill(count_tokens.path, Rates(1000, 0, 0))
+    estimate = await recounter.wait_for_count(claimed, count := recounter.start_count(claimed))
+    assert estimate.total.prompt_tokens < 1100
+    steps = [advance_bill(Bill(estimate, 1000), Delivery({1: 100}, is_complete=True), 0)]
+    steps.append(advance_bill(steps[-1].bill, Delivery(), delay_s))
+    steps.append(advance_bill(steps[-1].bill, Delivery(summary=await count), delay_s))
+    costs = [each.record.cost_nano_usd for each in steps if each.record]
+    assert (sum(costs), len(costs), steps[-1].bill) == (2000, record_count, None)
+
+
+async def test_unreadable_tokenizer_of_a_priced_model_is_found_before_any_request():
+    """K1292."""
+    model = Model(tokenizer_path="/absent/tokenizer.json", price=Price(1, 1))
+    counter = token_counter.TokenCounter()
+    recounter = Recounter(Mock(entries={"m": model}), counter, Runtime())
+    task = asyncio.create_task(recounter.load_tokenizers())
+    assert await wait_for_result(recounter.list_failed_models) == ["m"]
+    task.cancel()
+    counter.close()
+    await asyncio.sleep(0.05)
 
 
 def test_padding_and_fragments_do_not_raise_the_estimate():
@@ -93,11 +142,10 @@ def test_bill_is_the_lower_of_the_two_counts(delivery, claimed, expected):
 
 
 async def test_recounts_resume_after_the_worker_was_killed(count_tokens, monkeypatch):
-    monkeypatch.setattr("hearthline.router.requests.recount.RECOUNT_TIMEOUT_S", 20)
     expected = await count_tokens(EVENTS)
     (worker,) = find_children("tokenizer_worker")
     worker.kill()
-    assert await count_tokens(EVENTS) == estimate_tokens(PROMPT, EVENTS) != expected
+    assert await count_tokens(EVENTS) is None
     monkeypatch.setattr(token_counter, "RETRY_INTERVAL_S", 0)
     assert await count_tokens(EVENTS) == expected
     monkeypatch.setattr(token_counter, "RETRY_INTERVAL_S", 1000)
@@ -105,5 +153,6 @@ async def test_recounts_resume_after_the_worker_was_killed(count_tokens, monkeyp
 
 
 def test_padded_output_is_paid_only_up_to_the_context():
-    recounter = Recounter(Mock(entries={"m": Model(context_tokens=8192)}), Mock())
-    assert recounter.limit_pay(TokenCounts(100, 1 << 20), "m") == TokenCounts(100, 8192)
+    recounter = Recounter(Mock(entries={"m": Model(context_tokens=8192)}), Mock(), Runtime())
+    work = build_bill("").work
+    assert recounter.limit_pay(TokenCounts(100, 1 << 20), work) == TokenCounts(100, 8192)

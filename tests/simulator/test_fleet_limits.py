@@ -87,6 +87,20 @@ def test_new_coordinator_continues_from_the_holders(kind):
     assert 0.9 <= measure_share(fleet, kind, send_load) <= 1.1
 
 
+def test_limit_per_minute_survives_a_restart_of_its_holder_and_coordinator():
+    """K1287."""
+    fleet = LimitedFleet(2)
+    metros = [fleet.coordinator_metro]
+
+    async def send_load():
+        await fleet.send_load(20, 12, metros)
+        await fleet.restart_routers(metros)
+        await asyncio.sleep(8)
+        await fleet.send_load(20, 12, metros)
+
+    assert 0.9 <= measure_share(fleet, "tokens", send_load) <= 1.1
+
+
 def test_spending_survives_a_restart_of_every_router():
     fleet = LimitedFleet(3)
 

@@ -10,6 +10,7 @@ from collections.abc import Callable
 
 from hearthline.archive.archive import Archive
 from hearthline.archive.concurrency import MAX_CONCURRENT_CALLS, map_concurrently
+from hearthline.archive.encoding import DamagedObjectError
 from hearthline.archive.months import get_month
 from hearthline.archive.tenant_rows import TenantRows, decode_chunk, read_chunks
 from hearthline.archive.totals import DAILY, LogRange, Totals
@@ -51,6 +52,13 @@ class UsageMeter:
         self._tail = TenantRows()
         """The entries from the end of `_ranges` up to `_next_number`."""
         self._next_number = 0
+        self._written_at = 0.0
+        """The time of the last intact entry before `_next_number`, or 0 if none was read."""
+        self._damaged_hours: dict[int, range] = {}
+        """The hours that each damaged entry of the tail may have had usage of, by its number."""
+        self._damaged_counts: dict[LogRange, int] = {}
+        """The damaged entries of each range that a query has read."""
+        self._damaged_ranges: dict[LogRange, None] = {}
         self._costs = collections.defaultdict[tuple[int, str], dict[str, int]](dict)
         """Costs in nano-USD, by month and tenant, and then by scope."""
         self._pending_pause_s = 0.0
@@ -83,7 +91,10 @@ class UsageMeter:
         await self._follow_log()
 
     async def read_usage(self, tenant: str, query: UsageQuery) -> list[Row]:
-        """Return the tenant's usage as `query` groups it, or raise `TooManyResultsError`."""
+        """Return the tenant's usage as `query` groups it, or raise `TooManyResultsError`.
+
+        A period that may lack a damaged log entry's usage raises `DamagedObjectError`.
+        """
         sums: dict[Group, Counts] = {}
         query_lock = asyncio.Lock()  # Only its holder waits for `_chunk_lock`: queries take turns.
 
@@ -97,6 +108,12 @@ class UsageMeter:
                         await self._pause(len(step_rows))
 
         async def add_range(log_range: LogRange) -> None:
+            if log_range not in self._damaged_counts:
+                self._damaged_counts[log_range] = await self._totals.count_damaged_entries(
+                    log_range
+                )
+            if self._damaged_counts[log_range]:
+                raise DamagedObjectError(f"a log entry of {log_range} is damaged")
             path = self._totals.get_tenant_rows_path(log_range)
             await add_chunks(await read_chunks(self.archive.objects, path, tenant))
 
@@ -104,9 +121,13 @@ class UsageMeter:
             bounds = query.start_minute, query.end_minute
             minutes = range(merged.start_hour * _HOUR_MINUTES, merged.end_hour * _HOUR_MINUTES)
             is_split = any(each % _HOUR_MINUTES and each in minutes for each in bounds)
-            return not (is_split or query.bucket_minutes % _HOUR_MINUTES)
+            is_damaged = merged in self._damaged_ranges
+            return not (is_split or is_damaged or query.bucket_minutes % _HOUR_MINUTES)
 
         hours = range(query.start_minute // _HOUR_MINUTES, -(-query.end_minute // _HOUR_MINUTES))
+        for number, each in self._damaged_hours.items():
+            if each.start < hours.stop and hours.start < each.stop:
+                raise DamagedObjectError(f"the log entry {number} is damaged")
         ranges = _select_ranges(self._ranges, self._merged_ranges, hours, has_whole_hours)
         await add_chunks(self._tail.list_chunks(tenant))
         await map_concurrently(add_range, ranges)
@@ -118,8 +139,16 @@ class UsageMeter:
         self._costs.clear()
         self.unbilled_costs = UnbilledCosts()
         hours = range(int(now // HOUR_S) - 31 * 24, 1 << 40)
-        for log_range in _select_ranges(ranges, merged_ranges, hours, lambda _: True):
-            totals = await self._totals.read_totals(log_range)
+        unread = _select_ranges(ranges, merged_ranges, hours, lambda _: True)
+        for log_range in unread:
+            try:
+                totals = await self._totals.read_totals(log_range)
+            except DamagedObjectError:
+                self._damaged_ranges[log_range] = None
+                if log_range.directory == DAILY:
+                    numbers = range(log_range.start_number, log_range.end_number)
+                    unread += [each for each in ranges if each.start_number in numbers]
+                continue
             for open_cost in totals.open_costs:
                 if open_cost.end_hour * HOUR_S > now:
                     self.unbilled_costs.add_open_cost(open_cost)
@@ -140,11 +169,15 @@ class UsageMeter:
             await self._follow_log()
             tail, end_number = TenantRows(), self._next_number
             for number in range(_get_end_number(ranges), end_number):
-                if entry := await totals.read_intact_entry(number):
+                if not (entry := await totals.read_intact_entry(number)):
+                    self._add_damaged_entry(number, 0.0)
+                else:
                     for record in entry.usage:
                         tail.add_record(record)
                     await self._pause(len(entry.usage))
             self._ranges, self._tail = self._ranges + ranges, tail
+            damaged_hours, start_number = self._damaged_hours.items(), _get_end_number(ranges)
+            self._damaged_hours = {n: hours for n, hours in damaged_hours if n >= start_number}
         self._merged_ranges += merged_ranges
 
     async def _follow_log(self) -> None:
@@ -152,6 +185,10 @@ class UsageMeter:
         while numbers := await log.list_numbers(self._next_number, MAX_CONCURRENT_CALLS):
             entries = await map_concurrently(read_entry, numbers)
             for number, entry in zip(numbers, entries, strict=True):
+                is_after_gap = 0 < self._next_number < number
+                if is_after_gap or not entry:
+                    self._add_damaged_entry(number - is_after_gap, self._written_at)
+                self._written_at = entry.written_at if entry else self._written_at
                 for record in entry.usage if entry else ():
                     self._tail.add_record(record)
                     if record.cost_nano_usd:
@@ -162,6 +199,13 @@ class UsageMeter:
                 await self._pause(len(entry.usage) if entry else 0)
             if len(numbers) < MAX_CONCURRENT_CALLS:
                 return
+
+    def _add_damaged_entry(self, number: int, min_written_at: float) -> None:
+        """A record is dated shortly before its entry, and the tail starts after the last range."""
+        start_hour = self._ranges[-1].end_hour - 1 if self._ranges else 0
+        start_hour = int(min_written_at // HOUR_S) - 1 if min_written_at else start_hour
+        end_hour = int(self._get_wall_time() // HOUR_S) + 1
+        self._damaged_hours.setdefault(number, range(start_hour, end_hour))
 
     def _add_cost(self, month: int, row: TotalsRow | UsageRecord) -> None:
         if row.tenant and row.cost_nano_usd:

@@ -34,6 +34,9 @@ MAX_FILE_RECORDS = 250_000
 
 _HOURLY, DAILY = "totals", "daily-totals"
 _DAY_HOURS = 24
+_ROWS_PER_STEP = 2000
+_MAX_CONCURRENT_ROWS = 100_000
+"""Limits the ranges that are read together, because each is decoded in one step."""
 _PAUSE_PER_RECORD_S = 1e-4
 """A record takes a tenth of this in CPU time, so a busy router keeps the rest for its streams."""
 
@@ -47,6 +50,25 @@ class RangeTotals(msgspec.Struct, frozen=True):
     damaged_entry_count: int
     open_costs: list[OpenCost] = []
     """The sums of the entries' `spend_changes`."""
+
+
+class _RangeDamage(msgspec.Struct, frozen=True):
+    damaged_entry_count: int
+
+
+class _RangeSums:
+    def __init__(self) -> None:
+        self._totals_by_hour = collections.defaultdict[int, UsageTotals](UsageTotals)
+        self._open_costs: list[OpenCost] = []
+
+    def add_entry(self, entry: LogEntry) -> None:
+        self._open_costs += (e.open_cost for e in entry.spend_changes if e.open_cost.cost_nano_usd)
+        for record in entry.usage:
+            self._totals_by_hour[_get_hour(record)].add_record(record)
+
+    def build_totals(self, damaged_entry_count: int) -> RangeTotals:
+        rows_by_hour = {hour: each.list_rows() for hour, each in self._totals_by_hour.items()}
+        return RangeTotals(rows_by_hour, damaged_entry_count, sum_open_costs(self._open_costs))
 
 
 class LogRange(NamedTuple):
@@ -108,7 +130,9 @@ class Totals:
             numbers = [each.start_number for each in ranges] or await self._log.list_numbers(0, 1)
             cursor = numbers[0] if numbers else None
         while cursor is not None:
-            if group := _take_consecutive_ranges(ranges, merged, cursor):
+            # The rows so far are about those of one range.
+            max_count = max(1, _MAX_CONCURRENT_ROWS // (totals.row_count or _MAX_CONCURRENT_ROWS))
+            if group := _take_consecutive_ranges(ranges, merged, cursor, max_count):
                 damaged_count += await self._add_ranges(totals, group, hours)
                 cursor = group[-1].end_number
             else:
@@ -153,8 +177,9 @@ class Totals:
         async def add_range(log_range: LogRange) -> int:
             range_totals = await self.read_totals(log_range)
             for hour, rows in range_totals.rows_by_hour.items():
-                if hour in hours:
-                    totals.add_rows(rows)
+                for start in range(0, len(rows) if hour in hours else 0, _ROWS_PER_STEP):
+                    totals.add_rows(rows[start : start + _ROWS_PER_STEP])
+                    await asyncio.sleep(0)  # Lets streams proceed.
             return range_totals.damaged_entry_count
 
         overlapping = (r for r in ranges if r.start_hour < hours.stop and hours.start < r.end_hour)
@@ -191,30 +216,26 @@ class Totals:
 
         The totals are created last, so they show that the range's files are complete.
         """
-        totals_by_hour = collections.defaultdict[int, UsageTotals](UsageTotals)
         writer, entry_hours, damaged_count = ParquetWriter(self._name), set(), 0
-        tenant_rows, open_costs = TenantRows(), list[OpenCost]()
+        sums, tenant_rows = _RangeSums(), TenantRows()
         async for number, entry in self._iterate_entries(start_number, end_number):
             if entry:
                 entry_hours.add(int(entry.written_at // HOUR_S))
                 writer.add_records(entry.usage)
-                open_costs += (
-                    e.open_cost for e in entry.spend_changes if e.open_cost.cost_nano_usd
-                )
+                sums.add_entry(entry)
                 for record in entry.usage:
-                    totals_by_hour[_get_hour(record)].add_record(record)
                     tenant_rows.add_record(record)
             else:
                 damaged_count += 1
             if writer.record_count >= (1 if number == end_number - 1 else MAX_FILE_RECORDS):
                 await self._create_file(writer, number + 1)
                 writer = ParquetWriter(self._name)
+        totals = sums.build_totals(damaged_count)
         # A damaged entry may have had records of any hour near the range's own.
-        hours = [*totals_by_hour, *(entry_hours if damaged_count or open_costs else ())] or [0]
+        needs_hours = damaged_count or totals.open_costs
+        hours = [*totals.rows_by_hour, *(entry_hours if needs_hours else ())] or [0]
         log_range = LogRange(start_number, end_number, min(hours), max(hours) + 1)
-        rows_by_hour = {hour: each.list_rows() for hour, each in totals_by_hour.items()}
         await self._create_tenant_rows(log_range, tenant_rows)
-        totals = RangeTotals(rows_by_hour, damaged_count, sum_open_costs(open_costs))
         await self.create_totals(log_range, totals)
 
     async def _merge_ranges(self) -> None:
@@ -243,10 +264,12 @@ class Totals:
             open_costs = sum_open_costs([*open_costs, *range_totals.open_costs])
             damaged_count += range_totals.damaged_entry_count
             for hour, rows in range_totals.rows_by_hour.items():
-                for row in rows:
-                    if row.node_id is None:
-                        tenant_rows.add_totals(hour, row)
-                totals_by_hour[max(start_hour, hour - hour % _DAY_HOURS)].add_rows(rows)
+                for start in range(0, len(rows), _ROWS_PER_STEP):
+                    for row in (step_rows := rows[start : start + _ROWS_PER_STEP]):
+                        if row.node_id is None:
+                            tenant_rows.add_totals(hour, row)
+                    totals_by_hour[max(start_hour, hour - hour % _DAY_HOURS)].add_rows(step_rows)
+                    await asyncio.sleep(0)  # Lets streams proceed.
         numbers = ranges[0].start_number, ranges[-1].end_number
         merged = LogRange(*numbers, start_hour, max(each.end_hour for each in ranges), DAILY)
         rows_by_hour = {hour: each.list_rows() for hour, each in totals_by_hour.items()}
@@ -254,8 +277,33 @@ class Totals:
         await self.create_totals(merged, RangeTotals(rows_by_hour, damaged_count, open_costs))
 
     async def read_totals(self, log_range: LogRange) -> RangeTotals:
+        """Return the totals of a range. Damaged hourly ones are computed from the log again."""
         stored = await self._objects.get_object(path := self._get_totals_path(log_range))
-        return decode_object(path, stored.data if stored else None, RangeTotals)
+        try:
+            return decode_object(path, stored.data if stored else None, RangeTotals)
+        except DamagedObjectError:
+            is_hourly = log_range.directory == _HOURLY
+            if not (stored and is_hourly and (totals := await self._sum_entries(log_range))):
+                raise
+        await self._objects.replace_object(path, encode_object(totals), stored.version)
+        return totals
+
+    async def count_damaged_entries(self, log_range: LogRange) -> int:
+        """Return `RangeTotals.damaged_entry_count`, without decoding the rows."""
+        stored = await self._objects.get_object(path := self._get_totals_path(log_range))
+        try:
+            return decode_object(path, stored and stored.data, _RangeDamage).damaged_entry_count
+        except DamagedObjectError:
+            return (await self.read_totals(log_range)).damaged_entry_count
+
+    async def _sum_entries(self, log_range: LogRange) -> RangeTotals | None:
+        """Return None if an entry of the range is damaged or deleted."""
+        sums = _RangeSums()
+        async for _, entry in self._iterate_entries(log_range.start_number, log_range.end_number):
+            if not entry:
+                return None
+            sums.add_entry(entry)
+        return sums.build_totals(0)
 
     async def _create_tenant_rows(self, log_range: LogRange, rows: TenantRows) -> None:
         path = self.get_tenant_rows_path(log_range)
@@ -300,14 +348,15 @@ def _get_hour(record: UsageRecord) -> int:
 
 
 def _take_consecutive_ranges(
-    ranges: list[LogRange], merged: Mapping[int, LogRange], start_number: int
+    ranges: list[LogRange], merged: Mapping[int, LogRange], start_number: int, max_count: int
 ) -> list[LogRange]:
     """Remove and return up to one round of calls' leading `ranges`, if they start at the number.
 
     One of `merged`, which is by its first number, replaces the ranges that it includes.
     """
     group: list[LogRange] = []
-    while ranges and len(group) < MAX_CONCURRENT_CALLS and ranges[0].start_number == start_number:
+    max_count = min(max_count, MAX_CONCURRENT_CALLS)
+    while ranges and len(group) < max_count and ranges[0].start_number == start_number:
         group.append(merged.get(start_number, ranges[0]))
         start_number = group[-1].end_number
         del ranges[: bisect.bisect_left(ranges, (start_number,))]

@@ -24,6 +24,8 @@ from hearthline.billing.usage import (
 RESUME_HOLD_S = 30.0
 """How long a partial first record waits, so that a resumed stream needs no adjustment."""
 
+_MAX_DELIVERY_DELAY_S = 2.0
+
 
 class Bill(msgspec.Struct, frozen=True, omit_defaults=True):
     summary: OutcomeSummary
@@ -70,9 +72,15 @@ def advance_bill(
 
     `is_archived` is for an earlier step's `closed_bill`.
     """
-    summary, bill = bill.summary, replace(bill, delivery=bill.delivery.merge(delivery))
-    usage = compute_usage(summary, bill.delivery)
+    summary, delivery = bill.summary, bill.delivery.merge(delivery)
+    if delivery.summary:
+        summary, delivery = delivery.summary, replace(delivery, summary=None)
+    bill, usage = (
+        replace(bill, summary=summary, delivery=delivery),
+        compute_usage(summary, delivery),
+    )
     is_paid = usage is not None and usage.completion_tokens >= summary.max_tokens
+    is_paid &= summary.claimed_cost is None
     if is_paid or is_archived or time_s >= bill.closes_journal_s:
         build_record = _build_adjustment if bill.first_record else _build_first_record
         record = build_record(bill, usage)
@@ -84,6 +92,8 @@ def advance_bill(
         return BillStep(bill)
     if time_s >= bill.due_journal_s:
         record = _build_first_record(bill, usage)
+        if record.has_counts:  # A tenant may already have read the costs of the time before.
+            record = replace(record, finished_at=record.finished_at + RESUME_HOLD_S)
         return BillStep(replace(bill, first_record=record), record)
     if bill.hold_ends_journal_s is None and (usage or not summary.is_completion):
         bill = replace(bill, hold_ends_journal_s=time_s + RESUME_HOLD_S)
@@ -93,10 +103,12 @@ def advance_bill(
 def compute_spend_change(bill: Bill, step: BillStep, *, is_new: bool) -> SpendChange | None:
     """Return what `step`, the result of `advance_bill` for `bill`, changes for spend limits."""
     summary, total = bill.summary, bill.summary.total
-    if not summary.reserved_period or not (is_new or step.record or not step.bill):
+    if not summary.reserved_period:
         return None
     open_cost = _compute_open_cost(step.bill or step.closed_bill)
     open_cost -= 0 if is_new else _compute_open_cost(bill)
+    if not (is_new or step.record or open_cost):
+        return None
     end_hour = math.ceil((total.finished_at + bill.payable_s) / HOUR_S)
     return SpendChange(
         total.request_id,
@@ -143,7 +155,7 @@ def _build_first_record(bill: Bill, usage: UsageRecord | None) -> UsageRecord:
         return total.clear_counts(
             NEVER_FETCHED_STATUS if bill.summary.is_completion else total.status
         )
-    is_late = delivered_at > usage.finished_at + RESUME_HOLD_S
+    is_late = delivered_at > usage.finished_at + _MAX_DELIVERY_DELAY_S
     return replace(usage, finished_at=delivered_at) if is_late else usage
 
 

@@ -54,6 +54,10 @@ class UsageTotals:
     def __init__(self) -> None:
         self._rows: dict[tuple[str, str, str | None, str, bool, bool], TotalsRow] = {}
 
+    @property
+    def row_count(self) -> int:
+        return len(self._rows)
+
     def list_rows(self) -> list[TotalsRow]:
         return list(self._rows.values())
 

@@ -14,6 +14,7 @@ from hearthline.billing.prices import Rates
 COMPLETED_STATUS = "completed"
 NEVER_FETCHED_STATUS = "never_fetched"
 LOST_STATUS = "request_lost"
+REFUSED_STATUS = "request_not_acknowledged"
 UNKNOWN_ATTEMPT = 0
 
 _COUNT_FIELDS = ("prompt_tokens", "completion_tokens", "cached_tokens", "gpu_ms", "cost_nano_usd")
@@ -100,6 +101,8 @@ class OutcomeSummary(msgspec.Struct, frozen=True, omit_defaults=True):
     """None if no home is paid."""
     reserved_period: int = 0
     """`Reservation.period`, or 0 for a request without a spend limit."""
+    claimed_cost: int | None = None
+    """Set while the tokenizer's count is pending, which can raise the cost up to this."""
 
     @property
     def is_completion(self) -> bool:
@@ -110,7 +113,7 @@ class OutcomeSummary(msgspec.Struct, frozen=True, omit_defaults=True):
         total, rates = self.total, self.rates
         token_count = min(total.completion_tokens, self.max_tokens)
         counts = total.prompt_tokens, total.cached_tokens, token_count
-        return rates.compute_cost(*counts) if rates else 0
+        return max(self.claimed_cost or 0, rates.compute_cost(*counts) if rates else 0)
 
 
 class Delivery(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -122,10 +125,12 @@ class Delivery(msgspec.Struct, frozen=True, omit_defaults=True):
     """The whole outcome was written."""
     delivered_at: float = 0.0
     """The wall time of the last growth. No count depends on it."""
+    summary: OutcomeSummary | None = None
+    """The tokenizer's late count, which replaces a summary that has a `claimed_cost`."""
 
     @property
     def is_empty(self) -> bool:
-        return not (self.token_counts or self.is_complete)
+        return not (self.token_counts or self.is_complete or self.summary)
 
     def merge(self, other: "Delivery") -> "Delivery":
         """Return the least delivery that includes both, whatever their order and repetition."""
@@ -134,7 +139,10 @@ class Delivery(msgspec.Struct, frozen=True, omit_defaults=True):
         token_counts = dict(self.token_counts)
         for attempt, token_count in other.token_counts.items():
             token_counts[attempt] = max(token_count, token_counts.get(attempt, 0))
-        merged = Delivery(token_counts, self.is_complete or other.is_complete, self.delivered_at)
+        is_complete = self.is_complete or other.is_complete
+        merged = Delivery(
+            token_counts, is_complete, self.delivered_at, self.summary or other.summary
+        )
         if merged == self:
             return self
         return replace(merged, delivered_at=max(self.delivered_at, other.delivered_at))

@@ -36,6 +36,8 @@ class _Checkpoint(msgspec.Struct):
     """The length of the append that is in progress."""
     tail_checksum: int | None = None
     """The checksum of the last bytes before `size_bytes`. Any change of the layout moves them."""
+    is_finished: bool = False
+    """Whether the last run that appended records has succeeded, so the file may be replaced."""
 
 
 class UsageFile:
@@ -51,6 +53,8 @@ class UsageFile:
                 raise ConfigError(f"{path} is not empty, and has no {checkpoint_path.name}")
             self._save_checkpoint(_Checkpoint(0, {}))
         self._checkpoint = msgspec.json.decode(checkpoint_path.read_bytes(), type=_Checkpoint)
+        if not size_bytes and self._checkpoint.is_finished:  # The file was moved away or emptied.
+            self._save_checkpoint(replace(self._checkpoint, size_bytes=0, tail_checksum=None))
         expected_bytes = self._checkpoint.size_bytes
         excess_bytes = size_bytes - expected_bytes
         start = os.pread(file.fileno(), _TAIL_BYTES, expected_bytes)
@@ -87,7 +91,9 @@ class UsageFile:
             rows = [{"metro": page.metro, **asdict(each)} for each in page.records]
             content = msgspec.json.Encoder().encode_lines(rows)
             if content:
-                self._save_checkpoint(replace(checkpoint, pending_bytes=len(content)))
+                self._save_checkpoint(
+                    checkpoint := replace(checkpoint, pending_bytes=len(content), is_finished=False)
+                )
             self._file.write(content)
             self._file.flush()
             os.fsync(self._file.fileno())
@@ -103,6 +109,9 @@ class UsageFile:
                 )
             )
         return len(rows)
+
+    def finish_export(self) -> None:
+        self._save_checkpoint(replace(self._checkpoint, is_finished=True))
 
     def add_warning(self, warning: str) -> None:
         """Keep `warning` until `take_warnings`, also if this run is interrupted."""

@@ -2,6 +2,7 @@
 
 import codecs
 import operator
+import re
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
@@ -11,6 +12,7 @@ import msgspec
 from hearthline.billing.totals import COUNT_NAMES, UsageTotals
 from hearthline.billing.usage import UsageRecord
 from hearthline.config import ConfigError
+from hearthline.registry.account_changes import format_project_id
 
 GROUP_FIELDS = {
     "tenant": "tenant",
@@ -21,6 +23,8 @@ GROUP_FIELDS = {
     "metro": "metro",
 }
 
+_NUMBER_PATTERN = re.compile(r"\d[\d.:/-]*(e[+-]?\d+)?", re.IGNORECASE)
+"""A number, a date or a time."""
 _get_counts = operator.attrgetter(*COUNT_NAMES)
 
 
@@ -66,6 +70,7 @@ def group_totals(
             for row in metro_totals.list_rows():
                 if (row.node_id is not None) == (group == "home"):
                     name = metro if group == "metro" else getattr(row, GROUP_FIELDS[group])
+                    name = format_project_id(row.tenant, name) if group == "project" else name
                     sums[name] = list(map(operator.add, sums[name], _get_counts(row)))
         totals |= {(group, name): sums[name] for name in sorted(sums)}
     return totals
@@ -73,4 +78,5 @@ def group_totals(
 
 def escape_cell(name: str) -> str:
     """Prefix an apostrophe if a spreadsheet could read `name` as a formula or a number."""
-    return name if not name or name[0].isalpha() else f"'{name}"
+    is_text = not name or (name[0].isalnum() and not _NUMBER_PATTERN.fullmatch(name))
+    return name if is_text else f"'{name}"

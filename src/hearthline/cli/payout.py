@@ -3,6 +3,7 @@
 import csv
 import re
 import sys
+import time
 from collections.abc import Callable, Mapping
 from typing import TypeVar
 
@@ -15,11 +16,13 @@ from hearthline.cli._home_views import find_home
 from hearthline.cli._usage_totals import escape_cell
 from hearthline.config import load_config
 from hearthline.ledger.pay import DEFAULT_MODEL, MONTH_PATTERN, Schedule, TermsChange
+from hearthline.ledger.records import format_month
 from hearthline.protocol.home_calls import Statement
 from hearthline.protocol.messages import MAX_GPU_COUNT
 from hearthline.router.admin.schema import PayoutReport
 from hearthline.router.catalogue import ModelList
 
+_UNPROBED_NOTE = "Idle time in which availability had no rate was not probed, and stays unpaid."
 _F = TypeVar("_F", bound=Callable[..., None])
 
 
@@ -98,6 +101,8 @@ def set_rates(
     if model is not None:
         _check_model(metros, model)
     _apply_change(metros, change)
+    if change.available_hour and not (month and month > format_month(time.time())):
+        click.echo(_UNPROBED_NOTE, err=True)
 
 
 @command.command("set-gpus")
@@ -138,7 +143,7 @@ def _print_rates(schedules: Mapping[str, Schedule]) -> None:
         ("METRO", "FROM", "MODEL", "AVAILABLE HOUR", "PROMPT MILLION", "COMPLETION MILLION")
     ]
     for metro, schedule in schedules.items():
-        for month, terms in sorted(schedule.terms.items()):
+        for month, terms in sorted(e for e in schedule.terms.items() if e[1].has_rates):
             for model in sorted({DEFAULT_MODEL, *terms.token_rates}):
                 token_rates = (terms.get_token_rate(model, k) for k in ("prompt", "completion"))
                 rates = (f"{rate:f}" for rate in (terms.available_hour, *token_rates))

@@ -48,6 +48,8 @@ def export_usage(metros: list[MetroClient], output_path: Path, keep: bool) -> No
             lambda metro: _export_metro(metro, usage_file, should_acknowledge=not keep), metros
         )
         causes = usage_file.take_warnings()
+        if not (causes or any(isinstance(result, AdminError) for _, result in results)):
+            usage_file.finish_export()
     for metro, result in results:
         if isinstance(result, AdminError):
             causes.append(f"{metro.name}: {result.message}")
@@ -127,6 +129,7 @@ def report_usage(
     as_csv: bool,
 ) -> None:
     """Total the records of exported files, by their `finished_at`."""
+    _check_period(start, end)
     totals = sum_files(paths, start or 0.0, math.inf if end is None else end)
     _print_totals(totals, groups, as_csv=as_csv)
 
@@ -146,6 +149,7 @@ def report_totals(
     It needs a router in each metro. If a metro does not answer, it prints nothing and exits 1. If
     a log entry is damaged, it prints the totals without that entry and exits 1.
     """
+    _check_period(start, end)
     query = {}
     for name, option, timestamp in (("start_hour", "--from", start), ("end_hour", "--to", end)):
         if timestamp is not None:
@@ -162,6 +166,11 @@ def report_totals(
     _print_totals(totals, groups, as_csv=as_csv)
     if causes:
         raise AdminError("\n".join(causes))
+
+
+def _check_period(start: float | None, end: float | None) -> None:
+    if start is not None and end is not None and start >= end:
+        raise click.UsageError("--to must be after --from.")
 
 
 def _fetch_totals(metro: MetroClient, query: dict[str, int]) -> tuple[UsageTotals, int]:

@@ -60,7 +60,8 @@ defaults
   option redispatch 1
 
 frontend api
-  bind {address} ssl crt certificate.pem
+  # Without `tcp-ut`, HAProxy accepts a whole answer for a silent client, which is then billed.
+  bind {address} ssl crt certificate.pem tcp-ut 30s
   # An unready router still answers for stored requests, and names the cause of a refusal.
   use_backend running if {{ nbsrv(ready) eq 0 }}
   default_backend ready

@@ -17,6 +17,9 @@ from hearthline.store.values import Stored
 
 VIEW_KEYS = keys.ARCHIVE_POSITION, keys.CLOCK, keys.GENERATION, keys.MIGRATION
 
+MAX_USAGE_DELAY_S = 15.0
+"""It exceeds the interval at which an idle archiver advances its position, and a failover."""
+
 _LIST_TIMEOUT_S = 2.0
 
 
@@ -67,6 +70,12 @@ class JournalView(NamedTuple):
         if position.indexed_number < position.next_number:
             due_s = min(due_s, position.index_due_s)
         return max(0.0, self.time_s - due_s)
+
+    @property
+    def unarchived_s(self) -> float:
+        """The time whose usage the log may lack, or 0 if that is at most the usual delay."""
+        lag_s = self.time_s - (self.position.archived_journal_s if self.position else 0.0)
+        return lag_s if lag_s > MAX_USAGE_DELAY_S else 0.0
 
     def convert_to_archive_time(self, journal_time_s: float) -> float:
         return journal_time_s + self.require_position().time_offset_s

@@ -10,6 +10,8 @@ import math
 from collections.abc import AsyncIterator, Awaitable, Iterable, Mapping, Sequence
 from typing import NamedTuple, Protocol, TypeAlias
 
+from msgspec.structs import replace
+
 from hearthline.archive.closed_bills import ClosedBills
 from hearthline.archive.concurrency import map_concurrently
 from hearthline.archive.log import KeyEvidence
@@ -23,7 +25,7 @@ from hearthline.billing.bills import (
     compute_spend_change,
 )
 from hearthline.billing.spend import SpendChange
-from hearthline.billing.usage import Delivery, OutcomeSummary, UsageRecord
+from hearthline.billing.usage import REFUSED_STATUS, Delivery, OutcomeSummary, UsageRecord
 from hearthline.protocol.request_ids import parse_creation_time
 from hearthline.store import keys
 from hearthline.store.corruption import decode_entry
@@ -230,7 +232,7 @@ def plan_bill_update(
         elif closed_bill:
             step = advance_bill(closed_bill, delivery, page.time_s, is_archived=True)
             if step.record:
-                _add_step(plan, request_id, closed_bill, step, is_new=False)
+                _add_step(plan, request_id, closed_bill, delivery, step, is_new=False)
     return plan
 
 
@@ -249,11 +251,14 @@ def list_update_writes(update: BillUpdate, name: str) -> tuple[list[Put], list[b
     return puts, [key for key, value in values.items() if value is None]
 
 
-def _add_step(plan: BillPlan, request_id: str, bill: Bill, step: BillStep, *, is_new: bool) -> None:
-    record = step.record
-    if record and (record.has_counts or not record.batch_id):  # A line can take several requests.
+def _add_step(
+    plan: BillPlan, request_id: str, bill: Bill, delivery: Delivery, step: BillStep, *, is_new: bool
+) -> None:
+    record, summary = step.record, delivery.summary or bill.summary
+    # A batch's line can take several requests, and no client has the ID of a refused one.
+    if record and (record.has_counts or not (record.batch_id or record.status == REFUSED_STATUS)):
         plan.usage.append(record)
-        if payment := compute_payment(bill, record):
+        if payment := compute_payment(replace(bill, summary=summary), record):
             plan.payments.append(payment)
     if change := compute_spend_change(bill, step, is_new=is_new):
         plan.spend_changes.append(change)
@@ -265,7 +270,7 @@ def _plan_bill(
     plan: BillPlan, request_id: str, stored: StoredBill, delivery: Delivery, time_s: float
 ) -> None:
     step = advance_bill(stored.bill, delivery, time_s)
-    _add_step(plan, request_id, stored.bill, step, is_new=bool(stored.new_outcome))
+    _add_step(plan, request_id, stored.bill, delivery, step, is_new=bool(stored.new_outcome))
     bill, is_batch_line = step.bill, bool(stored.bill.summary.total.batch_id)
     if new_outcome := stored.new_outcome:
         plan.new_outcomes[request_id] = new_outcome

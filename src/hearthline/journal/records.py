@@ -87,6 +87,8 @@ class Work(Stored, frozen=True):
     """Becomes `Outcome.conversation_state` if the request completes."""
     context_tokens: int = 0
     """The model's largest context at admission. A smaller one's overflow does not fail it."""
+    tokenizer_path: str = ""
+    """The model's at admission, since the operator may remove the model before the outcome."""
 
 
 class AbandonedAttempt(Stored, frozen=True):

@@ -47,6 +47,8 @@ class Terms(msgspec.Struct):
     """The pay for tokens, by model."""
     gpu_counts: dict[str, int] = {}
     """The most GPUs whose availability is paid, by home. The default is 1."""
+    has_rates: bool = True
+    """False if only `gpu_counts` were set."""
 
     def get_token_rate(self, model: str, kind: str) -> Decimal:
         for name in (model, DEFAULT_MODEL):
@@ -84,12 +86,13 @@ class Schedule(msgspec.Struct):
 
     def apply_change(self, change: TermsChange, month: str) -> None:
         """Change the terms of `month` and of all later months."""
-        self.terms[month] = copy.deepcopy(self.find_terms(month)) or Terms()
+        self.terms[month] = copy.deepcopy(self.find_terms(month)) or Terms(has_rates=False)
         for terms in (terms for start, terms in self.terms.items() if start >= month):
             terms.gpu_counts |= change.gpu_counts
             if change.available_hour is not None:
                 terms.available_hour = change.available_hour
             rates = {"prompt": change.prompt_million, "completion": change.completion_million}
+            terms.has_rates |= any(e is not None for e in (change.available_hour, *rates.values()))
             for kind, rate in rates.items():
                 if rate is not None:
                     setattr(terms.token_rates.setdefault(change.model, TokenRates()), kind, rate)
@@ -117,7 +120,7 @@ def _build_statement(
     paid_gpu_count = min(len(gpus), terms.gpu_counts.get(node_id, 1) if terms else 1)
     paid_ticks = sum(sorted((g.get("paid_ticks", 0) for g in gpus), reverse=True)[:paid_gpu_count])
     amounts = ["", "", ""]
-    if terms:
+    if terms and terms.has_rates:
         token_pay = _compute_token_pay(sums, terms).quantize(_MICRO_USD)
         time_pay = (terms.available_hour * paid_ticks / TICKS_PER_HOUR).quantize(_MICRO_USD)
         amounts = [f"{amount:f}" for amount in (token_pay, time_pay, token_pay + time_pay)]

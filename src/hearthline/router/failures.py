@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
+from hearthline.billing.usage import REFUSED_STATUS
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.events import MAX_OUTPUT_BYTES
 
@@ -117,7 +118,7 @@ CONVERSATION_DELETED = Failure(
     409, "request_cancelled", "The request was cancelled by the delete of its conversation."
 )
 NEVER_ACKNOWLEDGED = Failure(
-    503, "request_not_acknowledged", "The request was refused, although the journal committed it."
+    503, REFUSED_STATUS, "The request was refused, although the journal committed it."
 )
 NO_CAPACITY = Failure(503, "no_capacity", "The request had to wait, and no GPU took it in time.")
 ENGINE_CRASHED = Failure(

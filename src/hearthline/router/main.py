@@ -107,6 +107,7 @@ async def serve_router(
             views.run(),
             *serve_batches(api_server, router),
             *serve_conversations(router),
+            router.execution.dependencies.recounter.load_tokenizers(),
             views.ledger.run(),
             views.ledger.availability.run(),
             driver.run(),

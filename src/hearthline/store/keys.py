@@ -85,6 +85,9 @@ OWED_OUTCOME = PREFIX + b"owed-outcome/"
 BILL = PREFIX + b"bill/"
 """The `StoredBill` of a finished request until it is closed, by request ID."""
 
+RATE_WINDOW = PREFIX + b"rate-window/"
+"""The recent use of a limit per minute that this metro coordinates, by TENANT/UNIT/SCOPE."""
+
 SPEND_LEDGER = PREFIX + b"spend-ledger/"
 """The `SpendState` of a spend limit that this metro coordinates, by TENANT/SCOPE."""
 

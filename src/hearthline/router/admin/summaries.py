@@ -53,6 +53,8 @@ class RouterReport(msgspec.Struct):
     batch_line_count: int = 0
     client_stream_count: int = 0
     has_standby: bool = False
+    uncounted_models: list[str] = []
+    """The models with a price whose tokenizer the router cannot read."""
 
 
 def sum_homes(homes: Sequence[Home]) -> HomeTotals:
@@ -130,6 +132,9 @@ def _list_problems(view: MetroView, reports: Sequence[RouterReport]) -> Iterator
         yield "the journal is unavailable"
     for problem in sorted({report.registry_problem for report in reports} - {""}):
         yield f"the registry: {problem}"
+    for report in reports:
+        for model in report.uncounted_models:
+            yield f"router {report.view.router_id} cannot read the tokenizer of {model}, and underbills"
     if view.voter_count < view.replica_count:
         yield f"only {view.voter_count} of {view.replica_count} journal replicas vote"
     for router in view.routers:

@@ -89,8 +89,12 @@ def list_usage_routes(
         query = msgspec.convert(dict(request.query), _TotalsQuery, strict=False)
         await wait_for_archive()
         timeout_at = runtime.get_time() + _MAX_PAGE_DURATION_S
-        archive, _ = await open_archive(store, objects)
+        archive, view = await open_archive(store, objects)
         totals, hours = Totals(archive), range(query.start_hour, query.end_hour)
+        if (lag_s := view.unarchived_s) and hours.stop * HOUR_S > runtime.get_wall_time() - lag_s:
+            raise web.HTTPServiceUnavailable(
+                text=f"the usage of the last {lag_s:.0f} s is not archived yet"
+            )
         if query.cursor is None and hours.start < (hour := await totals.read_start_time(HOUR_S)):
             start = datetime.fromtimestamp(hour * HOUR_S, UTC).isoformat(timespec="minutes")
             raise web.HTTPBadRequest(

@@ -21,7 +21,7 @@ from hearthline.billing.buckets import (
     add_results,
 )
 from hearthline.billing.spend import MetroCosts, sum_costs
-from hearthline.journal.archive_position import open_archive, read_journal_view
+from hearthline.journal.archive_position import MAX_USAGE_DELAY_S, open_archive, read_journal_view
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.sessions import Membership
 from hearthline.objects.interface import ObjectStore
@@ -33,7 +33,7 @@ from hearthline.router.metros.first_routers import FirstRouterMethod, FirstRoute
 from hearthline.router.rpc.methods import PeerUnavailableError
 from hearthline.router.tenant_slots import TenantSlots
 from hearthline.runtime import Runtime
-from hearthline.storage_errors import StorageError
+from hearthline.storage_errors import DamagedDataError, StorageError
 from hearthline.store.interface import Store
 
 QUERY_TIMEOUT_S = 30.0
@@ -130,6 +130,8 @@ class Metering:
         self._spend_read_at = self._scanned_at = -math.inf
         """The second is the start of the last scan that the log has caught up with."""
         self._scan: _Scan | None = None
+        self._archived_at = -math.inf
+        """A wall time before which the log is known to have all usage."""
         self._has_failed = False
         self._query_slots = TenantSlots(1, _MAX_RUNNING_QUERIES)
         first_routers.register_handler(_READ_USAGE, self._answer_usage)
@@ -158,7 +160,7 @@ class Metering:
 
         try:
             async with asyncio.TaskGroup() as group:
-                for metro in self._first_routers.list_metros():
+                for metro in self._first_routers.list_all_metros():
                     group.create_task(add_metro(metro))
         except ExceptionGroup as errors:
             raise errors.exceptions[0] from None
@@ -183,12 +185,24 @@ class Metering:
         meter = await self._wait_for_meter()
         try:
             async with self._query_slots.hold_slot(call.tenant):
+                await self._check_archiver(call.query.end_minute * MINUTE_S)
                 first_minute = await Totals(meter.archive).read_start_time(MINUTE_S)
                 return _UsageAnswer(await meter.read_usage(call.tenant, call.query), first_minute)
+        except DamagedDataError:
+            raise RequestError(failures.ARCHIVE_DAMAGED) from None
         except StorageError:
             raise RequestError(failures.ARCHIVE_UNAVAILABLE) from None
         except TooManyResultsError:
             raise RequestError(_TOO_MANY_RESULTS) from None
+
+    async def _check_archiver(self, end_at: float) -> None:
+        """Raise `RequestError` if the log may lack usage from before the wall time `end_at`."""
+        now = self._runtime.get_wall_time()
+        if end_at > self._archived_at:
+            lag_s = (await read_journal_view(self._store)).unarchived_s
+            self._archived_at = now - max(lag_s, MAX_USAGE_DELAY_S)
+            if lag_s and end_at > self._archived_at:
+                raise RequestError(failures.ARCHIVE_UNAVAILABLE)
 
     async def _answer_costs(self, request: tuple[int, list[str]], _: str) -> list[int]:
         (month, names), meter = request, await self._wait_for_meter()

@@ -8,6 +8,7 @@ import logging
 from collections.abc import Awaitable, Callable
 from http import HTTPStatus
 
+from hearthline.billing.usage import Delivery, OutcomeSummary
 from hearthline.journal.outcomes import MAX_OPEN_BILL_S
 from hearthline.journal.records import Receipt, RequestInfo
 from hearthline.protocol.errors import RequestError
@@ -38,10 +39,12 @@ class ReceiptSender:
         self._writer = DeliveryWriter(dependencies.journal, dependencies.membership, self._runtime)
         self._queries: dict[asyncio.Task[None], str] = {}
         """The request ID of each receipt that is being sent to another metro."""
+        self._recounter = dependencies.recounter
+        dependencies.late_count_listeners.append(self._send_late_count)
 
     @property
     def has_pending_receipts(self) -> bool:
-        return bool(self._queries or self._writer.task)
+        return bool(self._queries or self._writer.task or self._recounter.pending_bytes)
 
     def list_pending_ids(self) -> list[str]:
         return [*self._queries.values(), *self._writer.list_pending_ids()]
@@ -70,6 +73,12 @@ class ReceiptSender:
     async def wait_for_receipts(self, timeout_s: float) -> None:
         if tasks := [task for task in (*self._queries, self._writer.task) if task]:
             await asyncio.wait(tasks, timeout=timeout_s)
+
+    def _send_late_count(self, count: asyncio.Task[OutcomeSummary]) -> None:
+        if not (count.cancelled() or count.exception()):
+            summary, now = count.result(), self._runtime.get_wall_time()
+            delivery = Delivery(delivered_at=now, summary=summary)
+            self._writer.add_delivery(summary.total.request_id, delivery)
 
     async def _repeat_query(self, query: Query) -> None:
         runtime, delay_s = self._runtime, _MIN_RETRY_DELAY_S

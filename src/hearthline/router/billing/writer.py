@@ -46,15 +46,21 @@ class DeliveryWriter:
 
     def add_receipt(self, request_id: str, receipt: Receipt) -> asyncio.Event:
         """Return the event that is set by the commit of `receipt`."""
+        delivery = receipt.convert_to_delivery(self._runtime.get_wall_time())
+        return self.add_delivery(request_id, delivery, has_unstored_text=receipt.has_unstored_text)
+
+    def add_delivery(
+        self, request_id: str, delivery: Delivery, *, has_unstored_text: bool = False
+    ) -> asyncio.Event:
         batches = self._batches
         if len(batches) <= self._is_sending or len(batches[-1].deliveries) >= PAGE_SIZE:
             if len(batches) * PAGE_SIZE >= MAX_PENDING_RECEIPTS:
                 _logger.warning("a delivery is not billed", extra={"request_id": request_id})
                 return asyncio.Event()
             batches.append(_Batch())
-        batch, delivery = batches[-1], receipt.convert_to_delivery(self._runtime.get_wall_time())
+        batch = batches[-1]
         batch.deliveries[request_id] = batch.deliveries.get(request_id, Delivery()).merge(delivery)
-        if receipt.has_unstored_text:
+        if has_unstored_text:
             batch.unstored_ids[request_id] = None
         self.task = self.task or self._runtime.spawn_task(self._write_batches())
         return batch.is_committed

@@ -17,7 +17,7 @@ import msgspec
 from hearthline.archive.encoding import encode_object
 from hearthline.billing.totals import HOUR_S
 from hearthline.jobs import process_items
-from hearthline.journal.archive_position import open_archive
+from hearthline.journal.archive_position import open_archive, read_journal_view
 from hearthline.ledger.pay import Schedule, TermsChange
 from hearthline.ledger.records import format_month
 from hearthline.ledger.store import DELTA_NAME_PATTERN, LedgerStore, format_delta_name, parse_hour
@@ -121,6 +121,9 @@ class LedgerService:
             f"some work of the homes of {e} has not reached its ledger"
             for e in await self._forward_deltas()
         ]
+        lag_s = (await read_journal_view(self._router.store)).unarchived_s
+        if lag_s and format_month(self._router.runtime.get_wall_time() - lag_s) <= month:
+            problems.append(f"the tokens of the last {lag_s:.0f} s are not archived yet")
         paths = [p for p in self._unmerged_paths if format_month(parse_hour(p) * HOUR_S) == month]
         if paths:
             problems.append(f"{len(paths)} deltas or their hours are damaged, such as {paths[0]}")

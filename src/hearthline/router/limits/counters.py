@@ -64,6 +64,15 @@ class Window:
         self._slots = collections.deque([each, total / len(times)] for each in times)
         self._total = total if times else 0.0
 
+    def list_slots(self, now: float) -> list[tuple[float, float]]:
+        """Return the time until each amount expires, with that amount."""
+        return [(expires_at - now, amount) for expires_at, amount in self._slots]
+
+    def set_slots(self, slots: list[tuple[float, float]], now: float) -> None:
+        """Start from a result of `list_slots` for `now`."""
+        self._slots = collections.deque([now + min(s, 1 + WINDOW_S), n] for s, n in slots)
+        self._total = sum(amount for _, amount in slots)
+
     def get_used(self, limit: float, now: float) -> float:
         slots = self._slots
         while slots and slots[0][0] <= now:

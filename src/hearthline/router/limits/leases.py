@@ -275,6 +275,14 @@ class Ledger:
         self._reported_use = 0.0
         """The sum of this ledger's own reports."""
 
+    @property
+    def window(self) -> Window | None:
+        return self._counter if isinstance(self._counter, Window) else None
+
+    @property
+    def reported_use(self) -> float:
+        return self._reported_use
+
     def remove_silent_holders(self, now: float) -> None:
         timeout_at = now - HOLDER_TIMEOUT_S
         self._holders = {k: e for k, e in self._holders.items() if e.reported_at > timeout_at}

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import math
 from collections.abc import Iterable, Sequence
 
@@ -12,7 +13,7 @@ from hearthline.protocol.errors import RequestError
 from hearthline.registry.account_changes import RecordReachedLimits
 from hearthline.registry.state import RegistryError
 from hearthline.router.billing.metering import MAX_SCAN_AGE_S, Metering, SpendAnswer, SpendQuery
-from hearthline.router.limits.leases import MAX_BATCH_COUNT, Lease, Report, Settlement
+from hearthline.router.limits.leases import Lease, Report, Settlement
 from hearthline.router.limits.quotas import Quota, Quotas, select_coordinator
 from hearthline.router.limits.spend_ledger import SpendLedger, SpendState
 from hearthline.router.metros.first_routers import FirstRouters
@@ -34,6 +35,9 @@ A request that commits later is counted by the next settlement.
 """
 
 _IDLE_TIMEOUT_S = 90.0
+_CHECK_TIMEOUT_S = 12.0
+"""For a ledger without a holder. It allows for the costs of the requests that have just ended."""
+_MAX_POLLED_COUNT = 1000
 _SWEEP_INTERVAL_S = 2.0
 _POLL_CHECK_INTERVAL_S = 0.1
 _POLL_TIMEOUT_S = 2.0
@@ -72,6 +76,7 @@ class SpendCoordinator:
         self._metering = metering
         self._ledgers: dict[Quota, SpendLedger] = {}
         self._unpolled_quotas: dict[Quota, None] = {}
+        self._changed_quotas: dict[Quota, None] = {}
         self._unreached_since: dict[str, float] = {}
         """The time of each metro's first poll without a reply."""
         self._hinted_at = -math.inf
@@ -133,7 +138,11 @@ class SpendCoordinator:
         """
         with contextlib.suppress(StoreUnavailableError, TimeoutError):
             async with asyncio.timeout(_JOURNAL_TIMEOUT_S), self._write_lock:
-                quotas = [q for q, e in ledgers.items() if e.needs_write]
+                quotas = [
+                    q
+                    for q, e in ledgers.items()
+                    if e.needs_write and (e.revision or e.state.holders)
+                ]
                 for start in range(0, len(quotas), PAGE_SIZE):
                     await self._write_page(
                         {q: ledgers[q] for q in quotas[start : start + PAGE_SIZE]}
@@ -172,17 +181,18 @@ class SpendCoordinator:
             if self._quotas.get_limit(quota) and select_coordinator(name, metros) == metros[0]
         ]
         if quotas:
-            self._unpolled_quotas |= {each: None for each in quotas if each in self._ledgers}
-            self._runtime.spawn_task(self._open_ledgers(quotas))
+            self._changed_quotas |= dict.fromkeys(quotas)
+            self._task = self._task or self._runtime.spawn_task(self._maintain_ledgers())
 
     async def _maintain_ledgers(self) -> None:
         swept_at = self._runtime.get_time()
         try:
-            while self._ledgers:
+            while self._ledgers or self._changed_quotas:
+                await self._open_changed_ledgers()
                 if (now := self._runtime.get_time()) >= swept_at + _SWEEP_INTERVAL_S:
                     swept_at = now
-                    self._sweep_ledgers(now)
-                if quotas := [*self._unpolled_quotas][:MAX_BATCH_COUNT]:
+                    await self._sweep_ledgers(now)
+                if quotas := list(itertools.islice(self._unpolled_quotas, _MAX_POLLED_COUNT)):
                     for quota in quotas:
                         del self._unpolled_quotas[quota]
                     await self._poll_costs(quotas)
@@ -191,11 +201,25 @@ class SpendCoordinator:
             self._task = None
             self._unreached_since.clear()
 
-    def _sweep_ledgers(self, now: float) -> None:
+    async def _open_changed_ledgers(self) -> None:
+        """Open as many as the next poll has room for, since one change can name every tenant."""
+        free_count = max(0, _MAX_POLLED_COUNT - len(self._unpolled_quotas))
+        quotas = list(itertools.islice(self._changed_quotas, free_count))
+        for quota in quotas:
+            del self._changed_quotas[quota]
+        await self._open_ledgers(quotas)
+        self._unpolled_quotas |= dict.fromkeys(quotas)
+
+    async def _sweep_ledgers(self, now: float) -> None:
         wall_time = self._runtime.get_wall_time()
-        for quota, ledger in list(self._ledgers.items()):
+        for index, quota in enumerate(list(self._ledgers), 1):
+            if not index % PAGE_SIZE:
+                await asyncio.sleep(0)  # Lets streams proceed.
+            if not (ledger := self._ledgers.get(quota)):
+                continue
             limit, settlement = self._quotas.get_limit(quota), ledger.state.settlement
-            if limit is None or now > ledger.reported_at + _IDLE_TIMEOUT_S:
+            timeout_s = _IDLE_TIMEOUT_S if ledger.state.holders else _CHECK_TIMEOUT_S
+            if limit is None or now > ledger.reported_at + timeout_s:
                 del self._ledgers[quota]
                 continue
             ledger.merge_expired_holders(wall_time)

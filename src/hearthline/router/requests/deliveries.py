@@ -16,14 +16,19 @@ def build_receipt(outcome: Outcome, cursor: Cursor | None = None) -> Receipt | N
 
 
 def is_stream_broken(ending: Outcome | Failure) -> bool:
-    """Return whether the system ended the stream without an outcome. A delete is the tenant's."""
-    return isinstance(ending, Failure) and ending.code != failures.DELETED.code
+    """Return whether the system ended the stream. A delete is the tenant's.
+
+    A stream that reads `CLIENT_GONE` still has its client, so its router was paused or cut off.
+    """
+    if isinstance(ending, Failure):
+        return ending.code != failures.DELETED.code
+    return ending.failure is not None and ending.failure.message == failures.CLIENT_GONE.message
 
 
 def build_stream_receipt(ending: Outcome | Failure, cursor: Cursor) -> Receipt | None:
     """Return the receipt of a stream that has written `cursor.token_count` tokens and `ending`."""
+    if is_stream_broken(ending):
+        return None
     if isinstance(ending, Outcome):
         return build_receipt(ending, cursor)
-    if is_stream_broken(ending) or not cursor.token_count:
-        return None
-    return Receipt(cursor.attempt, cursor.token_count)
+    return Receipt(cursor.attempt, cursor.token_count) if cursor.token_count else None

@@ -1,5 +1,6 @@
 """The components that carry out a request's effects. Each owns its state."""
 
+import asyncio
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
@@ -45,3 +46,7 @@ class Dependencies:
         default_factory=list
     )
     """Called after the outcome's commit of an accepted request that a limit counts."""
+    late_count_listeners: list[Callable[[asyncio.Task[OutcomeSummary]], None]] = field(
+        default_factory=list
+    )
+    """Called with the finished count of a bill that was committed with a `claimed_cost`."""

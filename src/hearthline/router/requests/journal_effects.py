@@ -8,7 +8,7 @@ from typing import Any, Protocol, TypeVar
 
 from msgspec.structs import replace
 
-from hearthline.billing.usage import OutcomeSummary, PayableWork, UsageRecord
+from hearthline.billing.usage import OutcomeSummary, UsageRecord
 from hearthline.journal.records import KeyStatus, Outcome
 from hearthline.journal.requests import ClaimWrite, VersionedRecord
 from hearthline.router import failures
@@ -20,11 +20,10 @@ from hearthline.router.requests.outcomes import (
     Progress,
     build_final_result,
     measure_first_token,
-    set_prompt_tokens,
     was_refused,
 )
 from hearthline.router.requests.readers import Readers
-from hearthline.router.requests.recount import Recount, estimate_tokens, limit_bill
+from hearthline.router.requests.recount import ClaimedBill
 from hearthline.router.requests.writer import Write
 from hearthline.store.interface import BATCH_DELAY_S, MAX_BATCH_DELAY_FACTOR
 
@@ -64,6 +63,7 @@ class JournalEffects:
     __slots__ = (
         "_attempts",
         "_commit_due_at",
+        "_count",
         "_creation",
         "_readers",
         "_recount",
@@ -98,7 +98,9 @@ class JournalEffects:
         self._work_bytes = 0
         self._was_claimed = bool(context.state.revision)
         self._write: Write[Any] | None = None
-        self._recount: asyncio.Task[Recount] | None = None
+        self._recount: asyncio.Task[OutcomeSummary] | None = None
+        self._count: asyncio.Task[OutcomeSummary] | None = None
+        """The tokenizer's count, which can outlast the wait for it in `_recount`."""
         self._timers: tuple[asyncio.TimerHandle, ...] = ()
         self._commit_due_at = math.inf
 
@@ -181,53 +183,34 @@ class JournalEffects:
             outcome = replace(outcome, key_status=KeyStatus.REFUSED)
         elif state.policy.is_keyed and state.needs_confirmation:
             outcome = replace(outcome, key_status=KeyStatus.UNKNOWN)
-        summary, attempt, prompt = result.summary, attempts.current, context.work.prompt
+        summary, attempt, recounter = result.summary, attempts.current, dependencies.recounter
+        if reservation := state.record.reservation:
+            summary = replace(summary, reserved_period=reservation.period)
         if not (attempt and summary.total.has_counts) or (
             attempt.may_have_been_streamed and outcome.failure
         ):
             self._write_outcome(outcome, summary)  # The router lacks the text that was streamed.
             return
         output = attempt.events if outcome.failure else outcome.events
-        is_priced = summary.rates is not None
-        if path := dependencies.recounter.get_tokenizer_path(outcome.info.model):
-            recount = dependencies.recounter.count_tokens(
-                path, prompt, output, is_priced, is_stopped=bool(outcome.failure)
-            )
-            self._recount, context.has_write = dependencies.runtime.spawn_task(recount), True
-            finish = functools.partial(self._finish_recount, outcome, summary)
-            self._recount.add_done_callback(finish)
-        else:
-            self._write_outcome(outcome, summary, estimate_tokens(prompt, output, is_priced))
+        home = attempt.node.link.peer.metro, attempt.gpu_index or 0  # Unknown after an adoption.
+        bill = ClaimedBill(
+            context.work, summary, self.progress, output, home if attempt.output_bytes else None
+        )
+        if not (count := recounter.start_count(bill)):
+            self._write_outcome(outcome, recounter.estimate_bill(bill))
+            return
+        self._count, context.has_write = count, True
+        self._recount = dependencies.runtime.spawn_task(recounter.wait_for_count(bill, count))
+        self._recount.add_done_callback(functools.partial(self._finish_recount, outcome))
 
     @contain_errors
-    def _finish_recount(
-        self, outcome: Outcome, summary: OutcomeSummary, recount: asyncio.Task[Recount]
-    ) -> None:
+    def _finish_recount(self, outcome: Outcome, recount: asyncio.Task[OutcomeSummary]) -> None:
         if self._recount and not recount.cancelled():
             self._recount, self.context.has_write = None, False
-            self._write_outcome(outcome, summary, recount.result())
+            self._write_outcome(outcome, recount.result())
 
-    def _write_outcome(
-        self, outcome: Outcome, summary: OutcomeSummary, recount: Recount | None = None
-    ) -> None:
+    def _write_outcome(self, outcome: Outcome, summary: OutcomeSummary) -> None:
         dependencies, state = self.context.dependencies, self.context.state
-        if recount and recount.rendered_tokens:
-            prompt, token_count = self.context.work.prompt, recount.rendered_tokens
-            total = set_prompt_tokens(summary.total, token_count, prompt, self.progress)
-            summary = replace(summary, total=total)
-        if recount:
-            summary = limit_bill(summary, recount.limits)
-            if (attempt := self._attempts.current) and attempt.output_bytes:
-                counts = dependencies.recounter.limit_pay(recount.texts, outcome.info.model)
-                work = PayableWork(
-                    attempt.node.link.peer.metro,
-                    attempt.gpu_index or 0,  # An adopted attempt's GPU is unknown.
-                    counts.prompt_tokens,
-                    counts.completion_tokens,
-                )
-                summary = replace(summary, work=work)
-        if reservation := state.record.reservation:
-            summary = replace(summary, reserved_period=reservation.period)
         self.usage = summary.total
         send = functools.partial(
             dependencies.journal.finalize_request,
@@ -287,6 +270,9 @@ class JournalEffects:
         if (outcome.info.reserved_tokens or record.reservation) and not was_refused(outcome):
             for listener in self.context.dependencies.usage_listeners:
                 listener(self.context.work, record, summary)
+        if self._count and summary.claimed_cost is not None:
+            for correct_bill in self.context.dependencies.late_count_listeners:
+                self._count.add_done_callback(correct_bill)
         if self._creation and was_refused(outcome):
             self._creation.withdraw()
         self.context.handle_event(events.Committed(revision))

@@ -129,7 +129,8 @@ class RequestTable:
             permit.demand.deadline_rtt_s = get_deadline_rtt_s(pool)
         required, may_spill = submission.prompt.features.capabilities, permit.demand.may_spill
         context_tokens = pool.get_max_context_tokens(required, may_spill) if pool else 0
-        work = Work(info, submission.prompt, submission.conversation_state, context_tokens)
+        path = dependencies.recounter.get_tokenizer_path(submission.model) or ""
+        work = Work(info, submission.prompt, submission.conversation_state, context_tokens, path)
         request = OwnedRequest(dependencies, self.by_id, work, state, permit, creation)
         if policy.commit_order is CommitOrder.BEFORE_SEARCH:
             permit.wait_for_commit_turn(lambda: self._start_queued_request(request))

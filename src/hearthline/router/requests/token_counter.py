@@ -41,6 +41,7 @@ class TokenCounter:
         self._queued_bytes = 0
         self._worker_task: asyncio.Task[None] | None = None
         self._worker_input: asyncio.StreamWriter | None = None
+        self._space_lock = asyncio.Lock()
         self._prompt_lock = asyncio.Lock()
         """Held while the worker has a prompt, even if its caller has left."""
         self._tenant_locks = weakref.WeakValueDictionary[str, asyncio.Lock]()
@@ -50,7 +51,7 @@ class TokenCounter:
         """
 
     async def count_texts(
-        self, tokenizer_path: str, texts: Sequence[str | msgspec.Raw], timeout_s: float
+        self, tokenizer_path: str, texts: Sequence[str | msgspec.Raw], timeout_s: float | None
     ) -> list[int] | None:
         """Return the tokens of each text, or None if the tokenizer fails or is too busy.
 
@@ -60,6 +61,12 @@ class TokenCounter:
             return None
         await asyncio.wait([job.counts], timeout=timeout_s)
         return cast(list[int] | None, job.counts.result()) if job.counts.done() else None
+
+    async def wait_for_space(self) -> None:
+        """Wait until the worker has room for the largest job. Callers take turns."""
+        async with self._space_lock:
+            while self._jobs and self._queued_bytes > MAX_QUEUED_BYTES // 4:
+                await asyncio.wait([self._jobs[0].counts])
 
     async def count_prompt(
         self, tokenizer_path: str, request: bytes, tenant: str, charge_time: Callable[[float], None]

@@ -32,7 +32,7 @@ class Execution:
             capacity.blame,
             FlushSchedule(storage.runtime.get_cpu_time, config.chunk_interval_ms),
             metrics,
-            Recounter(capacity.catalogue, capacity.auditor.examiner.token_counter),
+            Recounter(capacity.catalogue, capacity.auditor.examiner.token_counter, storage.runtime),
             capacity.catalogue,
             storage.tenants,
             lambda *arguments: self.transfers.transfer_request(*arguments),

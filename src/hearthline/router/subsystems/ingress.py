@@ -13,6 +13,7 @@ from hearthline.router.limits.coordinator import Coordinator
 from hearthline.router.limits.holder import LeaseHolder
 from hearthline.router.limits.quotas import Quotas
 from hearthline.router.limits.spend_coordinator import SpendCoordinator
+from hearthline.router.limits.stored_windows import StoredWindows
 from hearthline.router.limits.tenant_limits import TenantLimits
 from hearthline.router.lookup.reader import RequestReader
 from hearthline.router.lookup.resolver import Resolver
@@ -121,7 +122,9 @@ class Ingress:
             first_routers,
             self.metering,
         )
-        coordinator = Coordinator(runtime, quotas, first_routers, spend)
+        coordinator = Coordinator(
+            runtime, quotas, first_routers, spend, StoredWindows(runtime, storage.store)
+        )
         holder = LeaseHolder(storage.link_address, runtime, quotas, first_routers, coordinator)
         limits = TenantLimits(storage.link_address, dependencies, peers, quotas, holder, repeats)
         self._jobs = storage.jobs

@@ -112,7 +112,7 @@ class Audit:
         expected = Counter(
             (request_id, trace.outcome.failure.code if trace.outcome.failure else COMPLETED_STATUS)
             for request_id, trace in self.traces.items()
-            if trace.outcome
+            if trace.outcome and not was_refused(trace.outcome)
         )
         if billed != expected:
             evidence = f"missing {list(expected - billed)}, surplus {list(billed - expected)}"

@@ -36,8 +36,9 @@ class SpendLimitBody(Body):
 
 
 class _RateLimitBody(Body):
-    max_requests_per_1_minute: Rate | None = None
-    max_tokens_per_1_minute: Rate | None = None
+    max_requests_per_1_minute: Rate = 0
+    max_tokens_per_1_minute: Rate = 0
+    """0 is absent. A client can send neither that nor null."""
 
 
 class _RateLimitQuery(PageQuery):
@@ -85,7 +86,7 @@ async def update_rate_limit(call: AccountCall) -> JsonObject:
     if model not in call.router.catalogue.entries:
         raise NotFoundError("the project has no rate limit with this ID")
     body = call.parse_body(_RateLimitBody)
-    rates = body.max_requests_per_1_minute, body.max_tokens_per_1_minute
+    rates = body.max_requests_per_1_minute or None, body.max_tokens_per_1_minute or None
     await call.apply_changes(SetRateLimit(project_id, model, *rates))
     return _render_rate_limit(call, project_id, model)
 

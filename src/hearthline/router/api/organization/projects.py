@@ -65,7 +65,7 @@ class _AccountBody(Body):
 
 
 class _KeyBody(Body):
-    expires_in_seconds: Lifetime | None = None
+    expires_in_seconds: Lifetime | msgspec.UnsetType = msgspec.UNSET
     spend_limit: SpendLimitBody | msgspec.UnsetType | None = msgspec.UNSET
     scopes: Any = None
 
@@ -166,7 +166,7 @@ async def retrieve_key(call: AccountCall) -> JsonObject:
 async def update_key(call: AccountCall) -> JsonObject:
     project_id, body = call.project_id, call.parse_body(_KeyBody)
     updates: list[changes.AccountChange] = []
-    if body.expires_in_seconds:
+    if body.expires_in_seconds is not msgspec.UNSET:
         updates.append(changes.SetKeyLifetime(project_id, call.item_id, body.expires_in_seconds))
     if body.spend_limit is not msgspec.UNSET:
         updates.append(

@@ -87,7 +87,8 @@ async def list_costs(call: AccountCall) -> JsonObject:
     """Return the tenant's costs. A line item and a model family are both a model's name."""
     query, filters = call.parse_query(_CostQuery, _LIST_NAMES), dict[str, frozenset[str | int]]()
     for names in filter(None, (query.line_items, query.model_families)):
-        filters["model"] = filters.get("model", frozenset(names)).intersection(names)
+        models = frozenset(map(call.router.catalogue.resolve_alias, names))
+        filters["model"] = filters.get("model", models) & models
 
     def render_result(group: Group, counts: Counts) -> JsonObject:
         names = "line_item", "model_family"
