@@ -12,6 +12,7 @@ from hearthline.archive import meter as meter_module
 from hearthline.archive import tenant_rows
 from hearthline.archive import totals as totals_module
 from hearthline.archive.archive import Archive
+from hearthline.archive.encoding import DamagedObjectError
 from hearthline.archive.log import LogEntry
 from hearthline.archive.meter import UsageMeter
 from hearthline.archive.months import get_month
@@ -107,3 +108,38 @@ async def test_concurrent_queries_sum_few_rows_in_one_iteration_of_the_loop(monk
         await asyncio.sleep(0)
     assert [sum(counts.requests for _, counts in rows) for rows in queries.result()] == [16_000] * 2
     assert max(row_counts) <= 1000
+
+
+def damage_object(log, prefix, index):
+    path = sorted(each for each in log.objects if each.startswith(prefix))[index]
+    log.objects[path] = log.objects[path]._replace(data=b"damaged")
+
+
+@pytest.mark.parametrize("is_totalled", [False, True])
+async def test_query_that_may_lack_a_damaged_entry_fails(is_totalled):
+    """K1280."""
+    log = UsageLog(random.Random(1))
+    await log.append_entries(10)
+    damage_object(log, "log/", 5)
+    if is_totalled:
+        await Totals(log.archive).total_finished_hours(0, log.now + 3600)
+    await (meter := UsageMeter(log.archive, lambda: log.now)).refresh()
+    with pytest.raises(DamagedObjectError):
+        await meter.read_usage("acme", UsageQuery(0, log.now // 60, 60))
+    assert await meter.read_usage("acme", UsageQuery(log.now // 60 + 60, 10**9, 60)) == []
+
+
+@pytest.mark.parametrize("directory", ["totals/", "daily-totals/"])
+async def test_damaged_totals_lower_no_cost(directory, monkeypatch):
+    """K1277."""
+    monkeypatch.setattr(totals_module, "MERGED_RANGE_COUNT", 3)
+    log = UsageLog(random.Random(1))
+    for _ in range(4):
+        await log.append_entries(10)
+        await Totals(log.archive).total_finished_hours(0, log.now + 3600)
+    damage_object(log, directory, -1)
+    await (meter := UsageMeter(log.archive, lambda: log.now)).refresh()
+    expected_cost = sum(each.cost_nano_usd for each in log.records if each.tenant == "acme")
+    assert meter.get_cost(get_month(log.now), "acme/") == expected_cost
+    rows = await meter.read_usage("acme", UsageQuery(0, 60 * 10**7, 60))
+    assert sum(counts.cost_nano_usd for _, counts in rows) == expected_cost

@@ -13,8 +13,8 @@ import pytest
 
 from hearthline.archive import totals as totals_module
 from hearthline.archive.archive import Archive
-from hearthline.archive.totals import Totals
-from hearthline.billing.totals import HOUR_S
+from hearthline.archive.totals import LogRange, RangeTotals, Totals
+from hearthline.billing.totals import HOUR_S, TotalsRow, UsageTotals
 from hearthline.billing.usage import UsageRecord
 from hearthline.objects.interface import ObjectStoreUnavailableError
 from tests.support.cluster import start_cluster
@@ -127,3 +127,24 @@ def test_totals_equal_the_report_of_the_exported_file(tmp_path):
         options = "--from", "2027-01-01T00:00+05:30"
         refusal = administer_cluster(cluster, "usage", "totals", *options, exit_code=2).stderr
         assert "--from must be a whole hour" in refusal
+
+
+async def test_large_totals_are_summed_in_short_steps(monkeypatch):
+    """K1546."""
+    totals, row_counts = Totals(UsageLog(random.Random(0)).archive), [0]
+    rows = [TotalsRow("acme", str(index), None, "model", 1) for index in range(10_000)]
+    for number in range(4):
+        await totals.create_totals(LogRange(number, number + 1, 0, 1), RangeTotals({0: rows}, 0))
+    add_rows = UsageTotals.add_rows
+
+    def count_rows(sums, rows):
+        row_counts[-1] += len(rows)
+        add_rows(sums, rows)
+
+    monkeypatch.setattr(UsageTotals, "add_rows", count_rows)
+    task = asyncio.create_task(totals.read_page(None, range(1), lambda: True))
+    while not task.done():
+        row_counts.append(0)
+        await asyncio.sleep(0)
+    assert sum(each.requests for each in task.result().rows) == 40_000
+    assert max(row_counts) <= 6000

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from hearthline.billing.bills import RESUME_HOLD_S, Bill, advance_bill, compute_payment
 from hearthline.billing.usage import (
+    REFUSED_STATUS,
     BillingCondition,
     Delivery,
     OutcomeSummary,
@@ -21,6 +22,7 @@ from hearthline.billing.usage import (
     compute_usage,
 )
 from hearthline.cli.usage import command
+from hearthline.journal.queue import QueuedRequest, QueuePage, StoredBill, plan_bill_update
 
 TOTAL = UsageRecord("r", "acme", "m", "home", 1000.0, "completed", 30, 100, gpu_ms=700)
 STREAM = OutcomeSummary(TOTAL, 2, BillingCondition.CALL, max_tokens=100)
@@ -164,3 +166,36 @@ def test_report_totals_a_period_and_keeps_names_as_text(tmp_path):
     assert [row["name"] for row in csv.DictReader(io.StringIO(output))] == ["'007", "'=1+1"]
     path.write_text(format_row(0, 1) + '\n{"request_id')
     assert "line 2" in str(CliRunner().invoke(command, ["report", str(path)]).exception)
+
+
+def run_report(tmp_path, tenants, *arguments):
+    row = {"request_id": "r", "model": "m", "node_id": "n", "status": "completed", "finished_at": 5}
+    path = tmp_path / "usage.jsonl"
+    path.write_text("".join(json.dumps(row | {"tenant": each}) + "\n" for each in tenants))
+    result = CliRunner().invoke(command, ["report", str(path), "--csv", *arguments])
+    return result.exit_code, [row["name"] for row in csv.DictReader(io.StringIO(result.stdout))]
+
+
+def test_report_changes_only_names_that_read_as_numbers(tmp_path):
+    """K1300."""
+    names = ["'1-2", "'1e5", "3d-render", "5be1a07c93d2"]
+    assert run_report(tmp_path, [each.lstrip("'") for each in names], "--by=tenant") == (0, names)
+
+
+def test_report_keeps_default_projects_apart(tmp_path):
+    """K1301."""
+    _, names = run_report(tmp_path, ["acme", "globex"], "--by=project")
+    assert [each[:5] for each in names] == ["proj_"] * 2
+
+
+def test_report_refuses_a_reversed_period(tmp_path):
+    """K1303."""
+    assert run_report(tmp_path, ["acme"], "--from=2027-02-01", "--to=2027-01-01")[0] == 2
+
+
+def test_refused_request_has_no_record():
+    """K1297."""
+    summary = OutcomeSummary(UsageRecord("r", "acme", "m", None, 0.0, REFUSED_STATUS))
+    request = QueuedRequest(StoredBill(Bill(summary, CLOSES_S)), 1, None, False)
+    plan = plan_bill_update(QueuePage([], {"r": Delivery()}, 0), {"r": request}, [])
+    assert (plan.usage, plan.update.bills) == ([], {"r": None})

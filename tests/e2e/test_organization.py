@@ -9,6 +9,7 @@ import openai
 import pytest
 from msgspec.structs import replace
 
+from hearthline.registry.account_changes import format_project_id
 from hearthline.testbed.fake_engine.config import MODEL
 from tests.support.api import MESSAGES
 from tests.support.cluster import start_cluster
@@ -138,6 +139,11 @@ def test_catalogue_has_prices_and_aliases(cluster):
     count = client.responses.input_tokens.count(model=alias, input="Hello, wörld")
     assert (response.model, response.usage.input_tokens) == (MODEL, count.input_tokens)
     assert [each.id for each in client.models.list()] == [MODEL, alias]
+    costs = cluster.create_admin_client().admin.organization.usage.costs
+    start_time = int(time.time()) - 60
+    wait_until(
+        lambda: any(e.results for e in costs(start_time=start_time, line_items=[alias]).data)
+    )
     model = client.models.retrieve(alias)
     assert (model.pricing["prompt"], model.pricing["completion"]) == ("0.000002", "0.000008")
     assert (model.quantization, "tools" in model.supported_features) == ("fp8", True)
@@ -224,11 +230,17 @@ def test_each_kind_of_key_opens_only_its_own_calls(cluster):
         ("costs?start_time=5&end_time=5", None, "end_time"),
         ("costs?start_time=1&group_by[]=colour", None, "group_by[0]"),
         ("projects", {"name": " "}, "name"),
+        (
+            "projects/DEFAULT/api_keys/000000000000",
+            {"expires_in_seconds": None},
+            "expires_in_seconds",
+        ),
         ("projects", {"name": "eu", "geography": "EU"}, "geography"),
     ],
 )
 def test_bad_input_is_refused_with_its_field(cluster, path, body, param):
     description = cluster.description
+    path = path.replace("DEFAULT", format_project_id("tenant-1", ""))
     url = f"{description.routers[0].url}/v1/organization/{path}"
     status, text = call_url(url, description.tenant_admin_keys[0], body)
     assert (status, json.loads(text)["error"]["param"]) == (400, param)

@@ -130,6 +130,16 @@ async def test_recovery_skips_and_repeats_no_record(
     assert operator.sum_tokens() == {build_id(index): 1 for index in range(4 + later_count)}
 
 
+async def test_export_continues_after_its_file_was_moved(store, operator, tmp_path):
+    """K1302."""
+    await write_batches(store, [0])
+    await operator.export_usage("a", "--keep")
+    (tmp_path / "a.jsonl").rename(tmp_path / "january.jsonl")
+    await write_batches(store, [1])
+    await operator.export_usage("a")
+    assert operator.sum_tokens() == {build_id(0): 1, build_id(1): 1}
+
+
 async def test_damaged_entry_is_reported_and_skipped(store, operator):
     await write_batches(store, range(3))
     objects = get_objects(store).database.objects

@@ -56,3 +56,16 @@ def test_change_applies_from_its_month_on(schedule):
 def test_invalid_rate_is_refused(rate):
     with pytest.raises(msgspec.ValidationError, match="available_hour"):
         msgspec.convert({"available_hour": rate}, TermsChange)
+
+
+def test_gpu_count_alone_sets_no_rates():
+    """K1296."""
+
+    def get_pay():
+        terms = schedule.find_terms("2027-01")
+        return build_statements("2027-01", "denver", {("home", 0): COUNTS}, terms)[0].pay_usd
+
+    (schedule := Schedule()).apply_change(TermsChange(gpu_counts={"home": 2}), "2027-01")
+    assert get_pay() == ""
+    schedule.apply_change(TermsChange(available_hour=Decimal(1)), "2026-12")
+    assert get_pay() == "10.000000"

@@ -4,26 +4,13 @@ import asyncio
 
 import pytest
 
-from hearthline.ledger.records import format_month, sum_labels
-from hearthline.ledger.store import LedgerStore
 from hearthline.protocol.events import TokenCounts
 from hearthline.router.requests.attempt import Attempt
-from hearthline.testbed.simulator.objects import MemoryObjectStore
 from hearthline.testbed.simulator.usage import list_written_usage
 from tests.support.simulator import METRO, create_cluster, make_call, submit_request
+from tests.support.sweep.money import read_paid_counts
 
 SANITIZE_USAGE = "hearthline.router.requests.attempt.sanitize_usage"
-
-
-async def read_paid_counts(cluster):
-    store = LedgerStore(
-        MemoryObjectStore(cluster.object_service.database), METRO, cluster.runtime.generate_secret
-    )
-    await store.merge_deltas()
-    rows = (await store.read_month(format_month(cluster.runtime.get_wall_time()))).gpus.values()
-    return [
-        sum(sum_labels(e, name) for e in rows) for name in ("prompt_tokens", "completion_tokens")
-    ]
 
 
 def test_home_is_paid_for_a_closed_stream_only_as_its_client_receives_it():

@@ -1,11 +1,14 @@
 """A limit holds for the whole fleet. `scripts/limits-benchmark` has more cases, and longer ones."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
 from hearthline.archive.months import get_month
+from hearthline.billing.prices import Rates
 from hearthline.registry.account_changes import RecordReachedLimits, SetRateLimit
+from hearthline.router.catalogue import Catalogue
 from hearthline.testbed.fake_engine.config import MODEL
 from tests.support.journal_simulation import call_router
 from tests.support.simulation.bills import submit
@@ -190,6 +193,37 @@ def test_forged_hint_refuses_a_tenant_only_until_its_first_lease():
 
     assert set(fleet.run(send_requests())) == {None}
     assert not fleet.cluster.routers[router_id].router.registry.current.reached_limits
+
+
+def test_model_whose_price_is_zero_is_served_at_a_reached_limit():
+    """K1298."""
+    fleet = LimitedFleet(2)
+
+    async def send_load():
+        await fleet.set_operator_limits(spend_limit_cents=1)
+        await fleet.send_load(10, 8)
+        with mock.patch.object(Catalogue, "get_rates", lambda *_: Rates(0, 0, 0)):
+            return await fleet.send_load(10, 1)
+
+    assert set(fleet.run(send_load())) == {None}
+
+
+def test_clock_that_enters_the_month_first_inherits_no_costs():
+    """K1295."""
+    fleet = LimitedFleet(2)
+    (holder_metro,) = set(fleet.metros) - {fleet.coordinator_metro}
+
+    async def send_load():
+        await fleet.set_operator_limits(spend_limit_cents=2)
+        await fleet.send_load(10, 12, [holder_metro])
+        for router_id in fleet.list_router_ids([holder_metro]) + fleet.list_router_ids(
+            [fleet.coordinator_metro]
+        ):
+            fleet.cluster.routers[router_id].clock_offset_s += 31 * 86_400
+            await fleet.send_load(3, 2.5, [holder_metro])
+        return await fleet.send_load(1, 6, [holder_metro])
+
+    assert set(fleet.run(send_load())) == {None}
 
 
 def test_new_month_resets_the_spending():

@@ -15,6 +15,7 @@ from hearthline.testbed.scenario import GpuClass, Metro
 from hearthline.testbed.simulator.usage import list_written_usage
 from tests.support.simulation.restores import commit_change
 from tests.support.sweep.fleet import Fleet
+from tests.support.sweep.money import close_stream
 
 NANO_USD_PER_TOKEN = 100_000
 MAX_TOKENS = 300
@@ -68,7 +69,8 @@ class SpendingTenant:
         body |= {"service_tier": "flex", "background": True} if kind == "flex" else {}
         router_id, key = router_id or self.select_router(), f"key-{self.rng.getrandbits(40)}"
         if kind == "unread":
-            await self._close_stream(router_id, body | {"stream": True}, key)
+            request_id = await close_stream(self.fleet, router_id, body, key)
+            self._unread_ids += [request_id] if request_id else []
             return
         reply = await self.fleet.call(router_id, "POST", "responses", body)
         if reply.status:
@@ -82,18 +84,6 @@ class SpendingTenant:
 
     async def send_burst(self):
         await self.send_requests(1000, 0.03, token_count=MAX_TOKENS)
-
-    async def _close_stream(self, router_id, body, key):
-        """Leave after the acknowledgement. The key lets the request finish."""
-        earlier = set(self.fleet.exchanges)
-        call = asyncio.create_task(self.fleet.call(router_id, "POST", "responses", body, key=key))
-        await asyncio.sleep(0)
-        exchanges = [each for each in self.fleet.exchanges if each not in earlier][:1]
-        await asyncio.wait([call], timeout=0.4)
-        for exchange in exchanges if not call.done() else ():
-            exchange.disconnect()
-        if request_id := (await call).headers.get("x-request-id"):
-            self._unread_ids.append(request_id)
 
 
 @pytest.mark.parametrize("seed", range(4))

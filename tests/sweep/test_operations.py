@@ -5,7 +5,7 @@ import os
 import pytest
 
 from tests.support.expected_failures import expect_failure
-from tests.support.sweep import conversations
+from tests.support.sweep import conversations, money
 from tests.support.sweep.faults import Fault
 from tests.support.sweep.runner import list_faults, sweep_operation
 
@@ -22,6 +22,9 @@ OPERATIONS = [
     conversations.DeleteResponse,
     conversations.DeleteItem,
     conversations.DeleteConversation,
+    money.BillAnswer,
+    money.BillLateFetch,
+    money.ReachSpendLimit,
 ]
 OPEN_BUGS: dict[type, tuple[Fault, str]] = {}
 """An operation in this table runs only with the fault that shows its bug, at every call."""

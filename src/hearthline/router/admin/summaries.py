@@ -134,7 +134,7 @@ def _list_problems(view: MetroView, reports: Sequence[RouterReport]) -> Iterator
         yield f"the registry: {problem}"
     for report in reports:
         for model in report.uncounted_models:
-            yield f"router {report.view.router_id} cannot read the tokenizer of {model}, and underbills"
+            yield f"router {report.view.router_id} cannot read the tokenizer of {model}"
     if view.voter_count < view.replica_count:
         yield f"only {view.voter_count} of {view.replica_count} journal replicas vote"
     for router in view.routers:
