@@ -7,6 +7,8 @@ import msgspec
 
 from .record import Record, read_json_lines
 
+RESUME_HOLD_S = 30
+
 
 @dataclass
 class Generation:
@@ -84,9 +86,18 @@ class Evidence:
         return self.list_faults("-router-", start, end) + self.list_faults("-replica-", start, end)
 
     def get_finish_time(self, request):
-        """Return the time in the usage record, without the whole days of a fake clock."""
+        """Return the time in the usage record, without the whole days of a fake clock.
+
+        A record that has waited for a resume is dated up to `RESUME_HOLD_S` after its generation.
+        """
         rows, start = self.usage[request.get_id()], request.calls[0].start
-        return start + (rows[0]["finished_at"] - start + 1) % 86_400 - 1 if rows else start
+        if not rows:
+            return start
+        dated_at = start + (rows[0]["finished_at"] - start + 1) % 86_400 - 1
+        times = [t for each in self.generations[request.prompt_tokens] for t in each.active_times]
+        if not (rows[0]["prompt_tokens"] and times):
+            return dated_at
+        return min(dated_at, max(dated_at - RESUME_HOLD_S, *times))
 
     def get_starvation_s(self, name_substrings, start, end):
         """Return the longest wait for a core of a matching process, between `start` and `end`."""
