@@ -178,7 +178,7 @@ def test_running_turns_reserve_their_space_and_refused_keyed_ones_do_not_run(mon
 
     client.run(run_steps)
     statuses = sorted(each.status for each in list_written_usage(client.cluster, METRO))
-    assert statuses == ["completed", "completed", "request_not_acknowledged"]
+    assert statuses == ["completed", "completed"]
 
 
 def test_answer_that_does_not_fit_is_reported_as_an_error(monkeypatch):

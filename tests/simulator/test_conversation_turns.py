@@ -258,8 +258,7 @@ def test_delete_does_not_bill_a_running_turn_that_was_refused(is_background):
         await asyncio.sleep(40)
 
     run_script(cluster, run_steps)
-    (record,) = list_written_usage(cluster, METRO)
-    assert (record.status, record.has_counts) == ("request_not_acknowledged", False)
+    assert list_written_usage(cluster, METRO) == []
 
 
 def test_turn_that_is_fetched_in_an_outage_outlasts_its_response():
