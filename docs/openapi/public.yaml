@@ -1655,7 +1655,7 @@ components:
         expires_at: {type: integer}
         filename: {type: string}
         purpose: {enum: [batch, batch_output]}
-        status: {const: processed}
+        status: {enum: [processed, error], description: "With `error`, its record is damaged."}
         status_details: {type: "null"}
     Batch:
       type: object

@@ -1,7 +1,9 @@
 """A batch on real processes, through the failures of its feeder and of the object store."""
 
+import contextlib
 import signal
 import socket
+import sqlite3
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -9,6 +11,7 @@ import httpx2
 import pytest
 from msgspec.structs import replace
 
+from hearthline.objects.config import DEFAULT_SQLITE_NAME
 from hearthline.router.config import BatchLimits, RouterConfig
 from hearthline.testbed.cluster.local import DEFAULT_SCENARIO
 from hearthline.testbed.scenario import Journal
@@ -63,7 +66,14 @@ def assert_completed_once(cluster, client, batch):
 def test_feeder_is_paused_and_killed_and_drained(cluster):
     batch = start_batch(cluster, token_count=30)
     feeder_id, client = find_feeder(cluster)
-    cluster.pause_member("router", feeder_id)
+    with contextlib.ExitStack() as stack:  # A router that is paused in a commit blocks all (K27).
+        for path in (
+            cluster.state_directory / each for each in (DEFAULT_SQLITE_NAME, "local.sqlite")
+        ):
+            connection = stack.enter_context(contextlib.closing(sqlite3.connect(path, timeout=30)))
+            connection.execute("BEGIN IMMEDIATE")
+        cluster.pause_member("router", feeder_id)
+        time.sleep(0.1)
     time.sleep(0.5)  # For a commit that is on its way.
     wait_for_progress(client, batch)
     cluster.resume_member("router", feeder_id)

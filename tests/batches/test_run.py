@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -12,18 +13,20 @@ from hearthline.registry.key_proofs import KeyProof
 from hearthline.router.batches import ids
 from hearthline.router.batches.cleaner import BatchCleaner
 from hearthline.router.batches.ids import FileKind
+from hearthline.router.batches.input_blocks import BlockCache
 from hearthline.router.batches.operations import BatchRequest, Operations, PartQuery
 from hearthline.router.batches.pacing import CpuPacer
 from hearthline.router.batches.records import COMPLETION_WINDOW_S, MAX_RETENTION_S, Status
 from hearthline.router.batches.results import LineResponse
 from hearthline.router.batches.run import BatchRun, RunContext
 from hearthline.router.batches.runner import InvalidKeyError
-from hearthline.router.batches.store import OUTAGE_ERRORS, BatchStore
+from hearthline.router.batches.store import BatchStore
 from hearthline.router.batches.uploads import FileWriter
-from hearthline.router.batches.window import LineMemory
+from hearthline.router.batches.window import LineMemory, Window
 from hearthline.router.config import BatchLimits
 from hearthline.router.fleet.loop_lag import LoopLag
 from hearthline.router.tenant_slots import TenantSlots
+from hearthline.storage_errors import OutageError
 from hearthline.testbed.simulator.network import Host
 from hearthline.testbed.simulator.objects import (
     MemoryObjectStore,
@@ -60,11 +63,17 @@ class World:
         self.billed_ids = set()
         self.feeders = []
 
-    async def run_line(self, source, body, handle_start):
+    def resolve_model(self, name):
+        return name
+
+    def get_window(self, source, model):
+        return Window(lambda: {"metro": 8}, lambda: self.scheduler.now)
+
+    async def run_line(self, source, body, slot, resize_line):
         await asyncio.sleep(self.rng.random())
         if self.is_key_revoked:
             raise InvalidKeyError(source.key.key_hash)
-        handle_start()
+        slot.record_acceptance()
         await asyncio.sleep(self.rng.random())
         request_id, body_text = self.rng.randbytes(8).hex(), body
         if json.loads(body)["fake_output_tokens"] == 0:
@@ -97,11 +106,21 @@ class World:
         pacer = CpuPacer(LoopLag(), process.time)
         slots = TenantSlots(1, 1)
         context = RunContext(
-            "metro", process.runtime, None, store, self, LineMemory(), pacer, pacer, slots
+            "metro",
+            process.runtime,
+            None,
+            store,
+            self,
+            LineMemory(),
+            pacer,
+            pacer,
+            slots,
+            slots,
+            BlockCache(),
         )
 
         async def run_batch():
-            with contextlib.suppress(*OUTAGE_ERRORS):
+            with contextlib.suppress(OutageError):
                 await BatchRun(context, queued).run()
 
         process.start_task(run_batch())
@@ -177,8 +196,9 @@ def test_each_line_has_one_result_and_one_bill_and_nothing_remains(seed, ending)
             assert not await world.store.read_file(TENANT, key)
         await world.run_cleaner()
         assert not world.list_paths("data")
-        world.skipped_s += MAX_RETENTION_S + COMPLETION_WINDOW_S
-        await world.run_cleaner()
+        for _ in range(2):  # The tombstone of an erasure lasts as long again.
+            world.skipped_s += MAX_RETENTION_S + COMPLETION_WINDOW_S
+            await world.run_cleaner()
         assert not world.list_paths()
 
     world.scheduler.run(run_test())
@@ -203,6 +223,22 @@ def test_file_lasts_until_its_expiry_and_an_abandoned_upload_is_erased():
         assert not await world.store.read_file(TENANT, file.key)
         world.skipped_s = 3600
         await world.run_cleaner()
+        assert not world.list_paths("data")
+        world.skipped_s += MAX_RETENTION_S + 1
+        await world.run_cleaner()
         assert not world.list_paths()
+
+    world.scheduler.run(run_test())
+
+
+def test_listing_that_lacks_a_file_erases_nothing(monkeypatch):
+    world = World(0)
+
+    async def run_test():
+        file = await world.upload_file(b"{}")
+        monkeypatch.setattr(world.store, "list_file_keys", AsyncMock(return_value=[]))
+        await world.store.create_check(TENANT, ids.parse_data_key(file.key), 0)
+        await world.run_cleaner()
+        assert await world.read_rows(file.key) == [{}]
 
     world.scheduler.run(run_test())

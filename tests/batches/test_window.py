@@ -7,30 +7,46 @@ from collections import Counter
 import pytest
 
 from hearthline.router.batches.pacing import CpuPacer, PacedObjectStore
-from hearthline.router.batches.window import MAX_HELD_BYTES, LineMemory, Window
+from hearthline.router.batches.window import MAX_HELD_BYTES, Lane, LaneKey, LineMemory, Window
 from hearthline.router.fleet.loop_lag import LoopLag
 from hearthline.testbed.simulator.objects import MemoryObjectStore
 
 
-async def fill_window(window):
-    counts = Counter()
+async def fill_window(lane):
+    slots = []
     with pytest.raises(TimeoutError):
         while True:
-            metro = await asyncio.wait_for(window.select_metro(None, ()), 0.05)
-            window.start_line(metro)
-            window.finish_submission(metro)
-            counts[metro] += 1
-    return counts
+            slots.append(await asyncio.wait_for(lane.window.acquire_slot(lane), 0.05))
+            slots[-1].record_acceptance()
+    return slots
+
+
+def count_by_metro(slots):
+    return Counter(slot.metro for slot in slots)
 
 
 async def test_busy_metro_holds_only_its_own_share():
     window = Window(lambda: {"busy": 100, "idle": 20, "without-the-model": 0}, time.monotonic)
-    assert await fill_window(window) == {"busy": 158, "idle": 38}
-    for _ in range(38):
-        window.finish_line("idle")
-    window.finish_line("busy")
-    window.pause_metro("busy", 60)
-    assert await fill_window(window) == {"idle": 38}
+    slots = await fill_window(lane := Lane(LaneKey("model"), window))
+    assert count_by_metro(slots) == {"busy": 158, "idle": 38}
+    busy_slot = next(slot for slot in slots if slot.metro == "busy")
+    busy_slot.record_refusal(5, concerns_metro=True)
+    for slot in [busy_slot, *(slot for slot in slots if slot.metro == "idle")]:
+        slot.release()
+    assert count_by_metro(await fill_window(lane)) == {"idle": 38}
+
+
+async def test_lanes_that_cannot_start_delay_no_other():
+    window = Window(lambda: {"down": 1, "idle": 1}, time.monotonic)
+    required, refused = Lane(LaneKey("model", "down"), window), Lane(LaneKey("model"), window)
+    for lane, concerns_metro in (required, True), (refused, False):
+        slot = await window.acquire_slot(lane)
+        slot.record_refusal(5, concerns_metro=concerns_metro)
+        slot.release()
+    waiters = asyncio.gather(window.acquire_slot(required), window.acquire_slot(refused))
+    assert count_by_metro(await fill_window(Lane(LaneKey("model"), window))) == {"idle": 10}
+    waiters.cancel()
+    await asyncio.gather(waiters, return_exceptions=True)
 
 
 async def test_tenants_whose_lines_wait_leave_memory_for_a_new_one():

@@ -1,6 +1,8 @@
 import asyncio
 import contextlib
+import shutil
 import sqlite3
+import types
 from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
 
@@ -75,3 +77,20 @@ async def test_delete_during_a_backup_leaves_the_files_once_that_has_ended(tmp_p
         while has_text():
             await asyncio.sleep(0.05)
     await store.close()
+
+
+async def test_tenants_data_leaves_space_for_the_journal_and_the_archive(store, monkeypatch):
+    usage = types.SimpleNamespace(total=400 << 20, free=150 << 20)
+    monkeypatch.setattr(shutil, "disk_usage", lambda path: usage)
+    for path in "batches/metro/data/tenant/key/0-0", "conversations/metro/tenant/name":
+        with pytest.raises(ObjectStoreUnavailableError, match="no room"):
+            await store.create_object(path, bytes(1 << 20))
+    assert await store.create_object("outcomes/metro/segment", bytes(1 << 20))
+
+
+async def test_deletes_return_their_space_to_the_disk(store, tmp_path):
+    for index in range(30):
+        await store.create_object(f"log/{index}", bytes(1 << 20))
+    for index in range(30):
+        await store.delete_object(f"log/{index}")
+    assert (tmp_path / "objects.sqlite").stat().st_size < 10 << 20

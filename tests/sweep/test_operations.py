@@ -5,7 +5,7 @@ import os
 import pytest
 
 from tests.support.expected_failures import expect_failure
-from tests.support.sweep import conversations, money
+from tests.support.sweep import batches, conversations, money
 from tests.support.sweep.faults import Fault
 from tests.support.sweep.runner import list_faults, sweep_operation
 
@@ -25,6 +25,9 @@ OPERATIONS = [
     money.BillAnswer,
     money.BillLateFetch,
     money.ReachSpendLimit,
+    batches.UploadFile,
+    batches.DeleteFile,
+    batches.RunBatch,
 ]
 OPEN_BUGS: dict[type, tuple[Fault, str]] = {}
 """An operation in this table runs only with the fault that shows its bug, at every call."""

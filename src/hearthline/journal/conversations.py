@@ -86,10 +86,11 @@ class ConversationCopies:
 
     async def read_copy(self, tenant: str, root_id: str) -> bytes:
         """Return nothing if a recovery may have lost a removal."""
-        key = keys.CONVERSATION_COPY + root_id.encode()
-        read = Transaction(reads=[key, keys.GENERATION], is_bulk=True, tenant=tenant)
-        result = await self._store.transact(read)
-        if not (entry := result.find_entry(key)) or predates_restore(entry, result):
+        key, block_key = keys.CONVERSATION_COPY + root_id.encode(), _get_tenant_block_key(tenant)
+        reads = key, block_key, keys.GENERATION
+        result = await self._store.transact(Transaction(reads=reads, is_bulk=True, tenant=tenant))
+        entry = None if result.find_entry(block_key) else result.find_entry(key)
+        if not entry or predates_restore(entry, result):
             return b""
         return decode_entry(entry, bytes) or b""
 
@@ -98,7 +99,10 @@ class ConversationCopies:
         value, name = encode_value(content), root_id.encode()
         if self._reserve_bytes(tenant, root_id, len(value) + _ENTRY_BYTES):
             write = Transaction(
-                conditions=[(keys.CONVERSATION_BLOCK + name, ABSENT)],
+                conditions=[
+                    (keys.CONVERSATION_BLOCK + name, ABSENT),
+                    (_get_tenant_block_key(tenant), ABSENT),
+                ],
                 puts=self._encode_puts(keys.CONVERSATION_COPY + name, value),
                 max_delay_s=BATCH_DELAY_S,
                 tenant=tenant,
@@ -117,6 +121,11 @@ class ConversationCopies:
             is_quota_exempt=True,
         )
         await self._store.transact(write)
+
+    async def erase_tenant_copies(self, tenant: str) -> None:
+        """Block all of the tenant's copies until they have expired, if a turn's root is unknown."""
+        puts = self._encode_puts(_get_tenant_block_key(tenant), encode_value(None))
+        await self._store.transact(Transaction(puts=puts, is_quota_exempt=True))
 
     def _encode_puts(self, key: bytes, value: bytes) -> list[Put]:
         due_s = math.ceil(self._state.time_s + COPY_RETENTION_S)
@@ -143,6 +152,10 @@ class ConversationCopies:
         self._total_bytes -= size_bytes
         if remaining_bytes := self._bytes_by_tenant.pop(tenant) - size_bytes:
             self._bytes_by_tenant[tenant] = remaining_bytes
+
+
+def _get_tenant_block_key(tenant: str) -> bytes:
+    return b"%btenant/%b" % (keys.CONVERSATION_BLOCK, tenant.encode())
 
 
 async def expire_copies(store: Store, time: ExpiryTime) -> None:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import errno
+import re
 import secrets
 import shutil
 import sqlite3
@@ -31,9 +32,15 @@ _MAX_RESERVED_BYTES = 16 << 20
 """The disk space kept free for the log of deletes and of writes to free pages."""
 _MAX_SMALL_BYTES = 4 << 10
 """Such an object may use half of that space, because a delete needs a marker and an index."""
+_TENANT_DATA_PATH = re.compile(r"batches/[^/]+/data/|conversations/")
+_MAX_JOURNAL_BYTES = 1 << 30
+"""The disk space that tenants' files and conversations leave to a journal and to its archive."""
+_MAX_FREE_BYTES = 8 << 20
+"""Free pages beyond this return to the disk, unless release 0.9.0 has created the file."""
 _TRUNCATION_INTERVAL_S = 1.0
 _PAGE_QUERY = "SELECT * FROM pragma_page_size, pragma_page_count, pragma_freelist_count"
 _CREATION_SCRIPT = """
+PRAGMA auto_vacuum = INCREMENTAL;
 PRAGMA journal_mode = WAL;
 CREATE TABLE objects (
     path TEXT PRIMARY KEY, version TEXT NOT NULL, modified_at REAL NOT NULL, data BLOB NOT NULL
@@ -73,11 +80,11 @@ class SqliteObjectStore(ObjectStore):
             (old_bytes,) = connection.execute(query, (path,)).fetchone() or (0,)
             if version is not None:
                 if len(data) > old_bytes:
-                    self._require_space(connection, len(data))
+                    self._require_space(connection, path, len(data))
                 statement = "UPDATE objects SET version = ?, modified_at = ?, data = ?"
                 condition = " WHERE path = ? AND version = ?"
                 return self._erase_data(connection, statement + condition, (*row, version))
-            self._require_space(connection, len(data))
+            self._require_space(connection, path, len(data))
             statement = "INSERT OR IGNORE INTO objects (version, modified_at, data, path)"
             return bool(connection.execute(statement + " VALUES (?, ?, ?, ?)", row).rowcount)
 
@@ -148,6 +155,8 @@ class SqliteObjectStore(ObjectStore):
                 row_count = connection.execute(statement, values).rowcount
             finally:
                 connection.execute("PRAGMA secure_delete = ON")
+        if row_count:
+            _release_free_pages(connection)
         if row_count and not self._has_erased_data:  # Otherwise each would wait for the reader.
             self._truncate_erased_data(connection)
         return bool(row_count)
@@ -178,23 +187,25 @@ class SqliteObjectStore(ObjectStore):
             if self._has_erased_data and (not self._truncation or self._truncation.done()):
                 self._truncation = asyncio.create_task(self._repeat_truncation())
 
-    def _require_space(self, connection: sqlite3.Connection, size_bytes: int) -> None:
+    def _require_space(self, connection: sqlite3.Connection, path: str, size_bytes: int) -> None:
         """Raise `OSError` unless the disk has space for `size_bytes` and a checkpoint.
 
         Without a checkpoint the log is never reused, and even deletes fail permanently.
         """
-        if not self._has_space(connection, size_bytes):
+        if not self._has_space(connection, path, size_bytes):
             _truncate_log(connection)
-            if not self._has_space(connection, size_bytes):
+            if not self._has_space(connection, path, size_bytes):
                 raise OSError(errno.ENOSPC, f"the disk has no room for {size_bytes} more bytes")
 
-    def _has_space(self, connection: sqlite3.Connection, size_bytes: int) -> bool:
+    def _has_space(self, connection: sqlite3.Connection, path: str, size_bytes: int) -> bool:
         page_bytes, page_count, free_count = connection.execute(_PAGE_QUERY).fetchone()
         usage, needed_bytes = shutil.disk_usage(self._path), size_bytes
         needed_bytes += max(0, page_count * page_bytes - self._path.stat().st_size)
         if (growth_bytes := size_bytes - free_count * page_bytes) > 0:
             reserved_bytes = min(_MAX_RESERVED_BYTES, usage.total // 24)
             is_small = size_bytes <= _MAX_SMALL_BYTES
+            if _TENANT_DATA_PATH.match(path) and not is_small:
+                reserved_bytes = min(_MAX_JOURNAL_BYTES, usage.total * 2 // 5)
             needed_bytes += growth_bytes + (reserved_bytes // 2 if is_small else reserved_bytes)
         return bool(needed_bytes <= usage.free)
 
@@ -218,6 +229,16 @@ def _create_file(path: Path) -> None:
         with contextlib.suppress(FileExistsError):
             path.hardlink_to(file.name)
     sync_directory(path.parent)
+
+
+def _release_free_pages(connection: sqlite3.Connection) -> None:
+    """Shrink the file by one step. Moving its pages takes their size in the log."""
+    page_bytes, _, free_count = connection.execute(_PAGE_QUERY).fetchone()
+    if free_count * page_bytes > _MAX_FREE_BYTES:
+        with contextlib.suppress(sqlite3.OperationalError):  # The pages stay free for reuse.
+            connection.executescript(
+                f"PRAGMA incremental_vacuum({_MAX_FREE_BYTES // 2 // page_bytes})"
+            )
 
 
 def _truncate_log(connection: sqlite3.Connection) -> bool:

@@ -89,3 +89,14 @@ class Catalogue:
         """Act as `get_context_tokens`, but return None for an unknown model."""
         pool, model = self._fleet.get_pool(name), self.entries.get(name, _CLAIMED_MODEL)
         return model.context_tokens or (pool.max_context_tokens if pool else None)
+
+    def get_truncation_tokens(self, name: str) -> int | None:
+        """Return the context to truncate a prompt to, or None while that is unknown.
+
+        Absent homes count too, because a short absence must not change an answer.
+        """
+        if context_tokens := self.get_model(name).context_tokens:
+            return context_tokens
+        kinds = self._fleet.list_known_kinds(self.resolve_alias(name))
+        sizes = () if self._fleet.has_unknown_node() else (kind.context_tokens for kind in kinds)
+        return max(sizes, default=None)

@@ -12,9 +12,6 @@ from hearthline.testbed.simulator.scheduler import SimulationError
 from tests.support.sweep.faults import CallId, Fault, Injector
 from tests.support.sweep.fleet import Fleet
 
-_MAX_CALLS_PER_LABEL = 4
-"""Later calls with one label are polls, or further rounds of a loop."""
-
 
 class Operation:
     """Some calls of a client, and a model of their result. Each run has a new instance.
@@ -31,6 +28,8 @@ class Operation:
     late_delay_s = 0.0
     """The time between `delete_data` and a late write. It must exceed each guard's timeout."""
     has_concurrent_call = False
+    max_calls_per_label = 4
+    """Later calls with one label are polls, or further rounds of a loop."""
 
     def __init__(self, fault: Fault | None):
         self.fault = fault
@@ -98,7 +97,8 @@ def list_calls(operation_type) -> list[CallId]:
     return [
         each
         for each in run_operation(operation_type).call_ids
-        if each.index < _MAX_CALLS_PER_LABEL and re.search(operation_type.call_pattern, each.label)
+        if each.index < operation_type.max_calls_per_label
+        and re.search(operation_type.call_pattern, each.label)
     ]
 
 

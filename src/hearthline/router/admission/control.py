@@ -1,6 +1,7 @@
 """Admission of new requests. A refusal asks no node and reads no journal."""
 
 import contextlib
+import functools
 import random
 from collections.abc import Callable, Iterator
 
@@ -112,6 +113,12 @@ class AdmissionControl:
         # The bodies whose headers one iteration of the event loop has read are parsed together.
         self._limiter.unparsed_work = 0
         may_spill = not self._has_fixed_metro(tenant)
+        if policy.is_flex and (own_pool := self._fleet.get_pool(model)):
+            # Neighbours' homes pull flex work only while the metro has none of its own.
+            get_tokens = functools.partial(
+                own_pool.get_max_context_tokens, prompt.features.capabilities
+            )
+            may_spill &= not own_pool.local.slot_count or get_tokens(False) == get_tokens(True)
         pool, loop_lag = self._find_pool(model, prompt, may_spill), self._fleet.loop_lag
         if isinstance(pool, Failure):
             return pool
@@ -217,11 +224,17 @@ class AdmissionControl:
             if models and model not in models:
                 return failures.describe_unknown_model(model, models)
             return failures.FLEET_BUSY
-        if required := prompt.features.capabilities:
-            if not (context_tokens := pool.get_max_context_tokens(required, may_spill)):
-                return self._explain_missing_capabilities(model, prompt.features, may_spill)
-            return check_context(prompt, context_tokens) or pool
-        return check_context(prompt, pool.max_context_tokens) or pool
+        required = prompt.features.capabilities
+        if not (context_tokens := pool.get_max_context_tokens(required, may_spill)):
+            return self._explain_missing_capabilities(model, prompt.features, may_spill)
+        if not (failure := check_context(prompt, context_tokens)):
+            return pool
+        # The refusal is final only if no home that is absent or starting may have the context.
+        kinds = [k for k in self._fleet.list_known_kinds(model) if may_spill or k.is_local]
+        sizes = (kind.context_tokens for kind in kinds if kind.may_serve(required))
+        known_tokens = max(sizes, default=0)
+        is_possible = known_tokens > context_tokens and not check_context(prompt, known_tokens)
+        return failures.FLEET_BUSY if is_possible or self._fleet.has_unknown_node() else failure
 
     def _explain_missing_capabilities(
         self, model: str, features: PromptFeatures, may_spill: bool

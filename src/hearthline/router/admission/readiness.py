@@ -142,6 +142,7 @@ class Readiness:
         if failure.code not in (
             failures.FLEET_BUSY.code,
             "model_not_found",
+            "context_length_exceeded",
             failures.UNSUPPORTED_CODE,
         ):
             return failure

@@ -8,7 +8,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from hearthline.registry.key_proofs import KeyProof
-from hearthline.router.batches.records import Batch, QueueEntry
+from hearthline.router.batches.records import Batch, Parts, QueueEntry
 from hearthline.runtime import Runtime
 from hearthline.store import keys
 from hearthline.store.interface import ABSENT, Store, Transaction
@@ -18,13 +18,13 @@ _NONCE_BYTES = 12
 
 
 async def build_queue_entry(
-    batch: Batch, proof: KeyProof, journal: Store, runtime: Runtime
+    batch: Batch, input_parts: Parts, proof: KeyProof, journal: Store, runtime: Runtime
 ) -> QueueEntry:
     if not proof.api_key:
-        return QueueEntry(batch, proof)
+        return QueueEntry(batch, proof, input_parts=input_parts)
     cipher, nonce = await _load_cipher(journal, runtime), runtime.generate_secret(_NONCE_BYTES)
     encrypted = nonce + cipher.encrypt(nonce, proof.api_key.encode(), None)
-    return QueueEntry(batch, KeyProof(proof.key_hash), encrypted)
+    return QueueEntry(batch, KeyProof(proof.key_hash), encrypted, input_parts)
 
 
 async def restore_key_proof(entry: QueueEntry, journal: Store, runtime: Runtime) -> KeyProof:

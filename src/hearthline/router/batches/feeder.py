@@ -11,21 +11,25 @@ import logging
 import msgspec
 from prometheus_client import Gauge
 
+from hearthline.router.batches.input_blocks import BlockCache
 from hearthline.router.batches.pacing import CpuPacer
 from hearthline.router.batches.run import BatchRun, RunContext
 from hearthline.router.batches.runner import LineCodec, LineRunner
-from hearthline.router.batches.store import OUTAGE_ERRORS, BatchStore, QueuedBatch
+from hearthline.router.batches.store import BatchStore, QueuedBatch
 from hearthline.router.batches.window import LineMemory
 from hearthline.router.core import Router
 from hearthline.router.rendezvous import rank_by_hash
 from hearthline.router.rpc.methods import Method, PeerUnavailableError
 from hearthline.router.tenant_slots import TenantSlots
+from hearthline.storage_errors import StorageError
 
 _POLL_INTERVAL_S = 5.0
 _MIN_POLL_INTERVAL_S = 0.1
 _DRAIN_CHECK_INTERVAL_S = 0.25
 _MAX_VALIDATION_COUNT = 4
 """Each holds up to about 15 MiB."""
+_MAX_REJECTION_COUNT = 8
+"""The batches that write the results of their unrun lines. Each holds up to about 10 MiB."""
 
 _logger = logging.getLogger(__name__)
 
@@ -63,6 +67,8 @@ class Feeder:
             pacer,
             bulk_pacer,
             TenantSlots(1, _MAX_VALIDATION_COUNT),
+            TenantSlots(_MAX_REJECTION_COUNT // 2, _MAX_REJECTION_COUNT),
+            BlockCache(),
         )
         self._runs: dict[str, BatchRun] = {}
         self._wakeup = asyncio.Event()
@@ -140,7 +146,7 @@ class Feeder:
         _logger.info("batch claimed", extra={"batch": queued.key, "tenant": queued.tenant})
         try:
             await self._runs[queued.key].run()
-        except OUTAGE_ERRORS as error:
+        except StorageError as error:
             _logger.warning("a batch is not fed", extra={"batch": queued.key, "error": str(error)})
         finally:
             del self._runs[queued.key]

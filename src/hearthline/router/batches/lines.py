@@ -3,6 +3,7 @@
 import codecs
 import hashlib
 import re
+import zlib
 from collections.abc import Iterator
 from typing import Annotated, Literal, NamedTuple
 
@@ -68,7 +69,7 @@ def parse_line(data: bytes) -> LineRequest:
     raise create_invalid_request_error(message, code="invalid_json_line")
 
 
-def _parse_model(body: msgspec.Raw) -> str | None:
+def parse_model(body: msgspec.Raw) -> str | None:
     if memoryview(body)[0] != ord("{"):
         raise create_invalid_request_error("`body` must be an object.", "body")
     try:
@@ -110,6 +111,7 @@ class InputValidator:
 
     def __init__(self, endpoint: str) -> None:
         self.blocks: list[Block] = []
+        self.block_checksums: dict[int, int] = {}
         self.errors: list[BatchError] = []
         self.line_count = 0
         self.model: str | None = None
@@ -148,7 +150,7 @@ class InputValidator:
             quoted = repr(request.url[:_MAX_QUOTED_LENGTH])
             message = f"`url` is {quoted}, expected the batch's endpoint {self._endpoint!r}."
             raise create_invalid_request_error(message, "url", "invalid_url")
-        model = _parse_model(request.body)
+        model = parse_model(request.body)
         self.model = model if not self.line_count or model == self.model else None
 
     def _add_to_block(self, line: Line) -> None:
@@ -164,6 +166,8 @@ class InputValidator:
             self.blocks.append(
                 Block(line.start_offset, end_offset, line.number, self.line_count, 1)
             )
+        checksums, index = self.block_checksums, self.blocks[-1].first_index
+        checksums[index] = zlib.crc32(line.data, checksums.get(index, 0))
 
     def _add_error(self, line: Line, code: str, message: str, param: str | None = None) -> None:
         self.errors.append(BatchError(code, f"Line {line.number}: {message}", line.number, param))

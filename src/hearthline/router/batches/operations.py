@@ -14,6 +14,7 @@ from hearthline.router import failures
 from hearthline.router.batches import ids
 from hearthline.router.batches.api_keys import build_queue_entry
 from hearthline.router.batches.ids import FileKey, FileKind, KeyHash
+from hearthline.router.batches.quota import MAX_OBJECT_COUNT, StorageQuota
 from hearthline.router.batches.records import (
     COMPLETION_WINDOW_S,
     MAX_RETENTION_S,
@@ -22,21 +23,19 @@ from hearthline.router.batches.records import (
     Endpoint,
     FileRecord,
     PartId,
+    Parts,
     RetentionSeconds,
     Status,
 )
 from hearthline.router.batches.store import (
-    OUTAGE_ERRORS,
     BatchStore,
     MissingPartError,
     QueuedBatch,
 )
 from hearthline.router.config import BatchLimits
 from hearthline.runtime import Runtime
+from hearthline.storage_errors import DamagedDataError, OutageError
 from hearthline.store.interface import Store
-
-MAX_OBJECT_COUNT = 20_000
-"""The limit on one tenant's files in one metro, and on its batches. A listing reads all keys."""
 
 FILE_NOT_FOUND = Failure(404, "file_not_found", "No file of this tenant has this ID.")
 BATCH_NOT_FOUND = Failure(404, "batch_not_found", "No batch of this tenant has this ID.")
@@ -85,7 +84,7 @@ class BatchRequest(msgspec.Struct, frozen=True):
 class Operations:
     """Reads, creates, cancels and deletes this metro's files and batches.
 
-    Each method raises `RequestError`, or one of `OUTAGE_ERRORS`.
+    Each method raises `RequestError`, or a `StorageError`.
     """
 
     def __init__(
@@ -100,28 +99,17 @@ class Operations:
         self._journal = journal
         self._runtime = runtime
         self._limits = limits
+        self.quota = StorageQuota(store, runtime, limits.stored_mib << 20)
         self._announce_change = announce_change
 
-    async def check_storage_limit(self, tenant: str, added_bytes: int) -> None:
-        """Refuse `added_bytes` that would exceed the tenant's storage limit.
-
-        A deleted file counts while a batch reads it.
-        """
-        file_keys, queue = await asyncio.gather(
-            self._store.list_file_keys(tenant), self._store.list_tenant_queue(tenant)
-        )
-        keys = {*file_keys, *(queued.input_file_key for queued in queue)}
-        stored_bytes = sum(map(ids.parse_size_bytes, keys))
-        max_bytes = self._limits.stored_mib << 20
-        if stored_bytes + added_bytes > max_bytes or len(keys) >= MAX_OBJECT_COUNT:
-            message = (
-                f"The tenant has {len(keys)} files with {stored_bytes} bytes in this metro, and "
-                f"may have {MAX_OBJECT_COUNT} with {max_bytes} bytes. Delete some files."
-            )
-            raise RequestError(Failure(429, "storage_limit_exceeded", message))
-
     async def read_file(self, tenant: str, key: str) -> FileRecord:
-        if not (file := await self._store.read_file(tenant, key)):
+        """A file whose record is damaged can still be listed and deleted."""
+        try:
+            file = await self._store.read_file(tenant, key)
+        except DamagedDataError:
+            parts = Parts(ids.parse_size_bytes(key))
+            return FileRecord(key, "", parts, MAX_RETENTION_S, math.inf, is_damaged=True)
+        if not file:
             raise RequestError(FILE_NOT_FOUND)
         return file
 
@@ -133,17 +121,30 @@ class Operations:
             raise RequestError(FILE_NOT_FOUND) from None
 
     async def delete_file(self, tenant: str, key: str) -> None:
-        """Delete a file, and schedule two checks that erase its data.
+        """Delete a file, and erase its data unless a batch uses that.
 
-        The first check covers a crash after the deletion, and the second has no delay.
+        So no tenant can delete faster than its data is erased. The first check finishes the delete
+        if this call does not.
         """
-        file = await self.read_file(tenant, key)
-        data_key, time_s = ids.parse_data_key(key), await self._store.read_time_s()
-        await self._store.create_check(tenant, data_key, time_s + _DELETION_TIMEOUT_S)
-        await self._store.create_tombstone(tenant, file)
-        with contextlib.suppress(*OUTAGE_ERRORS):
-            await self._store.delete_record(tenant, key)
-            await self._store.create_check(tenant, data_key, math.floor(time_s))
+        await self.read_file(tenant, key)
+        store, data_key, time_s = (
+            self._store,
+            ids.parse_data_key(key),
+            await self._store.read_time_s(),
+        )
+        await store.create_check(tenant, data_key, time_s + _DELETION_TIMEOUT_S, is_deletion=True)
+        await store.create_tombstone(tenant, key)
+        with contextlib.suppress(OutageError):
+            # A second listing must confirm that no batch uses it.
+            queue, later_queue, _ = await asyncio.gather(
+                store.list_tenant_queue(tenant),
+                store.list_tenant_queue(tenant),
+                store.delete_record(tenant, key),
+            )
+            if any(data_key in each.list_data_keys() for each in [*queue, *later_queue]):
+                await store.create_check(tenant, data_key, math.floor(time_s))
+            else:
+                await store.delete_data(tenant, data_key)
 
     async def list_file_keys(self, tenant: str, query: KeyQuery) -> list[str]:
         keys = await self._store.list_file_keys(tenant)
@@ -157,27 +158,31 @@ class Operations:
         A repeat of an idempotency key completes the creation that the first call began.
         """
         store, key_hash = self._store, request.idempotency_hash
+        file = None
         if not (batch := await store.read_claim(tenant, key_hash) if key_hash else None):
-            batch = await self._prepare_batch(tenant, request)
+            file, batch = await self._prepare_batch(tenant, request)
             if key_hash:
                 batch = await store.claim_idempotency_key(tenant, key_hash, batch)
         if any(getattr(batch, name) != getattr(request, name) for name in _REQUEST_FIELDS):
             raise RequestError(failures.KEY_REUSED)
-        if key_hash and (state := await store.read_state(tenant, batch.key)):
+        if key_hash and (state := await self._find_state(tenant, batch.key)):
             return state.batch
-        entry = await build_queue_entry(batch, request.key, self._journal, self._runtime)
+        file = file or await self._read_input_file(tenant, batch.input_file_key)
+        entry = await build_queue_entry(
+            batch, file.parts, request.key, self._journal, self._runtime
+        )
         await store.create_check(tenant, batch.key, batch.expires_archive_s + MAX_RETENTION_S)
         try:
             queued = QueuedBatch(tenant, batch.key, batch.input_file_key)
             await store.create_queue_entry(queued, entry)
-            await store.create_state(tenant, BatchState(batch))
-        except OUTAGE_ERRORS:
+            await store.start_batch(tenant, batch, self._runtime.get_wall_time())
+        except OutageError:
             raise RequestError(CREATION_UNCONFIRMED) from None
         self._announce_change(batch.key)
         return batch
 
     async def read_batch(self, tenant: str, key: str) -> Batch:
-        if not (state := await self._store.read_state(tenant, key)):
+        if not (state := await self._find_state(tenant, key)):
             raise RequestError(BATCH_NOT_FOUND)
         return state.batch
 
@@ -191,21 +196,49 @@ class Operations:
                 raise RequestError(Failure(409, "batch_not_cancellable", message))
             return state
 
-        if not (state := await self._store.update_state(tenant, key, request_cancel)):
+        try:
+            await self.read_batch(tenant, key)
+            state = await self._store.update_state(tenant, key, request_cancel)
+        except DamagedDataError:
+            self._announce_change(key)  # Its feeder replaces the state.
+            raise
+        if not state:
             raise RequestError(BATCH_NOT_FOUND)
         self._announce_change(key)
         return state.batch
 
     async def list_batch_keys(self, tenant: str, query: KeyQuery) -> list[str]:
-        return query.select_keys(await self._store.list_batch_keys(tenant))
+        """A batch runs once it is in the queue, which precedes its state."""
+        queue = await self._store.list_tenant_queue(tenant)
+        keys = {*(each.key for each in queue), *await self._store.list_batch_keys(tenant)}
+        return query.select_keys(sorted(keys))
 
-    async def _prepare_batch(self, tenant: str, request: BatchRequest) -> Batch:
-        file_key, runtime = request.input_file_key, self._runtime
-        await asyncio.gather(self.read_file(tenant, file_key), self._check_batch_limits(tenant))
-        if ids.parse_file_kind(file_key) is not FileKind.INPUT:
+    async def _find_state(self, tenant: str, key: str) -> BatchState | None:
+        """Return the batch's state, after completing a creation that has only queued it."""
+        store = self._store
+        if state := await store.read_state(tenant, key):
+            return state
+        for queued in await store.list_tenant_queue(tenant):
+            if queued.key == key and (entry := await store.read_queue_entry(queued)):
+                await store.start_batch(tenant, entry.batch, self._runtime.get_wall_time())
+                self._announce_change(key)
+                return await store.read_state(tenant, key)
+        return None
+
+    async def _read_input_file(self, tenant: str, key: str) -> FileRecord:
+        if (file := await self.read_file(tenant, key)).is_damaged:
+            raise RequestError(failures.ARCHIVE_DAMAGED)
+        if ids.parse_file_kind(key) is not FileKind.INPUT:
             raise RequestError(_NOT_AN_INPUT_FILE)
+        return file
+
+    async def _prepare_batch(self, tenant: str, request: BatchRequest) -> tuple[FileRecord, Batch]:
+        runtime = self._runtime
+        file, _ = await asyncio.gather(
+            self._read_input_file(tenant, request.input_file_key), self._check_batch_limits(tenant)
+        )
         token = runtime.generate_secret(ids.TOKEN_BYTES).hex()
-        return Batch(
+        return file, Batch(
             key=ids.format_batch_key(runtime.get_wall_time(), token),
             expires_archive_s=await self._store.read_time_s() + COMPLETION_WINDOW_S,
             **{name: getattr(request, name) for name in _REQUEST_FIELDS},
@@ -215,8 +248,10 @@ class Operations:
         queue, keys, _ = await asyncio.gather(
             self._store.list_tenant_queue(tenant),
             self._store.list_batch_keys(tenant),
-            self.check_storage_limit(tenant, 0),
+            self.quota.check_space(tenant),
         )
+        if len(queue) >= self._limits.unfinished_count:
+            queue = await self.quota.list_unfinished(queue)
         if len(queue) >= self._limits.unfinished_count or len(keys) >= MAX_OBJECT_COUNT:
             message = (
                 f"The tenant has {len(queue)} unfinished batches in this metro, limit "

@@ -4,6 +4,7 @@ A field that ends in `_archive_s` is in archive time, which alone decides an exp
 """
 
 import enum
+import zlib
 from collections.abc import Iterator
 from typing import Annotated, Literal, NamedTuple, TypeAlias
 
@@ -47,6 +48,18 @@ class Parts(Stored, frozen=True):
     size_bytes: int = 0
     counts: dict[int, int] = {}
     """The number of parts, by epoch."""
+    checksums: dict[int, dict[int, int]] = {}
+    """Each part's CRC-32, by epoch and number. Release 0.9.0 has stored none."""
+
+    def add_parts(self, epoch: int, size_bytes: int, checksums: list[int]) -> "Parts":
+        first_number = self.counts.get(epoch, 0)
+        own = self.checksums.get(epoch, {}) | dict(enumerate(checksums, first_number))
+        counts = self.counts | {epoch: first_number + len(checksums)}
+        return Parts(self.size_bytes + size_bytes, counts, self.checksums | {epoch: own})
+
+    def is_intact(self, part_id: PartId, data: bytes) -> bool:
+        checksum = self.checksums.get(part_id.epoch, {}).get(part_id.number)
+        return checksum is None or checksum == zlib.crc32(data)
 
     def iterate_ids(self) -> Iterator[PartId]:
         for epoch, count in sorted(self.counts.items()):
@@ -59,6 +72,8 @@ class FileRecord(Stored, frozen=True):
     parts: Parts
     retention_s: int
     expires_archive_s: float
+    is_damaged: bool = False
+    """Never stored: it marks a stand-in for a record that cannot be decoded."""
 
 
 class BatchError(Stored, frozen=True):
@@ -68,6 +83,9 @@ class BatchError(Stored, frozen=True):
     message: str
     line: int | None = None
     param: str | None = None
+
+
+INPUT_DELETED = BatchError("input_file_deleted", "The input file was deleted.")
 
 
 class Totals(msgspec.Struct):
@@ -144,6 +162,8 @@ class BatchState(Stored, frozen=True):
     unbilled_ids: tuple[str, ...] = ()
     """The requests in `result_parts` whose receipts may not be committed yet."""
     ending: Ending | None = None
+    block_checksums: dict[int, int] = {}
+    """The CRC-32 of each block's lines, by its `first_index`. Release 0.9.0 has stored none."""
 
     @property
     def is_finished(self) -> bool:
@@ -159,3 +179,5 @@ class QueueEntry(Stored, frozen=True):
     """The proof of the creator's API key, for calls from the batch's metro. It has no `api_key`."""
     encrypted_api_key: bytes = b""
     """Set only if `key` has no signature."""
+    input_parts: Parts = Parts()
+    """The input file's record may be deleted before its validation."""

@@ -33,11 +33,11 @@ class ResultBuffer:
         self._usages: list[TokenCounts] = []
 
     def add_result(
-        self, index: int, line_number: int, custom_id: str, result: LineResponse | BatchError
+        self, index: int, line_number: int, custom_id: str | None, result: LineResponse | BatchError
     ) -> int:
         """Add a line's result, and return its size.
 
-        A `BatchError` says why the line has not run.
+        A `BatchError` says why the line has not run. Only a lost line has no `custom_id`.
         """
         fields: dict[str, object] = {
             "id": f"batch_req_{self._batch_key}{index:05x}",

@@ -6,23 +6,35 @@ paused, can add no result and bill no line.
 """
 
 import asyncio
+import bisect
 import contextlib
 import functools
 import math
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
+import zlib
+from collections.abc import Awaitable, Callable, Coroutine
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from msgspec.structs import replace
 
 from hearthline.archive.concurrency import map_concurrently
+from hearthline.archive.encoding import report_damage
 from hearthline.journal.outcomes import MAX_OPEN_BILL_S
+from hearthline.registry.key_proofs import NO_KEY
 from hearthline.router.batches import ids
 from hearthline.router.batches.api_keys import restore_key_proof
 from hearthline.router.batches.ids import FileKind
+from hearthline.router.batches.input_blocks import (
+    BlockCache,
+    group_blocks,
+    list_lost_lines,
+    split_block,
+)
+from hearthline.router.batches.lanes import LaneFeeder
 from hearthline.router.batches.lines import InputValidator, Line, LineSplitter, parse_line
 from hearthline.router.batches.pacing import CpuPacer
 from hearthline.router.batches.records import (
+    INPUT_DELETED,
     PART_BYTES,
     BatchError,
     BatchState,
@@ -31,20 +43,21 @@ from hearthline.router.batches.records import (
     FileRecord,
     PartId,
     Parts,
+    QueueEntry,
     Status,
 )
 from hearthline.router.batches.results import LineResponse, ResultBuffer, is_bit_set
 from hearthline.router.batches.runner import InvalidKeyError, LineRunner, LineSource
 from hearthline.router.batches.store import (
-    OUTAGE_ERRORS,
     BatchStore,
     MissingPartError,
     QueuedBatch,
     read_ahead,
 )
-from hearthline.router.batches.window import MIN_LINE_BYTES, LineMemory
+from hearthline.router.batches.window import LaneKey, LineMemory
 from hearthline.router.tenant_slots import TenantSlots
 from hearthline.runtime import Runtime
+from hearthline.storage_errors import DamagedDataError, OutageError
 from hearthline.store.interface import Store
 
 MAX_RESULT_BYTES = 2 << 30
@@ -58,10 +71,12 @@ _REFRESH_INTERVAL_S = 10.0
 """How often the state is read without results to commit. A cancel also wakes the feeder."""
 _RETRY_INTERVAL_S = 1.0
 _RECEIPT_TIMEOUT_S = 3.0
-_MAX_WAITING_LINE_COUNT = 16
-"""The limit on one batch's lines that wait ahead of its window."""
+_RECEIPTS_PER_STEP = 16
+_MAX_REJECTED_BYTES = 4 * PART_BYTES
+"""The limit on the uncommitted results of a batch that rejects its lines."""
 _EMPTY_FILE = BatchError("empty_file", "The input file has no requests.")
-_INPUT_DELETED = BatchError("input_file_deleted", "The input file was deleted.")
+_INPUT_DAMAGED = BatchError("input_file_damaged", "The stored input is damaged. Upload it again.")
+_BATCH_DAMAGED = BatchError("batch_damaged", "The stored batch is damaged. Create it again.")
 _OUTPUT_TOO_LARGE = BatchError(
     "output_too_large", f"The line has not run: the results exceed {MAX_RESULT_BYTES} bytes."
 )
@@ -89,6 +104,8 @@ class RunContext:
     pacer: CpuPacer
     bulk_pacer: CpuPacer
     validation_slots: TenantSlots
+    rejection_slots: TenantSlots
+    blocks: BlockCache
 
 
 class BatchRun:
@@ -126,25 +143,39 @@ class BatchRun:
                 await self._retry_call(self._check_result_data, kind)
         finally:
             self._hold_bytes(-self._held_bytes)
+            self._context.blocks.remove_blocks(self._queued)
 
     async def _claim_batch(self) -> bool:
         context, key = self._context, self._queued.key
-        if not (entry := await self._store.read_queue_entry(self._queued)):
+        if not (entry := await self._read_entry()):
             return False
         proof = await restore_key_proof(entry, context.journal, context.runtime)
         batch_id = ids.BATCH_IDS.format_id(key, context.metro)
         self._source = LineSource(self._tenant, proof, batch_id, entry.batch.endpoint)
-        await self._store.create_state(self._tenant, BatchState(entry.batch))
+        self._input_parts, wall_time = entry.input_parts, context.runtime.get_wall_time()
+        await self._store.start_batch(self._tenant, entry.batch, wall_time)
+        ending = Ending(Status.FAILED, wall_time, await self._store.read_time_s())
+        failed = BatchState(replace(entry.batch, errors=(_BATCH_DAMAGED,)), ending=ending)
         feeder_token = context.runtime.generate_secret(ids.TOKEN_BYTES)
 
         def claim(state: BatchState) -> BatchState:
             is_repeat = state.feeder_token == feeder_token
             return replace(state, epoch=state.epoch + (not is_repeat), feeder_token=feeder_token)
 
-        if state := await self._store.update_state(self._tenant, key, claim):
+        if state := await self._store.update_state(self._tenant, key, claim, failed):
             self._set_state(state)
             self._unbilled_ids = state.unbilled_ids
         return state is not None
+
+    async def _read_entry(self) -> QueueEntry | None:
+        """A damaged entry has lost its API key, so its batch can only end."""
+        with contextlib.suppress(DamagedDataError):
+            return await self._store.read_queue_entry(self._queued)
+        with contextlib.suppress(DamagedDataError):
+            if state := await self._store.read_state(self._tenant, self._queued.key):
+                return QueueEntry(state.batch, NO_KEY)
+        await self._store.delete_queue_entry(self._queued)
+        return None
 
     async def _advance_batch(self) -> None:
         await self._bill_results()
@@ -152,7 +183,9 @@ class BatchRun:
             try:
                 errors = await self._process_input()
             except MissingPartError:
-                errors = [_INPUT_DELETED]
+                errors = [INPUT_DELETED]
+            except DamagedDataError:
+                errors = [_INPUT_DAMAGED]
             except InvalidKeyError as error:
                 errors = [error.batch_error]
             if self._is_stopping:
@@ -169,6 +202,8 @@ class BatchRun:
 
     async def _process_input(self) -> list[BatchError]:
         """Return the errors that fail the batch."""
+        if self._source.key is NO_KEY:
+            return [_BATCH_DAMAGED]
         errors = [] if self._state.blocks else await self._validate_batch()
         if self._state.blocks:
             await self._supervise_work(self._feed_lines())
@@ -231,8 +266,11 @@ class BatchRun:
         numbers, splitter = range(math.ceil(size_bytes / PART_BYTES)), LineSplitter()
 
         async def read_part(number: int) -> tuple[int, bytes]:
-            location = self._tenant, self._queued.input_data_key, PartId(0, number)
-            return number, await self._retry_call(self._store.read_part, *location)
+            location = self._tenant, self._queued.input_data_key, (part_id := PartId(0, number))
+            data = await self._retry_call(self._store.read_part, *location)
+            if not self._input_parts.is_intact(part_id, data):
+                raise report_damage(f"{self._queued.input_data_key}/{number}", "a wrong checksum")
+            return number, data
 
         async with (
             self._context.validation_slots.hold_slot(self._tenant),
@@ -250,60 +288,82 @@ class BatchRun:
         if batch.status is Status.VALIDATING:
             batch = batch.enter_status(Status.IN_PROGRESS, self._context.runtime.get_wall_time())
         bitmap = bytes(math.ceil(batch.line_count / 8))
-        return replace(state, batch=batch, blocks=tuple(validator.blocks), answered_bitmap=bitmap)
+        return replace(
+            state,
+            batch=batch,
+            blocks=tuple(validator.blocks),
+            block_checksums=validator.block_checksums,
+            answered_bitmap=bitmap,
+        )
 
     async def _feed_lines(self) -> None:
-        waiting_slots = asyncio.Semaphore(_MAX_WAITING_LINE_COUNT)
+        context, batch, bitmap = self._context, self._state.batch, self._state.answered_bitmap
+        indexes = (index for index in range(batch.line_count) if not is_bit_set(bitmap, index))
+        feeder = LaneFeeder(self._source, self, context.runner, context.memory, context.pacer)
         try:
-            async with asyncio.TaskGroup() as group:
-                async for index, line in self._iterate_unanswered_lines():
-                    await waiting_slots.acquire()
-                    await self._context.pacer.wait_for_slice()
-                    # The cache makes each call after the first do nothing.
-                    release_slot = functools.cache(waiting_slots.release)
-                    group.create_task(self._run_line(index, line, release_slot))
+            await feeder.feed_lines(batch.model, indexes)
         except* (MissingPartError, InvalidKeyError) as errors:
             raise errors.exceptions[0] from None
 
-    async def _iterate_unanswered_lines(self) -> AsyncIterator[tuple[int, Line]]:
-        """Yield each line without a result, with its index.
+    def estimate_line_bytes(self, index: int) -> int:
+        """Return the mean size in the line's block, for its body and for its prompt."""
+        block = self._find_block(index)
+        return 2 * (block.end_offset - block.start_offset) // block.request_count
 
-        Each line holds memory until it is passed to `_add_result`.
-        """
-        bitmap = self._state.answered_bitmap
-        for block in self._state.blocks:
-            indexes = range(block.first_index, block.first_index + block.request_count)
-            if all(is_bit_set(bitmap, index) for index in indexes):
-                continue
-            block_bytes = block.end_offset - block.start_offset + len(indexes) * MIN_LINE_BYTES
-            await self._context.memory.acquire_bytes(self._tenant, block_bytes)
-            self._held_bytes += block_bytes
-            lines = zip(indexes, await self._read_block(block), strict=True)
-            unanswered = [each for each in lines if not is_bit_set(bitmap, each[0])]
-            self._hold_bytes(sum(_measure_line(line) for _, line in unanswered) - block_bytes)
-            for each in unanswered:
-                yield each
+    async def run_line(
+        self, index: int, run_body: Callable[[bytes], Awaitable[LineResponse | LaneKey]]
+    ) -> LaneKey | None:
+        number, custom_id, body = await self._load_request(index)
+        result: LineResponse | LaneKey | BatchError = _OUTPUT_TOO_LARGE
+        if custom_id is None:
+            result = _INPUT_DAMAGED
+        elif sum(each.size_bytes for each in self._state.result_parts.values()) < MAX_RESULT_BYTES:
+            result = await run_body(body)
+        if isinstance(result, LaneKey):
+            return result
+        self._add_result(index, number, custom_id, result)
+        return None
 
-    async def _read_block(self, block: Block) -> list[Line]:
-        location = self._tenant, self._queued.input_data_key, block.start_offset, block.end_offset
-        data = await self._retry_call(self._store.read_upload_range, *location)
-        return list(LineSplitter(block.first_line_number).split_lines(data, is_last=True))
+    async def _load_request(self, index: int) -> tuple[int, str | None, bytes]:
+        """Return a line's number, `custom_id` and body. The result refers to no block."""
+        block = self._find_block(index)
 
-    async def _run_line(self, index: int, line: Line, handle_start: Callable[[], None]) -> None:
+        async def read_block() -> list[Line]:
+            return (await self._read_blocks([block]))[0]
+
+        lines = await self._context.blocks.load_block((self._queued, block.first_index), read_block)
+        if not (line := lines[index - block.first_index]).data:
+            return line.number, None, b""
         request = parse_line(line.data)
-        custom_id, body = request.custom_id, bytes(request.body)
-        del request  # It refers to a copy of the line.
-        result: LineResponse | BatchError = _OUTPUT_TOO_LARGE
-        if sum(each.size_bytes for each in self._state.result_parts.values()) < MAX_RESULT_BYTES:
-            result = await self._context.runner.run_line(self._source, body, handle_start)
-        handle_start()
-        self._add_result(index, line, custom_id, result)
+        return line.number, request.custom_id, bytes(request.body)
+
+    def _find_block(self, index: int) -> Block:
+        blocks = self._state.blocks
+        return blocks[bisect.bisect(blocks, index, key=lambda each: each.first_index) - 1]
+
+    async def _read_blocks(self, blocks: list[Block]) -> list[list[Line]]:
+        """Return each block's lines. Those of a damaged block have no data."""
+        start, end, data_key = (
+            blocks[0].start_offset,
+            blocks[-1].end_offset,
+            self._queued.input_data_key,
+        )
+        data = await self._retry_call(
+            self._store.read_upload_range, self._tenant, data_key, start, end
+        )
+        results = []
+        for block in blocks:
+            block_data = data[block.start_offset - start : block.end_offset - start]
+            checksum = self._state.block_checksums.get(block.first_index)
+            if not (lines := split_block(block, block_data, checksum)):
+                report_damage(data_key, f"the lines from {block.first_line_number} have changed")
+            results.append(lines or list_lost_lines(block))
+        return results
 
     def _add_result(
-        self, index: int, line: Line, custom_id: str, result: LineResponse | BatchError
+        self, index: int, line_number: int, custom_id: str | None, result: LineResponse | BatchError
     ) -> None:
-        size_bytes = self._results.add_result(index, line.number, custom_id, result)
-        self._hold_bytes(size_bytes - _measure_line(line))
+        self._hold_bytes(self._results.add_result(index, line_number, custom_id, result))
         if self._results.size_bytes >= PART_BYTES:
             self.wake()
 
@@ -340,15 +400,15 @@ class BatchRun:
         data_key = ids.format_result_data_key(self._queued.key, kind)
         first_number, count = parts.counts.get(epoch, 0), math.ceil(len(data) / PART_BYTES)
 
-        async def write_part(index: int) -> None:
+        async def write_part(index: int) -> int:
             part = (
                 PartId(epoch, first_number + index),
                 data[index * PART_BYTES : (index + 1) * PART_BYTES],
             )
             await self._retry_call(self._store.write_part, self._tenant, data_key, *part)
+            return zlib.crc32(part[1])
 
-        await map_concurrently(write_part, range(count))
-        return Parts(parts.size_bytes + len(data), {**parts.counts, epoch: first_number + count})
+        return parts.add_parts(epoch, len(data), await map_concurrently(write_part, range(count)))
 
     async def _bill_results(self) -> None:
         """Commit the receipts of the stored results.
@@ -366,7 +426,7 @@ class BatchRun:
         async with asyncio.TaskGroup() as group:
             for index, request_id in enumerate(self._unbilled_ids, 1):
                 group.create_task(commit_receipt(request_id))
-                if not index % _MAX_WAITING_LINE_COUNT:
+                if not index % _RECEIPTS_PER_STEP:
                     await asyncio.sleep(0)
         self._unbilled_ids = tuple(unbilled_ids)
 
@@ -398,8 +458,7 @@ class BatchRun:
         if ending.status is Status.FAILED and self._state.blocks:
             error = self._state.batch.errors[0]
         if error:
-            with contextlib.suppress(MissingPartError):
-                await self._supervise_work(self._reject_lines(error))
+            await self._supervise_work(self._reject_lines(error))
         file_keys = {}
         for kind in self._results.lines:
             if parts := self._state.result_parts.get(kind):
@@ -411,14 +470,40 @@ class BatchRun:
         def finish(state: BatchState) -> BatchState:
             batch = replace(state.batch, result_file_keys=file_keys)
             batch = batch.enter_status(ending.status, wall_time)
-            return replace(state, batch=batch, blocks=(), unbilled_ids=self._unbilled_ids)
+            return replace(
+                state, batch=batch, blocks=(), block_checksums={}, unbilled_ids=self._unbilled_ids
+            )
 
         await self._update_state(finish)
 
     async def _reject_lines(self, error: BatchError) -> None:
-        async for index, line in self._iterate_unanswered_lines():
-            await self._context.bulk_pacer.wait_for_slice()
-            self._add_result(index, line, parse_line(line.data).custom_id, error)
+        """Give each unanswered line `error`. That needs nothing that a waiting line holds."""
+        bitmap = self._state.answered_bitmap
+
+        def list_unanswered(block: Block) -> list[int]:
+            indexes = range(block.first_index, block.first_index + block.request_count)
+            return [index for index in indexes if not is_bit_set(bitmap, index)]
+
+        async def read_group(blocks: list[Block]) -> list[tuple[Block, list[Line]]]:
+            try:
+                return list(zip(blocks, await self._read_blocks(blocks), strict=True))
+            except MissingPartError:
+                return [(block, list_lost_lines(block)) for block in blocks]
+
+        groups = group_blocks([block for block in self._state.blocks if list_unanswered(block)])
+        async with (
+            self._context.rejection_slots.hold_slot(self._tenant),
+            contextlib.aclosing(read_ahead(read_group, groups)) as results,
+        ):
+            async for blocks in results:
+                for block, lines in blocks:
+                    for index in list_unanswered(block):
+                        await self._context.bulk_pacer.wait_for_slice()
+                        line = lines[index - block.first_index]
+                        custom_id = parse_line(line.data).custom_id if line.data else None
+                        self._add_result(index, line.number, custom_id, error)
+                while self._held_bytes > _MAX_REJECTED_BYTES:
+                    await asyncio.sleep(_RETRY_INTERVAL_S / 20)
 
     async def _create_result_file(self, kind: FileKind, parts: Parts, ending: Ending) -> str:
         data_key = ids.format_result_data_key(self._queued.key, kind)
@@ -444,7 +529,8 @@ class BatchRun:
             return update(state)
 
         location = self._tenant, self._queued.key
-        state = await self._retry_call(self._store.update_state, *location, update_own_state)
+        arguments = update_own_state, self._state  # The last write also replaces a damaged state.
+        state = await self._retry_call(self._store.update_state, *location, *arguments)
         if not state:
             raise _BatchLostError
         self._set_state(state)
@@ -459,10 +545,6 @@ class BatchRun:
     async def _retry_call(self, call: Callable[..., Awaitable[_T]], *arguments: object) -> _T:
         """Wait for the end of an outage. The results stay in memory, within `LineMemory`."""
         while True:
-            with contextlib.suppress(*OUTAGE_ERRORS):
+            with contextlib.suppress(OutageError):
                 return await call(*arguments)
             await asyncio.sleep(self._context.runtime.add_jitter(_RETRY_INTERVAL_S))
-
-
-def _measure_line(line: Line) -> int:
-    return len(line.data) + MIN_LINE_BYTES

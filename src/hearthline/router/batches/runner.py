@@ -1,4 +1,4 @@
-"""Runs one line of a batch as a flex request, as often as it takes to get its result.
+"""Runs one line of a batch as a flex request, and says where it waits if that gives no result.
 
 The request is a blocking call, so only its receipt bills it. `BatchRun` sends that after it has
 stored the result. A request whose result is lost is therefore free, and the line simply runs again.
@@ -7,11 +7,13 @@ stored the result. A request whose result is lost is therefore free, and the lin
 import asyncio
 import functools
 import logging
+import math
 import weakref
 from collections.abc import Callable
 from http import HTTPStatus
 from typing import NamedTuple, Protocol
 
+import msgspec
 from msgspec.structs import replace
 
 from hearthline.journal.records import Outcome, Receipt
@@ -21,10 +23,11 @@ from hearthline.registry.routing import Route
 from hearthline.registry.state import KEY_ID_LENGTH
 from hearthline.router import failures
 from hearthline.router.batches.dispatch import Dispatcher
+from hearthline.router.batches.lines import parse_model
 from hearthline.router.batches.pacing import CpuPacer
 from hearthline.router.batches.records import BatchError, Endpoint
 from hearthline.router.batches.results import LineResponse
-from hearthline.router.batches.window import Window
+from hearthline.router.batches.window import MIN_LINE_BYTES, LaneKey, Slot, Window
 from hearthline.router.core import Router
 from hearthline.router.requests.interfaces import Submission
 from hearthline.router.rpc.queries import Operation, Query
@@ -33,9 +36,9 @@ _DEADLINE_MS = 120_000
 """The wait in one metro's queue after which a line is placed again."""
 _MAX_FAILURE_COUNT = 3
 """The limit on a line's requests that ran, and ended with a 5xx."""
-_MAX_INCAPABLE_METRO_COUNT = 3
 _METRO_POLL_S = 2.0
 """A router learns the models of other metros only after it has submitted a request."""
+_POLL_LIFETIME_S = 60.0
 _MIN_PAUSE_S = 0.5
 _MAX_PAUSE_S = 5.0
 _RERUN_CODES = frozenset(
@@ -91,24 +94,43 @@ class LineCodec(Protocol):
 
 
 class LineRunner:
-    """Parses, submits and retries a batch's lines, and bills their stored results."""
+    """Parses and submits a batch's lines, and bills their stored results."""
 
     def __init__(self, router: Router, codec: LineCodec, pacer: CpuPacer) -> None:
         self._router = router
         self._codec = codec
         self._dispatcher = Dispatcher(router, pacer)
         self._windows = weakref.WeakValueDictionary[tuple[str, str, bool], Window]()
+        self._first_refused_at = -math.inf
+        """When a metro first refused a line for its homes, within `_POLL_LIFETIME_S`."""
+
+    def resolve_model(self, name: str | None) -> str:
+        """Return the `LaneKey.model` of a line. A tenant cannot make up further lanes."""
+        catalogue = self._router.catalogue
+        name = catalogue.resolve_alias(name or "")
+        return name if name in catalogue.entries or name in catalogue.list_names() else ""
+
+    def get_window(self, source: LineSource, model: str) -> Window:
+        key = source.tenant, model, source.has_proof
+        if not (window := self._windows.get(key)):
+            count_slots = functools.partial(self._count_slots, *key)
+            window = self._windows[key] = Window(count_slots, self._router.runtime.get_time)
+        return window
 
     async def run_line(
-        self, source: LineSource, body: bytes, handle_start: Callable[[], None]
-    ) -> LineResponse:
-        """Run one line to its result, or raise `InvalidKeyError`.
+        self, source: LineSource, body: bytes, slot: Slot, resize_line: Callable[[int], bool]
+    ) -> LineResponse | LaneKey:
+        """Try a line once. Return its result or its next lane, or raise `InvalidKeyError`.
 
-        `handle_start` is called whenever the line enters a window.
+        `resize_line` charges the line's memory, unless that is not available.
         """
         try:
-            submission = await self._parse_body(source, body)
-            outcome = await self._run_submission(source, submission, handle_start)
+            submission = await self._prepare_submission(source, body, slot, resize_line)
+            if isinstance(submission, LaneKey):
+                return submission
+            outcome = await self._run_submission(source, submission, slot)
+            if isinstance(outcome, LaneKey):
+                return outcome
             completion = await self._codec.encode_completion(source, outcome)
         except RequestError as error:
             failure = error.failure
@@ -139,51 +161,62 @@ class LineRunner:
             return error.failure.status != HTTPStatus.SERVICE_UNAVAILABLE
         return True
 
-    async def _parse_body(self, source: LineSource, body: bytes) -> Submission:
-        while True:
-            try:
-                self._router.tenants.authenticate_hash(source.key.key_hash)
-                submission = await self._codec.parse_body(source, body)
-            except RequestError as error:
-                if not self._codec.is_transient(error.failure):
-                    raise
-                await asyncio.sleep(self._compute_pause_s(error.failure))
-            else:
-                return replace(submission, batch_id=source.batch_id, deadline_ms=_DEADLINE_MS)
+    async def _prepare_submission(
+        self, source: LineSource, body: bytes, slot: Slot, resize_line: Callable[[int], bool]
+    ) -> Submission | LaneKey:
+        key = slot.lane.key
+        if not key.model and (model := self.resolve_model(parse_model(msgspec.Raw(body)))):
+            return LaneKey(model)
+        try:
+            self._router.tenants.authenticate_hash(source.key.key_hash)
+            submission = await self._codec.parse_body(source, body)
+        except RequestError as error:
+            if not self._codec.is_transient(error.failure) or failures.is_damage(error):
+                raise
+            if key.is_unparsed:
+                slot.record_refusal(self._compute_pause_s(error.failure), concerns_metro=False)
+            return key._replace(is_unparsed=True)
+        if (metro := submission.route.metro) and metro != slot.metro:
+            return key._replace(required_metro=metro, is_unparsed=False)
+        if not resize_line(size_bytes := len(body) + submission.byte_count):
+            return key._replace(size_bytes=1 << (MIN_LINE_BYTES + size_bytes).bit_length())
+        return replace(submission, batch_id=source.batch_id, deadline_ms=_DEADLINE_MS)
 
     async def _run_submission(
-        self, source: LineSource, submission: Submission, handle_start: Callable[[], None]
-    ) -> Outcome:
-        """Return a completion, or raise a failure that another request would have too."""
-        window, required_metro = self._get_window(source, submission.model), submission.route.metro
-        failure_count, incapable_metros = 0, list[str]()
-        while True:
-            metro = await window.select_metro(required_metro, incapable_metros)
-            window.start_line(metro)
-            handle_start()
-            try:
-                result = await self._run_request(submission, window, metro)
-            finally:
-                window.finish_line(metro)
-            if isinstance(result, Outcome):
-                if not (failure := result.failure):
-                    return result
-                if failure.code not in _RERUN_CODES:
-                    failure_count += 1
-                    is_line_at_fault = failure.status < HTTPStatus.INTERNAL_SERVER_ERROR
-                    if is_line_at_fault or failure_count == _MAX_FAILURE_COUNT:
-                        raise RequestError(failure)
-            elif self._should_repeat(source, result):
-                window.pause_metro(metro, self._compute_pause_s(result))
-            else:
-                incapable_metros.append(metro)
-                is_exhausted = len(incapable_metros) == _MAX_INCAPABLE_METRO_COUNT
-                if required_metro or is_exhausted or result.code not in _METRO_CODES:
-                    raise RequestError(result)
-                if len(window.list_metros()) > 1:
-                    await asyncio.sleep(_METRO_POLL_S)
-                if set(window.list_metros()).issubset(incapable_metros):
-                    raise RequestError(result)
+        self, source: LineSource, submission: Submission, slot: Slot
+    ) -> Outcome | LaneKey:
+        """Return a completion or a lane, or raise a failure that another request would have too."""
+        key, window = slot.lane.key._replace(is_unparsed=False), slot.lane.window
+        try:
+            placed = replace(submission, route=Route(metro=slot.metro))
+            outcome = await self._dispatcher.run_request(placed, slot.record_acceptance)
+        except RequestError as error:
+            refusal = error.failure
+        else:
+            if not (failure := outcome.failure):
+                return outcome
+            if failure.code in _RERUN_CODES:
+                return key
+            is_line_at_fault = failure.status < HTTPStatus.INTERNAL_SERVER_ERROR
+            if is_line_at_fault or key.failure_count + 1 == _MAX_FAILURE_COUNT:
+                raise RequestError(failure)
+            return key._replace(failure_count=key.failure_count + 1)
+        if self._should_repeat(source, refusal):
+            # A metro that is only busy may refuse this line for what no other needs.
+            is_busy = refusal.code == failures.FLEET_BUSY.code and window.has_slots(slot.metro)
+            slot.record_refusal(self._compute_pause_s(refusal), concerns_metro=not is_busy)
+            return key
+        incapable_metros = tuple(sorted({*key.incapable_metros, slot.metro}))
+        if submission.route.metro or refusal.code not in _METRO_CODES:
+            raise RequestError(refusal)
+        get_time = self._router.runtime.get_time
+        if get_time() > self._first_refused_at + _POLL_LIFETIME_S:
+            self._first_refused_at = get_time()
+        if len(window.list_metros()) > 1:
+            await asyncio.sleep(self._first_refused_at + _METRO_POLL_S - get_time())
+        if set(window.list_metros()).issubset(incapable_metros):
+            raise RequestError(refusal)
+        return key._replace(incapable_metros=incapable_metros)
 
     def _is_key_invalid(self, source: LineSource) -> bool:
         try:
@@ -200,26 +233,6 @@ class LineRunner:
         is_outage = failure.status == HTTPStatus.SERVICE_UNAVAILABLE
         return is_lost or is_outage or self._codec.is_transient(failure)
 
-    async def _run_request(
-        self, submission: Submission, window: Window, metro: str
-    ) -> Outcome | Failure:
-        # The cache makes each call after the first do nothing.
-        finish_submission = functools.cache(lambda: window.finish_submission(metro))
-        try:
-            submission = replace(submission, route=Route(metro=metro))
-            return await self._dispatcher.run_request(submission, finish_submission)
-        except RequestError as error:
-            return error.failure
-        finally:
-            finish_submission()
-
-    def _get_window(self, source: LineSource, model: str) -> Window:
-        key = source.tenant, model, source.has_proof
-        if not (window := self._windows.get(key)):
-            count_slots = functools.partial(self._count_slots, *key)
-            window = self._windows[key] = Window(count_slots, self._router.runtime.get_time)
-        return window
-
     def _count_slots(self, tenant: str, model: str, has_proof: bool) -> dict[str, int]:
         router, own_metro = self._router, self._router.config.metro
         routing = router.get_routing()
@@ -227,7 +240,7 @@ class LineRunner:
         if not metros or (own_metro in metros and not has_proof):
             metros = [own_metro]
         return {
-            metro: router.fleet.count_slots(model)
+            metro: self._dispatcher.count_slots(model)
             if metro == own_metro
             else router.ingress.metros.count_slots(metro, model)
             for metro in metros

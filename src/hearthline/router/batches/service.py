@@ -29,7 +29,7 @@ from hearthline.router.batches.operations import (
 from hearthline.router.batches.pacing import BULK_DELAY_S, CpuPacer, PacedObjectStore
 from hearthline.router.batches.records import Batch, FileRecord
 from hearthline.router.batches.runner import LineCodec
-from hearthline.router.batches.store import OUTAGE_ERRORS, BatchStore
+from hearthline.router.batches.store import BatchStore
 from hearthline.router.core import Router
 from hearthline.router.rpc.methods import (
     IncomingCall,
@@ -38,6 +38,7 @@ from hearthline.router.rpc.methods import (
     StreamMethod,
 )
 from hearthline.router.subsystems import Loop
+from hearthline.storage_errors import DamagedDataError, OutageError
 
 _STORED_MIB = 100 << 10
 _EMBEDDED_STORED_MIB = 10 << 10
@@ -132,13 +133,15 @@ class BatchService:
 
     @contextlib.contextmanager
     def guard_local_call(self) -> Iterator[None]:
-        """Turn an outage into a 503. So does a registry that may lack a revocation."""
+        """Turn an outage or damage into a 503. So does a registry that may lack a revocation."""
         failure = failures.JOURNAL_UNAVAILABLE
         if self._router.membership.is_registry_current:
             try:
                 yield
                 return
-            except OUTAGE_ERRORS as error:
+            except DamagedDataError:
+                failure = failures.ARCHIVE_DAMAGED
+            except OutageError as error:
                 is_store = isinstance(error, ObjectStoreUnavailableError)
                 failure = _STORE_UNAVAILABLE if is_store else failure
         raise failures.create_client_error(failure, self.runtime.add_jitter)

@@ -4,39 +4,47 @@
 |-----------------------------------|--------------------------------------------------------|
 | `files/TENANT/KEY`                | A `FileRecord`                                         |
 | `deleted/TENANT/KEY`              | Nothing. It hides a record that a late write restores  |
+| `deleted/TENANT/DATA_KEY`         | The archive time of an erasure. It hides a late record |
+| `reserved/TENANT/KEY`             | Nothing. It counts an upload against the tenant's limit |
+| `keys/TENANT/DATA_KEY`            | The file's key, because no listing proves its absence  |
 | `data/TENANT/DATA_KEY/EPOCH-N`    | A part of a file                                       |
 | `states/TENANT/KEY`               | A `BatchState`                                         |
 | `queue/TENANT/KEY-INPUT_FILE_KEY` | A `QueueEntry`                                         |
 | `claims/TENANT/HASH`              | The `Batch` that an idempotency key has created        |
-| `checks/TIME-KEY-TENANT`          | Nothing. At that archive time, `BatchCleaner` checks `KEY`  |
+| `checks/TIME-KEY-TENANT`          | When `BatchCleaner` checks `KEY`. Any content deletes it |
 
 A check is created before what it refers to, so no crash leaves an object that is never deleted.
 """
 
 import asyncio
+import contextlib
 import itertools
 import math
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterable
 from typing import NamedTuple, TypeVar
 
+from msgspec.structs import replace
+
 from hearthline.archive.concurrency import map_concurrently
 from hearthline.journal.archive_position import read_journal_view
 from hearthline.journal.state import JournalState
-from hearthline.objects.interface import MAX_LIST_COUNT, ObjectStore
+from hearthline.objects.interface import MAX_LIST_COUNT, ObjectInfo, ObjectStore
 from hearthline.router.batches import ids
 from hearthline.router.batches.records import (
+    INPUT_DELETED,
+    MAX_RETENTION_S,
     PART_BYTES,
     Batch,
     BatchState,
+    Ending,
     FileRecord,
     PartId,
     QueueEntry,
+    Status,
 )
-from hearthline.storage_errors import StorageError
+from hearthline.storage_errors import DamagedDataError
 from hearthline.store.interface import Store, StoreUnavailableError
 from hearthline.store.values import decode_value, encode_value
-
-OUTAGE_ERRORS = (StorageError,)
 
 _CONCURRENT_PART_COUNT = 4
 _A = TypeVar("_A")
@@ -56,18 +64,32 @@ class QueuedBatch(NamedTuple):
     def input_data_key(self) -> str:
         return ids.parse_data_key(self.input_file_key)
 
+    def list_data_keys(self) -> list[str]:
+        return [
+            self.input_data_key,
+            *(ids.format_result_data_key(self.key, k) for k in ids.FileKind),
+        ]
+
 
 class Check(NamedTuple):
     due_archive_s: int
     key: str
     """The key of a batch, of a deleted file or of data, or the hash of an idempotency key."""
     tenant: str
+    is_deletion: bool = False
+    """Whether the file with the data `key` is to be deleted, if its delete has not got that far."""
+
+
+class Reservation(NamedTuple):
+    key: str
+    """A file's key, with the time at which the upload began and the size that it has reserved."""
+    made_at: float
 
 
 class BatchStore:
     """Reads and writes the objects of files and batches.
 
-    Each method may raise one of `OUTAGE_ERRORS`.
+    Each method may raise a `StorageError`.
     """
 
     def __init__(self, objects: ObjectStore, journal: Store, state: JournalState) -> None:
@@ -118,21 +140,58 @@ class BatchStore:
             await map_concurrently(self._objects.delete_object, (part.path for part in parts))
 
     async def create_file(self, tenant: str, file: FileRecord) -> None:
-        await self.create_check(tenant, ids.parse_data_key(file.key), file.expires_archive_s)
+        data_key = ids.parse_data_key(file.key)
+        await self.create_check(tenant, data_key, file.expires_archive_s)
+        key_path = await self._locate("keys", tenant, data_key)
+        await self._objects.create_object(key_path, encode_value(file.key))
         path = await self._locate("files", tenant, file.key)
         await self._objects.create_object(path, encode_value(file))
 
+    async def find_file_key(self, tenant: str, data_key: str) -> str | None:
+        """Return the key of the data's file, if it has a record. Release 0.9.0 has stored none."""
+        with contextlib.suppress(DamagedDataError):
+            key = await self._read_value(str, "keys", tenant, data_key)
+            if key and await self._objects.get_object(await self._locate("files", tenant, key)):
+                return key
+        return None
+
+    async def delete_file_key(self, tenant: str, data_key: str) -> None:
+        await self._objects.delete_object(await self._locate("keys", tenant, data_key))
+
     async def read_file(self, tenant: str, key: str) -> FileRecord | None:
-        """Return None for a file that is absent, deleted or expired."""
-        directories = "files", "deleted"
-        paths = [await self._locate(directory, tenant, key) for directory in directories]
-        stored, tombstone = await map_concurrently(self._objects.get_object, paths)
-        file = decode_value(stored.data, FileRecord) if stored and not tombstone else None
+        """Return None for a file that is absent, deleted, erased or expired."""
+        names = ("files", key), ("deleted", key), ("deleted", ids.parse_data_key(key))
+        paths = [await self._locate(directory, tenant, name) for directory, name in names]
+        stored, *tombstones = await map_concurrently(self._objects.get_object, paths)
+        file = decode_value(stored.data, FileRecord) if stored and not any(tombstones) else None
         return file if file and file.expires_archive_s > await self.read_time_s() else None
 
-    async def create_tombstone(self, tenant: str, file: FileRecord) -> None:
-        await self.create_check(tenant, file.key, file.expires_archive_s)
-        await self._objects.create_object(await self._locate("deleted", tenant, file.key), b"")
+    async def create_tombstone(self, tenant: str, key: str) -> None:
+        await self.create_check(tenant, key, await self.read_time_s() + MAX_RETENTION_S)
+        await self._objects.create_object(await self._locate("deleted", tenant, key), b"")
+
+    async def mark_data_erased(self, tenant: str, data_key: str) -> float:
+        """Hide every record of the data. Return the archive time at which that first happened."""
+        path = await self._locate("deleted", tenant, data_key)
+        if stored := await self._objects.get_object(path):
+            with contextlib.suppress(DamagedDataError):
+                return decode_value(stored.data, float)
+        time_s = float(await self.read_time_s())
+        await self._objects.write_object(path, encode_value(time_s), stored and stored.version)
+        return time_s
+
+    async def create_reservation(self, tenant: str, key: str) -> None:
+        path = await self._locate("reserved", tenant, key)
+        await self._objects.create_object(path, b"")
+
+    async def list_reservations(self, tenant: str) -> list[Reservation]:
+        return [
+            Reservation(each.path, each.modified_at)
+            async for each in self._iterate_objects("reserved", tenant)
+        ]
+
+    async def delete_reservation(self, tenant: str, key: str) -> None:
+        await self._objects.delete_object(await self._locate("reserved", tenant, key))
 
     async def delete_tombstone(self, tenant: str, key: str) -> None:
         await self._objects.delete_object(await self._locate("deleted", tenant, key))
@@ -143,23 +202,44 @@ class BatchStore:
     async def delete_record(self, tenant: str, key: str) -> None:
         await self._objects.delete_object(await self._locate("files", tenant, key))
 
-    async def create_state(self, tenant: str, state: BatchState) -> None:
-        """Do nothing if the batch has a state."""
-        path = await self._locate("states", tenant, state.batch.key)
+    async def start_batch(self, tenant: str, batch: Batch, wall_time: float) -> None:
+        """Create the state of a batch that is in the queue, unless it has one.
+
+        From the queue entry on, the cleaner keeps an input file that has not been deleted.
+        """
+        state = BatchState(batch)
+        with contextlib.suppress(DamagedDataError):  # The entry has what the record had.
+            if not await self.read_file(tenant, batch.input_file_key):
+                ending = Ending(Status.FAILED, wall_time, await self.read_time_s())
+                state = BatchState(replace(batch, errors=(INPUT_DELETED,)), ending=ending)
+        path = await self._locate("states", tenant, batch.key)
         await self._objects.create_object(path, encode_value(state))
 
     async def read_state(self, tenant: str, key: str) -> BatchState | None:
         return await self._read_value(BatchState, "states", tenant, key)
 
     async def update_state(
-        self, tenant: str, key: str, update: Callable[[BatchState], BatchState]
+        self,
+        tenant: str,
+        key: str,
+        update: Callable[[BatchState], BatchState],
+        replacement: BatchState | None = None,
     ) -> BatchState | None:
-        """Return the new state, or None if there is none. `update` must be idempotent."""
+        """Return the new state, or None if there is none. `update` must be idempotent.
+
+        If the stored state is damaged, `update` gets `replacement`.
+        """
         path = await self._locate("states", tenant, key)
         while stored := await self._objects.get_object(path):
-            state = update(previous := decode_value(stored.data, BatchState))
-            if state == previous:
-                return state
+            try:
+                previous = decode_value(stored.data, BatchState)
+            except DamagedDataError:
+                if not replacement:
+                    raise
+                state = update(replacement)
+            else:
+                if (state := update(previous)) == previous:
+                    return state
             if await self._objects.replace_object(path, encode_value(state), stored.version):
                 return state
         return None
@@ -188,18 +268,24 @@ class BatchStore:
     async def delete_queue_entry(self, queued: QueuedBatch) -> None:
         await self._objects.delete_object(await self._locate(*_get_queue_segments(queued)))
 
-    async def create_check(self, tenant: str, key: str, due_archive_s: float) -> None:
-        check = Check(math.ceil(due_archive_s), key, tenant)
-        await self._objects.create_object(await self._locate_check(check), b"")
-
-    async def iterate_checks(self) -> AsyncIterator[Check]:
-        """Yield the checks that are due, the earliest first."""
-        time_s = await self.read_time_s()
-        async for name in self._iterate_names("checks"):
-            due_s, key, tenant = name.split("-", 2)
-            if int(due_s) > time_s:
+    async def create_check(
+        self, tenant: str, key: str, due_archive_s: float, *, is_deletion: bool = False
+    ) -> None:
+        for due_s in itertools.count(math.ceil(due_archive_s)):
+            path = await self._locate_check(Check(due_s, key, tenant))
+            is_created = await self._objects.create_object(path, b"1" if is_deletion else b"")
+            if is_created or not is_deletion:
                 return
-            yield Check(int(due_s), key, tenant)
+
+    async def list_due_checks(self, max_count: int) -> list[Check]:
+        """Return the earliest first."""
+        time_s, checks = await self.read_time_s(), list[Check]()
+        async for each in self._iterate_objects("checks"):
+            due_s, key, tenant = each.path.split("-", 2)
+            if int(due_s) > time_s or len(checks) == max_count:
+                break
+            checks.append(Check(int(due_s), key, tenant, bool(each.size_bytes)))
+        return checks
 
     async def delete_check(self, check: Check) -> None:
         await self._objects.delete_object(await self._locate_check(check))
@@ -234,11 +320,16 @@ class BatchStore:
         return decode_value(stored.data, value_type) if stored else None
 
     async def _iterate_names(self, *segments: str) -> AsyncIterator[str]:
+        async for each in self._iterate_objects(*segments):
+            yield each.path
+
+    async def _iterate_objects(self, *segments: str) -> AsyncIterator[ObjectInfo]:
+        """Yield the objects of a directory, with paths relative to it."""
         directory, after = await self._locate(*segments), ""
         while True:
             page = await self._objects.list_objects(directory, after)
             for each in page:
-                yield each.path[len(directory) + 1 :]
+                yield each._replace(path=each.path[len(directory) + 1 :])
             if len(page) < MAX_LIST_COUNT:
                 return
             after = page[-1].path

@@ -165,7 +165,7 @@ class Pool:
 
     def get_max_context_tokens(self, required: tuple[Capability, ...], may_spill: bool) -> int:
         """Return the largest context of a GPU that has `required`, or 0 if there is none."""
-        if not required:
+        if not required and may_spill:
             return self.max_context_tokens
         kinds = self.select_capable_kinds(required)
         return max((k.context_tokens for k in kinds if may_spill or k.is_local), default=0)

@@ -334,8 +334,14 @@ class Resolver:
 
         Memory is not enough: another router may have taken over, served or deleted it.
         """
-        if found := await self._journal.read_request(query.request_id, query.tenant):
-            return found
+        try:
+            if found := await self._journal.read_request(query.request_id, query.tenant):
+                return found
+        except DamagedDataError:
+            if query.operation is not Operation.DELETE:
+                raise
+            await self._journal.conversations.erase_tenant_copies(query.tenant)
+            return Outcome(build_unknown_info(query.request_id, query.tenant), 1, None, 0.0)
         raise RequestError(failures.EXPIRED)  # A client learns an ID only after its commit.
 
     async def _query_owner(

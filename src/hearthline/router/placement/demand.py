@@ -59,6 +59,8 @@ class Demand:
     """The part of `waited_s` that a stall of the router caused."""
     reply_delay_s: float = 0.0
     """See `Submission.reply_delay_s`."""
+    charged_output_tokens: float = 0.0
+    """The output for which the latest turn in the flex queue has charged the tenant."""
     history_ms: int = 0
     """See `Submission.history_ms`."""
     grant_delay_s: float = 0.0

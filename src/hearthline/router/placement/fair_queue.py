@@ -55,6 +55,8 @@ class FairQueue:
         """The waiters by tenant and group, sorted by rank. No list is empty."""
         self._turns: list[tuple[float, int, str]] = []
         """A heap with the virtual time of each tenant in `_waiters`."""
+        self._corrections: dict[str, float] = {}
+        """What each tenant in `_waiters` has been charged too little, for its next turns."""
         self._sequence = itertools.count()
         self._virtual_time = 0.0
         self._length = 0
@@ -89,7 +91,12 @@ class FairQueue:
         waiter.rank = None
         self._length -= 1
         if not self._length:
-            self._waiters, self._turns = {}, []
+            self._waiters, self._turns, self._corrections = {}, [], {}
+
+    def correct_service(self, tenant: str, change: float) -> None:
+        """Add the difference between a turn's real service and that of `compute_service`."""
+        if tenant in self._waiters:
+            self._corrections[tenant] = self._corrections.get(tenant, 0.0) + change
 
     def regroup_waiters(self) -> None:
         """Call this when the results of `get_group` have changed."""
@@ -109,12 +116,16 @@ class FairQueue:
             candidates = (each for each in heads if is_suitable(each.demand))
             if waiter := min(candidates, key=_get_rank, default=None):
                 self._virtual_time = max(self._virtual_time, virtual_time)
-                next_time = self._virtual_time + self._compute_service(waiter.demand)
+                service = self._compute_service(waiter.demand) + self._corrections.pop(tenant, 0.0)
+                if service < 0:
+                    self._corrections[tenant] = service
+                next_time = self._virtual_time + max(0.0, service)
                 skipped_turns.append((next_time, next(self._sequence), tenant))
             elif self._waiters[tenant]:
                 skipped_turns.append(turn)
             else:
                 del self._waiters[tenant]
+                self._corrections.pop(tenant, None)
         for turn in skipped_turns:
             heapq.heappush(self._turns, turn)
         if waiter:

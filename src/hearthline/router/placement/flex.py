@@ -49,6 +49,15 @@ class FlexQueue:
         self._add_reservations(_RESERVATIONS_PER_REQUEST)
         return waiter
 
+    def record_output(self, demand: Demand, token_count: int) -> None:
+        """Charge the tenant for an attempt's real output, in place of all tenants' mean."""
+        if pool := self._get_pool():
+            gpu_s = (
+                token_count - demand.charged_output_tokens
+            ) / pool.reference.typical_output_rate
+            self.waiters.correct_service(demand.tenant, gpu_s / self._get_weight(demand.tenant))
+            demand.charged_output_tokens = 0.0
+
     def handle_tick(self) -> None:
         """Spread the reservations while any request waits, and release them when none does."""
         if self.waiters:
@@ -118,6 +127,8 @@ class FlexQueue:
             return 0.0
         pool = self._get_pool()
         gpu_s = estimate_gpu_s(pool, demand.prompt.token_count) if pool else 1.0
+        if pool:
+            demand.charged_output_tokens = pool.estimate_output_tokens(demand.prompt.token_count)
         return gpu_s / self._get_weight(demand.tenant)
 
 

@@ -77,6 +77,10 @@ class Placer:
         search.advance()
         return search
 
+    def record_flex_output(self, demand: Demand, token_count: int) -> None:
+        if queue := self._flex_queues.get(demand.model):
+            queue.record_output(demand, token_count)
+
     def call_soon(self, callback: Callable[[], None]) -> None:
         asyncio.get_running_loop().call_soon(callback)
 

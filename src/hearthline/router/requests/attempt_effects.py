@@ -195,4 +195,8 @@ class AttemptEffects:
         else:
             refusing_ids = context.state.retries.blamed_node_ids if context.state.retries else ()
             blame.record_completion(attempt, context.work, result, refusing_ids)
+        if context.state.policy.is_flex:
+            context.dependencies.placer.record_flex_output(
+                context.permit.demand, attempt.token_count
+            )
         context.handle_event(result)

@@ -3,16 +3,17 @@
 import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Awaitable, Callable
-from http import HTTPStatus
 from typing import Annotated, Any, Literal
 
 import msgspec
 
 from hearthline.archive.concurrency import map_concurrently
+from hearthline.archive.encoding import report_damage
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.protocol.validation import create_invalid_request_error, validate_fields
 from hearthline.registry.key_proofs import create_proof, derive_public_key
+from hearthline.router import failures
 from hearthline.router.api import inputs
 from hearthline.router.api.batches.codec import ApiLineCodec
 from hearthline.router.api.batches.multipart import UploadForm
@@ -54,6 +55,8 @@ _DOWNLOAD_HELD_BYTES = 2 * PART_BYTES
 _PART_TIMEOUT_S = 30.0
 """A download that has begun waits this long for the end of an outage."""
 _MAX_PAGE_SIZE = 1000
+_MAX_FORM_BYTES = 64 << 10
+"""What an upload's body can have besides the file."""
 _ENCODED_UPLOAD = Failure(
     415, "unsupported_encoding", "An upload of over 1 MiB cannot have a `Content-Encoding`."
 )
@@ -139,7 +142,8 @@ class BatchEndpoints:
             raise RequestError(_ENCODED_UPLOAD)
         if (request.call.head.body_bytes or 0) > MAX_FILE_BYTES + PART_BYTES:
             raise RequestError(FILE_TOO_LARGE)
-        writer = FileWriter(tenant, batches.store, batches.operations, batches.runtime)
+        min_bytes = min((request.call.head.body_bytes or 0) - _MAX_FORM_BYTES, MAX_FILE_BYTES)
+        writer = FileWriter(tenant, batches.store, batches.operations, batches.runtime, min_bytes)
         with batches.guard_local_call(), contextlib.closing(writer):
             async for data in _iterate_body(request):
                 for offset in range(0, len(data), _SLICE_BYTES):
@@ -164,7 +168,9 @@ class BatchEndpoints:
         An error after the head resets the connection, so a cut file never looks complete.
         """
         caller, (key, metro) = self._identify_caller(request), _locate_file(request.path_parameter)
-        parts = (await self._batches.read_file(caller, metro, key)).parts
+        if (file := await self._batches.read_file(caller, metro, key)).is_damaged:
+            raise RequestError(failures.ARCHIVE_DAMAGED)
+        parts = file.parts
         if failure := request.call.hold_bytes(min(parts.size_bytes, _DOWNLOAD_HELD_BYTES)):
             raise RequestError(failure)
 
@@ -172,21 +178,30 @@ class BatchEndpoints:
             timeout_at = self._batches.runtime.get_time() + _PART_TIMEOUT_S
             while True:
                 try:
-                    return await self._batches.read_part(caller, metro, PartQuery(key, part_id))
+                    data = await self._batches.read_part(caller, metro, PartQuery(key, part_id))
+                    break
                 except RequestError as error:
                     is_late = self._batches.runtime.get_time() > timeout_at
                     if is_late or not is_transient(error.failure):
                         raise
                 await asyncio.sleep(1)
+            if not parts.is_intact(part_id, data):
+                report_damage(f"{key}/{part_id.epoch}-{part_id.number}", "a wrong checksum")
+                raise RequestError(failures.ARCHIVE_DAMAGED)
+            return data
 
-        request.writer.start_download(
-            {"Content-Type": "application/octet-stream", "Content-Length": str(parts.size_bytes)}
-        )
+        headers = {
+            "Content-Type": "application/octet-stream",
+            "Content-Length": str(parts.size_bytes),
+        }
         async with contextlib.aclosing(read_ahead(read_part, parts.iterate_ids())) as contents:
-            async for data in contents:
+            data = await anext(contents, b"")  # Its failure can still be a status.
+            request.writer.start_download(headers)
+            while data:
                 for offset in range(0, len(data), _SLICE_BYTES):
                     await self._batches.bulk_pacer.wait_for_slice()
                     await request.writer.send_data(data[offset : offset + _SLICE_BYTES])
+                data = await anext(contents, b"")
         request.writer.watch_delivery(None)
 
     async def _list_files(self, request: Request) -> Response:
@@ -249,7 +264,8 @@ class BatchEndpoints:
             try:
                 return await describe(caller, location)
             except RequestError as error:
-                if error.failure.status != HTTPStatus.NOT_FOUND:
+                # A damaged batch has nothing to list, and its own calls report the damage.
+                if not (failures.is_absence(error) or failures.is_damage(error)):
                     raise
                 return None
 

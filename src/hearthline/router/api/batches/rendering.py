@@ -17,8 +17,8 @@ def render_file(file: FileRecord, metro: str) -> dict[str, Any]:
         "expires_at": created_at + file.retention_s,
         "filename": file.filename,
         "purpose": ids.parse_file_kind(file.key).purpose,
-        "status": "processed",
-        "status_details": None,
+        "status": "error" if file.is_damaged else "processed",
+        "status_details": "The file's record is damaged." if file.is_damaged else None,
     }
 
 

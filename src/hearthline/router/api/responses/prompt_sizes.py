@@ -60,7 +60,7 @@ class PromptSizes:
     async def truncate_messages(self, call: Call, parsed: ParsedRequest) -> None:
         """Remove the oldest messages of `parsed`, until its prompt and its answer fit."""
         model, fields = self._catalogue.get_model(parsed.options.model), parsed.chat_fields
-        if not (context_tokens := self._catalogue.get_context_tokens(parsed.options.model)):
+        if not (context_tokens := self._catalogue.get_truncation_tokens(parsed.options.model)):
             return
         answer_tokens = fields.get("max_tokens") or _ANSWER_SHARE * context_tokens
         limit = context_tokens - int(min(answer_tokens, _MAX_ANSWER_SHARE * context_tokens))

@@ -1,0 +1,207 @@
+"""Whatever else is queued, damaged or absent, a line with idle GPUs starts and a batch ends."""
+
+import asyncio
+import json
+
+import pytest
+
+from hearthline.objects.interface import StoredObject
+from hearthline.router.batches import run, window
+from hearthline.router.batches.quota import StorageQuota
+from hearthline.testbed.scenario import Metro
+from tests.support.batches import build_line, encode_lines
+from tests.support.simulator import METRO
+from tests.support.sweep.batches import (
+    OTHER_ROUTER,
+    ROUTER,
+    SECRET,
+    build_input,
+    create_batch,
+    upload_file,
+    wait_for_end,
+)
+from tests.support.sweep.fleet import Fleet
+
+pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+
+
+def add_absent_model(fleet):
+    for simulated in fleet.cluster.routers.values():
+        catalogue = simulated.router.catalogue
+        catalogue.set_entries(
+            catalogue.entries | {"absent": next(iter(catalogue.entries.values()))}
+        )
+
+
+def list_paths(fleet, directory):
+    return [p for p in fleet.cluster.object_service.database.objects if f"/{directory}/" in p]
+
+
+def damage_object(fleet, path, index):
+    objects = fleet.cluster.object_service.database.objects
+    data = bytearray(objects[path].data)
+    data[index] ^= 0x40
+    objects[path] = StoredObject(bytes(data), "damaged")
+
+
+async def read_rows(fleet, file_id):
+    reply = await fleet.call(OTHER_ROUTER, "GET", f"files/{file_id}/content")
+    return list(map(json.loads, reply.content.splitlines()))
+
+
+def test_lines_of_an_absent_model_delay_no_other_line_and_no_cancel(monkeypatch):
+    monkeypatch.setattr(window, "MAX_HELD_BYTES", 4 << 20)
+    fleet = Fleet()
+
+    async def run_steps():
+        add_absent_model(fleet)
+        waiting = [await create_batch(fleet, build_input(200, model="absent")) for _ in range(12)]
+        lines = [build_line(i, model="absent") for i in range(300)] + [
+            build_line(300, max_tokens=4)
+        ]
+        mixed = await create_batch(fleet, encode_lines(lines))
+        served = await create_batch(fleet, build_input(20))
+        assert (await wait_for_end(fleet, served["id"], 20))["request_counts"]["completed"] == 20
+        for batch in waiting[0], mixed:
+            await fleet.call_until_success(ROUTER, "POST", f"batches/{batch['id']}/cancel")
+            counts = (await wait_for_end(fleet, batch["id"], 10))["request_counts"]
+        assert counts == {"total": 301, "completed": 1, "failed": 300}
+
+    fleet.run(run_steps)
+
+
+@pytest.mark.parametrize("router_id", [ROUTER, OTHER_ROUTER])
+def test_router_without_homes_does_not_slow_a_batch(router_id):
+    fleet = Fleet(metros=(Metro("entry", nodes=0, routers=1), Metro(METRO, nodes=6, routers=2)))
+
+    async def measure_batch_s():
+        started_at = fleet.cluster.scheduler.now
+        batch = await wait_for_end(fleet, (await create_batch(fleet, build_input(200)))["id"], 60)
+        assert batch["request_counts"]["completed"] == 200
+        return fleet.cluster.scheduler.now - started_at
+
+    async def run_steps():
+        normal_s = await measure_batch_s()
+        router = fleet.cluster.routers[router_id].router
+        router.homes.admit_link = lambda link: link.close("this router is cut off from the homes")
+        router.fleet.close_links("this router is cut off from the homes")
+        await asyncio.sleep(3)
+        assert await measure_batch_s() < 2 * normal_s + 3
+
+    fleet.run(run_steps)
+
+
+def test_concurrent_and_refused_uploads_stay_within_the_limit(monkeypatch):
+    create_quota = StorageQuota.__init__
+    monkeypatch.setattr(StorageQuota, "__init__", lambda *each: create_quota(*each[:3], 3 << 20))
+    fleet, written_paths = Fleet(), []
+    fleet.cluster.object_service.observers.append(lambda _, __, path: written_paths.append(path))
+
+    async def run_steps():
+        assert (await upload_file(fleet.call, bytes(4 << 20))).status == 429
+        assert not [each for each in written_paths if "/data/" in each]
+        uploads = (
+            upload_file(fleet.call, bytes(2 << 20), each) for each in 2 * (ROUTER, OTHER_ROUTER)
+        )
+        assert sorted(each.status for each in await asyncio.gather(*uploads)) == [
+            200,
+            429,
+            429,
+            429,
+        ]
+        await asyncio.sleep(2)
+        assert (len(list_paths(fleet, "data")), list_paths(fleet, "reserved")) == (2, [])
+
+    fleet.run(run_steps)
+
+
+def test_damaged_part_is_neither_served_nor_run():
+    fleet = Fleet()
+
+    async def run_steps():
+        first = await wait_for_end(fleet, (await create_batch(fleet, build_input()))["id"])
+        for path in list_paths(fleet, "data"):
+            damage_object(fleet, path, 30)
+        for file_id in first["input_file_id"], first["output_file_id"]:
+            assert (await fleet.call(ROUTER, "GET", f"files/{file_id}/content")).status == 503
+        fields = {name: first[name] for name in ("input_file_id", "endpoint", "completion_window")}
+        second = await fleet.call_until_success(ROUTER, "POST", "batches", fields)
+        errors = (await wait_for_end(fleet, second["id"]))["errors"]["data"]
+        assert errors[0]["code"] == "input_file_damaged"
+
+    fleet.run(run_steps)
+
+
+@pytest.mark.parametrize("directory", ["data", "states", "queue", "files"])
+def test_batch_with_a_damaged_object_ends_and_its_files_can_be_erased(directory):
+    fleet = Fleet()
+
+    async def run_steps():
+        add_absent_model(fleet)
+        batch = await create_batch(fleet, build_input(200, model="absent"))
+        await asyncio.sleep(3)
+        damage_object(fleet, *list_paths(fleet, directory), 0)
+        if directory == "queue":
+            fleet.restart_router(ROUTER)
+            fleet.restart_router(OTHER_ROUTER)
+            await asyncio.sleep(10)
+        await fleet.call_like_sdk(ROUTER, "POST", f"batches/{batch['id']}/cancel")
+        batch = await wait_for_end(fleet, batch["id"])
+        rows = await read_rows(fleet, batch["error_file_id"])
+        assert sorted(row["hearthline"]["line"] for row in rows) == list(range(1, 201))
+        assert sum(row["custom_id"] is None for row in rows) == 128 * (directory == "data")
+        for file in (await fleet.call_until_success(ROUTER, "GET", "files"))["data"]:
+            await fleet.call_until_success(ROUTER, "DELETE", f"files/{file['id']}")
+        await fleet.wait_for_erasure(SECRET, 30)
+
+    fleet.run(run_steps)
+
+
+def test_results_beyond_the_limit_end_the_batch_with_an_error_for_each_line(monkeypatch):
+    monkeypatch.setattr(run, "MAX_RESULT_BYTES", 2000)
+    fleet = Fleet()
+
+    async def run_steps():
+        batch = await wait_for_end(fleet, (await create_batch(fleet, build_input(300)))["id"])
+        codes = [row["error"]["code"] for row in await read_rows(fleet, batch["error_file_id"])]
+        assert codes == (300 - batch["request_counts"]["completed"]) * ["output_too_large"]
+
+    fleet.run(run_steps)
+
+
+def test_finished_batch_that_waits_for_a_receipt_keeps_no_file(monkeypatch):
+    async def fail_receipt(*_):
+        return False
+
+    monkeypatch.setattr(run.LineRunner, "commit_receipt", fail_receipt)
+    fleet = Fleet()
+
+    async def run_steps():
+        batch = await wait_for_end(fleet, (await create_batch(fleet, build_input()))["id"])
+        for file_id in batch["input_file_id"], batch["output_file_id"]:
+            await fleet.call_until_success(ROUTER, "DELETE", f"files/{file_id}")
+        await fleet.wait_for_erasure(SECRET, 30)
+        assert list_paths(fleet, "queue")
+
+    fleet.run(run_steps)
+
+
+def test_tenants_share_flex_work_by_gpu_time():
+    fleet = Fleet()
+
+    async def run_steps():
+        batches = {}
+        for tenant, token_count in ("tenant", 400), ("other", 10):
+            lines = (
+                build_line(index, token_count, max_tokens=token_count) for index in range(3000)
+            )
+            batches[tenant] = await create_batch(fleet, encode_lines(lines), tenant=tenant)
+        await asyncio.sleep(60)
+        token_counts = []
+        for tenant, batch in batches.items():
+            path = f"batches/{batch['id']}"
+            current = await fleet.call_until_success(ROUTER, "GET", path, tenant=tenant)
+            token_counts.append(current["usage"]["output_tokens"])
+        assert token_counts[1] > token_counts[0] / 5, token_counts
+
+    fleet.run(run_steps)

@@ -1,0 +1,151 @@
+"""The sweep's operations on files and batches."""
+
+import asyncio
+import json
+
+from tests.support.batches import CHAT_PATH, FINAL_STATUSES, build_line, encode_lines
+from tests.support.sweep.fleet import METRO_ROUTERS
+from tests.support.sweep.runner import Operation
+
+SECRET = "the-secret-line"
+ROUTER, OTHER_ROUTER = METRO_ROUTERS
+_FORM_HEADERS = {"Content-Type": "multipart/form-data; boundary=boundary"}
+
+
+def build_input(line_count=3, **fields):
+    """A `custom_id` is in the input and in the results."""
+    lines = (build_line(index, max_tokens=4, **fields) for index in range(line_count))
+    return encode_lines(line | {"custom_id": f"{SECRET}-{i}"} for i, line in enumerate(lines))
+
+
+async def upload_file(call, content, router_id=ROUTER, **options):
+    """`call` is one of `Fleet`'s methods."""
+    head = b'--boundary\r\nContent-Disposition: form-data; name="%b"%b\r\n\r\n'
+    form = head % (b"purpose", b"") + b"batch\r\n" + head % (b"file", b'; filename="a.jsonl"')
+    body = form + content + b"\r\n--boundary--\r\n"
+    return await call(router_id, "POST", "files", body, headers=_FORM_HEADERS, **options)
+
+
+def build_creation(file_id):
+    return {"input_file_id": file_id, "endpoint": CHAT_PATH, "completion_window": "24h"}
+
+
+async def create_batch(fleet, content, **options):
+    file_id = (await upload_file(fleet.call_until_success, content, **options))["id"]
+    creation = build_creation(file_id)
+    return await fleet.call_until_success(ROUTER, "POST", "batches", creation, **options)
+
+
+async def wait_for_end(fleet, batch_id, timeout_s=90, **options):
+    for _ in range(timeout_s):
+        reply = await fleet.call(OTHER_ROUTER, "GET", f"batches/{batch_id}", **options)
+        if reply.status == 200 and reply.body["status"] in FINAL_STATUSES:
+            return reply.body
+        await asyncio.sleep(1)
+    raise AssertionError(f"after {timeout_s} s the batch is {reply.content}")
+
+
+class FileOperation(Operation):
+    call_pattern = r"objects (write|delete) batches"
+    settle_s = 1.0
+    late_delay_s = 70.0
+
+    @property
+    def has_lost_object(self):
+        return self.fault and self.fault.destroys_object
+
+    async def list_ids(self, path):
+        page = await self.fleet.call_until_success(OTHER_ROUTER, "GET", path)
+        return [each["id"] for each in page["data"]]
+
+    async def download(self, file_id):
+        return await self.fleet.call(OTHER_ROUTER, "GET", f"files/{file_id}/content")
+
+    async def check_result(self):
+        """Each listed file has its content."""
+        for file_id in await self.list_ids("files"):
+            reply = await self.download(file_id)
+            assert reply.content == build_input(), f"a listed file gives {reply.status}"
+
+    async def delete_data(self):
+        for file_id in await self.list_ids("files"):
+            reply = await self.fleet.call_like_sdk(OTHER_ROUTER, "DELETE", f"files/{file_id}")
+            assert reply.status in (200, 404), f"a file's delete gives {reply.status}"
+        await self.check_late_write()
+
+    async def check_late_write(self):
+        assert await self.list_ids("files") == [], "a file has returned"
+        await self.fleet.wait_for_erasure(SECRET)
+
+
+class UploadFile(FileOperation):
+    async def run(self):
+        self.reply = await upload_file(self.fleet.call_like_sdk, build_input())
+
+    async def check_result(self):
+        assert self.reply.status != 200 or self.reply.body["id"] in await self.list_ids("files")
+        await asyncio.sleep(20)  # An upload that has failed may be listed until it is discarded.
+        await super().check_result()
+
+    async def check_late_write(self):
+        # The parts of a dead router's upload are erased only after an hour.
+        if not (self.fault and self.fault.name.startswith("EXIT")):
+            await super().check_late_write()
+
+
+class DeleteFile(FileOperation):
+    async def prepare(self):
+        self.file_id = (await upload_file(self.fleet.call_until_success, build_input()))["id"]
+
+    async def run(self):
+        self.reply = await self.fleet.call_like_sdk(ROUTER, "DELETE", f"files/{self.file_id}")
+
+    async def check_result(self):
+        """A hidden file is erased without any further call."""
+        if self.reply.status == 200 or not await self.list_ids("files"):
+            await self.check_late_write()
+        await super().check_result()
+
+
+class RunBatch(FileOperation):
+    """A keyed creation, and the batch's run. The concurrent call deletes the input file."""
+
+    call_pattern = r"objects (get|write|delete) batches|router run_batch_line"
+    has_concurrent_call = True
+    settle_s = 6.0
+    late_delay_s = 20.0
+    max_calls_per_label = 12
+    is_input_deleted = False
+
+    async def prepare(self):
+        self.file_id = (await upload_file(self.fleet.call_until_success, build_input()))["id"]
+
+    async def run(self):
+        creation = build_creation(self.file_id)
+        self.reply = await self.fleet.call_like_sdk(ROUTER, "POST", "batches", creation, key="key")
+
+    async def run_concurrently(self):
+        self.is_input_deleted = True
+        await self.fleet.call_until_success(OTHER_ROUTER, "DELETE", f"files/{self.file_id}")
+
+    async def check_result(self):
+        self.batch_ids = await self.list_ids("batches")
+        if self.has_lost_object:  # The batch must end, and release its files.
+            await asyncio.sleep(20)
+            return
+        if self.reply.status == 200:
+            assert self.batch_ids == [self.reply.body["id"]]
+        assert len(self.batch_ids) <= 1, "the key has created two batches"
+        for batch_id in self.batch_ids:
+            batch = await wait_for_end(self.fleet, batch_id)
+            if self.is_input_deleted and batch["status"] == "failed":
+                assert batch["request_counts"]["total"] == 0, "a batch has lost its input"
+                continue
+            rows = (await self.download(batch["output_file_id"])).content.splitlines()
+            custom_ids = sorted(json.loads(row)["custom_id"] for row in rows)
+            assert custom_ids == [f"{SECRET}-{index}" for index in range(3)], custom_ids
+
+    async def check_late_write(self):
+        # A late queue entry starts the batch, which then finds its input deleted.
+        if self.fault and self.fault.name != "MISSING_OBJECT":
+            await super().check_late_write()
