@@ -12,6 +12,6 @@
 
 **Cause:** In its second round, both GPUs declined with all their unreserved slots granted. The search still ran its third round, in which a stream might have ended.
 
-**Expected failure:** That test's last assertion, with seed 2 and 16 requests. Other draws can make this case pass, or another fail ([K1042](K1042.md)).
+**Expected failure:** `tests/simulator/test_placement.py::test_no_refusal_of_a_burst_waits_for_a_round_of_full_gpus`. Of 150 seeds, 4 took 0.405 to 0.439 s.
 
 **Failed attempts:** None. An earlier refusal would lose the slots that become free in that round, and that cost was not measured.

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.store import keys
-from hearthline.testbed.simulator.random_faults import trial
+from hearthline.testbed.simulator.random_faults import long_faults, trial
 
 RETENTION_S = 400
 MAX_EXPIRY_DELAY_S = 70
@@ -20,6 +20,7 @@ def test_every_outcome_of_a_seed_expires(monkeypatch, seed):
     monkeypatch.setattr("hearthline.claims.records.RUN_MARGIN_S", 30.0)
     monkeypatch.setattr("hearthline.claims.table.RUN_MARGIN_S", 30.0)
     monkeypatch.setattr("hearthline.router.claims.maintenance.SWEEP_DURATION_S", 30.0)
+    monkeypatch.setattr(long_faults, "_LONG_DURATIONS_S", (20.0,))  # Longer ones outlast retention.
     scenario, run_phases = trial.generate_scenario(seed), trial._Trial.run_phases
     scenario = replace(
         scenario,

@@ -133,7 +133,8 @@ def test_flood_of_long_prompts_leaves_a_fast_gpu_of_a_small_fleet():
     heavy = Tenant("heavy", requests_per_s=25, prompt_tokens=4000, output_tokens=20)
     if simulate_tenants(light)["light"]["refused_share"]:
         raise RuntimeError("the light tenant is refused without the flood")
-    assert simulate_tenants(light, heavy)["light"]["refused_share"] == 0
+    for seed in range(16):  # About half of the runs have a refusal.
+        assert simulate_tenants(light, heavy, seed=seed)["light"]["refused_share"] == 0
 
 
 @pytest.mark.parametrize("is_flex", [False, True])

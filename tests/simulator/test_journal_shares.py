@@ -6,7 +6,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from hearthline.journal.space import ADMISSION_QUOTA_FRACTION
+from hearthline.journal.space import ADMISSION_QUOTA_FRACTION, JournalSpace
 from hearthline.router.submitter import Submitter
 from hearthline.store import keys
 from hearthline.store.interface import Transaction
@@ -127,7 +127,7 @@ def test_flex_requests_that_reservations_would_delay_past_their_deadline_are_ref
 
 
 @pytest.mark.parametrize("is_adopted", [False, True])
-def test_queued_prompts_count_until_their_requests_end(is_adopted):
+def test_queued_prompts_count_until_their_requests_end(monkeypatch, is_adopted):
     cluster = create_cluster(
         gpu_classes=(GpuClass("slow", 1, 2, 8000, 10, 0.0, 50, 40),),
         metros=(Metro(METRO, nodes=2, routers=1),),
@@ -140,13 +140,16 @@ def test_queued_prompts_count_until_their_requests_end(is_adopted):
     (router_id,), request_ids = cluster.routers, []
 
     async def submit_until_refused():
-        while True:
-            request = replace(create_request(len(request_ids), 0, 4000, 20_000), is_flex=True)
-            record = await submit_labelled_request(cluster, router_id, request)
-            if not record.request_id:
-                assert record.calls[0].error_code == "journal_unavailable"
-                return len(request_ids)
-            request_ids.append(record.request_id)
+        """A status during a burst raises its limit, so the bursts compare only without one."""
+        with monkeypatch.context() as patch:
+            patch.setattr(JournalSpace, "update_limit", lambda *_: None)
+            while True:
+                request = replace(create_request(len(request_ids), 0, 4000, 20_000), is_flex=True)
+                record = await submit_labelled_request(cluster, router_id, request)
+                if not record.request_id:
+                    assert record.calls[0].error_code == "journal_unavailable"
+                    return len(request_ids)
+                request_ids.append(record.request_id)
 
     async def check_share():
         first_count = await submit_until_refused()

@@ -167,24 +167,34 @@ def test_hot_prefix_spreads_instead_of_overloading_its_gpu():
     assert len({engine_run.node_id for engine_run in run.history.engine_runs}) >= 8
 
 
-@pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize("request_count", [16, 24])
-def test_burst_fills_the_unreserved_slots_although_a_lagging_router_keeps_its_holds(
-    request, seed, request_count
-):
+def run_burst_beside_lagging_router(seed, request_count):
+    """Return the count of each status, and the duration of the slowest refusal."""
     gpu_classes = (replace(FAST, share=1.0, slots=8),)
     metros = (Metro(METRO, nodes=2, routers=2),)
     cluster = create_cluster(seed=seed, metros=metros, gpu_classes=gpu_classes)
     resume_router = pause_first_reserving_router(cluster, 0.2)
     requests = [create_request(i, prompt_tokens=50) for i in range(request_count)]
     records = run_requests(cluster, requests, resume_router).history.requests
-    statuses = Counter(map(get_status, records))
-    assert request_count - statuses["busy"] == statuses["completed"] >= 12
     refusals = [record.calls[0] for record in records if get_status(record) == "busy"]
-    assert all(call.ended_at - call.started_at < 0.42 for call in refusals)
-    if (seed, request_count) == (2, 16):  # Marked only here, so that the checks above still count.
-        request.applymarker(expect_failure("K1043: a third round asks GPUs that are all full"))
-    assert all(call.ended_at - call.started_at < 0.4 for call in refusals)
+    refusal_s = max((call.ended_at - call.started_at for call in refusals), default=0)
+    return Counter(map(get_status, records)), refusal_s
+
+
+@pytest.mark.parametrize("request_count", [16, 24])
+def test_burst_fills_the_unreserved_slots_although_a_lagging_router_keeps_its_holds(request_count):
+    refusals_s = []
+    for seed in range(3):
+        statuses, refusal_s = run_burst_beside_lagging_router(seed, request_count)
+        assert request_count - statuses["busy"] == statuses["completed"] >= 12
+        refusals_s.append(refusal_s)
+    assert max(refusals_s) < 0.42
+    assert sum(each >= 0.4 for each in refusals_s) <= (request_count == 16)  # See K1043.
+
+
+@expect_failure("K1043: a third round asks GPUs that are all full")
+def test_no_refusal_of_a_burst_waits_for_a_round_of_full_gpus():
+    for seed in range(250):  # About one run in 40 has such a round.
+        assert run_burst_beside_lagging_router(seed, 16)[1] < 0.4
 
 
 @pytest.mark.parametrize(("seed", "request_count"), [(0, 96), (1, 96), (2, 96), (3, 120)])

@@ -138,11 +138,18 @@ def test_planted_bug_is_found(monkeypatch, plant_bug, expected_finding):
 
 
 def test_random_faults_expose_a_write_by_an_ended_session(monkeypatch):
-    """About one seed in 80 does. These seeds came from a search with the bug planted."""
+    """An adoption usually comes first and fences the write too, so the sweep starts 5 s late."""
     ignore_session_end(monkeypatch)
+    sweep_records = Recovery._sweep_records
+
+    async def sweep_later(*arguments):
+        await asyncio.sleep(5)
+        return await sweep_records(*arguments)
+
+    monkeypatch.setattr(Recovery, "_sweep_records", sweep_later)
     assert any(
         failure.startswith("P1 unfenced_write")
-        for seed in (58, 120, 151)
+        for seed in range(MAX_SEED_COUNT)
         for failure in run_trial(seed).failures
     )
 
@@ -173,17 +180,20 @@ def test_only_the_deferral_keeps_a_refusal_from_being_billed(monkeypatch, has_bu
     if has_bug:
         bill_without_a_client(monkeypatch)
     cluster = create_cluster()
-    owner = next(iter(cluster.routers.values()))
-    journal_route = Host(owner.host.name, METRO)
+    journal_routes = {router_id: Host(router_id, METRO) for router_id in cluster.routers}
+    cut_routes = []
 
     def partition_from_journal(sender, transaction, result):
-        if sender is owner.process and any(k.startswith(keys.WORK) for k, _ in transaction.puts):
-            journal_route.is_partitioned = True
+        if not cut_routes and any(key.startswith(keys.WORK) for key, _ in transaction.puts):
+            cut_routes.append(journal_routes[sender.name])
+            cut_routes[0].is_partitioned = True
 
     async def heal_partition():
-        monkeypatch.setattr(owner.router.storage.migrated_store.inner_store, "_host", journal_route)
+        for router_id, route in journal_routes.items():
+            store = cluster.routers[router_id].router.storage.migrated_store.inner_store
+            monkeypatch.setattr(store, "_host", route)
         await asyncio.sleep(8)
-        journal_route.is_partitioned = False
+        cut_routes[0].is_partitioned = False
 
     cluster.journals[METRO].observers.append(partition_from_journal)
     run = run_requests(cluster, [create_request()], heal_partition)

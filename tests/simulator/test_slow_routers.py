@@ -38,7 +38,7 @@ def test_creation_that_was_never_sent_is_refused_and_stores_nothing(monkeypatch)
     assert (run.violations, run.leaks) == ([], {})
     assert [call.error_code for call in record.calls[:2]] == ["journal_unavailable", None]
     assert list(run.audit.traces) == [record.request_id]
-    assert run.history.engine_runs[0].token_count < 600
+    assert min(run.history.engine_runs, key=lambda each: each.started_at).token_count < 600
 
 
 def test_router_whose_ticks_are_all_late_keeps_its_links():
