@@ -1,6 +1,7 @@
 """Whatever else is queued, damaged or absent, a line with idle GPUs starts and a batch ends."""
 
 import asyncio
+import gc
 import json
 
 import pytest
@@ -8,6 +9,8 @@ import pytest
 from hearthline.objects.interface import StoredObject
 from hearthline.router.batches import run, window
 from hearthline.router.batches.quota import StorageQuota
+from hearthline.router.requests.interfaces import Submission
+from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.scenario import Metro
 from tests.support.batches import build_line, encode_lines
 from tests.support.simulator import METRO
@@ -15,6 +18,7 @@ from tests.support.sweep.batches import (
     OTHER_ROUTER,
     ROUTER,
     SECRET,
+    build_creation,
     build_input,
     create_batch,
     upload_file,
@@ -203,5 +207,26 @@ def test_tenants_share_flex_work_by_gpu_time():
             current = await fleet.call_until_success(ROUTER, "GET", path, tenant=tenant)
             token_counts.append(current["usage"]["output_tokens"])
         assert token_counts[1] > token_counts[0] / 5, token_counts
+
+    fleet.run(run_steps)
+
+
+def test_waiting_follow_up_lines_hold_no_prompt():
+    fleet = Fleet()
+
+    async def run_steps():
+        add_absent_model(fleet)
+        body = {"model": MODEL, "input": "a", "max_output_tokens": 16}
+        parent = await fleet.call_until_success(ROUTER, "POST", "responses", body)
+        body |= {"model": "absent", "previous_response_id": parent["id"]}
+        lines = (build_line(index) | {"url": "/v1/responses", "body": body} for index in range(16))
+        file = await upload_file(fleet.call_until_success, encode_lines(lines))
+        creation = build_creation(file["id"]) | {"endpoint": "/v1/responses"}
+        for _ in range(10):
+            await fleet.call_until_success(ROUTER, "POST", "batches", creation)
+        await asyncio.sleep(20)
+        gc.collect()
+        submissions = (each for each in gc.get_objects() if isinstance(each, Submission))
+        assert sum(each.model == "absent" for each in submissions) < 10
 
     fleet.run(run_steps)

@@ -2,15 +2,16 @@
 
 import contextlib
 import functools
+import math
 from collections.abc import Awaitable, Callable, Iterable
 
 from hearthline.archive import markers
 from hearthline.archive.archive import Archive
 from hearthline.archive.index import group_by_time
-from hearthline.archive.segments import Location
+from hearthline.archive.segments import Location, SegmentExpiredError
 from hearthline.jobs import process_items
 from hearthline.objects.interface import MAX_LIST_COUNT, ObjectInfo
-from hearthline.storage_errors import OutageError
+from hearthline.storage_errors import DamagedDataError, OutageError
 
 MAX_ERASURE_COUNT = 20 * MAX_LIST_COUNT
 """The most erasures that go through their steps together. Each step waits for its slowest call."""
@@ -33,8 +34,11 @@ async def erase_deleted_outcomes(
     metro: str,
     abandoned_before: float,
     is_in_journal: Callable[[str], Awaitable[bool]],
+    erase_copies: Callable[[bytes], Awaitable[None]] | None = None,
 ) -> None:
     """Replace the records of deleted requests with zeros.
+
+    `erase_copies` gets the record of a delete that has not got as far as its marker.
 
     A request that the index lacks stays pending, because it may not have been archived yet. It was
     lost before that if it was deleted before the wall time `abandoned_before`, and the journal
@@ -44,7 +48,7 @@ async def erase_deleted_outcomes(
     while after_id is not None:
         pending, after_id = await _list_erasures(archive, metro, after_id)
         old_ids = [key for key, info in pending.items() if info.modified_at < abandoned_before]
-        await _erase_requests(archive, pending, old_ids, is_in_journal)
+        await _erase_requests(archive, pending, old_ids, is_in_journal, erase_copies)
 
 
 async def delete_old_entries(archive: Archive, end_number: int, max_time_s: float) -> None:
@@ -71,6 +75,7 @@ async def _erase_requests(
     request_ids: Iterable[str],
     old_ids: list[str],
     is_in_journal: Callable[[str], Awaitable[bool]],
+    erase_copies: Callable[[bytes], Awaitable[None]] | None,
 ) -> None:
     """Take each request through the steps below. One that fails a step skips the later ones."""
     objects, groups = archive.objects, group_by_time(request_ids, _LOOKUP_INTERVAL_MS)
@@ -86,6 +91,15 @@ async def _erase_requests(
         found = await archive.index.find_locations(groups[prefix])
         locations.update({each: None for each in groups[prefix] if each in departed_ids} | found)
 
+    async def ensure_marker(request_id: str) -> None:
+        if await markers.has_marker(objects, request_id):
+            return
+        if erase_copies and (location := locations[request_id]):
+            with contextlib.suppress(DamagedDataError, SegmentExpiredError):
+                if record := await archive.segments.read_record(request_id, location, math.inf):
+                    await erase_copies(record)
+        await markers.create_marker(objects, request_id)
+
     run_step = functools.partial(process_items, max_try_count=_MAX_TRY_COUNT)
     # An outcome leaves the journal only after it is indexed, so the journal is read first.
     await run_step(old_ids, check_journal)
@@ -93,7 +107,7 @@ async def _erase_requests(
     # The delete may have failed before its marker, without which zeros read as a lost request.
     for request_id in await run_step(
         list(locations),
-        lambda each: markers.ensure_marker(objects, each),
+        ensure_marker,
         concurrency=_SMALL_CALL_CONCURRENCY,
     ):
         del locations[request_id]

@@ -16,12 +16,6 @@ async def create_marker(objects: ObjectStore, request_id: str) -> None:
     await objects.create_object(_get_path(_MARKERS, request_id), _CONTENT)
 
 
-async def ensure_marker(objects: ObjectStore, request_id: str) -> None:
-    """Create a marker that probably exists, which takes one call instead of two."""
-    if not await has_marker(objects, request_id):
-        await create_marker(objects, request_id)
-
-
 async def request_erasure(objects: ObjectStore, request_id: str) -> None:
     """Record a pending erasure, and then the request's marker.
 

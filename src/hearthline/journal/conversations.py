@@ -23,7 +23,7 @@ from hearthline.store import keys
 from hearthline.store.corruption import decode_entry
 from hearthline.store.interface import ABSENT, BATCH_DELAY_S, KeyRange, Store, Transaction
 from hearthline.store.scans import PAGE_SIZE, read_pages
-from hearthline.store.values import encode_value
+from hearthline.store.values import decode_value, encode_value
 
 COPY_RETENTION_S = 600.0
 """The lifetime of a copy from its latest write.
@@ -41,6 +41,8 @@ MAX_COPIED_BYTES = 128 << 20
 A tenant may hold as much as remains free.
 """
 
+_EXPIRY_MARGIN_S = 10.0
+"""A copy is removed this long before one of its turns expires, because removals lag."""
 _ENTRY_BYTES = 256
 """The keys of a copy, and its accounting."""
 
@@ -62,6 +64,8 @@ class StoredTurn(msgspec.Struct, omit_defaults=True):
 class ConversationCopy(msgspec.Struct, frozen=True):
     root_id: str
     content: bytes = b""
+    expires_journal_s: float = math.inf
+    """When the first of its turns expires."""
 
 
 class _WrittenCopy(NamedTuple):
@@ -94,16 +98,21 @@ class ConversationCopies:
             return b""
         return decode_entry(entry, bytes) or b""
 
-    async def write_copy(self, tenant: str, root_id: str, content: bytes) -> None:
+    async def write_copy(
+        self, tenant: str, root_id: str, content: bytes, expires_journal_s: float = math.inf
+    ) -> None:
         """Replace the copy, unless a turn was just deleted or `tenant` has used its share."""
         value, name = encode_value(content), root_id.encode()
-        if self._reserve_bytes(tenant, root_id, len(value) + _ENTRY_BYTES):
+        due_s = expires_journal_s - _EXPIRY_MARGIN_S
+        if due_s > self._state.time_s and self._reserve_bytes(
+            tenant, root_id, len(value) + _ENTRY_BYTES
+        ):
             write = Transaction(
                 conditions=[
                     (keys.CONVERSATION_BLOCK + name, ABSENT),
                     (_get_tenant_block_key(tenant), ABSENT),
                 ],
-                puts=self._encode_puts(keys.CONVERSATION_COPY + name, value),
+                puts=self._encode_puts(keys.CONVERSATION_COPY + name, value, due_s),
                 max_delay_s=BATCH_DELAY_S,
                 tenant=tenant,
             )
@@ -122,13 +131,17 @@ class ConversationCopies:
         )
         await self._store.transact(write)
 
+    async def erase_copy_of_record(self, record: bytes) -> None:
+        """Act as `erase_copy`, for an outcome in its archived form."""
+        await self.erase_copy(decode_value(record, Outcome))
+
     async def erase_tenant_copies(self, tenant: str) -> None:
         """Block all of the tenant's copies until they have expired, if a turn's root is unknown."""
         puts = self._encode_puts(_get_tenant_block_key(tenant), encode_value(None))
         await self._store.transact(Transaction(puts=puts, is_quota_exempt=True))
 
-    def _encode_puts(self, key: bytes, value: bytes) -> list[Put]:
-        due_s = math.ceil(self._state.time_s + COPY_RETENTION_S)
+    def _encode_puts(self, key: bytes, value: bytes, max_due_s: float = math.inf) -> list[Put]:
+        due_s = math.ceil(min(self._state.time_s + COPY_RETENTION_S, max_due_s))
         expiry_key = format_time_key(keys.CONVERSATION_EXPIRY, due_s, key.decode())
         return [(key, value), (expiry_key, encode_value(key))]
 

@@ -145,6 +145,7 @@ class JournalMaintenance:
             self._membership.journal_state.metro,
             self._runtime.get_wall_time() - max_age_s,
             self._outcomes.has_request,
+            self._outcomes.conversations.erase_copy_of_record,
         )
 
     async def _repair_index(self) -> None:

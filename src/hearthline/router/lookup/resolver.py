@@ -212,7 +212,9 @@ class Resolver:
             raise RequestError(failures.NOT_FOUND)
         copies, content = self._journal.conversations, b""
         if query.operation is Operation.WRITE_CONVERSATION:
-            await copies.write_copy(query.tenant, copy.root_id, copy.content)
+            await copies.write_copy(
+                query.tenant, copy.root_id, copy.content, copy.expires_journal_s
+            )
         else:
             content = await copies.read_copy(query.tenant, copy.root_id)
         return Answer(

@@ -5,6 +5,7 @@ from their metro's copy of the conversation if it has them. See journal/stored-c
 """
 
 import asyncio
+import math
 from collections.abc import Iterable, Sequence
 from contextlib import AbstractAsyncContextManager
 from http import HTTPStatus
@@ -73,6 +74,8 @@ class _Turn(msgspec.Struct, omit_defaults=True):
     """Why the response cannot be continued."""
     expires_at: float = 0.0
     """The wall time from which only the outcome can tell whether the turn still exists."""
+    expires_journal_s: float | None = None
+    """The same in its metro's journal time, by which that metro removes the copy."""
 
     @property
     def size_bytes(self) -> int:
@@ -161,6 +164,13 @@ class Conversation:
             if turn.root_id and turn.root_id == self.root_id:
                 copies.setdefault(parse_metro(response_id), {})[response_id] = turn
         return {next(iter(turns)): msgspec.json.encode(turns) for turns in copies.values()}
+
+    def find_copy_expiry(self, response_id: str) -> float:
+        """Return the journal time at which a turn in the metro of `response_id` first expires."""
+        metro = parse_metro(response_id)
+        turns = (turn for key, turn in self._turns.items() if parse_metro(key) == metro)
+        times = (turn.expires_journal_s for turn in turns if turn.root_id == self.root_id)
+        return min(filter(None, times), default=math.inf)
 
     async def _load_ancestors(self) -> list[msgspec.Raw]:
         """Return the inputs and outputs of the parent and its ancestors, oldest first."""
@@ -279,6 +289,8 @@ async def _build_turn(state: PartialOutput | Outcome) -> _Turn:
         turn.stored = msgspec.json.decode(state.conversation_state, type=StoredTurn)
         turn.root_id = turn.stored.root_id or info.request_id
         turn.expires_at = state.finished_at + state.retention_s
+        if info.created_journal_s is not None:
+            turn.expires_journal_s = info.created_journal_s + state.retention_s
     return turn
 
 

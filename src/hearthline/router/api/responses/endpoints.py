@@ -115,13 +115,10 @@ class CallTurnReader:
         self._request.call.hold_outcome(len(content))
         return content
 
-    def write_copies(self, root_id: str, contents: dict[str, bytes]) -> None:
+    def write_copies(self, copies: dict[str, ConversationCopy]) -> None:
         if self.measure_read_s() < MAX_COPY_AGE_S:
-            for response_id, content in contents.items():
-                copy, key = (
-                    ConversationCopy(root_id, content),
-                    prove_key(self._service, self._request),
-                )
+            key = prove_key(self._service, self._request)
+            for response_id, copy in copies.items():
                 self._service.write_conversation(self._tenant, response_id, copy, key)
 
 
@@ -234,16 +231,21 @@ class ResponsesEndpoints(Endpoints):
             if listed_turn:
                 is_held = submission.idempotency_key is None
                 result = replace(submission, is_held=is_held, names_conversation=True), is_streaming
-            copies = (
-                conversation.encode_copies() if submission.conversation_state and not turn else {}
-            )
-            call.replace_held_bytes(len(submission.prompt.body) + sum(map(len, copies.values())))
+            has_copies = submission.conversation_state and not turn
+            copies = {
+                key: ConversationCopy(
+                    conversation.root_id, content, conversation.find_copy_expiry(key)
+                )
+                for key, content in (conversation.encode_copies() if has_copies else {}).items()
+            }
+            copied_bytes = sum(len(each.content) for each in copies.values())
+            call.replace_held_bytes(len(submission.prompt.body) + copied_bytes)
 
             async def write_copies(_: RequestHandle) -> None:
-                reader.write_copies(conversation.root_id, copies)
+                reader.write_copies(copies)
 
             if reader.is_rebuilding:  # After a refusal, a retry must not repeat those reads.
-                reader.write_copies(conversation.root_id, copies)
+                reader.write_copies(copies)
                 if not (submission.deadline_ms or submission.is_flex):
                     result = _extend_deadline(result[0], reader.measure_read_s()), is_streaming
             elif copies:
