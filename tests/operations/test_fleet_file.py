@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import re
 import shutil
 import subprocess
 import sys
@@ -191,6 +192,16 @@ def test_units_are_sandboxed():
     paths = list(EXAMPLE_PATH.parent.glob("*.service"))
     command = ["systemd-analyze", "security", "--offline=true", "--threshold=30", *paths]
     assert subprocess.check_output(command, text=True).count("Overall exposure") == len(paths)
+
+
+@needs_systemd
+def test_updater_keeps_the_capability_that_hides_it_from_the_agent():
+    path = EXAMPLE_PATH.with_name("hearthline-updater.service")
+    (capability,) = re.findall(r"(?m)^AmbientCapabilities=(\w+)$", path.read_text())
+    environment = os.environ | {"SYSTEMD_LOG_LEVEL": "debug"}
+    command = ["systemd-analyze", "verify", "--recursive-errors=no", path]
+    output = subprocess.run(command, env=environment, capture_output=True, text=True).stdout
+    assert re.findall(r"CapabilityBoundingSet:(.*)", output) == [f" {capability.lower()}"]
 
 
 @pytest.mark.parametrize("content", ["", "\n", "hla-12\n"])

@@ -92,9 +92,12 @@ class ModelMetro:
             self.state = replace(self.state, stopped_number=1, stop_reason=coordinator.stop_reason)
         for node_id, measurement in coordinator.measurements.items():
             token_s = 0.015 if homes[node_id].has_defect("slow") else 0.01
-            measurement.add_round({0: Speed(0.1, token_s, 0)})
+            indexes = [0] if homes[node_id].has_defect("second GPU") else [0, 1]
+            measurement.probed_indexes = {0, 1}
+            measurement.add_round(dict.fromkeys(indexes, Speed(0.1, token_s, 0)))
         counts = {i: Counts(200, 1 + 10 * h.has_defect("late")) for i, h in homes.items()}
-        coordinator.record_counts(counts, self._now)
+        refusals = {i: Counts(200, 1 + 50 * h.has_defect("refusals")) for i, h in homes.items()}
+        coordinator.record_counts(counts, refusals, self._now)
 
 
 @pytest.mark.parametrize("seed", range(6))
@@ -120,10 +123,10 @@ def test_good_profile_reaches_every_home_in_phases_and_within_the_bound(seed):
 
 
 @pytest.mark.parametrize("seed", range(4))
-@pytest.mark.parametrize("defect", ["crash", "slow", "late"])
+@pytest.mark.parametrize("defect", ["crash", "slow", "late", "refusals", "second GPU"])
 def test_faulty_profile_stops_in_the_first_phase_and_reverts(seed, defect):
     metro = ModelMetro(seed, defect, fault_rate=0.01 * (seed % 2))
-    metro.run_steps(150)
+    metro.run_steps(150 + int(ROLLOUT.trial_s) * (defect == "second GPU"))
     assert metro.state.stop_reason
     assert metro.coordinator.progress.phase_index == 0
     assert 1 <= metro.count_homes(lambda home: home.was_updated) <= 3 + 2 * bool(metro.fault_rate)

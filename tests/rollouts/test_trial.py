@@ -1,5 +1,6 @@
 import math
 import subprocess
+import sys
 
 import pytest
 
@@ -62,3 +63,23 @@ def test_first_installations_updater_replaces_one_that_has_crashed(tmp_path):
     # Without `enrolment_addresses`, a working updater exits at once too.
     for expected_error in ("a broken build", "needs `releases_directory` and", "a broken build"):
         assert expected_error in subprocess.run(command, capture_output=True, text=True).stderr
+
+
+@pytest.mark.parametrize(("allowed_slots", "has_passed"), [(1, False), (0, True)])
+def test_each_gpu_that_served_must_complete_a_request_if_it_has_power(allowed_slots, has_passed):
+    trial, status = Trial(TrialRecord(10, (), serving_gpu_indexes=(0, 1))), create_status(None)
+    status.gpus[1].completed_count, status.gpus[1].allowed_slots = 0, allowed_slots
+    assert trial.has_passed(status) == has_passed
+    trial.record_time(11, status, Directive("", is_linked=True))
+    assert has_passed or "GPU 1: no completion" in trial.find_failure(status, {})
+
+
+def test_updater_is_not_dumpable(tmp_path):
+    """Its user's other processes could otherwise write releases through /proc/PID/root."""
+    (tmp_path / "node.toml").write_text(CONFIG)
+    code = (
+        "import atexit, ctypes; atexit.register(lambda: print(ctypes.CDLL(None).prctl(3)))\n"
+        "from hearthline.cli import main; main()"
+    )
+    command = [sys.executable, "-c", code, "node", "updater", "--config", tmp_path / "node.toml"]
+    assert subprocess.run(command, capture_output=True, text=True).stdout == "0\n"

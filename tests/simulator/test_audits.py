@@ -171,9 +171,9 @@ def test_overload_quarantines_a_failed_home_only_if_another_passes(corrupted_cou
 
 
 @pytest.mark.parametrize("seed", range(4))
-def test_examining_router_withholds_a_bad_home_while_the_other_homes_have_no_free_slot(seed):
+def test_every_router_withholds_a_bad_home_while_the_other_homes_have_no_free_slot(seed):
     node_id, _, withheld_ids = run_overload(is_bad_home_busy=False, seed=seed)
-    assert set().union(*withheld_ids) == {node_id}
+    assert withheld_ids == [[node_id]] * 3
 
 
 @pytest.mark.parametrize("was_served", [False, True])

@@ -62,7 +62,9 @@ class _Handler(BaseHTTPRequestHandler):
     server: ScriptedEngineServer
 
     def do_GET(self) -> None:
-        self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\nConnection: close\r\n\r\n{}")
+        body = b'{"data": [{"id": "x", "owned_by": "testbed-script"}]}'
+        head = f"HTTP/1.1 200 OK\r\nContent-Length: {len(body)}\r\nConnection: close\r\n\r\n"
+        self.wfile.write(head.encode() + body)
 
     def do_POST(self) -> None:
         request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))

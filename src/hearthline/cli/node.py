@@ -15,6 +15,7 @@ from hearthline.node.pauses import set_paused
 from hearthline.node.status import format_status, read_status
 from hearthline.node.updates.launch import launch_installation
 from hearthline.node.updates.state import apply_installation
+from hearthline.node.watchdog.kernel import deny_process_access
 from hearthline.node.watchdog.main import serve_watchdog_until_stopped
 from hearthline.process import STOP_SIGNALS, run_until_signal
 
@@ -111,6 +112,7 @@ def run_watchdog() -> None:
 def run_updater(addresses: tuple[str, ...]) -> None:
     """Install the operator's rollouts. A service manager must restart all three processes."""
     load_config = functools.partial(_load_node_config, {"enrolment_addresses": addresses or None})
+    deny_process_access()  # An exec resets this, but the launched code runs this line too.
     with launch_installation(load_config(), "updater"):
         from hearthline.node.updates.updater import serve_updater  # Only this process needs `tuf`.
 

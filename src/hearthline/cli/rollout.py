@@ -30,6 +30,8 @@ class MetroSummary(msgspec.Struct):
     selected_count: int
     stage_counts: dict[Stage, int]
     notes: dict[str, str]
+    unaffected_count: int = 0
+    """The selected homes in which the profile changes nothing."""
 
 
 class RolloutStatus(msgspec.Struct):
@@ -223,31 +225,34 @@ def _fetch_status(metros: list[MetroClient], state: FleetState, plan: Plan) -> R
     number, rollout = len(plan.rollouts), plan.rollouts[-1]
     stop_reason = state.stop_reason if state.stopped_number == number else ""
     status = RolloutStatus(number, rollout, "running", stop_reason, plan.expires_at, {}, {})
-    is_current = True
+    is_current = has_all_withdrawals = True
     for metro, reply in _admin.call_concurrently(
         lambda metro: metro.call_any_router("/rollouts/progress", MetroStatus), metros
     ):
         if isinstance(reply, AdminError):
             status.errors[metro.name] = reply.message
         elif (progress := reply.progress).number == number:
-            is_reverting = rollout.is_withdrawn or (bool(stop_reason) and not progress.is_complete)
+            is_reverting = rollout.is_withdrawn or (bool(stop_reason) and not progress.is_final)
             applied = progress.plan_version, progress.is_reverting
             is_current &= applied == (plan.version, is_reverting) or not reply.driver_id
             phase = progress.phase_index + 1, progress.is_complete, progress.selected_count
-            counts = progress.stage_counts, progress.notes
+            counts = progress.stage_counts, progress.notes, progress.unaffected_count
+            if reply.driver_id and progress.plan_version != plan.version:
+                has_all_withdrawals &= progress.withdrawn_count == plan.count_withdrawals()
             status.metros[metro.name] = MetroSummary(reply.driver_id, *phase, *counts)
         elif reply.driver_id:
             is_current = False
             status.metros[metro.name] = MetroSummary(reply.driver_id, 0, False, 0, {}, {})
     selected = [each for each in status.metros.values() if each.selected_count or not each.phase]
+    is_reverting = any("reverting" in each.stage_counts for each in status.metros.values())
+    has_homes = selected or any(each.unaffected_count for each in status.metros.values())
     if rollout.is_withdrawn or stop_reason:
-        is_reverting = any("reverting" in each.stage_counts for each in status.metros.values())
         ended_state: Any = "rolled back" if rollout.is_withdrawn else "stopped"
         status.state = "reverting" if is_reverting or not is_current else ended_state
     elif state.paused_number == number:
         status.state = "paused"
-    elif selected and not status.errors and all(e.is_complete for e in selected):
-        status.state = "complete"
+    elif has_homes and not status.errors and all(e.is_complete for e in selected):
+        status.state = "reverting" if is_reverting or not has_all_withdrawals else "complete"
     return status
 
 
@@ -265,7 +270,9 @@ def _print_status(status: RolloutStatus) -> None:
     _admin.print_table(rows)
     if not status.metros:
         click.echo("No home's updater has checked in yet.")
-    for metro in status.metros.values():
+    for name, metro in status.metros.items():
+        if metro.unaffected_count:
+            click.echo(f"{name}: the profile changes nothing in {metro.unaffected_count} homes")
         for node_id, note in metro.notes.items():
             click.echo(f"{node_id}: {note if note.isprintable() else ascii(note)}")
     expires_at = datetime.datetime.fromtimestamp(status.plan_expires_at, datetime.UTC)

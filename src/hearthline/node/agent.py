@@ -59,6 +59,7 @@ DRAIN_TIMEOUT_S = 60.0
 """The time that running requests get to finish before a pause, a stop or an announced cut."""
 
 STOPPING_REASON = "the agent is stopping"
+RESTARTING_REASON = "the agent restarts to announce an engine's limits"
 _PING_STATES_MAX_AGE_S = 0.1
 _MAX_PROBE_DELAY_S = 0.01
 """The delay after which a `Report` precedes a pull, because a router times the first reply."""
@@ -121,7 +122,8 @@ class Agent:
 
     def set_pause_reason(self, reason: str | None) -> None:
         """Take no work while there is a `reason`. What runs `DRAIN_TIMEOUT_S` later is moved."""
-        if self.pause_reason in (reason, STOPPING_REASON):
+        is_restarting = self.pause_reason == RESTARTING_REASON and reason != STOPPING_REASON
+        if is_restarting or self.pause_reason in (reason, STOPPING_REASON):
             return
         now, self.pause_reason = self._runtime.get_time(), reason
         self._drain_ends_at = (
@@ -132,9 +134,9 @@ class Agent:
             self._attempts.stop_attempts(reason, is_flex_only=True)
         self._publish_changes(now)
 
-    async def drain(self) -> None:
+    async def drain(self, reason: str = STOPPING_REASON) -> None:
         """Take no more work, and return when the running requests have finished or moved."""
-        self.set_pause_reason(STOPPING_REASON)
+        self.set_pause_reason(reason)
         get_time = self._runtime.get_time
         while get_time() < self._drain_ends_at and not self._attempts.is_drained(get_time()):
             await asyncio.sleep(_STOP_POLL_INTERVAL_S)

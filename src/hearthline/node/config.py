@@ -112,6 +112,10 @@ class EngineConfig(Config, frozen=True, omit_defaults=True, kw_only=True):
     def is_managed(self) -> bool:
         return self.model_path is not None
 
+    def resolve_active_watts(self) -> float:
+        """Return `active_watts` or its default. Call this before anything replaces `slots`."""
+        return self.slots * self.watts_per_slot if self.active_watts is None else self.active_watts
+
     def __post_init__(self) -> None:
         if self.is_managed:
             self._require_keys("with `model_path`", "kind")
@@ -165,11 +169,11 @@ class NodeConfig(Config, frozen=True, omit_defaults=True):
     quiet_hours: tuple[str, ...] = ()
     """Ranges of local time in which nothing runs, such as `"22:00-07:00"`."""
     watchdog: Literal["spawn", "external", "off"] = "spawn"
-    """Who starts the watchdog: the agent, a service manager, or nobody. `off` is unsafe with real
-    engines.
+    """Who starts the watchdog: the agent, a service manager, or nobody. With `off`, only fake
+    engines get work.
 
-    "off" saves a process, but then a hung agent or engine can overrun a reclaim. It is for fake
-    engines that share a process and so cannot be signalled (journal/power-lease.md).
+    Without a watchdog, a hung agent or engine could overrun a reclaim. "off" is for fake engines
+    that share a process and so cannot be signalled (journal/power-lease.md).
     """
     engine_user: str = "nobody"
     """The user that runs managed engines. Deny it access to `credentials_directory`."""

@@ -8,7 +8,7 @@ import logging
 from msgspec.structs import replace
 
 from hearthline.config import ConfigError
-from hearthline.node.agent import Agent
+from hearthline.node.agent import RESTARTING_REASON, Agent
 from hearthline.node.config import NodeConfig
 from hearthline.node.directory_file import load_directories, save_directories
 from hearthline.node.engine_record import AgentPhase, EngineRecord
@@ -115,6 +115,7 @@ async def _run_agent(
     try:
         changes = [runtime.spawn_task(client.health.has_other_limits.wait()) for client in clients]
         await asyncio.wait(changes, return_when=asyncio.FIRST_COMPLETED)
+        await agent.drain(RESTARTING_REASON)
     except asyncio.CancelledError:
         for record in records:
             record.agent_phase = AgentPhase.STOPPING
@@ -169,14 +170,10 @@ def _create_agent(
     engines, offered_engines = [], []
     for index, client in enumerate(clients):
         client.health.has_power = functools.partial(has_power, index)
+        client.health.has_watchdog = config.watchdog != "off"
         slots, context_tokens = client.health.offered_limits
         engine = config.engines[index]
-        # The watchdog derives the default of `active_watts` from the file's `slots`.
-        watts = (
-            engine.slots * engine.watts_per_slot
-            if engine.active_watts is None
-            else engine.active_watts
-        )
+        watts = engine.resolve_active_watts()
         offered_engines.append(
             replace(engine, slots=slots, context_tokens=context_tokens, active_watts=watts)
         )

@@ -57,9 +57,7 @@ def compute_work_watts(engine: EngineConfig, slot_count: int) -> float:
     """Return what `slot_count` active slots add to the engine's idle draw."""
     if not slot_count:
         return 0.0
-    if engine.active_watts is None:
-        return max(engine.slots, slot_count) * engine.watts_per_slot
-    return max(engine.active_watts, slot_count * engine.watts_per_slot)
+    return max(engine.resolve_active_watts(), slot_count * engine.watts_per_slot)
 
 
 def compute_slot_limit(engine: EngineConfig, slot_count: int, spare_watts: float) -> int:

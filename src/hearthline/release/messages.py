@@ -42,6 +42,8 @@ class HomeReport(msgspec.Struct, frozen=True, omit_defaults=True):
     failure: Failure | None = None
     """The home does not try that installation again."""
     restart_count: Annotated[int, msgspec.Meta(ge=0, le=1000)] = 0
+    is_unaffected: bool = False
+    """Whether the newest rollout changes nothing that the home runs."""
 
 
 class Directive(msgspec.Struct, frozen=True):

@@ -29,10 +29,28 @@ SETTING_KEYS = (
     "stall_timeout_s",
 )
 """The keys of `[[engines]]` that a profile may set. None of them describes a GPU's power."""
+INCOMPLETE_SUFFIX = "+"
+"""Follows the reported ID of an installation that lacks the files for a GPU added since."""
 
 Digest: TypeAlias = Annotated[str, Meta(pattern=r"^[0-9a-f]{64}\Z")]
 Share: TypeAlias = Annotated[float, Meta(gt=0, le=1)]
 SelectorKey: TypeAlias = Literal["home", "metro", "hardware"]
+
+
+def merge_settings(settings: dict[str, Any], later: dict[str, Any]) -> dict[str, Any]:
+    """Return `settings` with the changes of `later`. Tables are merged by key."""
+    tables = {
+        key: settings[key] | value
+        for key, value in later.items()
+        if isinstance(value, dict) and isinstance(settings.get(key), dict)
+    }
+    return settings | later | tables
+
+
+def parse_newest_number(installation_id: str) -> int:
+    """Return the number of an installation's newest rollout, or 0 if it has none."""
+    text = installation_id.partition("-")[0]
+    return int(text) if text.isdecimal() else 0
 
 
 class Artifact(msgspec.Struct, frozen=True):
@@ -69,7 +87,7 @@ class Profile(msgspec.Struct, frozen=True, omit_defaults=True):
             later.agent or self.agent,
             self.engines | later.engines,
             self.models | later.models,
-            self.settings | later.settings,
+            merge_settings(self.settings, later.settings),
         )
 
     def list_artifacts(self) -> list[Artifact]:
@@ -133,17 +151,29 @@ class Plan(msgspec.Struct, frozen=True):
     """Oldest first. A rollout's number is its index plus 1. All but the last are final."""
 
     def resolve_choice(self, traits: HomeTraits) -> Choice:
-        numbers = [
-            number
-            for number, rollout in enumerate(self.rollouts, start=1)
-            if not rollout.is_withdrawn and rollout.selects_home(traits)
-        ]
+        numbers = self._list_numbers(traits)
         final_numbers = [number for number in numbers if number < len(self.rollouts)]
         return Choice(self._merge_rollouts(final_numbers), self._merge_rollouts(numbers))
 
     def is_withdrawn(self, installation: Installation) -> bool:
         numbers = enumerate(self.rollouts, start=1)
         return any(each.is_withdrawn and n in installation.rollout_numbers for n, each in numbers)
+
+    def includes_installation(self, traits: HomeTraits, installation_id: str) -> bool:
+        """Return False if the installation has a rollout that no longer applies to the home."""
+        newest_number = parse_newest_number(installation_id)
+        numbers = [number for number in self._list_numbers(traits) if number <= newest_number]
+        return self._merge_rollouts(numbers).id == installation_id.removesuffix(INCOMPLETE_SUFFIX)
+
+    def count_withdrawals(self) -> int:
+        return sum(rollout.is_withdrawn for rollout in self.rollouts)
+
+    def _list_numbers(self, traits: HomeTraits) -> list[int]:
+        return [
+            number
+            for number, rollout in enumerate(self.rollouts, start=1)
+            if not rollout.is_withdrawn and rollout.selects_home(traits)
+        ]
 
     def _merge_rollouts(self, numbers: Sequence[int]) -> Installation:
         if not numbers:

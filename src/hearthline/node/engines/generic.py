@@ -1,5 +1,6 @@
 """Any OpenAI-compatible server. The adapters of the known kinds override what differs."""
 
+import contextlib
 from collections.abc import Awaitable, Callable, Iterator
 from typing import ClassVar, NamedTuple, TypeVar
 
@@ -164,6 +165,13 @@ class EngineAdapter:
     async def recognize_server(self) -> bool:
         """Return whether the server is of this kind, or raise `OSError` or `ValueError`."""
         return True
+
+    async def is_simulated(self) -> bool:
+        """Return whether the server belongs to the testbed, and so uses no GPU."""
+        with contextlib.suppress(ValueError):
+            owners = [model.owned_by or "" for model in await self._fetch_models()]
+            return any(owner.startswith("testbed") for owner in owners)
+        return False
 
     def check_health(self, body: bytes) -> None:
         """Raise `ValueError` if `body`, from `health_url`, shows that the engine is not ready."""

@@ -40,6 +40,7 @@ class HealthMonitor:
         self.has_other_limits = asyncio.Event()
         self.has_power: Callable[[], bool] = lambda: True
         """Returns whether the lease covers this GPU at work, and the home is not paused."""
+        self.has_watchdog = True
         self._config = config
         self._record = record
         self._runtime = runtime
@@ -121,6 +122,11 @@ class HealthMonitor:
         if type(adapter) is not type(self.adapter):
             self.adapter = adapter
         record.is_ollama = isinstance(adapter, OllamaAdapter)
+        if not (self.has_watchdog or await adapter.is_simulated()):
+            raise ValueError(
+                '`watchdog` is "off", so nothing could stop this real engine in a power cut; '
+                "remove that key, and set `pid_path` or `model_path`"
+            )
         await self._require_model()
         record.is_load_requested, record.loaded_at = False, self._runtime.get_time()
         record.slots, record.context_tokens = limits = await self.adapter.fetch_limits()

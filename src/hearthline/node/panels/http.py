@@ -20,8 +20,11 @@ TOKEN_RETRY_DELAY_S = 10.0
 class HttpPanel:
     """A `Panel` that polls a URL. An error, or an invalid or stale answer, counts as silence."""
 
-    def __init__(self, config: HttpPanelConfig, runtime: Runtime) -> None:
+    def __init__(
+        self, config: HttpPanelConfig, runtime: Runtime, *, keeps_connection: bool = True
+    ) -> None:
         self._config = config
+        self._keeps_connection = keeps_connection
         self._runtime = runtime
         self._poller = self._create_poller()
         self._timestamp: bytes | None = None
@@ -59,6 +62,8 @@ class HttpPanel:
                     return
             else:
                 reporter.report_answer(answer, asked_at)
+            if not self._keeps_connection:
+                self._poller.close()
             interval_s = POLL_INTERVAL_S * runtime.rng.uniform(0.9, 1.0)
             await asyncio.sleep(max(0.0, asked_at + interval_s - runtime.get_time()))
 

@@ -25,13 +25,16 @@ class FixedPanel:
             await asyncio.sleep(POLL_INTERVAL_S)
 
 
-def create_panel(config: NodeConfig, runtime: Runtime) -> Panel:
-    """Read the panel's files, or raise `ConfigError`. This does not contact the panel."""
+def create_panel(config: NodeConfig, runtime: Runtime, *, keeps_connection: bool = True) -> Panel:
+    """Read the panel's files, or raise `ConfigError`. This does not contact the panel.
+
+    An HTTP panel may serve one connection at a time, so only one process may keep its own open.
+    """
     panel = config.panel or HttpPanelConfig(config.panel_url or "")
     if isinstance(panel, FixedPanelConfig):
         return FixedPanel(panel, runtime)
     if isinstance(panel, HttpPanelConfig):
-        return HttpPanel(panel, runtime)
+        return HttpPanel(panel, runtime, keeps_connection=keeps_connection)
     # Imported here, so that other homes do not hold the MQTT client in memory.
     from hearthline.node.panels.mqtt import MqttPanel
 

@@ -3,6 +3,7 @@
 state.json    which installation runs. One rename of it is a whole switch
 plan.json     the newest plan that a root has signed
 switch.lock   locked during a switch, in which no agent or watchdog starts
+*.spare       the disk space for the next version of a JSON file
 artifacts/    a directory for each artifact
 """
 
@@ -14,15 +15,15 @@ from msgspec.structs import replace
 
 from hearthline.config import ConfigError
 from hearthline.node.config import EngineConfig, NodeConfig
-from hearthline.protocol.files import write_private_file
+from hearthline.node.updates.reserved_files import replace_file
 from hearthline.release.messages import Failure
-from hearthline.release.plan import Component, Installation, Profile
+from hearthline.release.plan import Component, Installation, Profile, merge_settings
 
+STATE_FILE = "state.json"
 PLAN_FILE = "plan.json"
 SWITCH_LOCK_FILE = "switch.lock"
 ARTIFACTS_DIRECTORY = "artifacts"
 
-_STATE_FILE = "state.json"
 _MANAGED_ONLY_KEYS = ("arguments", "environment")
 
 
@@ -32,6 +33,8 @@ class TrialRecord(msgspec.Struct, frozen=True):
     """The GPUs that had failed before the switch."""
     resume_count: int = 0
     """How often an updater has started during the trial."""
+    serving_gpu_indexes: tuple[int, ...] = ()
+    """The GPUs that had completed a request before the switch."""
 
 
 class UpdateState(msgspec.Struct, frozen=True):
@@ -52,15 +55,15 @@ class UpdateState(msgspec.Struct, frozen=True):
 
 def load_state(directory: Path) -> UpdateState:
     try:
-        return msgspec.json.decode((directory / _STATE_FILE).read_bytes(), type=UpdateState)
+        return msgspec.json.decode((directory / STATE_FILE).read_bytes(), type=UpdateState)
     except FileNotFoundError:
         return UpdateState()
     except (OSError, ValueError) as error:
-        raise ConfigError(f"cannot read {directory / _STATE_FILE}: {error}") from error
+        raise ConfigError(f"cannot read {directory / STATE_FILE}: {error}") from error
 
 
 def save_state(directory: Path, state: UpdateState) -> None:
-    write_private_file(directory / _STATE_FILE, msgspec.json.encode(state))
+    replace_file(directory / STATE_FILE, msgspec.json.encode(state))
 
 
 def locate_component(directory: Path, component: Component) -> Path:
@@ -88,6 +91,17 @@ def apply_installation(config: NodeConfig) -> NodeConfig:
     return replace(config, engines=engines, profile=installation.name)
 
 
+def have_same_effect(first: Profile, second: Profile, config: NodeConfig) -> bool:
+    """Return whether the home would run the same code and engines with both profiles."""
+    try:
+        return first.agent == second.agent and all(
+            _apply_profile(first, engine, Path()) == _apply_profile(second, engine, Path())
+            for engine in config.engines
+        )
+    except ValueError:
+        return first == second
+
+
 def _apply_profile(profile: Profile, engine: EngineConfig, directory: Path) -> EngineConfig:
     changes: dict[str, Any] = dict(profile.settings)
     if not (engine.is_managed and engine.kind == "vllm"):
@@ -95,11 +109,13 @@ def _apply_profile(profile: Profile, engine: EngineConfig, directory: Path) -> E
     if not engine.is_managed:
         changes = {key: changes[key] for key in changes if key not in _MANAGED_ONLY_KEYS}
     else:
-        changes["environment"] = engine.environment | changes.get("environment", {})
         if program := profile.engines.get(engine.kind or ""):
             changes["program"] = str(locate_component(directory, program))
         if model := profile.models.get(engine.model):
             changes["model_path"] = str(locate_component(directory, model))
             changes["model_version"] = model.version
-    table = msgspec.to_builtins(engine, enc_hook=str) | changes
+    table = merge_settings(msgspec.to_builtins(engine, enc_hook=str), changes)
+    # The draw follows from the homeowner's file alone.
+    table["idle_watts"], table["watts_per_slot"] = engine.idle_watts, engine.watts_per_slot
+    table["active_watts"] = engine.resolve_active_watts()
     return msgspec.convert(table, EngineConfig, dec_hook=lambda _, value: Path(value))

@@ -56,18 +56,21 @@ class Trial:
     def __init__(self, record: TrialRecord) -> None:
         self._record = record
         self._started_at = time.time()
+        self._powered_indexes: set[int] = set()
+        """The GPUs that have offered a slot during the trial."""
         self.reset_timeouts()
 
     def reset_timeouts(self) -> None:
         self._unlinked_s = self._waiting_s = self._engineless_s = 0.0
 
     def has_passed(self, status: NodeStatus | None) -> bool:
+        if not status or status.updated_at <= self._started_at:  # The old agent wrote it.
+            return False
+        self._powered_indexes |= {i for i, gpu in enumerate(status.gpus) if gpu.allowed_slots}
         return bool(
-            status
-            and status.updated_at > self._started_at  # Otherwise the old agent wrote it.
-            and status.linked_routers
+            status.linked_routers
             and any(gpu.completed_count for gpu in status.gpus)
-            and not self._list_new_failures(status)
+            and not (self._list_new_failures(status) or self._list_untested_gpus(status))
         )
 
     def record_time(
@@ -93,6 +96,7 @@ class Trial:
             return f"the agent had no link for {timeout_s:g} s: {cause or 'it does not dial'}"
         if self._waiting_s > record.timeout_s or self._engineless_s > _ENGINE_EXIT_TIMEOUT_S:
             causes = self._list_new_failures(status) if status else []
+            causes += self._list_untested_gpus(status) if status else []
             return f"not serving after {self._waiting_s:.0f} s: {(*causes, 'no completion')[0]}"
         return None
 
@@ -101,4 +105,13 @@ class Trial:
             f"GPU {index}: {gpu.unavailable_reason}"
             for index, gpu in enumerate(status.gpus)
             if gpu.has_failed and index not in self._record.failed_gpu_indexes
+        ]
+
+    def _list_untested_gpus(self, status: NodeStatus) -> list[str]:
+        """Describe each GPU that served before and has power, but has completed no request."""
+        expected_indexes = self._powered_indexes.intersection(self._record.serving_gpu_indexes)
+        return [
+            f"GPU {index}: no completion"
+            for index, gpu in enumerate(status.gpus)
+            if index in expected_indexes and not gpu.completed_count
         ]

@@ -16,26 +16,25 @@ from msgspec.structs import replace
 
 from hearthline.config import ConfigError
 from hearthline.node.config import NodeConfig
-from hearthline.node.interfaces import Announcement
-from hearthline.node.panels.kinds import create_panel
 from hearthline.node.pauses import read_pause_reason
-from hearthline.node.power import compute_spare_watts
-from hearthline.node.time_budget import LEASE_DURATION_S
 from hearthline.node.updates.client import CallError, RouterClient
 from hearthline.node.updates.download import CorruptArtifactError, Downloader
 from hearthline.node.updates.launch import UPDATER_START_FILE, Role, get_pid_path, is_launched
+from hearthline.node.updates.power_monitor import PowerMonitor
+from hearthline.node.updates.reserved_files import replace_file, reserve_space
 from hearthline.node.updates.state import (
     PLAN_FILE,
+    STATE_FILE,
     SWITCH_LOCK_FILE,
     TrialRecord,
     UpdateState,
+    have_same_effect,
     load_state,
-    restrict_installation,
     save_state,
 )
 from hearthline.node.updates.switch import switch_installation, try_read_status
+from hearthline.node.updates.targets import Targets
 from hearthline.node.updates.trial import LaunchMonitor, Trial
-from hearthline.protocol.files import write_private_file
 from hearthline.protocol.pki.trust import TrustStore
 from hearthline.release.messages import (
     LONG_POLL_S,
@@ -47,7 +46,11 @@ from hearthline.release.messages import (
     Failure,
     HomeReport,
 )
-from hearthline.release.plan import HomeTraits, Installation, Plan, SignedPlan
+from hearthline.release.plan import (
+    Installation,
+    Plan,
+    SignedPlan,
+)
 from hearthline.release.signing import verify_plan
 from hearthline.runtime import Runtime
 
@@ -97,6 +100,8 @@ class Updater:
         self._runtime = runtime
         self._downloader = Downloader(config, directory, runtime)
         (directory / SWITCH_LOCK_FILE).touch()
+        for name in (STATE_FILE, PLAN_FILE):
+            reserve_space(directory / name)
         self._state = load_state(directory)
         self._trial: Trial | None = None
         self._launches: dict[Role, LaunchMonitor] = {}
@@ -113,8 +118,7 @@ class Updater:
         self._disk_error = ""
         self._retry_at = -math.inf
         self._download: tuple[str, asyncio.Task[None]] | None = None
-        self._panel_task: asyncio.Task[None] | None = None
-        self._powered_until = runtime.get_time() + LEASE_DURATION_S
+        self._power = PowerMonitor(config, runtime)
 
     async def run(self, is_config_current: Callable[[], bool]) -> None:
         get_time, own_code = self._runtime.get_time, self._state.proven.profile.agent
@@ -147,14 +151,16 @@ class Updater:
         now, directive = self._runtime.get_time(), self._get_directive()
         for monitor in self._launches.values():
             monitor.observe_file(now)
-        target = self._select_target(directive)
-        is_final = self._new.id in (self._old.id, self._state.final_id)
-        is_up_to_date = is_final and self._state.running.id == self._new.id and not self._trial
-        self._watch_panel(is_needed=not is_up_to_date)
+        target = self._targets.select_target(self._state, directive)
+        is_up_to_date = self._targets.is_up_to_date(self._state)
+        if is_up_to_date:
+            self._power.stop_polling()
+        else:
+            self._power.observe_status(try_read_status(self._config))
         blocking_reason = "" if is_up_to_date else self._find_blocking_reason()
         is_staged = target is not None and not self._downloader.list_missing(target)
         self._publish_report(blocking_reason, target.id if target and is_staged else None)
-        if self._trial and blocking_reason:
+        if self._trial and blocking_reason not in ("", self._disk_error):
             self._trial.reset_timeouts()  # The model's load may have to start again.
         if self._trial and await self._evaluate_trial(self._trial, directive):
             return
@@ -165,8 +171,8 @@ class Updater:
         state = self._state
         if target and is_staged and directive.may_switch and not blocking_reason:
             await self._start_trial(target)
-        elif directive.is_final and state.final_id != state.proven.id == self._new.id:
-            await self._save_state(replace(state, final_id=self._new.id))
+        elif directive.is_final and state.final_id != state.proven.id == self._targets.new.id:
+            await self._save_state(replace(state, final_id=state.proven.id))
 
     def _get_directive(self) -> Directive | None:
         """Return the newest, unless its router's next reply is overdue."""
@@ -176,28 +182,16 @@ class Updater:
         timeout_s = 2 * (TRIAL_POLL_S if self._trial else LONG_POLL_S)
         return directive if self._runtime.get_time() < replied_at + timeout_s else None
 
-    def _select_target(self, directive: Directive | None) -> Installation | None:
-        """Return the installation to which `directive` leads, if the plan allows it."""
-        state = self._state
-        allowed = [self._new] if state.final_id == self._new.id else [self._old, self._new]
-        excluded_ids = state.running.id, state.failure and state.failure.installation_id
-        for installation in allowed:
-            if directive and installation.id == directive.installation_id not in excluded_ids:
-                return installation
-        return None
-
     def _find_blocking_reason(self) -> str:
         now, wall_time = self._runtime.get_time(), self._runtime.get_wall_time()
         if reason := read_pause_reason(self._config, wall_time):
             return reason
-        if now > self._powered_until:
+        if not self._power.has_power():
             return "the panel grants no power for a request"
         for role, monitor in self._launches.items():
             if monitor.is_stopped(now):
                 return f"the {role} is not running"
-        if self._trial:
-            return ""
-        if wall_time > self._plan.expires_at:
+        if not self._trial and wall_time > self._plan.expires_at:
             return "the plan has expired by this home's clock; run `hearthline release renew`"
         return self._disk_error if now < self._retry_at else ""
 
@@ -206,13 +200,14 @@ class Updater:
         report = HomeReport(
             self._plan.version,
             self._config.hardware,
-            state.running.id,
+            self._targets.get_running_id(state),
             state.trial is not None,
             staged_id,
             self._downloader.downloaded_percent // _PERCENT_STEP * _PERCENT_STEP,
             blocking_reason[:MAX_REASON_LENGTH],
-            state.failure,
+            self._targets.get_failure(state),
             max(monitor.count_restarts(now) for monitor in self._launches.values()),
+            self._targets.is_unaffected,
         )
         if report != self._report:
             self._report = report
@@ -231,6 +226,8 @@ class Updater:
             if isinstance(error, CorruptArtifactError):
                 failure = Failure(installation_id, f"the download failed: {error}")
                 await self._save_state(replace(self._state, failure=failure))
+                if not self._targets.get_failure(self._state):
+                    raise OSError(failure.reason)  # A revert is repeated after `_ERROR_DELAY_S`.
             elif error:
                 raise error
         elif target and self._runtime.get_time() >= self._retry_at:
@@ -242,14 +239,18 @@ class Updater:
 
     async def _start_trial(self, target: Installation) -> None:
         state, status = self._state, try_read_status(self._config)
-        if target.profile == state.running.profile and not state.trial:
-            await self._save_state(replace(state, running=target, final_id=None))
+        if (
+            have_same_effect(target.profile, state.running.profile, self._config)
+            and not state.trial
+        ):
+            await self._save_state(replace(state, running=target))
             return
         await self._save_state(state)  # A full disk must fail before the agent is stopped.
         gpus = status.gpus if status else []
         failed_indexes = tuple(index for index, gpu in enumerate(gpus) if gpu.has_failed)
-        trial = TrialRecord(self._plan.rollouts[-1].trial_s, failed_indexes)
-        await self._switch(UpdateState(target, state.proven, trial, state.failure))
+        serving_indexes = tuple(index for index, gpu in enumerate(gpus) if gpu.completed_count)
+        trial = TrialRecord(self._plan.rollouts[-1].trial_s, failed_indexes, 0, serving_indexes)
+        await self._switch(replace(state, running=target, previous=state.proven, trial=trial))
 
     async def _evaluate_trial(self, trial: Trial, directive: Directive | None) -> bool:
         """Return whether the trial has ended. Without `directive`, its timeouts do not advance."""
@@ -264,11 +265,11 @@ class Updater:
         if (reason := trial.find_failure(status, counts)) and now >= self._retry_at:
             _logger.error("trial failed", extra={"profile": state.running.name, "reason": reason})
             failure = Failure(state.running.id, reason[:MAX_REASON_LENGTH])
-            # A router can make a trial fail, and must not get a withdrawn profile back that way.
-            if state.previous == state.running or self._plan.is_withdrawn(state.previous):
-                await self._save_state(replace(state, trial=None, failure=failure))
+            self._state = state = replace(state, failure=failure)  # Reported even if unsaved.
+            if not self._targets.may_undo_switch(state):
+                await self._save_state(replace(state, trial=None))
             else:
-                await self._switch(UpdateState(state.previous, state.previous, failure=failure))
+                await self._switch(replace(state, running=state.previous, trial=None))
                 self._downloader.distrust_artifacts(state.running, state.previous)
             return True
         return False
@@ -289,31 +290,8 @@ class Updater:
         await asyncio.to_thread(save_state, self._directory, state)
         self._state, self._trial = state, self._trial if state.trial else None
 
-    def _watch_panel(self, *, is_needed: bool) -> None:
-        """Start or stop the updater's own polling of the panel.
-
-        The agent's lease would not tell a power cut from a release that loses the panel.
-        """
-        engines = self._config.engines
-
-        def record_budget(watts: float, asked_at: float, _: Announcement | None = None) -> None:
-            indexes = range(len(engines))
-            slot_counts = ([int(index == busy) for index in indexes] for busy in indexes)
-            has_power = any(compute_spare_watts(engines, each, watts) >= 0 for each in slot_counts)
-            self._powered_until = asked_at + LEASE_DURATION_S if has_power else -math.inf
-
-        if is_needed and not self._panel_task:
-            self._powered_until = self._runtime.get_time() + LEASE_DURATION_S  # Until it answers.
-            panel = create_panel(self._config, self._runtime)
-            self._panel_task = self._runtime.spawn_task(panel.watch_budget(record_budget))
-        elif self._panel_task and not is_needed:
-            self._panel_task.cancel()
-            self._panel_task = None
-
     def _set_plan(self, plan: Plan) -> None:
-        config, self._plan = self._config, plan
-        choice = plan.resolve_choice(HomeTraits(config.node_id, config.metro, config.hardware))
-        self._old, self._new = (restrict_installation(each, config) for each in choice)
+        self._plan, self._targets = plan, Targets(plan, self._config)
 
     async def _poll_router(self, address: str) -> None:
         """Check in with one router until cancelled.
@@ -365,7 +343,7 @@ class Updater:
         try:
             plan = verify_plan(signed, TrustStore(self._config.credentials_directory).authority_pem)
             if plan.version > self._plan.version:
-                write_private_file(self._directory / PLAN_FILE, msgspec.json.encode(signed))
+                replace_file(self._directory / PLAN_FILE, msgspec.json.encode(signed))
                 self._set_plan(plan)
         except (OSError, ValueError) as error:
             # The next check-in asks for it again, since the trust list may only be late.

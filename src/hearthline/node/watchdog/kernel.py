@@ -110,6 +110,11 @@ def confine_child() -> None:
     Path("/proc/self/oom_score_adj").write_bytes(b"1000")
 
 
+def deny_process_access() -> None:
+    """Keep this user's other processes out of `/proc/PID/root` and this process's memory."""
+    _call_libc("prctl", _PR_SET_DUMPABLE, *map(ctypes.c_ulong, (0, 0, 0, 0)))
+
+
 def _call_libc(name: str, *arguments: object) -> None:
     if getattr(_libc, name)(*arguments):
         raise OSError(ctypes.get_errno(), f"{name}: {os.strerror(ctypes.get_errno())}")

@@ -52,11 +52,13 @@ def list_listeners(addresses: Sequence[IpAddress] | None, port: int) -> set[List
     return {each for address in addresses for each in _select_listeners(listeners, address)}
 
 
-def holds_listeners(process: psutil.Process, listeners: set[Listener]) -> bool:
+def holds_listeners(
+    process: psutil.Process, listeners: set[Listener], *, shares_user: bool = False
+) -> bool:
     """Return whether `process` and its descendants hold all of `listeners`.
 
     Another user's descriptors are hidden. A socket is then attributed by elimination: it belongs
-    to that user, who has no process outside the tree.
+    to that user, who has no process outside the tree. With `shares_user`, its user suffices.
     """
     members, remaining = {process, *process.children(recursive=True)}, listeners
     for member in members:
@@ -65,7 +67,7 @@ def holds_listeners(process: psutil.Process, listeners: set[Listener]) -> bool:
                 targets = _list_descriptor_targets(member.pid)
             except PermissionError:
                 user_id = member.uids().effective
-                if _list_user_processes(user_id) <= members:
+                if shares_user or _list_user_processes(user_id) <= members:
                     remaining = {each for each in remaining if each.user_id != user_id}
             else:
                 remaining = {each for each in remaining if f"socket:[{each.inode}]" not in targets}

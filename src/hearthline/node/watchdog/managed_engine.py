@@ -20,7 +20,9 @@ from hearthline.node.config import EngineConfig, NodeConfig
 from hearthline.node.engine_record import WAITING_FOR_POWER
 from hearthline.node.engines.generic import CacheSettings
 from hearthline.node.engines.ollama.adapter import needs_separate_store
+from hearthline.node.http import parse_endpoint
 from hearthline.node.watchdog.kernel import DeathSignal, confine_child
+from hearthline.node.watchdog.listeners import holds_listeners, list_listeners, parse_host
 from hearthline.node.watchdog.processes import EngineProcess
 from hearthline.runtime import Runtime
 
@@ -29,6 +31,7 @@ _MAX_RESTART_DELAY_S = 60.0
 _EXIT_TIMEOUT_S = 1.0
 _READ_BYTES = 1 << 16
 _MAX_LINE_BYTES = 400
+_MIN_SUBSTRING_BYTES = 8
 _INHERITED_VARIABLES = ("PATH", "LANG", "LD_LIBRARY_PATH", "CUDA_VISIBLE_DEVICES")
 _NVIDIA_DEVICE = Path("/dev/nvidiactl")
 _SHARED_MEMORY = Path("/dev/shm")
@@ -65,6 +68,8 @@ class ManagedEngine(EngineProcess):
             store = environment.get("OLLAMA_MODELS", f"{environment['HOME']}/.ollama/models")
             environment["OLLAMA_MODELS"] = f"{store}/engine-{index}"
         self._environment = environment
+        endpoint = parse_endpoint(config.url)
+        self._addresses, self._port = parse_host(endpoint.host), endpoint.port
         self._child: _Child | None = None
         self._absence_reason = WAITING_FOR_POWER
         self._restart_delay_s = self._restart_at = self._started_at = 0.0
@@ -76,6 +81,9 @@ class ManagedEngine(EngineProcess):
         if not self.is_start_due():
             return
         self._started_at = self._runtime.get_time()
+        if list_listeners(self._addresses, self._port):
+            self._report_other_listener()
+            return
         self.record.started_cache_bits = bit_count = self.record.kv_cache_bits
         cache = CacheSettings(bit_count, compute_ram_cache_gib(self._node, self._config))
         if not self._has_optional_caches:
@@ -84,7 +92,9 @@ class ManagedEngine(EngineProcess):
         arguments = [*command.arguments, *self._config.arguments]
         environment = command.environment | self._environment
         try:
-            self._child = _Child(arguments, environment, self._user, self._has_served)
+            self._child = _Child(
+                arguments, environment, self._user, self._has_served, self._list_secrets()
+            )
         except (OSError, subprocess.SubprocessError) as error:
             self._schedule_restart(f"cannot start the engine as {self._user.pw_name}: {error}")
         else:
@@ -108,6 +118,28 @@ class ManagedEngine(EngineProcess):
             raise ConfigError(self._absence_reason)
         return self._child.process
 
+    def _inspect_process(self, process: psutil.Process) -> None:
+        """End the engine if another server has its port, because signals would miss that one."""
+        listeners = list_listeners(self._addresses, self._port)
+        if self._child and not holds_listeners(process, listeners, shares_user=True):
+            self._child.close()
+            self._child = None
+            self._report_other_listener()
+            raise ConfigError(self._absence_reason)
+        super()._inspect_process(process)
+
+    def _report_other_listener(self) -> None:
+        self._started_at = self._runtime.get_time()  # The other server's health does not count.
+        self._schedule_restart(
+            f"cannot start the engine: another process serves {self._config.url}"
+        )
+
+    def _list_secrets(self) -> list[str]:
+        """Return the values of `arguments` and `environment`, which the operator must not read."""
+        arguments = self._config.arguments
+        values = [each.partition("=")[2] if each.startswith("-") else each for each in arguments]
+        return [*values, *self._config.environment.values()]
+
     def _has_served(self) -> bool:
         return self.record.ready_at > self._started_at
 
@@ -130,10 +162,12 @@ class _Child:
         environment: dict[str, str],
         user: pwd.struct_passwd,
         has_served: Callable[[], bool],
+        secrets: list[str],
     ) -> None:
         """The output is discarded once `has_served` is true, because engines quote requests."""
         self._has_served = has_served
         self._death_signal = death_signal = DeathSignal(signal.SIGKILL)
+        self._secret_pattern = _compile_secret_pattern(secrets)
         self._partial_line = b""
         self._last_line = ""
         self._cause_lines = ["" for _ in _CAUSE_PATTERNS]
@@ -193,9 +227,11 @@ class _Child:
         if not data:
             asyncio.get_running_loop().remove_reader(self._output.fileno())
         *lines, partial_line = (self._partial_line + (data or b"\n")).split(b"\n")
-        self._partial_line = partial_line[:_MAX_LINE_BYTES]
-        texts = [line[:_MAX_LINE_BYTES].decode(errors="replace") for line in lines if line.strip()]
-        if texts and not self._has_served():
+        self._partial_line = partial_line[:_READ_BYTES]
+        if self._has_served():
+            return
+        lines = [self._secret_pattern.sub(b"[redacted]", line) for line in lines if line.strip()]
+        if texts := [line[:_MAX_LINE_BYTES].decode(errors="replace") for line in lines]:
             self._last_line = texts[-1]
             candidates = list(itertools.filterfalse(_WARNING_LINE.search, texts))
             self._cause_lines = [
@@ -203,6 +239,18 @@ class _Child:
                 for line, pattern in zip(self._cause_lines, _CAUSE_PATTERNS, strict=True)
             ]
             _logger.info("engine output", extra={"pid": self.process.pid, "lines": texts})
+
+
+def _compile_secret_pattern(secrets: list[str]) -> re.Pattern[bytes]:
+    """Match each line of each secret, longest first. A short one matches only as a whole word."""
+    lines = {line.strip() for secret in secrets for line in secret.encode().splitlines()} - {b""}
+    patterns = (
+        re.escape(line)
+        if len(line) >= _MIN_SUBSTRING_BYTES
+        else rb"(?<![\w.])%b(?!\w)" % re.escape(line)
+        for line in sorted(lines, key=len, reverse=True)
+    )
+    return re.compile(b"|".join(patterns) or b"(?!)")
 
 
 def compute_ram_cache_gib(node: NodeConfig, engine: EngineConfig) -> int:

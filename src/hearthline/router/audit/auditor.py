@@ -31,6 +31,8 @@ from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.node_link import Gpu, NodeLink
 from hearthline.router.requests.attempt import Attempt
 from hearthline.router.requests.events import Completed
+from hearthline.router.rpc.methods import Method, PeerUnavailableError
+from hearthline.router.rpc.peers import Peers
 from hearthline.runtime import Runtime
 
 EXAMINATION_INTERVAL_S = 20.0
@@ -49,8 +51,22 @@ _MAX_CONTROL_ANOMALY_SHARE = 1 / 8
 """A tenant with more anomalies on other homes provokes them, so its samples prove nothing."""
 _CONTROL_HOME_COUNT = 8
 _MIN_FAILED_CONTROLS = 2
+_NOTICE_TIMEOUT_S = 2.0
 
 _logger = logging.getLogger(__name__)
+
+
+class _FailureNotice(msgspec.Struct, frozen=True):
+    """Tells another router that a GPU has failed, and that no control has confirmed that yet."""
+
+    node_id: str
+    gpu_index: int
+    name: str
+
+
+_ANNOUNCE_FAILURE = Method[_FailureNotice, None](
+    "announce_audit_failure", _FailureNotice, None, is_fleet_wide=True
+)
 
 
 @dataclass(slots=True)
@@ -91,6 +107,7 @@ class Auditor:
         catalogue: Catalogue,
         examiner: Examiner,
         quarantines: Quarantines,
+        peers: Peers,
     ) -> None:
         self.suspended_models: set[str] = set()
         """Models whose canaries no home passes. Their homes serve without a passed examination."""
@@ -109,7 +126,9 @@ class Auditor:
         """The catalogue's entries at the last change. None until the registry has been read."""
         self._had_entries = False
         self._sample_count = 0
+        self._peers = peers
         fleet.node_listeners.append(self._admit_node)
+        peers.register_handler(_ANNOUNCE_FAILURE, self._handle_notice)
 
     async def run(self) -> None:
         with contextlib.closing(self.examiner.token_counter):
@@ -308,13 +327,35 @@ class Auditor:
                 return True
             self.unconfirmed_models.add(name)
             if self._audits.get((node_id, audit.gpu.index)) is audit:
-                self._set_withheld(audit.gpu, True)
+                self._withhold_everywhere(audit)
             raise InconclusiveError
         if name not in self.suspended_models:
             self.suspended_models.add(name)
             details = {"model": name, "reason": redact_failure(controls[0].failure or "")}
             _logger.warning("audits are suspended, because no home passes them", extra=details)
         return False
+
+    def _withhold_everywhere(self, audit: _GpuAudit) -> None:
+        """Withhold a failed GPU here, and on the other routers that its home links to."""
+        self._set_withheld(audit.gpu, True)
+        notice = _FailureNotice(audit.gpu.node.node_id, audit.gpu.index, audit.name)
+
+        async def send_notice(address: str) -> None:
+            with contextlib.suppress(PeerUnavailableError, TimeoutError):
+                async with asyncio.timeout(_NOTICE_TIMEOUT_S):
+                    await self._peers.call(address, _ANNOUNCE_FAILURE, notice)
+
+        # Each further examination repeats the notices, so none needs a retry.
+        for address in self._fleet.list_router_addresses():
+            self._runtime.spawn_task(send_notice(address))
+
+    async def _handle_notice(self, notice: _FailureNotice) -> None:
+        """Withhold the GPU until it passes an examination of this router."""
+        audit = self._audits.get((notice.node_id, notice.gpu_index))
+        is_audited = notice.name not in self.suspended_models
+        if audit and audit.name == notice.name and is_audited and not audit.gpu.is_withheld:
+            self._set_withheld(audit.gpu, True)
+            audit.is_routine, audit.due_at = False, -math.inf
 
     async def _check_sample(self, audit: _GpuAudit, tenant: str, answer: evidence.Answer) -> None:
         try:

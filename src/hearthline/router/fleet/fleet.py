@@ -1,5 +1,6 @@
 """The homes that are linked to this router."""
 
+import itertools
 import logging
 import math
 from collections import defaultdict
@@ -230,6 +231,10 @@ class Fleet:
             self._router_addresses, self._neighbour_addresses = addresses
             for node in self.nodes.values():
                 self._send_directory(node)
+
+    def list_router_addresses(self) -> list[str]:
+        """Return the link addresses of the routers of this metro and of its neighbours."""
+        return [*self._router_addresses, *itertools.chain(*self._neighbour_addresses.values())]
 
     def set_kv_cache_bits(self, bits_by_model: Mapping[str, int]) -> None:
         """Repeat each node's `Welcome` if a setting has changed. Empty is no catalogue."""

@@ -2,6 +2,7 @@
 
 The driver is the router whose session is in `Progress`. Once that session has ended, another with
 an enrolment port takes over by compare-and-swap. It already has every home's report.
+A home may lack the driver's address, so the other routers relay reports and directives.
 """
 
 import asyncio
@@ -34,6 +35,7 @@ from hearthline.router.rollouts.gate import Measurement
 from hearthline.router.rollouts.phases import Coordinator, HomeView
 from hearthline.router.rollouts.records import Counts, FleetState, Progress, Speed
 from hearthline.storage_errors import StorageError
+from hearthline.router.rpc.methods import Method, PeerUnavailableError
 
 _TICK_INTERVAL_S = 0.25
 _STATE_INTERVAL_S = 1.0
@@ -44,16 +46,46 @@ _OFFLINE_TIMEOUT_S = 15.0
 _PROBE_INTERVAL_S = 0.2
 _MAX_ROUND_COUNT_WHILE_WAITING = 5
 _POWER_CAUSES = (LossCause.RECLAIMED, LossCause.REJECTED)
+_REFUSAL_CAUSES = (LossCause.INVALID_REQUEST, LossCause.CONTEXT_OVERFLOW, LossCause.INVALID_OUTPUT)
+_RELAY_TIMEOUT_S = 2.0
 _logger = logging.getLogger(__name__)
+
+
+class _RelayedReport(msgspec.Struct, frozen=True):
+    report: HomeReport
+    age_s: float
+    """The time since the home sent it."""
+    remaining_s: float
+    """How long the home still counts as online."""
+
+
+_RELAY = Method[dict[str, _RelayedReport], dict[str, Directive]](
+    "relay_check_ins", dict[str, _RelayedReport], dict[str, Directive]
+)
 
 
 @dataclass(slots=True)
 class _Home:
     report: HomeReport
+    reported_at: float = -math.inf
     seen_until: float = 0.0
+    """When the home stops counting as online by its check-ins with this router."""
+    relayed_until: float = 0.0
+    """The same, by its check-ins with other routers."""
     choice: Choice | None = None
+    runs_withdrawn_rollout: bool = False
+    """Valid while `choice` is set."""
     changed: asyncio.Event = field(default_factory=asyncio.Event)
     """Set when the reply to its check-in may differ."""
+
+    def record_report(self, report: HomeReport, reported_at: float) -> None:
+        if reported_at >= self.reported_at:
+            if (self.report.hardware, self.report.installation_id) != (
+                report.hardware,
+                report.installation_id,
+            ):
+                self.choice = None
+            self.report, self.reported_at = report, reported_at
 
     def wake_check_in(self) -> None:
         self.changed.set()
@@ -87,13 +119,16 @@ class RolloutDriver:
         self._directives: Mapping[str, Directive] = {}
         self._probes: dict[str, asyncio.Task[None]] = {}
         self._counting: asyncio.Task[None] | None = None
+        self._driver_address: str | None = None
+        """The link address of the driver, if that is another router."""
+        self._finality_checked_at = -math.inf
+        router.peers.register_handler(_RELAY, self._handle_relay)
 
     async def handle_check_in(self, node_id: str, check_in: CheckIn) -> CheckInReply:
         report = check_in.report
         home = self._homes.setdefault(node_id, _Home(report))
-        if home.report.hardware != report.hardware:
-            home.choice = None
-        home.report, timeout_s = report, TRIAL_POLL_S if report.is_on_trial else LONG_POLL_S
+        home.record_report(report, self._get_time())
+        timeout_s = TRIAL_POLL_S if report.is_on_trial else LONG_POLL_S
         home.seen_until = poll_ends_at = self._get_time() + timeout_s + _OFFLINE_TIMEOUT_S
         self._first_check_in_at = min(self._first_check_in_at, self._get_time())
         self._has_homes.set()
@@ -109,6 +144,34 @@ class RolloutDriver:
         is_new = self._plan.version > max(report.plan_version, check_in.offered_version)
         plan = self._signed_plan if is_new else None
         return CheckInReply(self._directives.get(node_id), self._plan.version, plan)
+
+    async def _handle_relay(self, reports: dict[str, _RelayedReport]) -> dict[str, Directive]:
+        """Return the directives of the homes that do not check in with this router."""
+        if not self._coordinator:
+            raise PeerUnavailableError
+        now, directives = self._get_time(), {}
+        for node_id, relayed in reports.items():
+            home = self._homes.setdefault(node_id, _Home(relayed.report))
+            home.record_report(relayed.report, now - relayed.age_s)
+            home.relayed_until = max(home.relayed_until, now + relayed.remaining_s)
+            if now >= home.seen_until and node_id in self._directives:
+                directives[node_id] = self._directives[node_id]
+        return directives
+
+    async def _relay_check_ins(self) -> None:
+        now, directives = self._get_time(), {}
+        reports = {
+            node_id: _RelayedReport(home.report, now - home.reported_at, home.seen_until - now)
+            for node_id, home in self._homes.items()
+            if now < home.seen_until
+        }
+        if self._driver_address and reports:
+            with contextlib.suppress(PeerUnavailableError, TimeoutError):
+                async with asyncio.timeout(_RELAY_TIMEOUT_S):
+                    directives = await self._router.peers.call(
+                        self._driver_address, _RELAY, reports
+                    )
+        self._set_directives(directives)
 
     async def run(self) -> None:
         await self._has_homes.wait()
@@ -137,24 +200,38 @@ class RolloutDriver:
         if now >= self._state_read_at + _STATE_INTERVAL_S - _TICK_INTERVAL_S:
             self._state_read_at = now
             self._set_state((await records.read_record(objects, records.STATE_PATH, FleetState))[0])
-        self._homes = {key: home for key, home in self._homes.items() if now < home.seen_until}
+        self._homes = {
+            key: home
+            for key, home in self._homes.items()
+            if now < max(home.seen_until, home.relayed_until)
+        }
         session_id = self._router.membership.session_id
         if self._coordinator and self._coordinator.progress.driver_session != session_id:
             self._release_leadership()
         if not (self._plan.rollouts and session_id):
+            self._release_leadership()
             return
+        if not self._state.plan:  # Its default would resume a paused or stopped rollout.
+            raise ObjectStoreUnavailableError(
+                f"{records.STATE_PATH} is damaged or missing; run `hearthline release renew`"
+            )
         if not (coordinator := self._coordinator or await self._try_take_over(session_id)):
+            await self._relay_check_ins()
             return
         if not self._homes:  # Homes may not reach this router's port.
             coordinator.progress.driver_session = ""
         else:
+            await self._check_finality(coordinator.progress)
             views = {key: self._describe_home(key, home) for key, home in self._homes.items()}
+            coordinator.silent_profiles = self._list_silent_homes()
             coordinator.update(self._plan, self._state, views, self._get_time())
         if not await self._store_progress(coordinator.progress):
             self._release_leadership()
             return
         if coordinator.stop_reason:
-            await self._stop_rollout(coordinator.progress.number, coordinator.stop_reason)
+            progress, metro = coordinator.progress, self._router.config.metro
+            reason = progress.stop_reason or f"{metro}: {coordinator.stop_reason}"
+            await self._stop_rollout(progress.number, reason)
         self._set_directives(coordinator.directives)
         self._start_measurements(coordinator)
 
@@ -172,18 +249,34 @@ class RolloutDriver:
                 home.choice = None
                 home.wake_check_in()
 
+    def _list_silent_homes(self) -> dict[str, str]:
+        """Return the profile of each linked home that takes rollouts, but has not checked in."""
+        return {
+            node_id: node.hello.profile
+            for node_id, node in self._router.fleet.nodes.items()
+            if node.is_local
+            and node.hello
+            and node.hello.profile is not None
+            and node_id not in self._homes
+        }
+
+    async def _check_finality(self, progress: Progress) -> None:
+        now, objects = self._get_time(), self._router.objects
+        is_due = now >= self._finality_checked_at + _COUNTS_INTERVAL_S
+        if progress.is_complete and is_due and not (progress.is_final or progress.is_reverting):
+            self._finality_checked_at = now
+            progress.is_final = await records.is_complete_everywhere(objects, progress.number)
+
     async def _try_take_over(self, session_id: str) -> Coordinator | None:
         router = self._router
-        is_starting = self._get_time() < self._first_check_in_at + _OFFLINE_TIMEOUT_S
-        expected_ids = (
-            node.node_id
-            for node in router.fleet.nodes.values()
-            if node.is_local and node.hello and node.hello.profile is not None
-        )
-        if not self._homes or (is_starting and not self._homes.keys() >= set(expected_ids)):
+        if not self._homes:
             return None
         progress, self._version = await records.read_record(router.objects, self._path, Progress)
-        if progress.driver_session in router.membership.members.keys() - {session_id}:
+        member = router.membership.members.get(progress.driver_session)
+        has_driver = member and progress.driver_session != session_id
+        self._driver_address = member.link_address if member and has_driver else None
+        is_starting = self._get_time() < self._first_check_in_at + _OFFLINE_TIMEOUT_S
+        if has_driver or (is_starting and self._list_silent_homes()):
             return None
         self._stored, progress.driver_session = msgspec.json.encode(progress), session_id
         self._coordinator = Coordinator(progress)
@@ -210,8 +303,6 @@ class RolloutDriver:
         return True
 
     async def _stop_rollout(self, number: int, reason: str) -> None:
-        reason = f"{self._router.config.metro}: {reason}"
-
         def record_stop(state: FleetState) -> FleetState:
             is_first = state.stopped_number < number
             return replace(state, stopped_number=number, stop_reason=reason) if is_first else state
@@ -228,7 +319,12 @@ class RolloutDriver:
     def _describe_home(self, node_id: str, home: _Home) -> HomeView:
         router, report = self._router, home.report
         traits = HomeTraits(node_id, router.config.metro, report.hardware)
-        home.choice = home.choice or self._plan.resolve_choice(traits)
+        if not home.choice:
+            home.choice = self._plan.resolve_choice(traits)
+            is_included = self._plan.includes_installation(traits, report.installation_id)
+            home.runs_withdrawn_rollout = not is_included
+        if report.plan_version < self._plan.version and report.is_unaffected:
+            report = replace(report, is_unaffected=False)  # That may be about an earlier rollout.
         gpus = self._list_usable_gpus(node_id)
         return HomeView(
             report,
@@ -237,6 +333,7 @@ class RolloutDriver:
             is_serving=bool(gpus),
             is_unexamined=any(gpu.is_withheld for gpu in gpus),
             is_quarantined=node_id in router.auditor.quarantines.by_home,
+            runs_withdrawn_rollout=home.runs_withdrawn_rollout,
         )
 
     def _list_usable_gpus(self, node_id: str) -> list[Gpu]:
@@ -261,11 +358,16 @@ class RolloutDriver:
     async def _read_counts(self, coordinator: Coordinator) -> None:
         read_at, (shortest_s, longest_s) = self._get_time(), _COUNTS_WINDOW_LIMITS_S
         window_s = min(max(self._plan.rollouts[-1].soak_s, shortest_s), longest_s)
-        counts = {}
+        counts, refusals = {}, {}
         for node_id, figures in (await self._read_figures(window_s)).items():
-            cut_count = sum((figures.lost or {}).get(cause, 0) for cause in _POWER_CAUSES)
-            counts[node_id] = Counts(figures.attempts - cut_count, figures.missed - cut_count)
-        coordinator.record_counts(counts, read_at)
+            cut_count, refused_count = (
+                sum((figures.lost or {}).get(cause, 0) for cause in causes)
+                for causes in (_POWER_CAUSES, _REFUSAL_CAUSES)
+            )
+            attempt_count = figures.attempts - cut_count
+            counts[node_id] = Counts(attempt_count - refused_count, figures.missed - cut_count)
+            refusals[node_id] = Counts(attempt_count, refused_count)
+        coordinator.record_counts(counts, refusals, read_at)
 
     async def _probe_home(
         self, node_id: str, measurement: Measurement, baseline: Mapping[int, Speed]
@@ -273,6 +375,7 @@ class RolloutDriver:
         speeds = {}
 
         async def probe_gpu(gpu: Gpu) -> None:
+            measurement.probed_indexes.add(gpu.index)
             with contextlib.suppress(InconclusiveError):
                 timing = await self._router.auditor.examiner.time_request(gpu)
                 earlier = baseline.get(gpu.index)  # A new agent has not learned the slowdown yet.

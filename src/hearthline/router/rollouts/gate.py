@@ -28,6 +28,8 @@ class Measurement:
     answered_count: int = 0
     speeds: dict[int, Speed] = field(default_factory=dict)
     """The best of each time, by GPU index."""
+    probed_indexes: set[int] = field(default_factory=set)
+    """The GPUs that have had the power for a probe."""
 
     def add_round(self, speeds: Mapping[int, Speed]) -> None:
         self.round_count += 1
@@ -55,7 +57,10 @@ def find_slowdown(
 
 
 def find_excess_misses(
-    updated: Iterable[Counts], earlier: Iterable[Counts], others: Iterable[Counts]
+    updated: Iterable[Counts],
+    earlier: Iterable[Counts],
+    others: Iterable[Counts],
+    verb: str = "were late with or lost",
 ) -> str | None:
     """Compare the `updated` homes with the worse of their `earlier` selves and the `others`.
 
@@ -71,8 +76,7 @@ def find_excess_misses(
     ):
         return None
     return (
-        f"the updated homes were late with or lost {missed_count} of {attempt_count} requests, "
-        f"expected {rate:.2%}"
+        f"the updated homes {verb} {missed_count} of {attempt_count} requests, expected {rate:.2%}"
     )
 
 

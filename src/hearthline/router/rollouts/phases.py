@@ -10,11 +10,12 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 
 from hearthline.release.messages import MAX_RESTART_COUNT, Directive, HomeReport
-from hearthline.release.plan import Choice, Plan
+from hearthline.release.plan import Choice, Plan, parse_newest_number
 from hearthline.router.rollouts import gate
 from hearthline.router.rollouts.records import (
     MAX_NOTE_COUNT,
     Counts,
+    EarlierFailure,
     FleetState,
     HomeResult,
     Progress,
@@ -51,10 +52,16 @@ class HomeView:
     is_serving: bool = True
     is_unexamined: bool = False
     is_quarantined: bool = False
+    runs_withdrawn_rollout: bool = False
 
     @property
     def is_selected(self) -> bool:
-        return self.choice.old.id != self.choice.new.id
+        return self.choice.old.id != self.choice.new.id and not self.report.is_unaffected
+
+    @property
+    def newest_number(self) -> int:
+        """The newest rollout that the home runs."""
+        return parse_newest_number(self.report.installation_id)
 
     def has_failed(self, installation_id: str) -> bool:
         failure = self.report.failure
@@ -73,10 +80,15 @@ class Coordinator:
         self.stop_reason: str | None = None
         self.soak_ends_at = math.inf
         self.counts_read_at = -math.inf
+        self.silent_profiles: Mapping[str, str] = {}
+        """The profile of each linked home whose updater does not check in."""
         self._counts: Mapping[str, Counts] = {}
+        self._refusals: Mapping[str, Counts] = {}
 
-    def record_counts(self, counts: Mapping[str, Counts], read_at: float) -> None:
-        self._counts, self.counts_read_at = counts, read_at
+    def record_counts(
+        self, counts: Mapping[str, Counts], refusals: Mapping[str, Counts], read_at: float
+    ) -> None:
+        self._counts, self._refusals, self.counts_read_at = counts, refusals, read_at
 
     def update(
         self, plan: Plan, state: FleetState, homes: Mapping[str, HomeView], now: float
@@ -85,12 +97,14 @@ class Coordinator:
         self._plan, self._rollout, self._homes, self._now = plan, plan.rollouts[-1], homes, now
         self._apply_commands(state)
         progress = self.progress
-        progress.plan_version = plan.version
+        progress.plan_version, progress.withdrawn_count = plan.version, plan.count_withdrawals()
         selected = {node_id: home for node_id, home in homes.items() if home.is_selected}
-        progress.selected_count = max(progress.selected_count, len(selected))
+        self._count_homes()
         self._quota = self._compute_quota()
         cohort: list[str] = []
         self.stop_reason, self._missing_member_count = None, 0
+        if progress.stop_reason and state.stopped_number != progress.number:
+            self.stop_reason = progress.stop_reason
         if not progress.is_reverting:
             for node_id, home in selected.items():
                 self._evaluate_home(node_id, home)
@@ -98,26 +112,71 @@ class Coordinator:
             if state.paused_number != progress.number and not self.stop_reason:
                 cohort = self._select_cohort(selected)
                 self._advance_phase(cohort)
-        targets = {node_id: home.choice.old.id for node_id, home in homes.items()}
-        active_ids = [i for i, r in progress.results.items() if r.state in ("pending", "passed")]
-        for node_id in () if progress.is_reverting else selected.keys() & [*cohort, *active_ids]:
-            targets[node_id] = homes[node_id].choice.new.id
+        self._remove_outdated_results()
+        targets = {i: self._select_target(i, home, i in cohort) for i, home in homes.items()}
         self._update_permits(targets)
         self._publish_directives(targets)
+
+    def _select_target(self, node_id: str, home: HomeView, is_in_cohort: bool) -> str:
+        """Return the ID of the installation that `home` should run. Nothing else decides that."""
+        progress, result = self.progress, self.progress.results.get(node_id)
+        has_failed = result is not None and result.state in ("failed", "skipped")
+        is_reached = is_in_cohort or result is not None or home.newest_number == progress.number
+        if (is_reached or home.report.is_unaffected) and not (has_failed or progress.is_reverting):
+            is_held = home.report.is_unaffected and node_id in progress.earlier_failures
+            target_id = home.choice.new.id
+        else:
+            is_held, target_id = node_id in progress.earlier_failures, home.choice.old.id
+        return home.report.installation_id if is_held else target_id
+
+    def _count_homes(self) -> None:
+        """Count the homes that have the plan. The others cannot tell whether it affects them."""
+        progress, version = self.progress, self._plan.version
+        homes = [home for home in self._homes.values() if home.report.plan_version >= version]
+        selected_count = sum(home.is_selected for home in homes)
+        progress.selected_count = max(progress.selected_count, selected_count)
+        if len(homes) == len(self._homes) or progress.selected_count:
+            unaffected_count = sum(home.report.is_unaffected for home in homes)
+            progress.unaffected_count = max(progress.unaffected_count, unaffected_count)
 
     def _apply_commands(self, state: FleetState) -> None:
         number, progress = len(self._plan.rollouts), self.progress
         if progress.number != number:
+            failures = progress.earlier_failures | {
+                node_id: EarlierFailure(progress.number, result.reason)
+                for node_id, result in progress.results.items()
+                if result.state == "failed" and node_id not in progress.earlier_failures
+            }
             progress = Progress(progress.driver_session, number=number, permits=progress.permits)
             self.progress, self.soak_ends_at = progress, math.inf
-            progress.resume_count = -1
-        is_stopped = state.stopped_number == number and not progress.is_complete
+            progress.resume_count, progress.earlier_failures = -1, failures
+        if state.stopped_number == number:
+            progress.stop_reason = state.stop_reason
+        is_stopped = bool(progress.stop_reason) and not progress.is_final
         commands = self._rollout.is_withdrawn or is_stopped, state.resume_count
         if commands != (progress.is_reverting, progress.resume_count):
             progress.is_reverting, progress.resume_count = commands
             progress.permits = [each for each in progress.permits if each in self._homes]
             for node_id in self._list_lost_ids():
                 progress.results[node_id].state = "skipped"
+
+    def _remove_outdated_results(self) -> None:
+        progress, rollouts = self.progress, self._plan.rollouts
+        for node_id, failure in list(progress.earlier_failures.items()):
+            home = self._homes.get(node_id)
+            is_withdrawn = any(
+                r.is_withdrawn for r in rollouts[failure.number - 1 : failure.number]
+            )
+            has_passed = (
+                home and home.newest_number >= failure.number and not home.report.is_on_trial
+            )
+            if is_withdrawn or has_passed or (home and home.runs_withdrawn_rollout):
+                del progress.earlier_failures[node_id]
+        for node_id, result in list(progress.results.items()):
+            if (home := self._homes.get(node_id)) and not result.reason:
+                is_old = home.newest_number < progress.number and node_id not in progress.permits
+                if home.report.is_unaffected or (progress.is_reverting and is_old):
+                    del progress.results[node_id]
 
     def _list_lost_ids(self) -> list[str]:
         """Return the homes that fell silent during their switch. A power cut can cause that too."""
@@ -140,12 +199,15 @@ class Coordinator:
             result.state = "pending"  # It was lost, and has returned.
         if result and result.state in ("failed", "skipped"):
             return
+        is_reached = home.newest_number == self.progress.number
+        if result and result.state == "passed" and is_reached and self.progress.is_complete:
+            return  # A later switch, as for an older rollout's withdrawal, is no test of this one.
         if report.failure and home.has_failed(home.choice.new.id):
             is_blamed = result is None or bool(result.baseline)  # Without one, it is the download.
             reason = report.failure.reason
             results[node_id] = HomeResult("failed" if is_blamed else "skipped", reason=reason)
         elif not is_new:
-            if result and node_id not in self.progress.permits:
+            if result and not is_reached and node_id not in self.progress.permits:
                 del results[node_id]
         elif not report.is_on_trial:
             result = results.setdefault(node_id, HomeResult())
@@ -161,18 +223,22 @@ class Coordinator:
         elif measurement and measurement.installation_id == home.report.installation_id:
             slowdown = gate.find_slowdown(result.baseline, measurement.speeds, rollout.max_slowdown)
             is_unexamined = home.is_unexamined and not home.is_quarantined
+            untested = result.baseline.keys() - measurement.speeds.keys()
+            if is_overdue := self._now > measurement.started_at + rollout.trial_s:
+                untested &= measurement.probed_indexes  # The others have had no power.
             if slowdown and measurement.answered_count >= gate.SLOW_PROBE_COUNT:
                 result.reason = slowdown
-            elif measurement.speeds and not (slowdown or is_unexamined):
+            elif measurement.speeds and not (slowdown or is_unexamined or untested):
                 result.state = "passed"
-            elif self._now > measurement.started_at + rollout.trial_s:
+            elif is_overdue:
                 cause = "passed no audit" if is_unexamined else "completed too few probes"
-                result.reason = slowdown or f"it {cause} in {rollout.trial_s:g} s"
+                subject = f"GPU {min(untested)}" if untested else "it"
+                result.reason = slowdown or f"{subject} {cause} in {rollout.trial_s:g} s"
         if result.reason:
             result.state = "failed" if result.baseline else "skipped"
 
     def _find_stop_reason(self) -> str | None:
-        results, counts = self.progress.results, self._counts
+        results, counts, refusals = self.progress.results, self._counts, self._refusals
         failed_ids = [node_id for node_id in results if results[node_id].state == "failed"]
         if len(failed_ids) > self._count_tolerated():
             others = f" (and {len(failed_ids) - 1} other homes)" * (len(failed_ids) > 1)
@@ -182,6 +248,11 @@ class Coordinator:
             (counts[node_id] for node_id in passed_ids if node_id in counts),
             (results[node_id].earlier_counts for node_id in passed_ids),
             (counts[node_id] for node_id in counts if node_id not in results),
+        ) or gate.find_excess_misses(
+            (refusals[node_id] for node_id in passed_ids if node_id in refusals),
+            (results[node_id].earlier_refusals for node_id in passed_ids),
+            (refusals[node_id] for node_id in refusals if node_id not in results),
+            "refused or answered invalidly",
         )
 
     def _count_tolerated(self) -> int:
@@ -202,6 +273,7 @@ class Coordinator:
             for i, result in results.items()
         )
         busy_ids = {*results, *self.progress.permits}
+        busy_ids |= {i for i in selected if selected[i].newest_number == self.progress.number}
         candidates = [i for i in selected if i not in busy_ids and not self._is_deferred(i)]
         is_last = self._quota == self.progress.selected_count
         self._missing_member_count = (
@@ -249,20 +321,22 @@ class Coordinator:
             is_judged = not progress.is_reverting and result and result.state == "pending"
             if report.obstacle or (is_moving and home.has_failed(targets[node_id])):
                 continue
+            if _needs_no_restart(home) and node_id not in held_ids:
+                continue
             if not is_moving and (report.is_on_trial or is_judged):
                 permits[node_id] = None
                 measurements[node_id] = self._get_measurement(node_id, home)
             elif is_moving and (report.is_on_trial or node_id in held_ids):
                 permits[node_id] = None
             elif is_moving and report.staged_id == targets[node_id]:
-                is_new = home.is_selected and targets[node_id] == home.choice.new.id and not result
+                is_new = self._enters_rollout(home, targets[node_id]) and not result
                 (new_ids if is_new else ready_ids).append(node_id)
         limit = self._compute_permit_limit()
         # The next homes are probed while the present ones switch.
         new_ids.sort(key=lambda i: (i not in self.measurements, not homes[i].is_serving))
         for node_id in [*ready_ids, *new_ids[: self._missing_member_count]][:limit]:
             home, result = homes[node_id], None
-            if home.is_selected and targets[node_id] == home.choice.new.id:
+            if self._enters_rollout(home, targets[node_id]):
                 measurement = self._get_measurement(node_id, home)
                 is_measured = measurement.answered_count >= gate.BASELINE_PROBE_COUNT
                 is_measured |= measurement.round_count >= _MAX_BASELINE_ROUND_COUNT
@@ -271,11 +345,16 @@ class Coordinator:
                     continue
                 baseline = {} if home.is_quarantined else dict(measurement.speeds)
                 result = HomeResult("pending", baseline, self._counts.get(node_id, Counts()))
+                result.earlier_refusals = self._refusals.get(node_id, Counts())
             if len(permits) < limit:
                 permits[node_id] = None
                 if result:
                     progress.results[node_id] = result
         progress.permits, self.measurements = sorted(permits), measurements
+
+    def _enters_rollout(self, home: HomeView, target_id: str) -> bool:
+        is_forward = target_id == home.choice.new.id and home.newest_number != self.progress.number
+        return home.is_selected and is_forward
 
     def _get_measurement(self, node_id: str, home: HomeView) -> gate.Measurement:
         measurement, installation_id = self.measurements.get(node_id), home.report.installation_id
@@ -292,20 +371,40 @@ class Coordinator:
         for node_id in sorted(permits - self._homes.keys()):
             notes[node_id] = "silent since its switch; `rollout resume` goes on without it"
             stage_counts["switching"] += 1
+        for node_id, note in self._describe_silent_homes().items():
+            if node_id not in permits:
+                notes[node_id] = note
+                stage_counts["unavailable"] += 1
         self.directives = {}
         for node_id, home in self._homes.items():
             result = progress.results.get(node_id)
-            is_final = progress.is_complete and result is not None and result.state == "passed"
+            has_passed = home.report.is_unaffected or bool(result and result.state == "passed")
+            may_switch = node_id in permits or _needs_no_restart(home)
             self.directives[node_id] = Directive(
-                targets[node_id], node_id in permits, is_final, home.is_linked
+                targets[node_id], may_switch, progress.is_final and has_passed, home.is_linked
             )
             stage, note = self._describe_home(home, result, targets[node_id], node_id in permits)
+            failure = progress.earlier_failures.get(node_id)
+            if failure and targets[node_id] not in (home.choice.old.id, home.choice.new.id):
+                stage, note = "failed", f"it has failed rollout {failure.number}: {failure.reason}"
             if stage:
                 stage_counts[stage] += 1
             if note:
                 notes.setdefault(node_id, note)
         progress.stage_counts = dict(sorted(stage_counts.items()))
         progress.notes = dict(list(notes.items())[:MAX_NOTE_COUNT])
+
+    def _describe_silent_homes(self) -> dict[str, str]:
+        progress = self.progress
+        notes = {
+            node_id: "it is offline, and has not reverted"
+            for node_id, result in progress.results.items()
+            if progress.is_reverting and node_id not in self._homes and not result.reason
+        }
+        for node_id, profile in self.silent_profiles.items():
+            name = f"the profile {profile}" if profile else "its first installation"
+            notes[node_id] = f"it runs {name}, and its updater does not check in"
+        return notes
 
     def _describe_home(
         self, home: HomeView, result: HomeResult | None, target_id: str, has_permit: bool
@@ -317,18 +416,28 @@ class Coordinator:
         if report.plan_version < self._plan.version and is_moving:
             obstacle = obstacle or "it has not accepted the newest plan"
         is_backward = self.progress.is_reverting or bool(result and result.reason)
+        has_passed = result is not None and result.state == "passed"
+        is_backward |= home.runs_withdrawn_rollout or (has_passed and report.is_on_trial)
         if is_backward and (is_moving or report.is_on_trial):
             return "unavailable" if report.obstacle else "reverting", obstacle
         if result and result.reason:
             return "failed", ""
+        if _needs_no_restart(home):
+            return None, ""
         if self.progress.is_reverting or not (home.is_selected or is_moving or has_permit):
             return None, ""
         if has_permit:
             return "switching", ""
-        if result and result.state == "passed":
+        if has_passed and not is_moving:
             return "updated", ""
         if obstacle:
             return "unavailable" if report.obstacle else "waiting", obstacle
         if is_moving and report.staged_id != target_id:
             return "downloading", f"{report.downloaded_percent}% downloaded"
         return "waiting", ""
+
+
+def _needs_no_restart(home: HomeView) -> bool:
+    """Return whether the home's switch would only change its installation's ID."""
+    report, ids = home.report, (home.choice.old.id, home.choice.new.id)
+    return report.is_unaffected and report.installation_id in ids and not report.is_on_trial

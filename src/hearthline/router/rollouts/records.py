@@ -14,6 +14,7 @@ from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableErro
 from hearthline.release.plan import SignedPlan
 
 STATE_PATH = "releases/state"
+PROGRESS_DIRECTORY = "releases/progress"
 MAX_NOTE_COUNT = 20
 
 _MAX_CONFLICT_COUNT = 10
@@ -28,7 +29,7 @@ class FleetState(msgspec.Struct, frozen=True):
     plan: SignedPlan | None = None
     paused_number: int = 0
     stopped_number: int = 0
-    """A rollout that has failed in some metro. Every metro that has not completed it reverts."""
+    """A rollout that has failed in some metro. Every metro reverts it."""
     stop_reason: str = ""
     resume_count: int = 0
 
@@ -36,7 +37,10 @@ class FleetState(msgspec.Struct, frozen=True):
 class Counts(NamedTuple):
     attempt_count: int = 0
     missed_count: int = 0
-    """Attempts that were late, or that the home lost for a cause other than its power."""
+    """Attempts that were late, or that the home lost for a cause other than its power.
+
+    In a count of refusals, those that the home refused or answered invalidly.
+    """
 
 
 class Speed(NamedTuple):
@@ -58,6 +62,14 @@ class HomeResult(msgspec.Struct, omit_defaults=True):
     """Each GPU's speed before the switch, by index. Empty if the home did not serve then."""
     earlier_counts: Counts = Counts()
     reason: str = ""
+    earlier_refusals: Counts = Counts()
+
+
+class EarlierFailure(msgspec.Struct, frozen=True):
+    """A rollout that a home has failed, and that it does not get without being tested again."""
+
+    number: int
+    reason: str
 
 
 class Progress(msgspec.Struct):
@@ -76,6 +88,15 @@ class Progress(msgspec.Struct):
     stage_counts: dict[Stage, int] = {}
     notes: dict[str, str] = {}
     """A note for operators about each home."""
+    is_final: bool = False
+    """Whether every metro has completed the rollout, so that none can stop it any more."""
+    stop_reason: str = ""
+    """A copy of `FleetState.stop_reason`, which outlasts damage to that record."""
+    withdrawn_count: int = 0
+    """The withdrawn rollouts of the plan `plan_version`."""
+    unaffected_count: int = 0
+    """The selected homes in which the rollout changes nothing. No phase counts them."""
+    earlier_failures: dict[str, EarlierFailure] = {}
 
 
 class MetroStatus(msgspec.Struct, frozen=True):
@@ -97,7 +118,7 @@ class PauseRequest(msgspec.Struct, frozen=True):
 
 
 def get_progress_path(metro: str) -> str:
-    return f"releases/progress/{metro}"
+    return f"{PROGRESS_DIRECTORY}/{metro}"
 
 
 def get_chunk_path(digest: str) -> str:
@@ -114,6 +135,15 @@ async def read_record(
         return msgspec.json.decode(stored.data, type=record_type), stored.version
     except (ValueError, RecursionError):
         return record_type(), stored.version
+
+
+async def is_complete_everywhere(objects: ObjectStore, number: int) -> bool:
+    """Return whether each metro has completed rollout `number`, or has no home for it."""
+    for info in await objects.list_objects(PROGRESS_DIRECTORY):
+        progress, _ = await read_record(objects, info.path, Progress)
+        if progress.number != number or (progress.selected_count and not progress.is_complete):
+            return False
+    return True
 
 
 async def write_object(objects: ObjectStore, path: str, data: bytes, version: str | None) -> bool:

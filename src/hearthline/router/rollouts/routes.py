@@ -146,6 +146,8 @@ class OperatorRoutes:
             metadata = state.plan.metadata if state.plan else b""
             if metadata not in (update.replaced_metadata, update.plan.metadata):
                 raise web.HTTPConflict(text="another command has changed the plan; repeat this one")
+            if not state.plan and plan.rollouts:  # The record was lost, and with it any pause.
+                state = replace(state, paused_number=len(plan.rollouts))
             return replace(state, plan=update.plan)
 
         state = await records.change_state(self._objects, replace_plan)

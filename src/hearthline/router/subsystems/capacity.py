@@ -52,7 +52,9 @@ class Capacity:
             Examiner(metro, runtime, self.placer),
             Quarantines(metro, fleet, registry),
         )
-        self.auditor = Auditor(runtime, fleet, membership, self.catalogue, examiner, quarantines)
+        self.auditor = Auditor(
+            runtime, fleet, membership, self.catalogue, examiner, quarantines, storage.peers
+        )
         self.blame.completion_observers.append(self.auditor.sample_completion)
         copier = PrefixCopier(metro, runtime, fleet, self.counters)
         self.blame.completion_observers.append(copier.handle_completion)
