@@ -780,6 +780,12 @@ components:
         is_drained: {type: boolean}
       required: [type, node_id, is_drained]
       additionalProperties: false
+    EarlierFailure:
+      type: object
+      properties:
+        number: {type: integer}
+        reason: {type: string}
+      required: [number, reason]
     FleetState:
       type: object
       properties:
@@ -924,6 +930,9 @@ components:
           $ref: '#/components/schemas/Counts'
           default: [0, 0]
         reason: {type: string, default: ''}
+        earlier_refusals:
+          $ref: '#/components/schemas/Counts'
+          default: [0, 0]
       required: []
     HomeStatistics:
       type: object
@@ -1270,6 +1279,14 @@ components:
         notes:
           type: object
           additionalProperties: {type: string}
+          default: {}
+        is_final: {type: boolean, default: false}
+        stop_reason: {type: string, default: ''}
+        withdrawn_count: {type: integer, default: 0}
+        unaffected_count: {type: integer, default: 0}
+        earlier_failures:
+          type: object
+          additionalProperties: {$ref: '#/components/schemas/EarlierFailure'}
           default: {}
       required: []
     Quarantine:

@@ -1202,7 +1202,8 @@ components:
 
         The grammar enforces `type`, `enum`, `const`, `properties`, `required`,
         `additionalProperties`, `items`, `prefixItems`, `anyOf`, `allOf`, `$ref`, the bounds of an
-        integer, and lengths and item counts up to 1,900. It enforces most of `oneOf`.
+        integer, OpenAPI 3.0's `nullable`, and lengths and item counts up to 1,900. It enforces
+        most of `oneOf`.
 
         It enforces a `pattern`, except for lookarounds, backreferences, `\b`, counts above 1,900
         and repeated groups that can be empty. `\w` has the letters of every script.
@@ -1217,12 +1218,14 @@ components:
 
         The grammar follows these conventions, and otherwise allows every valid value:
 
-        - An object that declares properties gets no others without `additionalProperties`, and an
-          array without `items` has exactly its `prefixItems`.
+        - An object that declares properties gets no others without a keyword such as
+          `additionalProperties`, and an array without `items` has exactly its `prefixItems`.
+        - A function without `parameters`, or with only empty `properties`, takes no arguments.
         - Keywords such as `properties` imply a missing `type`.
         - Required properties come in their declared order, and undeclared ones last. Up to four
           optional properties may come anywhere, and more keep their order.
-        - An integer is written in digits, and a time has up to 24 digits of a fraction.
+        - An integer is written in digits, and a time has up to 24 digits of a fraction. A leap
+          second has an offset of whole hours.
 
         A schema applies to a last message of the assistant and its continuation together.
     ReasoningEffort:

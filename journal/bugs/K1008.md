@@ -1,15 +1,15 @@
-# K1008: `home logs` can show a secret in a managed engine's arguments
+# K1008: `home logs` could show a secret in a managed engine's arguments
 
-**Severity:** minor
-
-**Issue:** If a managed engine prints its `arguments` as it starts, the operator can read them in `home logs`
-
-**Workaround:** Put secrets in `environment`
-
-**Status:** partly fixed. The record of an engine's start now has only the names of the homeowner's options.
+**Status:** fixed
 
 **Found by:** an independent model-run review
 
-**Why it remains:** An operator needs an engine's first output to find the cause of a failed start.
+**Symptom:** An engine that prints its arguments at its start showed them to the operator.
 
-**Test:** `test_record_of_a_start_has_no_value_of_the_homeowners_arguments`
+**Cause:** The watchdog logs an engine's first output, which an operator needs after a failed start.
+
+**Fix:** The values of `arguments` and `environment` are redacted from it.
+
+**Test:** `tests/node/test_engine_log.py::test_output_has_none_of_the_homeowners_values`
+
+**Cost:** Harmless values are redacted too. A secret that the engine prints in another encoding is not.

@@ -1,6 +1,16 @@
 # K194: A clean exit left the owner's engine stopped
 
-**Status:** fixed
+**Status:** partly fixed
+
+**Rank:** 2
+
+**Severity:** wrong
+
+**Issue:** After the agent and the watchdog have exited cleanly, your own engine can finish a cancelled prefill during a power cut
+
+**Workaround:** Stop the engine too, or use a managed engine
+
+**Open:** The last process to exit must either leave the engine suspended, which is [K300](K300.md), or release it. No process is left to do so later. `tests/node/test_unseen_work.py::test_hidden_prefill_stays_suspended_in_a_cut_after_a_clean_exit` shows it.
 
 **Found by:** an independent model-run test
 

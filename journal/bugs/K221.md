@@ -8,6 +8,8 @@
 
 **Status:** partly fixed. Rare anomalies of two tenants can still quarantine a home.
 
+**Rank:** 3
+
 **Found by:** an independent model-run test
 
 **Symptom:** On llama-server, a template with a long system message, or `frequency_penalty`, made recounts fail on every home, and each was

@@ -8,6 +8,8 @@
 
 **Status:** partly fixed. Two such calls of one function still merge. That is an expected failure in `tests/node/test_sse.py::test_calls_of_one_function_without_index_and_id_stay_separate`.
 
+**Rank:** 2
+
 **Found by:** an independent model-run test
 
 **Symptom:** Two calls became one with both names, if the first had empty arguments.

@@ -10,6 +10,8 @@
 
 **Status:** partly fixed
 
+**Rank:** 2
+
 **Found by:** an independent model-run test
 
 **Symptom:** With two homes and two engine kills 8 s apart, the five requests that both hit ran one at a time on each GPU. Every tenant got 429 for

@@ -10,6 +10,8 @@
 
 **Status:** partly fixed: fixed for Ollama, and open for other servers without a gauge.
 
+**Rank:** 2
+
 **Found by:** an independent model-run test
 
 **Symptom:** With `watts_per_slot`, a cut to one slot ended every stream of an Ollama, and the owner's engine stayed suspended for the whole cut.

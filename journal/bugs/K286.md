@@ -11,6 +11,8 @@
 **Status:** partly fixed. The request completes, but its first three preemptions remain, and release 0.7.0 had none.
 That is an expected failure in `tests/node/test_suspects.py::test_flex_request_that_two_crashes_hit_is_not_preempted_beside_free_slots`.
 
+**Rank:** 2
+
 **Found by:** an independent model-run test
 
 **Symptom:** On one home with 11 free slots, it restarted 13 times in 60 s. Release 0.7.0 completed it, and so does a fleet with an idle GPU.

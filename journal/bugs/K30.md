@@ -8,6 +8,8 @@
 
 **Status:** partly fixed
 
+**Rank:** 2
+
 **Found by:** the project's records
 
 **Symptom:** A request with tools on a hung engine is silent for 300 s. A non-streaming call that waits for power can be silent for an hour.

@@ -8,6 +8,8 @@
 
 **Status:** partly fixed
 
+**Rank:** 2
+
 **Found by:** an independent model-run test
 
 **Symptom:** With an external watchdog, power was cut to 0 W during a prefill. The agent and then the watchdog got SIGTERM and exited with 0. The engine stayed stopped after power returned. The fixes of K194 and K278 leave this case.

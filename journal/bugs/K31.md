@@ -8,6 +8,8 @@
 
 **Status:** partly fixed
 
+**Rank:** 2
+
 **Found by:** the project's records
 
 **Symptom:** An engine that is suspended in a partial cut stays idle until the cut ends.

@@ -1,6 +1,16 @@
 # K33: Timing showed another tenant's prompt on llama-server and Ollama
 
-**Status:** fixed
+**Status:** partly fixed
+
+**Rank:** 2
+
+**Severity:** security
+
+**Issue:** On an unknown server that ignores `cache_salt`, or your own Ollama with several slots, the time to the first token can reveal another tenant's prompt
+
+**Workaround:** Use vLLM or llama-server, or set `OLLAMA_NUM_PARALLEL=1`
+
+**Expected failure:** `tests/node/test_ollama_cache.py::test_cache_of_an_unknown_server_is_reset_between_tenants`
 
 **Found by:** the project's records
 

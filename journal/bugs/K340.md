@@ -8,6 +8,8 @@
 
 **Status:** partly fixed
 
+**Rank:** 3
+
 **Found by:** an independent model-run test on real engines
 
 **Symptom:** With a vision model, the text got 400 `invalid image index`, or the image was inserted and billed twice.

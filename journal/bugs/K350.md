@@ -2,13 +2,15 @@
 
 **Severity:** availability
 
-**Issue:** In an overload, a full GPU gets no canaries, so its wrong answers are found late
+**Issue:** A GPU whose slots all stay taken gets no canaries, so its wrong answers are found late
 
 **Workaround:** Keep spare capacity
 
-**Details:** In an overload, a GPU whose slots stay taken gets no canaries, so its wrong answers are found late. After one router has found them, the others use it until a second home has slots for canaries.
+**Details:** A canary waits ahead of new work, but preempts no request. A failed GPU is withheld on every router, and quarantined once another home has a slot for canaries.
 
 **Status:** partly fixed
+
+**Rank:** 2
 
 **Found by:** an independent model-run test
 
@@ -16,11 +18,11 @@
 
 **Cause:** A canary that finds no free slot is inconclusive. That discarded the examined GPU's failures so far, and busy control homes left a failed GPU serving.
 
-**Fix:** An examination with a negative score goes on past such a canary. With busy controls, the examining router withholds the failed GPU, and its next canaries wait for slots ([K380](K380.md)).
+**Fix:** An examination with a negative score goes on past such a canary. With busy controls, the examining router withholds the failed GPU, and its next canaries wait for slots ([K380](K380.md)). It also tells the routers of its metro and of the neighbours, which withhold the GPU until it passes their own examination.
 
-**Open:** A GPU whose slots stay taken is not examined until a canary finds one free. While no control frees a slot, the other routers still use a failed GPU.
+**Open:** A GPU whose slots stay taken is not examined until a canary finds one free. The part of rank 1, that other routers kept using a failed GPU, is fixed.
 
-**Test:** `tests/simulator/test_audits.py::test_examining_router_withholds_a_bad_home_while_the_other_homes_have_no_free_slot`, and the expected failure in `tests/simulator/test_audits.py::test_bad_home_is_quarantined_while_slots_stay_taken`
+**Test:** `tests/simulator/test_audits.py::test_every_router_withholds_a_bad_home_while_the_other_homes_have_no_free_slot`, and the expected failure in `tests/simulator/test_audits.py::test_bad_home_is_quarantined_while_slots_stay_taken`
 
 **Cost:** See K380.
 

@@ -6,6 +6,8 @@
 
 **Status:** partly fixed. That two homes can agree is a [limit](../../README.md#limits) of the design.
 
+**Rank:** 2
+
 **Found by:** the project's records
 
 **Symptom:** One home's refusal stood after 30 s, although other homes were merely busy.

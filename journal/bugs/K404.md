@@ -8,6 +8,8 @@
 
 **Status:** partly fixed
 
+**Rank:** 2
+
 **Found by:** the scenario `managed-engines` of `scripts/check-promises`
 
 **Symptom:** The agent was paused during a cut, so the watchdog suspended the engine. The agent then cancelled the calls, and their requests started elsewhere. 0.7 s later power returned, and the engine had the old calls for 0.5 ms before it read the cancels. A real engine would finish its step, or its part of a prefill.

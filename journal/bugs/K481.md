@@ -10,6 +10,8 @@
 
 **Status:** partly fixed
 
+**Rank:** 2
+
 **Found by:** an independent model-run test
 
 **Symptom:** While the healthy home had no power, three valid requests got the final `engine_crashed` from an engine that exited at every call, and their tenant was locked out.

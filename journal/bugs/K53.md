@@ -2,11 +2,13 @@
 
 **Severity:** limit
 
-**Issue:** A home can exceed its budget without a watchdog, for 0.5 s after a freeze, or if its configured watts are too low
+**Issue:** A home can exceed its budget for 0.5 s after a freeze, or if its configured watts are too low
 
-**Workaround:** Run the watchdog, and limit the GPU's power
+**Workaround:** Limit the GPU's power
 
-**Status:** open
+**Status:** partly fixed
+
+**Rank:** 1
 
 **Found by:** the project's records
 
@@ -14,10 +16,10 @@
 
 **Cause:** In each case the node lacks the control or the information.
 
-**Fix:** None. With "off" the node has no process to signal, and HTTP cannot stop an engine that ignores it; the only remedy is to remove the setting, which fake engines in a shared process need. A frozen machine runs no code, and at the thaw the kernel decides whether the engine or the watchdog runs first. The panel reports no draw, so wrong watts look the same as right ones; that needs a meter.
+**Fix:** With `watchdog = "off"`, only the testbed's fake engines get work. The other two cases are open. A frozen machine runs no code, and at the thaw the kernel decides whether the engine or the watchdog runs first. The panel reports no draw, so wrong watts look the same as right ones; that needs a meter or the GPU's sensor.
 
-**Test:** `tests/node/test_reclaim.py::test_home_without_a_watchdog_stops_an_engine_that_ignores_cancels`, for the first case.
+**Test:** `tests/node/test_limit_changes.py::test_real_engine_gets_no_work_without_a_watchdog`. `tests/node/test_reclaim.py::test_home_without_a_watchdog_stops_an_engine_that_ignores_cancels` still fails for a fake engine, which draws no power.
 
-**Cost:** None.
+**Cost:** A home with a real engine and "off" must be configured again.
 
 **Failed attempts:** None was run, because each case lacks something that no code on the node can supply. An agent that signalled engines with "off" would not cover its own hang, and a second process that does is the watchdog. A hook before a suspend to RAM would not cover a hypervisor's pause, which gives no notice. A GPU's own sensor could replace the meter, but that needs a GPU to test it on.

@@ -8,6 +8,8 @@
 
 **Status:** partly fixed
 
+**Rank:** 3
+
 **Found by:** an independent model-run test
 
 **Symptom:** 200 canaries of 3,000 characters got "Maximum request body size 524288 exceeded". Nothing changed.

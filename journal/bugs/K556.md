@@ -10,6 +10,8 @@
 
 **Status:** open
 
+**Rank:** 2
+
 **Found by:** an independent model-run test, with a mock engine that buffers calls
 
 **Symptom:** Two engines were killed 4 s and 9 s into a valid call, which got the final `engine_crashed`, as on 0.7.0. With streamed output it completed.

@@ -8,6 +8,8 @@
 
 **Status:** open
 
+**Rank:** 3
+
 **Found by:** other seeds of `tests/simulator/test_blame.py::test_crashing_requests_fail_alone_and_their_tenant_is_stopped`
 
 **Symptom:** On 8 homes, in 14 of 400 runs, another tenant's request got `fleet_busy`. Of four traced runs, two had an idle GPU that the search never asked.

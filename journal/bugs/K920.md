@@ -8,6 +8,8 @@
 
 **Status:** partly fixed
 
+**Rank:** 3
+
 **Found by:** five vLLM failures in `tests/engines/test_real_homes.py`, on busy cores.
 
 **Cause:** The agent cancels a stream 1.5 times the longest of its last 16 stop times before the lease ends, and at least 0.1 s. On busy cores, vLLM's CPU build took 0.07 to 0.29 s in 14 cuts.

@@ -150,7 +150,7 @@ def test_grammar_agrees_with_the_validator(seed):
 def test_format_has_an_exact_grammar(name):
     schema, generator = {"format": name}, random.Random(0)
     matcher = match_schema(schema)
-    assert matcher.compiled.is_exact
+    assert matcher.compiled.is_exact == (name != "hostname")  # No grammar counts its length.
     for text in map(json.dumps, FORMAT_VALUES[name]):
         assert matcher.allows_text(text) and not find_violation(schema, text), text
     assert not matcher.allows_text('"2023-02-29 !"')
@@ -215,7 +215,8 @@ def test_malformed_keyword_is_refused_only_with_strict(member):
         match_schema(schema)
     for is_strict in (None, False):
         matcher = match_schema(schema, strict=is_strict)
-        assert not matcher.compiled.is_format_validated
+        assert matcher.compiled.is_format_validated == (is_strict is None)
+        assert find_violation(schema, '{"a": 1.5, "b": "x"}') == "violates `type`"
         assert matcher.allows_text('{"a": 1, "b": "x"}')
         assert not matcher.allows_text('{"a": "1", "b": "x"}')
 

@@ -10,6 +10,7 @@ from hearthline.node.engines.structured import syntaxes
 from hearthline.node.engines.structured.parser import AnswerParser
 from hearthline.node.engines.structured.schemas import find_violation
 from hearthline.protocol.engine_request import MAX_TOOL_COUNT
+from tests.support.call_texts import SYNTAXES, render_calls
 from tests.support.exact_answers import (
     STRING,
     Answer,
@@ -21,17 +22,6 @@ from tests.support.exact_answers import (
 from tests.support.grammars import Matcher, build_plan
 
 THINK = syntaxes.REASONING_TAGS[0]
-SYNTAXES = {
-    "hermes": syntaxes.HERMES,
-    "qwen_xml": syntaxes.QWEN_XML,
-    "glm": syntaxes.GLM,
-    "glm_compact": syntaxes.GLM,
-    "mistral_list": syntaxes.MISTRAL_LIST,
-    "mistral": syntaxes.MISTRAL,
-    "bare_json": syntaxes.BARE_JSON,
-    "gemma": syntaxes.GEMMA,
-    "python": syntaxes.LFM,
-}
 PARAMETERS = build_object(
     text=STRING, count={"type": ["integer", "null"]}, tags={"type": "array", "items": STRING}
 )
@@ -85,51 +75,6 @@ def generate_call(generator):
     }
 
 
-def render_gemma(value):
-    match value:
-        case str():
-            return f'<|"|>{value}<|"|>'
-        case list():
-            return f"[{','.join(map(render_gemma, value))}]"
-        case dict():
-            return "{" + ",".join(f"{k}:{render_gemma(value[k])}" for k in sorted(value)) + "}"
-    return json.dumps(value)
-
-
-def render_calls(syntax_name, calls):
-    """Write `calls` as the chat templates of these models do."""
-    objects = [
-        json.dumps({"name": name, "arguments": value}, ensure_ascii=False) for name, value in calls
-    ]
-    match syntax_name:
-        case "hermes":
-            return "\n".join(f"<tool_call>\n{one}\n</tool_call>" for one in objects)
-        case "mistral_list":
-            return f"[TOOL_CALLS][{', '.join(objects)}]"
-        case "mistral":
-            return "".join(f"[TOOL_CALLS]{name}[ARGS]{json.dumps(value)}" for name, value in calls)
-        case "bare_json":
-            return "; ".join(one.replace('"arguments"', '"parameters"', 1) for one in objects)
-        case "gemma":
-            return "".join(f"<|tool_call>call:{n}{render_gemma(v)}<tool_call|>" for n, v in calls)
-        case "python":
-            texts = (f"{n}({', '.join(f'{k}={v[k]!r}' for k in v)})" for n, v in calls)
-            return f"<|tool_call_start|>[{', '.join(texts)}]<|tool_call_end|>"
-    texts = []
-    for name, arguments in calls:
-        values = {k: json.dumps(v) if isinstance(v, list) else v for k, v in arguments.items()}
-        if syntax_name.startswith("glm"):
-            tags = [f"<tool_call>{name}"]
-            for key, value in values.items():
-                text = "null" if value is None else value
-                tags += [f"<arg_key>{key}</arg_key>", f"<arg_value>{text}</arg_value>"]
-            texts.append(("\n" if syntax_name == "glm" else "").join([*tags, "</tool_call>"]))
-            continue
-        members = "".join(f"<parameter={k}>\n{v}\n</parameter>\n" for k, v in values.items())
-        texts.append(f"<tool_call>\n<function={name}>\n{members}</function>\n</tool_call>")
-    return "\n".join(texts)
-
-
 @for_each_syntax
 @pytest.mark.parametrize("starts_in_reasoning", [False, True])
 def test_answer_is_allowed_and_parsed_unchanged_at_every_split(name, starts_in_reasoning):
@@ -170,7 +115,7 @@ def test_each_text_of_an_exact_grammar_is_a_valid_answer(name, has_special_token
     plan = build_plan(SYNTAXES[name], **fields)
     matcher, call_count = Matcher(plan, has_special_tokens), 0
     assert matcher.compiled.is_exact
-    for text in filter(None, (matcher.sample_text(generator) for _ in range(150))):
+    for text in filter(None, (matcher.sample_text(generator) for _ in range(300))):
         answer, is_complete = parse_pieces(plan, matcher, text)
         assert is_complete and bool(answer.content) != bool(answer.calls), text
         assert answer.calls or (choice == "auto" and not find_violation(schema, answer.content))

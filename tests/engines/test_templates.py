@@ -43,7 +43,7 @@ async def inspect(call_text="", header="", ending="", tokens=(), template_text="
     async def render_prompt(request):
         turns = [json.dumps(request.get("tools"))]
         for message in request["messages"]:
-            text = message["content"]
+            text = message["content"] or ""
             if "tool_calls" in message:
                 text = call_text(message) if callable(call_text) else call_text
             prefix = header * (message["role"] == "assistant" and "tool_calls" not in message)
@@ -82,11 +82,7 @@ async def inspect(call_text="", header="", ending="", tokens=(), template_text="
 )
 async def test_syntax_is_known_only_if_the_whole_start_of_a_call_matches(call_text, expected):
     profile = await inspect(call_text)
-    assert (profile.call_syntax, profile.renders_tools, profile.renders_calls) == (
-        expected,
-        True,
-        True,
-    )
+    assert (profile.call_syntax, profile.renders_tools) == (expected, True)
 
 
 def build_renderer(start, template, separator, end, member="", encode_value=None):
@@ -190,8 +186,7 @@ async def test_vllm_gets_the_reasoning_effort_of_gpt_oss():
     assert bytes(call.body["prompt"]) == b"Reasoning: high. Reasoning: medium?"
 
 
-async def test_template_that_drops_calls_or_has_a_header_is_recognized():
-    assert not (await inspect()).renders_calls
+async def test_template_that_has_a_header_is_recognized():
     assert (await inspect()).framing == syntaxes.Framing(end_markers=("<end>",))
     assert (await inspect(header="<|final|>")).framing.text_headers == ("<|final|>",)
     assert (await inspect(ending=("", "<|thought|>"))).framing is None

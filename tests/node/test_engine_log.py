@@ -36,3 +36,18 @@ async def test_failed_start_quotes_the_line_with_its_cause(lines):
     with contextlib.closing(child):
         child.process.wait(10)
         assert child.describe_exit().endswith("cause")
+
+
+async def test_output_has_none_of_the_homeowners_values(caplog):
+    line = f"key: hunter2, url=x?t=secret-token-1&n=2, {'x' * 345} secret-token-1 port 18620"
+    user, secrets = pwd.getpwuid(os.geteuid()), ["hunter2", "secret-token-1", "2", ""]
+    with caplog.at_level(logging.INFO):
+        child = _Child(["/bin/echo", line], {}, user, lambda: False, secrets)
+        with contextlib.closing(child):
+            child.process.wait(10)
+            cause = child.describe_exit()
+    for text in (cause, repr(list(map(vars, caplog.records)))):
+        assert (
+            "key: [redacted], url=x?t=[redacted]&n=[redacted], x" in text
+            and "secr" not in text.replace("secrets", "")
+        )

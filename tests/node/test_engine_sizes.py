@@ -4,6 +4,7 @@ import asyncio
 import json
 import os
 import pwd
+import socket
 import sys
 from asyncio import sleep
 from pathlib import Path
@@ -203,3 +204,27 @@ async def test_flex_work_gives_up_its_kv_cache(home):
 async def test_home_may_have_16_gpus(home):
     home.router.start_attempt(gpu_index=15)
     assert [state.used_slots for state in home.router.get_states()] == [0] * 15 + [1]
+
+
+@pytest.mark.parametrize("is_taken_before_start", [True, False])
+async def test_engine_does_not_run_while_another_process_has_its_port(
+    tmp_path, is_taken_before_start
+):
+    (program := tmp_path / "vllm").write_text("#!/bin/sh\nexec sleep 60\n")
+    program.chmod(0o755)
+    with socket.socket() as other_server:
+        other_server.bind(("127.0.0.1", 0))
+        url = f"http://127.0.0.1:{other_server.getsockname()[1]}"
+        config = build_engine_config(kind="vllm", program=str(program), url=url, **MANAGED)
+        user = pwd.getpwuid(os.geteuid()).pw_name
+        node = build_node_config(engines=(config,), state_directory=tmp_path, engine_user=user)
+        engine = managed_engine.ManagedEngine(node, config, Runtime())
+        if is_taken_before_start:
+            other_server.listen()
+        engine.start_process()
+        assert (engine.find_process_id() is None) == is_taken_before_start
+        other_server.listen()
+        engine.record.ready_at = Runtime().get_time()  # The other server has passed the check.
+        assert engine.find_process_id() is None
+        engine.close(is_record_current=False)
+    assert b"another process serves" in engine.record.process_error

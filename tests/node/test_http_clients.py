@@ -101,7 +101,8 @@ async def test_general_chunks_pass_intact_except_for_the_role():
     for chunk in chunks:
         chunk["choices"][0]["delta"].pop("role", None)
     assert recorder.output == chunks
-    assert recorder.finish == (last_chunk, USAGE)
+    reasoning_usage = {"completion_tokens_details": {"reasoning_tokens": 1}}
+    assert recorder.finish == (last_chunk, USAGE | reasoning_usage)
 
 
 async def test_engine_gets_sampling_fields_but_not_the_end_users_identity():

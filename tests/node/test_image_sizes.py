@@ -13,6 +13,10 @@ from PIL import Image
 
 from hearthline.node.engine_record import EngineRecord
 from hearthline.node.engines.client import HttpEngine
+from hearthline.protocol.engine_request import rebuild_request
+from hearthline.protocol.errors import RequestError
+from tests.support.engine_calls import build_request
+from tests.support.expected_failures import expect_failure
 from tests.support.node import build_engine_config, with_home
 
 
@@ -71,3 +75,14 @@ async def test_pixels_of_all_images_are_added(home, monkeypatch, image_format, o
 @with_home()
 async def test_image_whose_pixels_cannot_be_counted_is_refused(home, image):
     assert await is_refused(home.runtime, [image])
+
+
+@expect_failure("K1682: only the agent reads the header")
+def test_router_refuses_an_unknown_image_format():
+    url = f"data:image/png;base64,{base64.b64encode(b'no image, but text').decode()}"
+    request, errors = build_request([{"type": "image_url", "image_url": {"url": url}}]), []
+    try:
+        rebuild_request(request, ())
+    except RequestError as error:
+        errors.append(error)
+    assert errors

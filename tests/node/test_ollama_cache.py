@@ -13,6 +13,7 @@ from tests.support.engine_calls import (
     serve_script,
     start_call,
 )
+from tests.support.expected_failures import expect_failure
 from tests.support.node import build_engine_config
 
 
@@ -86,3 +87,8 @@ async def test_request_that_is_cancelled_during_the_reset_is_not_sent():
         recorder.call.cancel()
         await recorder.closed.wait()
     assert (ollama.list_request_kinds(), recorder.failure) == (["reset"], None)
+
+
+@expect_failure("K33: it offers no known way to reset its cache")
+def test_cache_of_an_unknown_server_is_reset_between_tenants():
+    assert create_adapter(build_engine_config(kind=None)).build_cache_reset()

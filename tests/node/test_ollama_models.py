@@ -49,7 +49,7 @@ async def start_paused_agent(runtime, monkeypatch, **engine_keys):
     client = HttpEngine(engine, record, runtime)
     agent, engines = _create_agent(config, [record], [client], runtime, Mock())
     adapter = client.health.adapter
-    adapter.check_import = Mock()
+    adapter.check_import, adapter.is_simulated = Mock(), AsyncMock(return_value=True)
     adapter.fetch_limits, adapter.load_model = AsyncMock(return_value=(1, 1)), AsyncMock()
     monkeypatch.setattr(
         "hearthline.node.engines.health.fetch_body", AsyncMock(return_value=b'{"models":[]}')

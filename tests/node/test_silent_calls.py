@@ -123,3 +123,11 @@ async def test_slow_prefill_that_reports_each_batch_is_no_stall(home, has_defaul
         home.engine.calls[0].listener.handle_progress()
         await sleep(batch_tokens / TOKENS_PER_S)
         assert home.router.get_stop_reasons(handle) == []
+
+
+@with_home(engine_keys={"prefill_tokens_per_s": 2000})
+async def test_silent_prefill_of_a_slow_engine_ends_by_its_third_attempt(home):
+    for _ in range(3):
+        handle = home.router.start_attempt(prompt_tokens=PROMPT_TOKENS, time_left_ms=300_000)
+        await sleep(PROMPT_TOKENS / TOKENS_PER_S)
+    assert home.router.get_stop_reasons(handle) == []

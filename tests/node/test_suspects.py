@@ -96,7 +96,11 @@ def judge_crashes(token_counts):
     for attempt, count in enumerate(token_counts, 1):
         loss = AttemptLost(LossCause.ENGINE_CRASHED, token_count=count)
         loss = blame.record_loss(
-            loss, Mock(), Mock(prompt=Mock(features=PromptFeatures(has_tools=True))), demand, 0.0
+            loss,
+            Mock(gpu_index=None),
+            Mock(prompt=Mock(features=PromptFeatures(has_tools=True))),
+            demand,
+            0.0,
         )
         record = Record("session", attempt, f"home-{attempt}")
         result = retries.decide_retry(record, loss, is_adopted=False)

@@ -1,6 +1,5 @@
 """What a profile changes in a home's configuration, and the files that record it."""
 
-
 import pytest
 
 from hearthline.node.config import EngineConfig

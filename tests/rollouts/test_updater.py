@@ -44,6 +44,7 @@ class Home:
         self.directive = Directive(self.new.id, may_switch=True)
         self.report, self.check_in_count = None, 0
         self.budget_watts, self.max_fetch_count = 100, 1000
+        self.panel_transports = []
 
     def _store_chunk(self, data):
         self.chunks[hash_chunk(data)] = data
@@ -67,6 +68,7 @@ class Home:
         return web.Response(body=self.chunks[request.match_info["digest"]])
 
     async def send_budget(self, request):
+        self.panel_transports.append(request.transport)
         return web.json_response({"budget_watts": self.budget_watts})
 
     @property
@@ -207,3 +209,10 @@ async def test_profile_beyond_the_disk_limit_is_an_obstacle_and_no_failure(home)
         await wait_for_result(lambda: home.report and home.report.obstacle)
     assert "`releases_limit_gib` is 0.003" in home.report.obstacle
     assert (home.report.failure, home.fetched_digests) == (None, [])
+
+
+async def test_updater_keeps_no_connection_to_the_panel(home):
+    """The panel may serve one connection at a time, which the watchdog needs."""
+    async with home.run_updater():
+        await wait_for_result(lambda: len(home.panel_transports) > 1)
+        assert home.panel_transports[0].is_closing()

@@ -48,7 +48,7 @@ def test_equal_late_token_counts_are_no_proof_with_tools(has_tools, token_count,
     demand = Demand("tenant", "model", Prompt(b"", 10, []), 0, 0, Priority.NEW, False)
     loss = AttemptLost(LossCause.ENGINE_CRASHED, token_count=token_count)
     work = Mock(prompt=Mock(features=PromptFeatures(has_tools=has_tools)))
-    loss = blame.record_loss(loss, Mock(), work, demand, 0.0)
+    loss = blame.record_loss(loss, Mock(gpu_index=None), work, demand, 0.0)
     result = Record("session", 1, None)
     retries = RetryHistory(result)
     for index in range(final_crash_count):

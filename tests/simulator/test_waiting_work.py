@@ -181,13 +181,11 @@ def test_late_crashes_of_the_only_usable_engine_are_not_blamed_on_a_request():
     assert crash_only_usable_engine([3, 15, 20]).error_code != "engine_crashed"
 
 
-@expect_failure("K519: the engine may be faulty")
 def test_crashing_tenant_is_refused_although_the_only_usable_engine_completes_nothing():
     cluster = create_uniform_metro(2, 1)
     assert submit_crashing_requests(cluster, has_valid_requests=False) == "crash_limit_exceeded"
 
 
-@expect_failure("K553: each GPU needs a completion")
 def test_crashing_tenant_is_refused_although_the_second_gpu_of_the_home_is_stopped():
     metro = Metro(METRO, nodes=2, dual_gpu_share=1.0)
     cluster = create_cluster(metros=(metro,), gpu_classes=(GPU_CLASS,))

@@ -93,6 +93,7 @@ def build_tool_case(text, content="", calls=WEATHER_CALLS, **fields):
 
 
 _CALL = CALL_TEXTS["hermes"]
+_UNKNOWN_CALL = _CALL.replace("get_weather", "get_time")
 _PATTERNS = [STRING | {"pattern": one} for one in ("^a[0-9]-[0-9]{2}$", "^a[0-9]{2}-[0-9]$")]
 _VALID_VALUES = {
     "quotes": (STRING, r'"He said \"no\" twice."'),
@@ -113,6 +114,7 @@ _VALID_VALUES = {
     "similar patterns": ({"oneOf": _PATTERNS}, '"a1-23"'),
     "prefix of a name": (build_object(STRING, username=STRING), '{"username": "a", "user": "b"}'),
     "accented name": (build_object(STRING, größe=STRING), '{"größe": "a", "color": "b"}'),
+    "nullable": (STRING | {"nullable": True}, "null"),
     "optional names out of order": (
         {"properties": {"first": STRING, "last": STRING}},
         '{"last": "Holm", "first": "Ida"}',
@@ -132,6 +134,10 @@ CASES = {name: _build_value_case(*row) for name, row in _VALID_VALUES.items()} |
     "arguments before name": build_tool_case(
         '<tool_call>\n{"arguments": {"city": "Oslo"}, "name": "get_weather"}\n</tool_call>'
     ),
+    "forced call of any object": build_tool_case(
+        _CALL, tools=[build_tool("get_weather", {"type": "object"})], tool_choice="required"
+    ),
+    "unknown function": build_tool_case(_UNKNOWN_CALL, _UNKNOWN_CALL, []),
     "call beside a format": build_tool_case(
         _CALL, response_format=build_format(build_object(v=STRING))
     ),

@@ -19,6 +19,7 @@ from aiohttp import web
 from hearthline.node.engine_record import EngineRecord
 from hearthline.node.engines.adapters import create_adapter
 from hearthline.node.engines.client import HttpEngine
+from hearthline.node.engines.control_tokens import list_control_tokens
 from hearthline.node.engines.generic import DEFAULT_CACHE
 from hearthline.runtime import Runtime
 from tests.support.node import build_engine_config
@@ -28,6 +29,8 @@ ENGINES_DIRECTORY = Path(__file__).parents[1] / "engines"
 TEMPLATE_PATH = ENGINES_DIRECTORY / "chat_template.jinja"
 HAS_REAL_ENGINES = "HEARTHLINE_MODELS" in os.environ
 START_TIMEOUT_S = 300
+_MAX_ANSWER_LENGTH = 30_000
+_MAX_VOCABULARY_LENGTH = 500_000
 _ARGUMENTS = {
     "llama-server": ("--threads", "2", "--chat-template-file", str(TEMPLATE_PATH)),
     "vllm": ("--chat-template", str(TEMPLATE_PATH), "--enable-auto-tool-choice"),
@@ -143,8 +146,16 @@ class Recordings:
 
 
 async def _read_reply(response):
-    """Leave out what the agent does not read: most metrics, and local paths."""
+    """Leave out what the agent does not read: most metrics and tokens, and local paths."""
     text = await response.text()
     if response.url.path == "/metrics":
         return "".join(line for line in text.splitlines(True) if "cache_config_info" in line)
+    if response.url.path == "/detokenize" and len(text) > _MAX_ANSWER_LENGTH:
+        ((key, vocabulary),) = json.loads(text).items()
+        lines = ["token"] * bool(vocabulary.strip()) + list_control_tokens(vocabulary)
+        return json.dumps({key: "\n".join(lines)})
+    if response.url.path == "/api/show" and len(text) > _MAX_VOCABULARY_LENGTH:
+        model = json.loads(text)["model_info"]
+        keys = "tokenizer.ggml.tokens", "tokenizer.ggml.token_type"
+        return json.dumps({"model_info": {key: model[key][:64] for key in keys}})
     return re.sub(r"/[\w./-]+/(smollm|markers|sha256)", r"/\1", text)

@@ -62,7 +62,8 @@ class _Handler(BaseHTTPRequestHandler):
     server: ScriptedEngineServer
 
     def do_GET(self) -> None:
-        body = b'{"data": [{"id": "x", "owned_by": "testbed-script"}]}'
+        models = b'{"data": [{"id": "x", "owned_by": "testbed-script"}]}'
+        body = models if self.path == "/v1/models" else b"{}"
         head = f"HTTP/1.1 200 OK\r\nContent-Length: {len(body)}\r\nConnection: close\r\n\r\n"
         self.wfile.write(head.encode() + body)
 

@@ -237,6 +237,7 @@ class AttemptTable:
         stalled = [attempt for attempt in self._list_active() if attempt.is_stalled(now)]
         stalled_gpus = [attempt.gpu for attempt in stalled if not attempt.job.first_output]
         for attempt in stalled:
+            attempt.gpu.record_stall(attempt.job)
             attempt.handle_failure(StopReason.ENGINE_FAILED, "the engine stalled")
         for attempt in self._list_active():
             if attempt.route is None and now - attempt.unclaimed_since >= UNCLAIMED_TIMEOUT_S:

@@ -25,10 +25,12 @@ class Capability(enum.StrEnum):
     """The answer continues the last message."""
     STOP = enum.auto()
     LOGIT_BIAS = enum.auto()
+    """Changes of the logits that the prompt may determine, among them `repetition_penalty`."""
     MIN_TOKENS = enum.auto()
     IGNORE_EOS = enum.auto()
     TYPICAL_P = enum.auto()
     PENALTIES = enum.auto()
+    """The penalties that count only generated tokens."""
 
 
 CAPABILITIES_OF_0_8_0 = frozenset(
@@ -59,8 +61,8 @@ _FIELD_CAPABILITIES: dict[str, tuple[Capability, tuple[object, ...]]] = {
     "typical_p": (Capability.TYPICAL_P, (1,)),
     "frequency_penalty": (Capability.PENALTIES, (0,)),
     "presence_penalty": (Capability.PENALTIES, (0,)),
-    "repetition_penalty": (Capability.PENALTIES, (1,)),
-    "repeat_penalty": (Capability.PENALTIES, (1,)),
+    "repetition_penalty": (Capability.LOGIT_BIAS, (1,)),
+    "repeat_penalty": (Capability.LOGIT_BIAS, (1,)),
 }
 """Each field's required capability, and the values with which it needs none."""
 

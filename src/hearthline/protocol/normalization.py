@@ -4,6 +4,8 @@ Every function changes a validated request in place, and changes a normalized on
 result uses only fields that agents of release 0.8.0 pass on or refuse.
 """
 
+import itertools
+import math
 from typing import Annotated, Any, TypeAlias
 
 import msgspec
@@ -55,10 +57,14 @@ def normalize_request(request: _JsonObject, sampling: Sampling) -> None:
     _normalize_tools(request)
     _normalize_response_format(request)
     _normalize_reasoning(request)
+    has_results = False
     for message in request["messages"]:
         is_plain = len(message) == 2 and isinstance(message.get("content"), str)
         if not is_plain or message["role"] in _ROLE_ALIASES:
             _normalize_message(message)
+            has_results |= "tool_call_id" in message
+    if has_results:
+        _align_results_with_calls(request["messages"])
     _normalize_last_message(request)
 
 
@@ -158,6 +164,39 @@ def _normalize_arguments(arguments: str | _JsonObject) -> str:
         else:
             return arguments
     return msgspec.json.encode(arguments or {}).decode()
+
+
+def _align_results_with_calls(messages: list[_JsonObject]) -> None:
+    """Put results and calls in one order, because most chat templates render no IDs.
+
+    Consecutive results take the order of their calls. A message's calls then take the order of
+    their results, which matters if one is late or missing.
+    """
+    calls_by_id: dict[object, list[tuple[int, _JsonObject]]] = {}
+    """The unanswered calls of the newest message that has each ID, and their positions."""
+    call_positions, result_positions = itertools.count(), dict[int, int]()
+    ordered_messages: list[_JsonObject] = []
+    for is_result, group in itertools.groupby(messages, lambda one: one["role"] == "tool"):
+        run = list(group)
+        if is_result:
+            pairs = [
+                (unanswered.pop(0), one)
+                for one in run
+                if (unanswered := calls_by_id.get(one.get("tool_call_id")))
+            ]
+            if len(pairs) == len(run):
+                pairs.sort(key=lambda pair: pair[0][0])
+                run = [one for _, one in pairs]
+                for (_, call), _ in pairs:
+                    result_positions[id(call)] = len(result_positions)
+        for calls in (message.get("tool_calls", ()) for message in run):
+            calls_by_id |= {call["id"]: [] for call in calls if call.get("id")}
+            for call in filter(lambda call: call.get("id"), calls):
+                calls_by_id[call["id"]].append((next(call_positions), call))
+        ordered_messages += run
+    messages[:] = ordered_messages
+    for calls in filter(None, (message.get("tool_calls") for message in messages)):
+        calls.sort(key=lambda call: result_positions.get(id(call), math.inf))
 
 
 def _normalize_last_message(request: _JsonObject) -> None:

@@ -51,7 +51,7 @@ def run_overload(is_bad_home_busy, seed=0):
         if "fake_label" not in request:
             # An earlier failure would be confirmed at once, on a home that is still free.
             other_homes = list(cluster.homes.values())[1:]
-            if is_bad_home_busy or all(len(home.engines[0].outputs) for home in other_homes):
+            if all(len(home.engines[0].outputs) for home in other_homes):
                 truncate_answer(request)
         elif not is_bad_home_busy:
             request["metadata"]["fake_output_tokens"] = "20"

@@ -130,6 +130,8 @@ class ChunkTranslator:
     def __init__(self, listener: EngineListener) -> None:
         self._listener = listener
         self._has_output = False
+        self._reasoning_count = 0
+        """The deltas with reasoning. Each has one token, unless the engine has merged some."""
         self._pending_fields: JsonObject = {}
         self._seen_fields: JsonObject = {}
         self._last_choice: JsonObject | None = None
@@ -143,6 +145,7 @@ class ChunkTranslator:
             elif fields.key == "content":
                 self._listener.handle_text(fields.text, 1)
             else:
+                self._reasoning_count += 1
                 self._listener.handle_chunk(fields.build_chunk())
             return
         if "prompt_progress" in fields:
@@ -150,6 +153,7 @@ class ChunkTranslator:
         choice = self._take_choice(fields)
         delta = choice["delta"]
         filled_keys = [key for key, value in delta.items() if value not in _EMPTY_VALUES]
+        self._reasoning_count += not _REASONING_KEYS.isdisjoint(filled_keys)
         has_extension = any(
             choice[key] not in _EMPTY_VALUES for key in choice.keys() - _STANDARD_CHOICE_KEYS
         )
@@ -187,7 +191,20 @@ class ChunkTranslator:
         if self._last_choice is None:
             raise EngineError("the stream ended without a finish reason", suspect=Suspect.CRASH)
         chunk = self._pending_fields | {"choices": [self._last_choice]}
+        if self._reasoning_count:
+            self._add_reasoning_count()
         self._listener.handle_finish(chunk, self._usage)
+
+    def _add_reasoning_count(self) -> None:
+        """Complete the usage of an engine that has not counted the reasoning."""
+        match self._usage:
+            case {"completion_tokens_details": {"reasoning_tokens": int(count)}} if count:
+                pass
+            case {"completion_tokens": int(count)} if self._usage:
+                details = self._usage.get("completion_tokens_details")
+                counts = {"reasoning_tokens": min(count, self._reasoning_count)}
+                details = details | counts if isinstance(details, dict) else counts
+                self._usage["completion_tokens_details"] = details
 
     def _take_choice(self, fields: JsonObject) -> JsonObject:
         """Return the choice without its role, and leave in `fields` those that pass through."""

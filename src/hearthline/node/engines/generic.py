@@ -41,10 +41,15 @@ class CacheSettings(NamedTuple):
 DEFAULT_CACHE = CacheSettings()
 
 
+class _ModelMetadata(msgspec.Struct):
+    n_vocab: int = 0
+
+
 class ServedModel(msgspec.Struct):
     id: str
     owned_by: str | None = None
     max_model_len: int | None = None
+    meta: _ModelMetadata | None = None
 
 
 class _ModelList(msgspec.Struct):

@@ -122,7 +122,7 @@ class HealthMonitor:
         if type(adapter) is not type(self.adapter):
             self.adapter = adapter
         record.is_ollama = isinstance(adapter, OllamaAdapter)
-        if not (self.has_watchdog or await adapter.is_simulated()):
+        if not (self.has_watchdog or await self.adapter.is_simulated()):
             raise ValueError(
                 '`watchdog` is "off", so nothing could stop this real engine in a power cut; '
                 "remove that key, and set `pid_path` or `model_path`"

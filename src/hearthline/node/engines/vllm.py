@@ -48,6 +48,8 @@ _MAX_DERIVED_SLOTS = 24
 _SLOTS_ARGUMENT = re.compile(r"--(max[-_]num[-_]seqs|config)\b")
 _ENDING_TOKEN_COUNT = 8
 _FIRST_TOKEN_COUNT = 64
+_MAX_VOCABULARY_SIZE = 1 << 19
+"""vLLM does not publish the size, and decodes a higher ID as no text."""
 _SPECIAL_TOKEN = re.compile(r"<[^<>]+>|\[[^][]+\]")
 _TEMPLATE_FIELDS = (
     *("messages", "tools", "chat_template_kwargs"),
@@ -202,17 +204,17 @@ class VllmAdapter(TemplateAdapter):
             slot_tokens = _DERIVED_SLOT_TOKENS * (2 if is_8_bit else 1)
             slots = max(1, min(slots, self.kv_cache_tokens // context_tokens))
             slots = min(max(slots, self.kv_cache_tokens // slot_tokens), _MAX_DERIVED_SLOTS)
-        self.capabilities = self.default_capabilities - await self._inspect_template()
+        self.capabilities = self.default_capabilities - await self._inspect_template(
+            _MAX_VOCABULARY_SIZE
+        )
         return EngineLimits(slots, context_tokens)
 
-    def needs_preparation(self, request: JsonObject) -> bool:
-        """Return whether the node must render the prompt and parse the answer itself.
+    def _needs_own_parser(self, request: JsonObject) -> bool:
+        """vLLM separates reasoning only if its owner has chosen a parser."""
+        return self._has_reasoning_in_text() or super()._needs_own_parser(request)
 
-        vLLM separates reasoning only if its owner has chosen a parser.
-        """
-        framing = self._profile.framing
-        has_reasoning = self._profile.reasoning_tags and framing and not framing.text_headers
-        return bool(has_reasoning) or super().needs_preparation(request)
+    def _print_number(self, text: str) -> str:
+        return text if text.lstrip("-").isdecimal() else repr(float(text))
 
     def _take_stop_sequences(self, request: JsonObject) -> list[str]:
         """Remove and return the stop sequences that the agent must match itself.
@@ -246,9 +248,14 @@ class VllmAdapter(TemplateAdapter):
         fields = request | self._config.extra_request_fields
         return {name: fields[name] for name in _TEMPLATE_FIELDS if name in fields}
 
-    async def _fetch_prompt(self, request: JsonObject, *, has_grammar: bool) -> RawPrompt:
+    async def _fetch_prompt(
+        self, request: JsonObject, *, has_grammar: bool, has_escapes: bool
+    ) -> RawPrompt:
+        self._quote_changed_numbers(request)
         body, profile = self._build_template_body(request), self._profile
         tokens = (await self._query_engine("/tokenize", Tokens, body)).tokens
+        if has_escapes:
+            tokens = self._remove_escapes(tokens)
         effort = request.get("reasoning_effort")
         if profile.call_syntax is HARMONY and effort:
             await self._set_harmony_effort(tokens, effort)

@@ -17,6 +17,7 @@ _SUSPENSION_S = 2.0
 _MAX_RECOVERY_AGE_S = 3600.0
 _UNHEALTHY_STALL_TIMEOUT_S = 2.0
 _PREFILL_STALL_FACTOR = 4.0
+_MAX_PREFILL_STALL_FACTOR = 64.0
 _MIN_DECODE_SAMPLE_TOKENS = 16
 _MIN_ANSWER_TOKENS = 2048
 """The KV cache that an answer reserves, until twice its length exceeds this."""
@@ -43,6 +44,10 @@ class Gpu:
         self.started_count = self.completed_count = 0
         self._stall_model = PrefillModel(config)
         """Gets the samples of the scheduler's model, but its slowdowns never expire."""
+        self._stall_factor = _PREFILL_STALL_FACTOR
+        """Grows with each stalled prefill, because the engine may only be slower than predicted."""
+        self._stalled_tokens = 0
+        """The prompt of the latest stalled prefill."""
         self._failed_request_ids: set[str] = set()
         self._suspended_until = 0.0
         self._has_crashed = False
@@ -187,6 +192,14 @@ class Gpu:
                 self.scheduler.slow_tenants.add_tenant(job.tenant_key, decode_time)
             model.add_sample(features, job.measured_s)
             self._stall_model.add_sample(features, job.measured_s)
+            is_comparable = 2 * (job.prompt_tokens - cached_tokens) >= self._stalled_tokens
+            if is_comparable and job.measured_s <= 2 * self._stall_model.predict_s(features):
+                self._stall_factor = _PREFILL_STALL_FACTOR
+
+    def record_stall(self, job: Job) -> None:
+        if self.is_healthy and job is self.scheduler.running:
+            self._stall_factor = min(4 * self._stall_factor, _MAX_PREFILL_STALL_FACTOR)
+            self._stalled_tokens = job.prompt_tokens
 
     def learn_decode(self, job: Job, completion_tokens: int) -> None:
         first, last = job.first_output, job.last_output
@@ -228,7 +241,8 @@ class Gpu:
             model, has_streams = self._stall_model, bool(self.scheduler.streams)
             learned_s = model.predict_s(model.build_features(running.prompt_tokens, 0, has_streams))
             prefill_s = max(learned_s, self.scheduler.predict_prefill_s(running, 0))
-            timeout_s += _PREFILL_STALL_FACTOR * prefill_s
+            factor = self._stall_factor if self.is_healthy else _PREFILL_STALL_FACTOR
+            timeout_s += factor * prefill_s
         return self.get_decode_time(now) - last_output_decode_time > timeout_s
 
 

@@ -9,7 +9,7 @@ import pwd
 import re
 import signal
 import subprocess
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -162,7 +162,7 @@ class _Child:
         environment: dict[str, str],
         user: pwd.struct_passwd,
         has_served: Callable[[], bool],
-        secrets: list[str],
+        secrets: Sequence[str] = (),
     ) -> None:
         """The output is discarded once `has_served` is true, because engines quote requests."""
         self._has_served = has_served
@@ -241,7 +241,7 @@ class _Child:
             _logger.info("engine output", extra={"pid": self.process.pid, "lines": texts})
 
 
-def _compile_secret_pattern(secrets: list[str]) -> re.Pattern[bytes]:
+def _compile_secret_pattern(secrets: Sequence[str]) -> re.Pattern[bytes]:
     """Match each line of each secret, longest first. A short one matches only as a whole word."""
     lines = {line.strip() for secret in secrets for line in secret.encode().splitlines()} - {b""}
     patterns = (

@@ -340,14 +340,14 @@ class Auditor:
         self._set_withheld(audit.gpu, True)
         notice = _FailureNotice(audit.gpu.node.node_id, audit.gpu.index, audit.name)
 
-        async def send_notice(address: str) -> None:
+        async def send_notice(metro: str, address: str) -> None:
             with contextlib.suppress(PeerUnavailableError, TimeoutError):
                 async with asyncio.timeout(_NOTICE_TIMEOUT_S):
-                    await self._peers.call(address, _ANNOUNCE_FAILURE, notice)
+                    await self._peers.call(address, _ANNOUNCE_FAILURE, notice, metro=metro)
 
         # Each further examination repeats the notices, so none needs a retry.
-        for address in self._fleet.list_router_addresses():
-            self._runtime.spawn_task(send_notice(address))
+        for metro, address in self._fleet.list_router_addresses():
+            self._runtime.spawn_task(send_notice(metro, address))
 
     async def _handle_notice(self, notice: _FailureNotice) -> None:
         """Withhold the GPU until it passes an examination of this router."""

@@ -34,6 +34,8 @@ _MAX_CANARY_COUNT = 60
 """An examination that has reached neither score by then is inconclusive."""
 _MAX_PROBE_CANARIES = 4
 """Rounding errors can make an honest engine fail one."""
+_CONTROL_RETRY_DELAY_S = 30.0
+"""A control request may crash a faulty engine too."""
 _SLOT_TIMEOUT_S = 30.0
 _MAX_WAITING_CANARIES = 4
 """The limit on waiting canaries, which share `MAX_REPEATED_SEARCH_COUNT` with moved requests."""
@@ -85,6 +87,7 @@ class Examiner:
         self._runtime = runtime
         self._placer = placer
         self._waiting_canaries = asyncio.Semaphore(_MAX_WAITING_CANARIES)
+        self._controlled_gpus: set[Gpu] = set()
 
     async def examine_gpu(self, gpu: Gpu, model: Model, *, should_wait: bool = False) -> str | None:
         """Return why `gpu` failed, or None if it passed. This is a sequential test.
@@ -134,6 +137,23 @@ class Examiner:
         offer = await self._reserve_slot(gpu, tenant, prompt, (STREAMING,), should_wait=False)
         result, _ = await self._run_attempt(offer, tenant, prompt, canary)
         return isinstance(result, Completed) and bool(evidence.extract_text(result.events).strip())
+
+    def start_control(self, gpu: Gpu) -> None:
+        """Probe `gpu` after a crash, and record a completion in `Gpu.completed_at`."""
+
+        async def send_control() -> None:
+            tenant = self._runtime.generate_secret(SECRET_BYTES).hex()
+            try:
+                if await self.probe_gpu(gpu, Model(), tenant, _TIMED_CANARY.prompt):
+                    gpu.completed_at = self._runtime.get_time()
+                else:
+                    await asyncio.sleep(_CONTROL_RETRY_DELAY_S)
+            finally:
+                self._controlled_gpus.discard(gpu)
+
+        if gpu.state.allowed_slots and gpu not in self._controlled_gpus:
+            self._controlled_gpus.add(gpu)
+            self._runtime.spawn_task(send_control())
 
     async def find_anomaly(
         self, model: Model, answer: Answer, known_prompt_tokens: int | None = None

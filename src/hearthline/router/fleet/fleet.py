@@ -1,6 +1,5 @@
 """The homes that are linked to this router."""
 
-import itertools
 import logging
 import math
 from collections import defaultdict
@@ -232,9 +231,10 @@ class Fleet:
             for node in self.nodes.values():
                 self._send_directory(node)
 
-    def list_router_addresses(self) -> list[str]:
-        """Return the link addresses of the routers of this metro and of its neighbours."""
-        return [*self._router_addresses, *itertools.chain(*self._neighbour_addresses.values())]
+    def list_router_addresses(self) -> list[tuple[str, str]]:
+        """Return the metro and the link address of each router here and at the neighbours."""
+        addresses = {**self._neighbour_addresses, self._metro: self._router_addresses}
+        return [(metro, address) for metro in addresses for address in addresses[metro]]
 
     def set_kv_cache_bits(self, bits_by_model: Mapping[str, int]) -> None:
         """Repeat each node's `Welcome` if a setting has changed. Empty is no catalogue."""

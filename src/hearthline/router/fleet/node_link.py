@@ -117,6 +117,7 @@ class Gpu:
 
     __slots__ = (
         "completed_at",
+        "crashed_at",
         "id_hash",
         "index",
         "info",
@@ -140,6 +141,8 @@ class Gpu:
         self.state_at = 0.0
         self.completed_at = -math.inf
         """When it last completed an attempt that this router had granted."""
+        self.crashed_at = -math.inf
+        """When its engine last crashed during such an attempt."""
         self.id_hash = int.from_bytes(
             hashlib.sha256(f"{node.node_id}/{index}".encode()).digest()[:7]
         )

@@ -42,6 +42,8 @@ class Blame:
     def __init__(self, fleet: Fleet, admission: AdmissionControl) -> None:
         self.completion_observers: list[Callable[[Attempt, Work, Completed], None]] = []
         """Callbacks that get each completed attempt, with the counts that its node claimed."""
+        self.start_control: Callable[[Gpu], None] = lambda gpu: None
+        """Sends a GPU a harmless request, whose completion shows that its engine works."""
         self._fleet = fleet
         self._admission = admission
         self._counted_crashes: dict[tuple[str, str | None], float] = {}
@@ -80,6 +82,8 @@ class Blame:
         if loss.cause is LossCause.PREEMPTED and demand.priority is not Priority.FLEX:
             loss = replace(loss, cause=LossCause.ENGINE_FAILED)
         if loss.cause in CRASH_CAUSES:
+            if attempt.gpu_index is not None:
+                node.gpus[attempt.gpu_index].crashed_at = now
             has_other_node = self.has_other_node(demand, (node.node_id,), must_be_usable=False)
             loss = replace(
                 loss, has_other_node=has_other_node, has_tools=work.prompt.features.has_tools
@@ -190,13 +194,20 @@ class Blame:
         """Return whether the node's GPUs of `model` have worked since its first crash in `record`.
 
         A wait for an unusable node would then let a tenant crash that engine without limit.
+        A GPU that has completed nothing since gets a control request, for a later call to see.
         """
         attempts, node = record.abandoned_attempts, self._fleet.nodes.get(node_id)
         crashes = [c for c in attempts if c.cause in CRASH_CAUSES and (c.node_id or "") == node_id]
         gpus = [gpu for gpu in node.gpus if gpu.info.model == model] if node else []
-        if gpus and min(map(_get_completion_time, gpus)) + wall_offset_s > crashes[0].abandoned_at:
+        crashed_at = crashes[0].abandoned_at - wall_offset_s
+        # A router that has not seen the crashes must suspect each GPU.
+        gpus = [gpu for gpu in gpus if gpu.crashed_at > crashed_at - _SAME_CRASH_S] or gpus
+        unproven_gpus = [gpu for gpu in gpus if _get_completion_time(gpu) <= crashed_at]
+        if (gpus and not unproven_gpus) or (crashes[-1].token_count or 0) > CRASH_START_TOKENS:
             return True
-        return (crashes[-1].token_count or 0) > CRASH_START_TOKENS
+        for gpu in unproven_gpus:
+            self.start_control(gpu)
+        return False
 
     def _list_sole_faulty_node(self, demand: Demand, record: Record) -> tuple[str, ...]:
         """Keep the last attempt for another node, also for one that lacks power at present."""

@@ -34,8 +34,8 @@ from hearthline.router.rollouts import records
 from hearthline.router.rollouts.gate import Measurement
 from hearthline.router.rollouts.phases import Coordinator, HomeView
 from hearthline.router.rollouts.records import Counts, FleetState, Progress, Speed
-from hearthline.storage_errors import StorageError
 from hearthline.router.rpc.methods import Method, PeerUnavailableError
+from hearthline.storage_errors import DamagedDataError, StorageError
 
 _TICK_INTERVAL_S = 0.25
 _STATE_INTERVAL_S = 1.0
@@ -212,7 +212,7 @@ class RolloutDriver:
             self._release_leadership()
             return
         if not self._state.plan:  # Its default would resume a paused or stopped rollout.
-            raise ObjectStoreUnavailableError(
+            raise DamagedDataError(
                 f"{records.STATE_PATH} is damaged or missing; run `hearthline release renew`"
             )
         if not (coordinator := self._coordinator or await self._try_take_over(session_id)):

@@ -55,6 +55,7 @@ class Capacity:
         self.auditor = Auditor(
             runtime, fleet, membership, self.catalogue, examiner, quarantines, storage.peers
         )
+        self.blame.start_control = examiner.start_control
         self.blame.completion_observers.append(self.auditor.sample_completion)
         copier = PrefixCopier(metro, runtime, fleet, self.counters)
         self.blame.completion_observers.append(copier.handle_completion)

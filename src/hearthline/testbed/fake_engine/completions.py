@@ -10,7 +10,6 @@ import msgspec
 from hearthline.config import PositiveInt
 from hearthline.testbed.fake_engine.gpu import Run
 from hearthline.testbed.fake_engine.prefix_cache import Prompt, build_prompt
-from hearthline.testbed.fake_engine.structured_answers import build_example
 from hearthline.testbed.http_server import Connection
 
 FinishReason = Literal["stop", "length"]
@@ -81,6 +80,8 @@ class ChatRequest(msgspec.Struct):
             self.fake_output_tokens = int(metadata.fake_output_tokens or self.fake_output_tokens)
             self.user = metadata.user or self.user
         self.user = self.fake_label or self.user
+        if self.tools or self.response_format:
+            self.build_structured_message()  # A schema without an example is a bad request.
 
     def build_prompt(self) -> Prompt:
         content = "".join(message.get_text() for message in self.messages)
@@ -112,7 +113,10 @@ class ChatRequest(msgspec.Struct):
 
 
 def _encode_example(schema: object) -> str:
-    return msgspec.json.encode(build_example(schema)).decode()
+    # Imported here, so that most fake engines do not hold the validator in memory.
+    from hearthline.testbed.fake_engine.structured_answers import encode_example
+
+    return encode_example(schema)
 
 
 def format_tokens(tag: str, start: int, end: int) -> str:

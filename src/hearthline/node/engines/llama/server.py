@@ -26,8 +26,11 @@ from hearthline.node.engines.structured.adapter import (
     RawPrompt,
     RenderedPrompt,
     TemplateAdapter,
+    Tokens,
+    get_prefill,
     list_media_parts,
 )
+from hearthline.node.engines.structured.numbers import NumberPlaceholders, replace_numbers
 from hearthline.node.engines.structured.plan import AnswerPlan
 from hearthline.node.engines.structured.syntaxes import BARE_JSON, SILENT_MARKERS
 from hearthline.node.interfaces import JsonObject
@@ -79,7 +82,8 @@ class _Decoder(OpenAiStreamDecoder):
 class LlamaServerAdapter(TemplateAdapter):
     """Starts and recognizes `llama-server`, and translates requests and answers for it."""
 
-    default_capabilities = frozenset(Capability) - {Capability.MIN_TOKENS}
+    default_capabilities = frozenset(Capability) - {Capability.MIN_TOKENS, Capability.PENALTIES}
+    """Its penalties always count the prompt's tokens too."""
     default_metric = "llamacpp:requests_processing"
     step_metric = "llamacpp:n_decode_total"
     completion_path = "/completion"  # With a projector, `/v1/completions` takes no media.
@@ -121,8 +125,9 @@ class LlamaServerAdapter(TemplateAdapter):
 
     async def fetch_limits(self) -> EngineLimits:
         config, properties = self._config, await self._fetch_json("/props", _Properties)
+        models = await self._fetch_models()
         if config.kind:
-            names = [model.id for model in await self._fetch_models()]
+            names = [model.id for model in models]
             if config.model not in names:
                 raise ValueError(f"it serves {names}; start it with `--alias {config.model}`")
             if not properties.endpoint_metrics:
@@ -133,7 +138,8 @@ class LlamaServerAdapter(TemplateAdapter):
             from hearthline.node.engines.llama.reasoning_default import find_default_switches
 
             self._default_switches = await asyncio.to_thread(find_default_switches, template_text)
-        missing = await self._inspect_template(template_text)
+        vocabulary_size = max((model.meta.n_vocab for model in models if model.meta), default=0)
+        missing = await self._inspect_template(vocabulary_size, template_text)
         missing |= {
             _MODALITIES[name] for name in _MODALITIES if not properties.modalities.get(name)
         }
@@ -145,6 +151,20 @@ class LlamaServerAdapter(TemplateAdapter):
             min(slots, config.slots or slots),
             min(context_tokens, config.context_tokens or context_tokens),
         )
+
+    def _needs_own_parser(self, request: JsonObject) -> bool:
+        """The engine's parser takes the reasoning that continues a prefill for content."""
+        has_prefill = self._has_reasoning_in_text() and bool(get_prefill(request))
+        return has_prefill or super()._needs_own_parser(request)
+
+    def _needs_exact_prompt(self, request: JsonObject) -> bool:
+        messages, tools = request["messages"], request.get("tools")
+        printed = replace_numbers(request, lambda t: t if self._print_number(t) == t else "null")
+        has_changed_number = (printed["messages"], printed.get("tools")) != (messages, tools)
+        return has_changed_number or super()._needs_exact_prompt(request)
+
+    def _print_number(self, text: str) -> str:
+        return f"{float(text):g}"
 
     async def _render_probe(self, fields: JsonObject) -> str:
         body = self._build_template_body(fields)
@@ -171,9 +191,17 @@ class LlamaServerAdapter(TemplateAdapter):
             body["tool_choice"] = "none"
         return body
 
-    async def _fetch_prompt(self, request: JsonObject, *, has_grammar: bool) -> RawPrompt:
-        body = self._build_template_body(request)
+    async def _fetch_prompt(
+        self, request: JsonObject, *, has_grammar: bool, has_escapes: bool
+    ) -> RawPrompt:
+        numbers = NumberPlaceholders(request)
+        body = self._build_template_body(request | replace_numbers(request, numbers.add_number))
         text = (await self._query_engine("/apply-template", RenderedPrompt, body)).prompt
+        text = numbers.restore_numbers(text)
+        if has_escapes:
+            body = {"content": text, "add_special": True}
+            tokens = (await self._query_engine("/tokenize", Tokens, body)).tokens
+            return RawPrompt(self._remove_escapes(tokens), text)
         if media := list(map(_get_base64_data, list_media_parts(request))):
             return RawPrompt({"prompt_string": text, "multimodal_data": media}, text)
         return RawPrompt(text, text)
@@ -216,6 +244,8 @@ class LlamaServerAdapter(TemplateAdapter):
         body |= STREAM_FIELDS
         body.setdefault("samplers", _SAMPLERS)
         body.setdefault("repeat_penalty", body.pop("repetition_penalty", 1))
+        if body["repeat_penalty"] != 1:
+            body.setdefault("repeat_last_n", -1)  # The whole text, as on vLLM. Its default is 64.
         normalize_seed(body)
         decoder: StreamDecoder = _Decoder(slot)
         top_count = body.pop("top_logprobs", 0)

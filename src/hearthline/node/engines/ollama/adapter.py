@@ -15,6 +15,7 @@ import msgspec
 import psutil
 
 from hearthline.node.config import EngineConfig
+from hearthline.node.engines.control_tokens import ControlTokens
 from hearthline.node.engines.generic import (
     DEFAULT_CACHE,
     CacheSettings,
@@ -35,6 +36,9 @@ UNLOADED_MODEL_ERROR = "is not loaded"
 _MIN_VERSION = (0, 13)
 """Much older releases ignore `truncate` and `shift`."""
 _LOAD_TIMEOUT_S = 300.0
+_VOCABULARY_TIMEOUT_S = 30.0
+_MAX_VOCABULARY_BYTES = 64 << 20
+_CONTROL_TOKEN_TYPE = 3
 _SERVE_SCRIPT = r"""
 program=$1 model=$2 model_path=$3
 shift 3
@@ -66,6 +70,7 @@ class _Description(msgspec.Struct):
     model_info: dict[str, Any]
     template: str | None = None
     modelfile: str = ""
+    modified_at: str = ""
 
     def has_parser(self) -> bool:
         """Return whether code in Ollama, instead of the template, finds the model's reasoning."""
@@ -80,6 +85,15 @@ class _Description(msgspec.Struct):
         if self.template is None or "\nRENDERER " in self.modelfile:
             return False
         return ".Messages" not in self.template and ".System" not in self.template
+
+
+class _Vocabulary(msgspec.Struct):
+    tokens: list[str] | None = msgspec.field(name="tokenizer.ggml.tokens", default=None)
+    token_types: list[int] | None = msgspec.field(name="tokenizer.ggml.token_type", default=None)
+
+
+class _VerboseDescription(msgspec.Struct):
+    model_info: _Vocabulary
 
 
 class _LoadedModel(msgspec.Struct):
@@ -102,6 +116,9 @@ class OllamaAdapter(EngineAdapter):
         super().__init__(config)
         self.health_url = f"{self._root_url}/api/ps"
         self._has_parser = False
+        self._control_tokens = ControlTokens()
+        self._model_modified_at = ""
+        """The version of the model that `_control_tokens` belong to."""
         self._generate_endpoint = parse_endpoint(f"{self._root_url}/api/generate")
         self._context_tokens = self.configured_limits.context_tokens
         self.configured_limits = EngineLimits(1, self._context_tokens)
@@ -156,6 +173,9 @@ class OllamaAdapter(EngineAdapter):
                 f"{MISSING_TEMPLATE_ERROR} for {config.model!r}; use llama-server, "
                 "or your own Ollama with a model that has a TEMPLATE"
             )
+        if model.modified_at != self._model_modified_at:
+            self._control_tokens = await self._fetch_control_tokens()
+            self._model_modified_at = model.modified_at
         slots, context_tokens = self.configured_limits
         architecture = model.model_info.get("general.architecture")
         if isinstance(length := model.model_info.get(f"{architecture}.context_length"), int):
@@ -167,6 +187,7 @@ class OllamaAdapter(EngineAdapter):
         return EngineLimits(slots, context_tokens)
 
     def adapt_request(self, request: JsonObject) -> tuple[JsonObject, StreamDecoder]:
+        self._control_tokens.refuse_tokens(request, "to Ollama")
         body = self._add_settings(translate_request(request))
         # Some parsers' models have no switch.
         if body.get("think") is False and self._has_parser:
@@ -182,6 +203,13 @@ class OllamaAdapter(EngineAdapter):
         body = self._add_settings({"prompt": "0", "raw": True, "options": {}})
         body["options"]["num_predict"] = 1
         return body, OllamaStreamDecoder()
+
+    async def _fetch_control_tokens(self) -> ControlTokens:
+        url, body = f"{self._root_url}/api/show", {"model": self._config.model, "verbose": True}
+        content = await fetch_body(url, _VOCABULARY_TIMEOUT_S, body, _MAX_VOCABULARY_BYTES)
+        vocabulary = msgspec.json.decode(content, type=_VerboseDescription).model_info
+        pairs = zip(vocabulary.tokens or (), vocabulary.token_types or (), strict=False)
+        return ControlTokens(text for text, kind in pairs if kind == _CONTROL_TOKEN_TYPE and text)
 
     def _add_settings(self, body: JsonObject) -> JsonObject:
         """Add the node's fixed options to `body`.

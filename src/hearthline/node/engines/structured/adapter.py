@@ -9,6 +9,13 @@ from msgspec.structs import replace
 
 from hearthline.node.config import EngineConfig
 from hearthline.node.engines.chunks import EngineError, classify_error
+from hearthline.node.engines.control_tokens import (
+    ESCAPE,
+    ControlTokens,
+    list_control_tokens,
+    remove_escapes,
+    replace_texts,
+)
 from hearthline.node.engines.generic import (
     EngineAdapter,
     PreparedCall,
@@ -19,7 +26,9 @@ from hearthline.node.engines.generic import (
 from hearthline.node.engines.reasoning_check import ReasoningCheck
 from hearthline.node.engines.stop_sequences import StopFilter
 from hearthline.node.engines.structured.filters import AnswerRecorder, ParsingFilter
+from hearthline.node.engines.structured.history import rewrite_history
 from hearthline.node.engines.structured.jobs import run_job
+from hearthline.node.engines.structured.numbers import quote_changed_number, replace_numbers
 from hearthline.node.engines.structured.plan import (
     AnswerPlan,
     CompiledPlan,
@@ -29,7 +38,6 @@ from hearthline.node.engines.structured.plan import (
 )
 from hearthline.node.engines.structured.syntaxes import (
     BARE_JSON,
-    HERMES,
     PROMPTED_SYNTAXES,
     REASONING_TAGS,
     SILENT_MARKERS,
@@ -50,6 +58,7 @@ PROMPT_FIELDS = (
 
 _RENDER_TIMEOUT_S = 10.0
 _MAX_PROMPT_BYTES = 16 << 20
+_VOCABULARY_BATCH_SIZE = 16_384
 _OPENING_FENCE = re.compile(r"\A\s*(```(json)?\s*)?")
 _HINTING_MARKERS = list_markers((REASONING_TAGS, PROMPTED_SYNTAXES, SILENT_MARKERS))
 _T = TypeVar("_T")
@@ -84,10 +93,14 @@ class TemplateAdapter(EngineAdapter):
     def __init__(self, config: EngineConfig) -> None:
         super().__init__(config)
         self._profile = TemplateProfile()
+        self._control_tokens = ControlTokens()
+        self._escape_tokens: tuple[int, ...] = ()
+        """The token IDs of `ESCAPE`."""
         self._completion_endpoint = parse_endpoint(self._root_url + self.completion_path)
 
     def adapt_request(self, request: JsonObject) -> tuple[JsonObject, StreamDecoder]:
         self._adapt_messages(request)
+        self._quote_changed_numbers(request)
         stop_sequences = self._take_stop_sequences(request)
         body, decoder = self._build_chat_call(request, bool(stop_sequences))
         decoder = self._add_reasoning_check(decoder, request)
@@ -96,14 +109,19 @@ class TemplateAdapter(EngineAdapter):
         return body, decoder
 
     def needs_preparation(self, request: JsonObject) -> bool:
-        return "response_format" in request or request.get("tool_choice", "none") != "none"
+        return self._needs_own_parser(request) or self._needs_exact_prompt(request)
 
     async def prepare_call(self, request: JsonObject) -> PreparedCall:
-        self._adapt_messages(request)
         plan, prefill = create_plan(request), get_prefill(request)
-        stop_sequences = request.pop("stop", [])
+        if not self._needs_own_parser(request) and self._has_unknown_reasoning(plan, request):
+            self._profile.turn_tokens.refuse_tokens(request, "while this model reasons")
+            return PreparedCall(*self.adapt_request(request))
         self._check_plan(plan, request)
-        prompt = await self._fetch_prompt(request, has_grammar=bool(plan.tools or plan.format))
+        has_escapes = self._escape_control_tokens(request)
+        self._adapt_messages(request)
+        stop_sequences = request.pop("stop", [])
+        has_grammar = bool(plan.tools or plan.format)
+        prompt = await self._fetch_prompt(request, has_grammar=has_grammar, has_escapes=has_escapes)
         prefill = self._complete_plan(plan, prompt, prefill)
         grammar_plan = self._adapt_plan(plan, prompt)
         compiled = await self._compile_plan(grammar_plan)
@@ -122,7 +140,7 @@ class TemplateAdapter(EngineAdapter):
             return call._replace(decoder=decoder)
         validated_plan = replace(
             plan,
-            tools={name: schema for name, schema in plan.tools.items() if schema.is_strict},
+            tools={name: one for name, one in plan.tools.items() if one.is_strict is not False},
             format=plan.format if compiled.is_format_validated else None,
         )
         recorder = AnswerRecorder(decoder, validated_plan, prefill, compiled.is_exact)
@@ -142,13 +160,69 @@ class TemplateAdapter(EngineAdapter):
         endpoint = self.chat_endpoint if "messages" in body else self._completion_endpoint
         return endpoint.encode_post(body)
 
-    async def _inspect_template(self, template_text: str = "") -> frozenset[Capability]:
-        """Return the capabilities that the template lacks."""
+    def _needs_own_parser(self, request: JsonObject) -> bool:
+        return "response_format" in request or request.get("tool_choice", "none") != "none"
+
+    def _needs_exact_prompt(self, request: JsonObject) -> bool:
+        """Return whether the engine's chat endpoint would change the prompt."""
+        return bool(self._build_escaped_fields(request))
+
+    def _build_escaped_fields(self, request: JsonObject) -> JsonObject:
+        """Return `messages` and `tools` with their control tokens escaped, or {} without any."""
+        has_escapes = False
+
+        def escape_text(text: str, field: str, is_answer: bool) -> str:
+            nonlocal has_escapes
+            kept_tokens = self._list_answer_tokens(text) if is_answer else ()
+            escaped_text = self._control_tokens.escape_text(text, kept_tokens)
+            has_escapes |= escaped_text is not text
+            return escaped_text
+
+        fields = replace_texts(request, escape_text) if self._control_tokens.texts else {}
+        return fields if has_escapes else {}
+
+    def _list_answer_tokens(self, text: str) -> set[str]:
+        """Return the tokens that keep their meaning in an answer, where they create no turn."""
+        profile, tags = self._profile, self._profile.reasoning_tags
+        separator = profile.framing.separator if profile.framing else ""
+        if profile.turn_tokens.find_tokens(separator):
+            return set()  # Its messages are turns.
+        tokens = profile.marker_ids.keys() - profile.turn_tokens.texts - {*SILENT_MARKERS}
+        if tags and not (separator or text.lstrip().startswith(tags.start)):
+            tokens -= {tags.start, tags.end}  # A template would drop the text before them.
+        return tokens
+
+    def _escape_control_tokens(self, request: JsonObject) -> bool:
+        """Return whether `request` now has escapes, which its prompt's tokens must lose."""
+        if list_media_parts(request):  # Engines take such a prompt only as text.
+            self._profile.turn_tokens.refuse_tokens(request, "beside images, audio or video")
+        elif fields := self._build_escaped_fields(request):
+            ControlTokens([ESCAPE]).refuse_tokens(request, "beside other control tokens")
+            request |= fields
+            return True
+        return False
+
+    def _remove_escapes(self, tokens: list[int]) -> list[int]:
+        return remove_escapes(tokens, self._escape_tokens)
+
+    def _quote_changed_numbers(self, request: JsonObject) -> None:
+        request |= replace_numbers(
+            request, lambda t: quote_changed_number(t, self._print_number(t))
+        )
+
+    async def _inspect_template(
+        self, vocabulary_size: int, template_text: str = ""
+    ) -> frozenset[Capability]:
+        """Return the capabilities that the template lacks. `vocabulary_size` is an upper bound."""
+        control_tokens = await self._fetch_control_tokens(vocabulary_size)
         marker_ids = await self._fetch_marker_ids(_HINTING_MARKERS)
-        profile = await inspect_template(self._render_probe, marker_ids, template_text)
+        profile = await inspect_template(
+            self._render_probe, marker_ids, template_text, control_tokens
+        )
         tables = (profile.call_syntax, profile.framing, profile.reasoning_tags)
         marker_ids = await self._fetch_marker_ids(list_markers((*tables, SILENT_MARKERS)))
         self._profile = profile = replace(profile, marker_ids=marker_ids)
+        self._control_tokens = control_tokens
         support = {
             Capability.TOOLS: profile.renders_tools,
             Capability.TOOL_HISTORY: profile.renders_results,
@@ -161,18 +235,47 @@ class TemplateAdapter(EngineAdapter):
         """Return the token ID of each of `markers` that is a single token."""
         marker_ids = {}
         for marker in markers:
-            body = {self.text_field: marker, "add_special_tokens": False}
             with contextlib.suppress(ValueError):
-                (marker_ids[marker],) = (await self._fetch_json("/tokenize", Tokens, body)).tokens
+                (marker_ids[marker],) = await self._fetch_tokens(marker)
         return marker_ids
+
+    async def _fetch_tokens(self, text: str) -> list[int]:
+        body = {self.text_field: text, "add_special_tokens": False}
+        return (await self._fetch_json("/tokenize", Tokens, body)).tokens
+
+    async def _fetch_control_tokens(self, vocabulary_size: int) -> ControlTokens:
+        """Decode the whole vocabulary, because no engine lists its control tokens."""
+        texts: list[str] = []
+        with contextlib.suppress(ValueError):
+            _, *escape_tokens, _ = await self._fetch_tokens(f"<{ESCAPE}|")
+            *_, line_break, _ = await self._fetch_tokens("0\n0")
+            self._escape_tokens = tuple(escape_tokens)
+            for start in range(0, vocabulary_size if escape_tokens else 0, _VOCABULARY_BATCH_SIZE):
+                token_ids = range(start, min(start + _VOCABULARY_BATCH_SIZE, vocabulary_size))
+                body = {"tokens": [one for token_id in token_ids for one in (token_id, line_break)]}
+                text = (await self._fetch_json("/detokenize", dict[str, str], body))[
+                    self.text_field
+                ]
+                if not text.strip():
+                    break
+                texts += list_control_tokens(text)
+        return ControlTokens(texts)
 
     def _adapt_messages(self, request: JsonObject) -> None:
         if not self._profile.renders_names:
             move_names_to_content(request)
-        if self._profile.renders_results and not self._profile.renders_calls:
-            _move_calls_to_content(request)
+        request["messages"] = rewrite_history(request["messages"], self._profile.missing_shapes)
         if self._profile.always_reasons and _get_reasoning_switch(request) is False:
             raise create_refusal("the model reasons regardless of `reasoning_effort`")
+        tags, prefill = self._profile.reasoning_tags, get_prefill(request).lstrip()
+        if (
+            prefill
+            and _get_reasoning_switch(request)
+            and not (tags and prefill.startswith(tags.start))
+        ):
+            raise create_refusal(
+                "the model cannot reason before a prefill; leave out `reasoning_effort`"
+            )
         if "reasoning_effort" in request:  # Only the chat template applies it.
             request["chat_template_kwargs"]["reasoning_effort"] = request["reasoning_effort"]
 
@@ -197,13 +300,21 @@ class TemplateAdapter(EngineAdapter):
                 "the model's chat template shows no syntax of calls that can be read exactly; "
                 "force a call with `tool_choice`"
             )
-        if (is_reasoning := _get_reasoning_switch(request)) is None:
-            is_reasoning = profile.reasons_by_default and plan.allows_text()
-        if is_reasoning and not profile.reasoning_tags:
+        if self._has_unknown_reasoning(plan, request):
             raise create_refusal(
                 "the model's chat template shows no syntax of reasoning; "
                 "turn reasoning off for `tools` or a `response_format`"
             )
+
+    def _has_unknown_reasoning(self, plan: AnswerPlan, request: JsonObject) -> bool:
+        if (is_reasoning := _get_reasoning_switch(request)) is None:
+            is_reasoning = self._profile.reasons_by_default and plan.allows_text()
+        return is_reasoning and not self._profile.reasoning_tags
+
+    def _has_reasoning_in_text(self) -> bool:
+        """Return whether the model writes its reasoning between tags, before its text."""
+        framing = self._profile.framing
+        return bool(self._profile.reasoning_tags and framing and not framing.text_headers)
 
     def _complete_plan(self, plan: AnswerPlan, prompt: RawPrompt, prefill: str) -> str:
         """Add the model's syntax to `plan`. Return the part of `prefill` that starts its JSON."""
@@ -259,7 +370,13 @@ class TemplateAdapter(EngineAdapter):
     async def _render_probe(self, fields: JsonObject) -> str:
         raise NotImplementedError
 
-    async def _fetch_prompt(self, request: JsonObject, *, has_grammar: bool) -> RawPrompt:
+    async def _fetch_prompt(
+        self, request: JsonObject, *, has_grammar: bool, has_escapes: bool
+    ) -> RawPrompt:
+        raise NotImplementedError
+
+    def _print_number(self, text: str) -> str:
+        """Return how the engine's template prints the JSON number `text`."""
         raise NotImplementedError
 
     def _build_chat_call(
@@ -289,20 +406,6 @@ def list_media_parts(request: JsonObject) -> list[JsonObject]:
     contents = (message.get("content") for message in request["messages"])
     parts = (part for content in contents if isinstance(content, list) for part in content)
     return [part for part in parts if part["type"] != "text"]
-
-
-def _move_calls_to_content(request: JsonObject) -> None:
-    """Write each message's tool calls into its content.
-
-    A template that ignores `tool_calls`, such as SmolLM3's, expects the model's own text.
-    """
-    for message in request["messages"]:
-        if "tool_calls" in message and not isinstance(message["content"], list):
-            texts = [message["content"]] if message["content"] else []
-            for function in (call["function"] for call in message.pop("tool_calls")):
-                head = HERMES.openers[0] + HERMES.format_name(function["name"])
-                texts.append(f"{head} {function['arguments']}{HERMES.closers[0]}")
-            message["content"] = "\n".join(texts)
 
 
 def _get_reasoning_switch(request: JsonObject) -> bool | None:

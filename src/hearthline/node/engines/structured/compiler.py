@@ -1,6 +1,7 @@
 """The one grammar of an answer: its reasoning, and then its calls, its text or its JSON."""
 
 import contextlib
+import functools
 import json
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
@@ -13,6 +14,7 @@ from hearthline.node.engines.structured.notation import (
     join_alternatives,
     quote_text,
 )
+from hearthline.node.engines.structured.patterns import merge_ranges
 from hearthline.node.engines.structured.plan import (
     ArgumentTypes,
     CompiledPlan,
@@ -28,10 +30,12 @@ from hearthline.node.engines.structured.schemas import (
     list_constants,
     list_types,
     normalize_schema,
+    remove_invalid_keywords,
 )
 from hearthline.node.engines.structured.syntaxes import (
     ARGUMENTS_FIRST,
     BARE_JSON,
+    NAME_CHARACTERS,
     SILENT_MARKERS,
     ArgumentTags,
     CallSyntax,
@@ -56,6 +60,10 @@ class AnswerCompiler:
         self._plan, self._marker_ids = job.plan, job.marker_ids
         self._grammar = LarkGrammar(job.marker_ids) if job.notation == "lark" else GbnfGrammar()
         self._values = ValueCompiler(self._grammar)
+        self._messages = self._grammar.reserve_rule()
+        """The rule for the rest of an answer that is a series of messages."""
+        self._raw_strings: dict[str, str] = {}
+        """The rule for a raw string and its end, by the tag that follows."""
         self._is_exact = True
         self._is_format_validated = False
         self._argument_types: ArgumentTypes = {}
@@ -73,7 +81,7 @@ class AnswerCompiler:
         if plan.tools and plan.call_syntax:
             answers.append(self._compile_calls(plan.call_syntax))
         start = join_alternatives(answers)
-        if plan.framing.text_headers and plan.allows_text():
+        if plan.framing.text_headers:
             start = self._compile_messages(start)
         if self._marker_ids.keys() >= set(SILENT_MARKERS) and not plan.allows_text():
             before, after = map(grammar.format_markup, SILENT_MARKERS)
@@ -90,7 +98,7 @@ class AnswerCompiler:
             reasoning = grammar.add_free_text({tags.end: start}, may_end=False)
             if plan.starts_in_reasoning:
                 start = reasoning
-            else:
+            elif not plan.framing.separator:
                 opener = grammar.format_markup(tags.start)
                 if plan.call_syntax and (prefix := plan.call_syntax.reasoning_prefix):
                     opener = f"{quote_text(prefix)}? {opener}"
@@ -105,12 +113,20 @@ class AnswerCompiler:
     def _format_choice(self, texts: Iterable[str]) -> str:
         return join_alternatives([*map(self._grammar.format_markup, texts)] or ['""'])
 
-    def _compile_messages(self, calls: str) -> str:
-        framing, grammar = self._plan.framing, self._grammar
-        messages = grammar.reserve_rule()
-        text = grammar.add_free_text({framing.separator or "\0": messages}, may_end=True)
-        header = self._format_choice(framing.text_headers)
-        return grammar.define_rule(messages, f"{calls} | {header} {text}")
+    def _compile_messages(self, last_message: str) -> str:
+        plan, grammar, choices = self._plan, self._grammar, [last_message]
+        if plan.allows_text():
+            choices.append(
+                f"{self._format_choice(plan.framing.text_headers)} {self._add_message_text()}"
+            )
+        if (tags := plan.reasoning_tags) and plan.framing.separator:
+            reasoning = grammar.add_free_text({tags.end: self._messages}, may_end=False)
+            choices.append(f"{grammar.format_markup(tags.start)} {reasoning}")
+        return grammar.define_rule(self._messages, " | ".join(choices))
+
+    def _add_message_text(self) -> str:
+        continuations = {self._plan.framing.separator or "\0": self._messages}
+        return self._grammar.add_free_text(continuations, may_end=True)
 
     def _accept_rule(self, rule: str | None, is_validated: bool) -> str:
         if rule is None:
@@ -144,9 +160,26 @@ class AnswerCompiler:
         if syntax.allows_name_last and len(names) <= _MAX_PARALLEL_SCHEMA_COUNT:
             bodies = (f"{rule} {join_alternatives(names[rule])}" for rule in names)
             choices.append(f"{quote_text(ARGUMENTS_FIRST)} {join_alternatives(bodies)} {ending}")
+        if plan.allows_text() and not syntax.is_opener_text:
+            # A call of an unknown function is text. Otherwise it would get a known one's name.
+            prefix, suffix, *_ = syntax.format_name("\0").replace("\\u0000", "\0").split("\0")
+            other_head = grammar.add_lexeme(
+                f"{quote_text(prefix)} {self._compile_other_name(list(plan.tools))}"
+            )
+            rest = text if has_text else self._add_message_text()
+            choices.append(f"{other_head} {grammar.format_markup(suffix)} {name_end} {rest}")
         grammar.define_rule(call, " | ".join(choices))
         if syntax.is_opener_text:
             stems = self._merge_prefixed_heads(heads)
+            if has_text and syntax.name_template == "NAME" and (tags := syntax.argument_tags):
+                # No delimiter ends a name, so an unknown one may extend a tool's.
+                next_tags = (s + t for s in tags.separators for t in (tags.name_start, tags.end))
+                rest = grammar.add_rule(f"{self._format_choice(next_tags)} {text}")
+                for stem, rule in stems.items():
+                    endings = [one.removeprefix(stem) for one in heads if one.startswith(stem)]
+                    stems[stem] = grammar.add_rule(
+                        f"{rule} | {self._compile_other_name(endings)} {rest}"
+                    )
             triggers = {one + stem: rest for one in syntax.openers for stem, rest in stems.items()}
             # llguidance's lexer does not backtrack from a longer opener into the head.
             starts = [f"{grammar.format_markup(key)} {rest}" for key, rest in triggers.items()]
@@ -160,6 +193,36 @@ class AnswerCompiler:
         if not has_text:
             return grammar.define_rule(calls, " | ".join(starts))
         return grammar.define_rule(text, grammar.add_free_text(triggers, may_end=True))
+
+    def _compile_other_name(self, names: list[str]) -> str:
+        """Return the lexeme for a function's name that is none of `names`."""
+        grammar = self._grammar
+
+        def add_class(characters: Iterable[str]) -> str:
+            return grammar.add_lexeme(
+                grammar.format_class(merge_ranges((ord(c), ord(c)) for c in characters))
+            )
+
+        @functools.cache
+        def compile_deviation(excluded: frozenset[str]) -> str:
+            characters = NAME_CHARACTERS - excluded
+            return (
+                grammar.add_lexeme(f"{add_class(characters)} {any_character}*")
+                if characters
+                else ""
+            )
+
+        def compile_rest(endings: list[str], *, may_end: bool) -> str:
+            groups: defaultdict[str, list[str]] = defaultdict(list)
+            for ending in endings:
+                if ending[:1] in NAME_CHARACTERS:
+                    groups[ending[0]].append(ending[1:])
+            choices = [f'"{key}" {compile_rest(groups[key], may_end=True)}' for key in groups]
+            choices.append(compile_deviation(frozenset(groups)))
+            return join_alternatives(filter(None, choices)) + "?" * (may_end and "" not in endings)
+
+        any_character = add_class(NAME_CHARACTERS)
+        return grammar.add_lexeme(compile_rest(names, may_end=False))
 
     def _merge_prefixed_heads(self, heads: dict[str, str]) -> dict[str, str]:
         """Return the same language without a key that extends another, for `add_free_text`."""
@@ -178,8 +241,6 @@ class AnswerCompiler:
         A call that is neither strict nor forced may have any arguments, in any order.
         """
         root, is_validated = _check_schema(schema)
-        if root.keys() <= {"type", "properties"} and not root.get("properties"):
-            root["additionalProperties"] = False
         self._values.set_root(root)
         is_enforced = is_validated or self._plan.is_call_required
         schemas = [ANY_OBJECT, root] if is_enforced else [ANY_OBJECT]
@@ -193,15 +254,24 @@ class AnswerCompiler:
         return f"{self._values.space} {value}"
 
     def _compile_tagged_object(self, schemas: list[Any], tags: ArgumentTags) -> str | None:
+        """Return the expression of the arguments. Each member includes the tag that follows it."""
         grammar, values = self._grammar, self._values
         separator = grammar.add_rule(" | ".join(map(quote_text, tags.separators)))
         name_start, end = map(grammar.format_markup, (tags.name_start, tags.end))
         name_end = grammar.add_rule(" | ".join(map(grammar.format_markup, tags.name_ends)))
-        any_value = grammar.add_free_text({tags.value_end: '""'}, may_end=False)
+        last_members: dict[str, str] = {}
 
         def compile_member(key: str, value_schemas: list[Any]) -> str | None:
-            value = self._compile_raw_value(value_schemas, tags, any_value)
-            return value and grammar.add_rule(f"{name_start} {key} {name_end} {value} {separator}")
+            if (expressions := self._list_raw_values(value_schemas)) == []:
+                return None
+            member, last_member = (
+                grammar.add_rule(
+                    f"{key} {name_end} {self._compile_raw_value(expressions, tags, tag)}"
+                )
+                for tag in (tags.name_start, tags.end)
+            )
+            last_members[member] = last_member
+            return member
 
         delimiter = ord(tags.name_ends[0][0])
         name_character = grammar.format_class([(32, delimiter - 1), (delimiter + 1, 0xD7FF)])
@@ -215,18 +285,32 @@ class AnswerCompiler:
             }
             other = compile_member(any_name, other_schemas)
             values.is_exact &= not other and len(alternatives) == 1 and not list_constants(parts)
-            if (content := values.join_members(members, required, other, "")) is not None:
-                objects.append(f"{separator} {content} {end}")
+            content = values.join_members(members, required, other, "", last_members)
+            if content:
+                objects.append(f"{separator} {name_start} {content.removesuffix('?')}")
+            if content is not None and not required:
+                objects.append(f"{separator} {end}")
         return join_alternatives(objects) if objects else None
 
     def _compile_raw_value(
-        self, schemas: list[Any], tags: ArgumentTags, any_value: str
-    ) -> str | None:
-        """Return the expression of an argument that stands between tags.
+        self, expressions: list[str] | None, tags: ArgumentTags, tag: str
+    ) -> str:
+        """Return the expression of a result of `_list_raw_values`, including the next `tag`."""
+        if expressions is not None:
+            ending = self._format_choice(tags.padding + end for end in tags.list_value_ends(tag))
+            return f"{join_alternatives(expressions)} {self._grammar.add_rule(ending)}"
+        if tag not in self._raw_strings:
+            ends = (*tags.list_value_ends(tags.name_start), *tags.list_value_ends(tags.end))
+            continuations = {end: '""' if end.endswith(tag) else None for end in ends}
+            self._raw_strings[tag] = self._grammar.add_free_text(continuations, may_end=False)
+        return self._raw_strings[tag]
+
+    def _list_raw_values(self, schemas: list[Any]) -> list[str] | None:
+        """Return the expressions of an argument that stands between tags, or None for any text.
 
         No pattern applies to a raw string, because it could match the tag that ends it.
         """
-        values, expressions, types = self._values, list[str](), set()
+        values, expressions, types, is_any_text = self._values, list[str](), set(), False
         for parts in values.list_alternatives(schemas):
             constants = list_constants(parts)
             if constants is not None:
@@ -238,24 +322,20 @@ class AnswerCompiler:
                 types.add(name)
                 if name == "string":
                     values.is_exact &= not any(part.keys() & TYPE_KEYWORDS[name] for part in parts)
-                    expressions.append(any_value)
+                    is_any_text = True
                 elif expression := values.compile_type(name, parts):
                     expressions += [expression, *map(quote_text, PYTHON_CONSTANTS.get(name, ()))]
         values.is_exact &= "string" not in types or types <= {"string", "null"}
-        if any_value in expressions:
-            return any_value
-        end = self._grammar.format_markup(tags.padding + tags.value_end)
-        return f"{join_alternatives(expressions)} {end}" if expressions else None
+        return None if is_any_text else expressions
 
 
 def _check_schema(schema: Schema) -> tuple[JsonSchema, bool]:
     """Return the normalized schema, and whether answers are validated against it."""
     root = normalize_schema(schema.value)
-    if schema.is_strict is not False:
-        with contextlib.suppress(*(() if schema.is_strict else (SchemaError,))):
-            create_validator(root)
-            return root, True
-    return root, False
+    if schema.is_strict:
+        create_validator(root)
+        return root, True
+    return remove_invalid_keywords(root), schema.is_strict is None
 
 
 @contextlib.contextmanager

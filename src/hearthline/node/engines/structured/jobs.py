@@ -2,6 +2,7 @@
 
 import asyncio
 import multiprocessing
+import signal
 import subprocess
 import sys
 import threading
@@ -62,7 +63,8 @@ class _Worker(threading.local):
             self._connection.send_bytes(msgspec.json.encode(job))
             return self._connection.recv_bytes()
         except (EOFError, OSError) as error:
-            self._process.wait()
+            if self._process.wait() in (-signal.SIGKILL, -signal.SIGTERM):  # No limit sends these.
+                raise EngineError("the schema worker was killed") from error
             raise JobLimitError from error
 
 

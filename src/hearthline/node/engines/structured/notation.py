@@ -77,10 +77,11 @@ class Grammar:
         """Return the expression for a `text` that may have special tokens."""
         return quote_text(text)
 
-    def add_free_text(self, continuations: Mapping[str, str], *, may_end: bool) -> str:
+    def add_free_text(self, continuations: Mapping[str, str | None], *, may_end: bool) -> str:
         """Return a rule for any text up to its first key of `continuations`, and then that value.
 
-        With `may_end`, the rule also matches any text that has no key.
+        With `may_end`, the rule also matches any text that has no key. A key whose value is None
+        cannot occur.
         """
         raise NotImplementedError
 
@@ -99,7 +100,7 @@ class GbnfGrammar(Grammar):
     def format_class(self, ranges: Ranges) -> str:
         return "[" + "".join(f"\\U{low:08x}-\\U{high:08x}" for low, high in ranges) + "]"
 
-    def add_free_text(self, continuations: Mapping[str, str], *, may_end: bool) -> str:
+    def add_free_text(self, continuations: Mapping[str, str | None], *, may_end: bool) -> str:
         """Add the rules for any text up to a key of `continuations`.
 
         Each rule is a state of an Aho-Corasick automaton: the longest prefix of a key so far.
@@ -119,7 +120,8 @@ class GbnfGrammar(Grammar):
             alternatives = [f"[^{excluded}] {names['']}"]
             for character, target in targets.items():
                 following = continuations[target] if target in continuations else names[target]
-                alternatives.append(f"{quote_text(character)} {following}")
+                if following is not None:
+                    alternatives.append(f"{quote_text(character)} {following}")
             # An optional group would add a rule.
             self.define_rule(name, " | ".join(alternatives + ['""'] * may_end))
         return names[""]
@@ -145,30 +147,33 @@ class LarkGrammar(Grammar):
         parts = filter(None, self._marker_pattern.split(text))
         return " ".join(self._tokens.get(part) or quote_text(part) for part in parts) or '""'
 
-    def add_free_text(self, continuations: Mapping[str, str], *, may_end: bool) -> str:
+    def add_free_text(self, continuations: Mapping[str, str | None], *, may_end: bool) -> str:
         """Add the rules for any text up to a key of `continuations`.
 
         The keys share their first special token, or else a prefix. That is their stem.
         """
         text, keys = self._any_text, list(continuations)
-        marker = next(filter(None, map(self._marker_pattern.search, keys)), [""])[0]
+        markers = self._marker_pattern.findall(keys[0])[:1]
+        marker = next((one for one in markers if all(one in key for key in keys)), "")
         stem = marker or os.path.commonprefix(keys)  # noqa: RUF071
         rests = {key.partition(stem)[2]: following for key, following in continuations.items()}
-        tokens = [token for name, token in self._tokens.items() if name != marker]
+        # With the tokens of the rests, a text could pass a key unnoticed.
+        key_markers = {marker, *self._marker_pattern.findall(" ".join(rests))}
+        tokens = [token for name, token in self._tokens.items() if name not in key_markers]
 
         def build_lead(before: str) -> str:
             """Return the expression for the text `before`, up to the first stem."""
             spelled = self.add_rule(f"({text} {quote_text(stem)}) & {before}", "lazy")
             return f"({spelled} | {before} {self._tokens[marker]})" if marker else spelled
 
-        # A stem is part of the text unless the rest of a key follows it, or needs a token.
+        # A stem is part of the text unless the rest of a key follows it.
         texts, start = [text], build_lead(text)
-        if "" not in rests and not any(map(self._marker_pattern.search, rests)):
+        if "" not in rests:
             rest = join_alternatives(map(quote_text, rests))
             other_text = self.add_lexeme(f"{text} & ~({rest} {text})")
             start = self.add_rule(f"{start} {build_lead(other_text)}*")
             texts.append(f"{start} {other_text}")
-        choices = (f"{self.format_markup(rest)} {after}" for rest, after in rests.items())
+        choices = (f"{self.format_markup(rest)} {after}" for rest, after in rests.items() if after)
         endings = [f"{start} {join_alternatives(choices)}", *texts * may_end]
         loop = f"({join_alternatives(texts)} {join_alternatives(tokens)})* " if tokens else ""
         return self.add_rule(loop + join_alternatives(endings))

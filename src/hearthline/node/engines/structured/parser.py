@@ -17,10 +17,12 @@ import msgspec
 from hearthline.node.engines.structured.plan import AnswerPlan, ArgumentTypes, Schema
 from hearthline.node.engines.structured.syntaxes import (
     ARGUMENTS_FIRST,
+    NAME_CHARACTERS,
     PYTHON_LITERALS,
     ArgumentTags,
     CallSyntax,
     Literals,
+    ReasoningTags,
     format_last_name,
 )
 from hearthline.node.interfaces import JsonObject
@@ -28,6 +30,7 @@ from hearthline.node.interfaces import JsonObject
 _MAX_HELD_SPACE_LENGTH = 128
 _CALL_ID_LENGTH = 9
 """Mistral's templates refuse any ID but one of 9 letters and digits."""
+_MESSAGE_SEPARATOR = "\n\n"
 _SPACE = " \t\r\n"
 _JSON_DELIMITER = re.compile(r'[][{}"\\]')
 _PYTHON_CONSTANTS = {"True": "true", "False": "false", "None": "null"}
@@ -71,6 +74,8 @@ class AnswerParser:
         self._text, self._offset, self._has_ended = "", 0, False
         self._held_space = ""
         self._delta: JsonObject = {}
+        self._filled_keys: set[str] = set()
+        """The keys of the deltas so far."""
         self._plain_reader: tuple[frozenset[str], Callable[[str], None]] | None = None
         """The characters that a waiting `_read_until` must see, and the handler of its text."""
         self._first_calls: dict[str, str | None] = {}
@@ -110,12 +115,13 @@ class AnswerParser:
                 elif plan.allows_text():
                     self._held_space = space
             if is_reasoning:
-                self.is_complete = False
-                ends = _Texts([tags.end, f"\n{tags.end}"])
-                if not (yield from self._read_until(ends, self._add_reasoning)):
+                yield from self._read_reasoning(tags)
+                if not self.is_complete:
                     return
-                self.is_complete = True
-                yield from self._read_space()
+                # The indentation of the first line belongs to the text.
+                space = yield from self._read_space()
+                if plan.allows_text() and "\n" in space:
+                    self._held_space = space.rpartition("\n")[2]
         if plan.framing.text_headers:
             yield from self._read_messages()
         elif self._first_calls:
@@ -123,19 +129,31 @@ class AnswerParser:
         self._add_text("content", self._held_space)
         yield from self._read_until(_Texts([]), self._add_exact_content)
 
+    def _read_reasoning(self, tags: ReasoningTags) -> _Reader[None]:
+        self.is_complete, ends = False, _Texts([tags.end, f"\n{tags.end}"])
+        self.is_complete = bool((yield from self._read_until(ends, self._add_reasoning)))
+
     def _read_messages(self) -> _Reader[None]:
         framing, self._held_space = self._plan.framing, ""
-        starts = _Texts([*self._first_calls, *map(str.lstrip, framing.text_headers)])
-        endings = {*framing.end_markers, *itertools.accumulate(framing.end_markers)}
+        tags = self._plan.reasoning_tags if framing.separator else None
+        headers = [*map(str.lstrip, framing.text_headers), *([tags.start.lstrip()] if tags else [])]
+        starts = _Texts([*self._first_calls, *headers])
+        pairs = itertools.product(framing.end_markers, repeat=2)  # The grammar allows any two.
+        endings = {*framing.end_markers, *map("".join, pairs)}
         ends = _Texts(filter(None, [framing.separator, *endings]))
         while self._offset < len(self._text) or not self._has_ended:
             if "" not in starts.texts:
                 yield from self._read_space()
-            yield from self._read_calls((yield from self._match(starts)))
+            start = yield from self._match(starts)
+            if tags and start == tags.start.lstrip():
+                self._add_reasoning(_MESSAGE_SEPARATOR * (self._reasoning_key in self._filled_keys))
+                yield from self._read_reasoning(tags)
+                continue
+            if start in headers and "content" in self._filled_keys:
+                self._add_exact_content(_MESSAGE_SEPARATOR)
+            yield from self._read_calls(start)
             while (end := (yield from self._read_until(ends, self._add_exact_content))) in endings:
-                while self._offset == len(self._text) and not self._has_ended:
-                    yield
-                if self._offset < len(self._text):  # No token has ended the answer.
+                if (yield from self._peek()):  # No token has ended the answer.
                     self._add_exact_content(end or "")
 
     def _read_text_and_calls(self) -> _Reader[None]:
@@ -149,6 +167,9 @@ class AnswerParser:
                 start = yield from self._match(starts)
             if start is None:
                 break
+            if start[-1] in NAME_CHARACTERS and (yield from self._peek()) in NAME_CHARACTERS:
+                self._add_content(start)  # It begins the name of an unknown function.
+                continue
             self._held_space = ""
             yield from self._read_calls(start)
         if self.call_count:
@@ -255,12 +276,14 @@ class AnswerParser:
 
     def _read_tagged_arguments(self, tool_name: str, tags: ArgumentTags) -> _Reader[None]:
         types_by_name = self._argument_types[tool_name]
-        starts, name_ends = _Texts([tags.name_start, tags.end]), _Texts(tags.name_ends)
-        value_ends = _Texts([tags.value_end, tags.padding + tags.value_end])
+        name_ends = _Texts(tags.name_ends)
+        ends = [*tags.list_value_ends(tags.name_start), *tags.list_value_ends(tags.end)]
+        value_ends = _Texts([*ends, *(tags.padding + end for end in ends)])
         self._add_arguments("{")
         separator = ""
         yield from self._read_space()
-        while (tag := (yield from self._match(starts))) == tags.name_start:
+        end = yield from self._match(_Texts([tags.name_start, tags.end]))
+        while end and not end.endswith(tags.end):
             name_parts: list[str] = []
             value_parts: list[str] = []
             if not (name_end := (yield from self._read_until(name_ends, name_parts.append))):
@@ -272,20 +295,23 @@ class AnswerParser:
                 types = [*_TYPES_BY_START.values(), "number"] * (name_end == tags.json_name_end)
             is_cdata = tags.has_cdata and (yield from self._match(_Texts(["<![CDATA["])))
             if types and not is_cdata:
-                if not (yield from self._read_until(value_ends, value_parts.append)):
-                    return
-                self._add_arguments(_encode_raw_value("".join(value_parts), types))
+                if end := (yield from self._read_until(value_ends, value_parts.append)):
+                    self._add_arguments(_encode_raw_value("".join(value_parts), types))
             else:
                 self._add_arguments('"')
-                ends = _Texts([f"]]>{tags.value_end}"]) if is_cdata else value_ends
-                if not (yield from self._read_until(ends, self._add_string_content)):
-                    return
-                self._add_arguments('"')
+                string_ends = _Texts(f"]]>{one}" for one in ends) if is_cdata else value_ends
+                if end := (yield from self._read_until(string_ends, self._add_string_content)):
+                    self._add_arguments('"')
             separator = ", "
-            yield from self._read_space()
-        if tag:
+        if end:
             self.is_complete = True
             self._add_arguments("}")
+
+    def _peek(self) -> _Reader[str]:
+        """Return the next character without consuming it, or "" at the end."""
+        while self._offset == len(self._text) and not self._has_ended:
+            yield
+        return self._text[self._offset : self._offset + 1]
 
     def _match(self, literals: _Texts) -> _Reader[str | None]:
         """Consume and return the longest of `literals` at the current position, if any."""
@@ -338,6 +364,7 @@ class AnswerParser:
 
     def _add_text(self, key: str, text: str) -> None:
         if text:
+            self._filled_keys.add(key)
             self._delta[key] = self._delta.get(key, "") + text
 
     def _add_reasoning(self, text: str) -> None:

@@ -28,10 +28,13 @@ _CLASS_ESCAPES = {
     "d": "0-9",
     "s": r"\t-\r \u00a0\u1680\u2000-\u200a\u2028\u2029\u202f\u205f\u3000\ufeff",
 }
-_PATTERN_TOKEN = re.compile(r"\\[pP]\{\w+\}|\\.|.", re.DOTALL)
+_PATTERN_TOKEN = re.compile(r"\\[pP]\{[\w=]+\}|\\u\{\w+\}|\{\d+(?:,\d*)?\}|\\.|.", re.DOTALL)
+_CLASS_TOKEN = re.compile(r"\\[dDsSwW]|\\[pP]\{.*")
+_EMPTY_CLASSES = {"[]": r"[^\s\S]", "[^]": r"[\s\S]"}
 _GROUP_NAME = re.compile(r"(?<!\\)\(\?<\w+>")
 
-_DOMAIN = r"[A-Za-z0-9]+((\.|-+)[A-Za-z0-9]+)*"
+_LABEL = "[A-Za-z0-9]([A-Za-z0-9-]{0,61}[A-Za-z0-9])?"
+_DOMAIN = rf"{_LABEL}(\.{_LABEL})*"
 _ATOM = r"[A-Za-z0-9_!#$%&'*+/=?^`{|}~-]+"
 _OCTET = r"(25[0-5]|2[0-4]\d|1\d\d|[1-9]?\d)"
 _YEAR = r"([1-9]\d\d\d|0[1-9]\d\d|00[1-9]\d|000[1-9])"
@@ -42,7 +45,12 @@ _MONTH_AND_DAY = (
 _DATE = rf"({_YEAR}-{_MONTH_AND_DAY}|(\d\d{_MULTIPLE_OF_FOUR}|{_MULTIPLE_OF_FOUR}00)-02-29)"
 _HOUR_AND_MINUTE = r"([01]\d|2[0-3]):[0-5]\d"
 # A model that would omit the offset repeats zeros up to the fraction's limit.
-_TIME = rf"{_HOUR_AND_MINUTE}:([0-5]\d|60)(\.\d{{1,24}})?([Zz]|[+-]{_HOUR_AND_MINUTE})"
+_FRACTION = r"(\.\d{1,24})?"
+_LEAP_SECOND = "|".join(  # 23:59:60 UTC, in each offset of whole hours.
+    [rf"{hour:02}:59:60{_FRACTION}(\+{hour + 1:02}|-{23 - hour:02}):00" for hour in range(23)]
+    + [f"23:59:60{_FRACTION}([Zz]|[+-]00:00)"]
+)
+_TIME = rf"({_HOUR_AND_MINUTE}:[0-5]\d{_FRACTION}([Zz]|[+-]{_HOUR_AND_MINUTE})|{_LEAP_SECOND})"
 _IPV4 = rf"({_OCTET}\.){{3}}{_OCTET}"
 _IPV6 = (  # From RFC 3986.
     "(((G:){6}|::(G:){5}|(G)?::(G:){4}|(G(:G)?)?::(G:){3}|(G(:G){0,2})?::(G:){2}"
@@ -74,17 +82,29 @@ class UnsupportedPatternError(Exception):
 def normalize_pattern(pattern: str) -> str:
     r"""Spell out `\w` and `\p`, so that the grammar and the validator agree on their members.
 
-    `\w` has the letters of every script, as in Python and Pydantic.
+    `\w` has the letters of every script, as in Python and Pydantic. Characters that are literal in
+    ECMAScript, but not in Python or Rust, are escaped.
     """
-    tokens, is_in_class = [], False
-    for token in _PATTERN_TOKEN.findall(pattern):
-        if token in "[]":
-            is_in_class = token == "["
+    tokens, result, class_start = _PATTERN_TOKEN.findall(pattern), list[str](), None
+    for index, token in enumerate(tokens):
+        is_in_class, neighbours = class_start is not None, tokens[max(0, index - 1) : index + 2]
+        if token == "[" and not is_in_class:
+            class_start = len(result)
+        elif token == "]" and is_in_class:
+            if empty_class := _EMPTY_CLASSES.get("".join(result[class_start:]) + token):
+                result[class_start:], token = [], empty_class
+            class_start = None
+        elif token in ("[", "]", "{", "}") or (is_in_class and token in ("&", "~")):
+            token = "\\" + token
+        elif token == "-" and is_in_class and any(map(_CLASS_TOKEN.fullmatch, neighbours)):
+            token = r"\-"
+        elif token in (r"\<", r"\>", r"\'", r"\`", r"\_"):
+            token = token[1]
         elif token[1:2] in ("w", "W") or token[1:3] in ("p{", "P{"):
             members = _encode_category(token[3:-1], token[1].isupper())
             token = (members if is_in_class else f"[{members}]") if members else token
-        tokens.append(token)
-    return "".join(tokens)
+        result.append(token)
+    return "".join(result)
 
 
 def _parse_pattern(pattern: str) -> Any:
@@ -106,14 +126,14 @@ def _encode_category(category: str, is_negated: bool) -> str:
     names = map(unicodedata.category, map(chr, code_points))
     prefixes = category or ("L", "M", "N", "Pc")
     matches = itertools.compress(code_points, (name.startswith(prefixes) for name in names))
-    if ranges := _merge_ranges((code_point, code_point) for code_point in matches):
+    if ranges := merge_ranges((code_point, code_point) for code_point in matches):
         ranges = _invert_ranges(ranges if is_negated else _invert_ranges(ranges))
     return "".join(
         "-".join(chr(end) if end > 0xFFFF else f"\\u{end:04x}" for end in ends) for ends in ranges
     )
 
 
-def _merge_ranges(ranges: Iterable[tuple[int, int]]) -> Ranges:
+def merge_ranges(ranges: Iterable[tuple[int, int]]) -> Ranges:
     merged: Ranges = []
     for low, high in sorted(ranges):
         if merged and low <= merged[-1][1] + 1:
@@ -125,7 +145,7 @@ def _merge_ranges(ranges: Iterable[tuple[int, int]]) -> Ranges:
 
 def _invert_ranges(ranges: Ranges) -> Ranges:
     """Return the other characters, of which no surrogate is one."""
-    bounds = [(-1, -1), *_merge_ranges([*ranges, _SURROGATES]), (_MAX_CODE_POINT + 1, 0)]
+    bounds = [(-1, -1), *merge_ranges([*ranges, _SURROGATES]), (_MAX_CODE_POINT + 1, 0)]
     gaps = ((left[1] + 1, right[0] - 1) for left, right in itertools.pairwise(bounds))
     return [(low, high) for low, high in gaps if low <= high]
 
@@ -152,6 +172,29 @@ def _list_class_ranges(operator: Any, argument: Any) -> Ranges:
             ranges = [one for item in argument[is_negated:] for one in _list_class_ranges(*item)]
             return _invert_ranges(ranges) if is_negated else ranges
     raise UnsupportedPatternError
+
+
+def build_shortest_match(pattern: str, max_count: int) -> str:
+    """Return a match of `pattern`, unless that has assertions or is longer than `max_count`."""
+
+    def build_text(tree: Any) -> str:
+        return "".join(build_part(operator, argument) for operator, argument in tree)[:max_count]
+
+    def build_part(operator: Any, argument: Any) -> str:
+        match operator.name:
+            case "SUBPATTERN":
+                return build_text(argument[-1])
+            case "BRANCH":
+                return build_text(argument[1][0])
+            case "MAX_REPEAT" | "MIN_REPEAT":
+                return build_text(argument[2]) * min(int(argument[0]), max_count)
+            case "AT" | "ASSERT" | "ASSERT_NOT":
+                return ""
+        ranges = _list_class_ranges(operator, argument)
+        letters = (c for c in "a1A" if any(low <= ord(c) <= high for low, high in ranges))
+        return next(letters, chr(ranges[0][0]) if ranges else "")
+
+    return build_text(_parse_pattern(pattern))
 
 
 class PatternCompiler:
@@ -247,7 +290,7 @@ class PatternCompiler:
         for surrogate, lows in low_surrogates.items():
             high_surrogates[tuple(lows)].append((surrogate, surrogate))
         for key, highs in high_surrogates.items():
-            halves = (self._compile_hex_digits(one, 0, 4) for one in (_merge_ranges(highs), [*key]))
+            halves = (self._compile_hex_digits(one, 0, 4) for one in (merge_ranges(highs), [*key]))
             alternatives.append(f" {_ESCAPE_START} ".join(halves))
         return f"{_ESCAPE_START} {join_alternatives(alternatives)}"
 
@@ -267,7 +310,7 @@ class PatternCompiler:
                 rest = self._compile_hex_digits(overlaps, low, digit_count - 1)
             digits_by_rest[rest] = digits_by_rest.get(rest, "") + f"{digit:x}{digit:X}"
         alternatives = [
-            f"{self._grammar.format_class(_merge_ranges((ord(d), ord(d)) for d in digits))} {rest}"
+            f"{self._grammar.format_class(merge_ranges((ord(d), ord(d)) for d in digits))} {rest}"
             for rest, digits in digits_by_rest.items()
         ]
         return self._grammar.add_lexeme(" | ".join(alternatives)) if alternatives else ""

@@ -14,7 +14,7 @@ ArgumentTypes: TypeAlias = dict[str, dict[str, list[str]]]
 class Schema(msgspec.Struct):
     value: dict[str, Any]
     is_strict: bool | None
-    """True is validated or refused, None is validated if it is well-formed, and False never is."""
+    """True is validated or refused, None is validated by its valid keywords, and False never is."""
 
 
 class AnswerPlan(msgspec.Struct):
@@ -64,13 +64,13 @@ def create_plan(request: dict[str, Any]) -> AnswerPlan:
     chosen_name = choice["function"]["name"] if isinstance(choice, dict) else None
     is_call_required = choice not in ("auto", "none")
     tools = {
-        function["name"]: Schema(function.get("parameters") or {}, bool(function.get("strict")))
+        function["name"]: _create_tool_schema(function, is_call_required)
         for function in (tool["function"] for tool in request.get("tools", ()))
         if choice != "none" and chosen_name in (None, function["name"])
     }
     format_schema = None
     match request.get("response_format"):
-        case {"json_schema": {"schema": schema} as settings, "type": "json_schema"} if schema:
+        case {"json_schema": {"schema": schema} as settings, "type": "json_schema"}:
             format_schema = Schema(schema, settings.get("strict"))
         case {"type": _}:
             format_schema = Schema({"type": "object"}, is_strict=True)
@@ -80,3 +80,12 @@ def create_plan(request: dict[str, Any]) -> AnswerPlan:
         request.get("parallel_tool_calls", chosen_name is None),
         None if is_call_required else format_schema,
     )
+
+
+def _create_tool_schema(function: dict[str, Any], is_call_required: bool) -> Schema:
+    """Omitted `parameters`, and empty `properties` alone, mean that the function takes none."""
+    parameters = function.get("parameters") or {"properties": {}}
+    if parameters.keys() <= {"type", "properties"} and parameters.get("properties") == {}:
+        parameters = parameters | {"additionalProperties": False}
+    is_strict = function.get("strict")
+    return Schema(parameters, is_strict if is_call_required else bool(is_strict))

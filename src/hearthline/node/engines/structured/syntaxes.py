@@ -2,10 +2,13 @@
 
 import json
 import re
+import string
 
 import msgspec
 
 ARGUMENTS_FIRST = '"arguments":'
+NAME_CHARACTERS = frozenset(string.ascii_letters + string.digits + "_.-")
+"""The characters of a function's name that no tool has."""
 MARKER_PATTERN = re.compile(r"<[^<>\s]+>|\[/?[A-Z_]+\]|\uff5c\w+\uff5c")
 """Matches the text that may be a special token."""
 _INNER_MARKER_PATTERN = re.compile(r"\uff5c\w+\uff5c")
@@ -29,6 +32,11 @@ class ArgumentTags(msgspec.Struct, frozen=True):
     """The one of `name_ends` that precedes JSON, if each other one precedes a string."""
     has_cdata: bool = False
     """Whether a string may be an XML CDATA section."""
+
+    def list_value_ends(self, next_tag: str) -> list[str]:
+        """Return the texts that end a value before `next_tag`. Elsewhere `value_end` is text."""
+        spaces = dict.fromkeys((*self.separators, *_SPACES))
+        return [self.value_end + space + next_tag for space in spaces]
 
 
 class Literals(msgspec.Struct, frozen=True):

@@ -5,8 +5,15 @@ from collections.abc import Awaitable, Callable
 
 import msgspec
 
+from hearthline.node.engines.control_tokens import ControlTokens
 from hearthline.node.engines.structured import derivation
 from hearthline.node.engines.structured.derivation import FUNCTION_NAME, remove_prefix
+from hearthline.node.engines.structured.history import (
+    Messages,
+    MissingShape,
+    build_sample,
+    find_missing_shapes,
+)
 from hearthline.node.engines.structured.syntaxes import (
     CALL_SYNTAXES,
     FUNCTOOLS,
@@ -39,7 +46,6 @@ _TOOL_FIELDS = {"tools": [{"type": "function", "function": _FUNCTION}]}
 class TemplateProfile(msgspec.Struct, frozen=True):
     renders_names: bool = False
     renders_tools: bool = False
-    renders_calls: bool = False
     renders_results: bool = False
     framing: Framing | None = None
     """None if the template's turns of the assistant do not start as its prompts end."""
@@ -50,6 +56,9 @@ class TemplateProfile(msgspec.Struct, frozen=True):
     always_reasons: bool = False
     marker_ids: dict[str, int] = {}
     """The token of each marker that is one."""
+    missing_shapes: tuple[MissingShape, ...] = ()
+    turn_tokens: ControlTokens = msgspec.field(default_factory=ControlTokens)
+    """The control tokens that start and end turns."""
 
     def can_reason(self) -> bool:
         return bool(self.has_reasoning_switch or self.reasoning_tags)
@@ -59,6 +68,7 @@ async def inspect_template(
     render_prompt: Callable[[JsonObject], Awaitable[str]],
     marker_ids: dict[str, int],
     template_text: str = "",
+    control_tokens: ControlTokens | None = None,
 ) -> TemplateProfile:
     """Render sample requests, and return what they show of the template.
 
@@ -123,11 +133,22 @@ async def inspect_template(
                 hints = with_tools + "".join(marker_ids)
                 syntax = next((s for s in PROMPTED_SYNTAXES if list_markers(s)[0] in hints), None)
     is_closed = bool(tags and ending.endswith(tags.end) and not (framing and framing.separator))
+    renders_tools, renders_results = "probe_purpose" in with_tools, "probe_result" in with_call
+
+    async def render_variants(messages: Messages) -> list[str]:
+        has_calls = any("tool_calls" in message for message in messages)
+        variants: list[JsonObject] = [{}] * (not (has_calls and renders_tools)) + [
+            _TOOL_FIELDS
+        ] * renders_tools
+        return [await render(*messages, **fields) for fields in variants]
+
+    turns = await render(*build_sample("SUAU")) + conversation + with_call
+    answer_markers = {*list_markers((syntax, tags))} - {*(syntax.end_markers if syntax else ())}
+    answer_markers -= {*list_markers(framing and (framing.separator, framing.end_markers))}
     return TemplateProfile(
         renders_names="probe_name" in await render(_QUESTION | {"name": "probe_name"}),
-        renders_tools="probe_purpose" in with_tools,
-        renders_calls="probe_value" in with_call,
-        renders_results="probe_result" in with_call,
+        renders_tools=renders_tools,
+        renders_results=renders_results,
         framing=framing,
         call_syntax=syntax,
         reasoning_tags=None if is_closed else tags,
@@ -135,6 +156,10 @@ async def inspect_template(
         reasons_by_default=has_switch and prompt != prompts[1],
         always_reasons=is_harmony or bool(tags and ending.endswith(tags.start)),
         marker_ids=marker_ids,
+        missing_shapes=await find_missing_shapes(render_variants, renders_results=renders_results),
+        turn_tokens=ControlTokens(
+            control_tokens.find_tokens(turns) - answer_markers if control_tokens else ()
+        ),
     )
 
 

@@ -7,7 +7,8 @@ docs/openapi/public.yaml lists the exceptions, such as properties that a schema 
 import itertools
 import json
 import math
-from collections.abc import Callable, Sequence
+import re
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 from hearthline.node.engines.structured.notation import (
@@ -34,12 +35,21 @@ from hearthline.node.engines.structured.syntaxes import Literals
 ANY_OBJECT: JsonSchema = {"type": "object"}
 PYTHON_CONSTANTS = {"boolean": ("True", "False"), "null": ("None",)}
 _NAME_DELIMITERS = " \t\r\n,{}[]()<'\""
+_KEY_DELIMITERS = "\r\n,:{}[]<"
+_UNQUOTED_KEY = re.compile(r"[^][{},:\s]([^][{},:]*[^][{},:\s])?")
+_OPENING_KEYWORDS = frozenset(
+    {
+        *("additionalProperties", "patternProperties", "propertyNames", "minProperties", "if"),
+        *("dependencies", "dependentRequired", "dependentSchemas"),
+    }
+)
+"""Each may allow or require a property that `properties` does not declare."""
 _MAX_UNORDERED_COUNT = 4
 """Up to this many optional properties may come in any order. Each doubles an object's rules."""
 _MAX_BOUND = 10**40
 _IGNORED_KEYWORDS = frozenset(
     {
-        *("oneOf", "not", "if", "$dynamicRef", "multipleOf"),
+        *("oneOf", "not", "if", "multipleOf"),
         *("uniqueItems", "contains", "unevaluatedItems"),
         *("patternProperties", "propertyNames", "unevaluatedProperties"),
         *("minProperties", "maxProperties", "dependencies", "dependentRequired"),
@@ -127,9 +137,17 @@ class ValueCompiler:
         return '"true" | "false"' if name == "boolean" else '"null"'
 
     def join_members(
-        self, members: dict[str, str | None], required: set[str], other: str | None, separator: str
+        self,
+        members: dict[str, str | None],
+        required: set[str],
+        other: str | None,
+        separator: str,
+        last_members: Mapping[str, str] | None = None,
     ) -> str | None:
-        """Return the expression for an object's `members`, followed by any number of `other`."""
+        """Return the expression for an object's `members`, followed by any number of `other`.
+
+        `last_members` has each member's form at the end of the object, if that differs.
+        """
         if any(members[name] is None for name in required):
             return None
         names = tuple(name for name, member in members.items() if member)
@@ -144,15 +162,22 @@ class ValueCompiler:
                 self._grammar.define_rule(rules[remaining], " | ".join(list_choices(remaining)))
             return f"({prefix} {rules[remaining]}){'?' * required.isdisjoint(remaining)}"
 
+        def join_rest(member: str, remaining: tuple[str, ...]) -> str:
+            rest = build_rest(remaining, separator)
+            if last_members is None:
+                return f"{member} {rest}"
+            choices = [f"{member} {rest.removesuffix('?')}"] if rest else []
+            return " | ".join(choices + [last_members[member]] * required.isdisjoint(remaining))
+
         def list_choices(remaining: tuple[str, ...]) -> list[str]:
             choices, has_required = [], False
             for index, name in enumerate(remaining):
                 if not has_required or (is_unordered and name not in required):
                     rest = (remaining[:index] if is_unordered else ()) + remaining[index + 1 :]
-                    choices.append(f"{members[name]} {build_rest(rest, separator)}")
+                    choices.append(join_rest(members[name] or "", rest))
                 has_required |= name in required
             if other and not has_required:
-                choices.append(f"{other} {build_rest((), separator)}")
+                choices.append(join_rest(other, ()))
             return choices
 
         return build_rest(names, "")
@@ -249,6 +274,7 @@ class ValueCompiler:
         patterns = _list_values(parts, "pattern")
         patterns += [f"^({FORMAT_PATTERNS[name]})$" for name in _list_values(parts, "format")]
         self.is_exact &= len(set(patterns)) + bool(min_count or max_count is not None) <= 1
+        self.is_exact &= "hostname" not in _list_values(parts, "format")  # For its total length.
         for pattern in patterns:
             try:
                 content = self._patterns.compile_pattern(pattern)
@@ -288,8 +314,7 @@ class LiteralCompiler(ValueCompiler):
             self._string = grammar.add_rule(
                 f"{grammar.format_markup(literals.quotes[0])} {content}"
             )
-        name_character = _format_other_class(grammar, _NAME_DELIMITERS + literals.assignment)
-        self._any_name = grammar.add_lexeme(f"{name_character}+")
+        self._any_name = _compile_any_name(grammar, literals)
         super().__init__(grammar)
 
     def compile_arguments(self, schemas: list[Any]) -> str | None:
@@ -315,7 +340,10 @@ class LiteralCompiler(ValueCompiler):
 
     def _format_key(self, name: str | None) -> str:
         if not self._literals.is_python:
-            return self._format_name(name)
+            quoted_key = f'{self._string if name is None else self._add_constants([name])} ":"'
+            if name is not None and not _UNQUOTED_KEY.fullmatch(name):
+                return quoted_key
+            return join_alternatives([self._format_name(name), quoted_key])
         return f'{self._string if name is None else self._add_constants([name])} ":"'
 
     def _add_constants(self, values: list[Any]) -> str:
@@ -335,6 +363,19 @@ def _format_other_class(grammar: Grammar, characters: str) -> str:
     bounds = [0, *sorted(set(map(ord, characters))), 0xD800]
     ranges = [(low + 1, high - 1) for low, high in itertools.pairwise(bounds) if high - low > 1]
     return grammar.format_class([*ranges, (0xE000, 0x10FFFF)])
+
+
+def _compile_any_name(grammar: Grammar, literals: Literals) -> str:
+    """Return the lexeme of an unquoted name. Except in Python, it may be the key of a map."""
+    if literals.is_python:
+        character = _format_other_class(grammar, _NAME_DELIMITERS + literals.assignment)
+        return grammar.add_lexeme(f"{character}+")
+    first, other, after_bracket = (
+        _format_other_class(grammar, _KEY_DELIMITERS + extra)
+        for extra in (" \t", "", literals.quotes[0][1])
+    )
+    bracket = f'"<" {after_bracket}'  # It does not start a quote.
+    return grammar.add_lexeme(f"({first} | {bracket}) ({other} | {bracket})*")
 
 
 def _compile_python_string(grammar: Grammar, quote: str) -> str:
@@ -363,7 +404,10 @@ def list_properties(parts: list[JsonSchema]) -> tuple[dict[str, list[Any]], set[
         ]
         for name in declared + required
     }
-    is_open = any(part.keys() & {"additionalProperties", "patternProperties"} for part in parts)
+    is_open = any(
+        part.keys() & _OPENING_KEYWORDS or part.get("unevaluatedProperties", False) is not False
+        for part in parts
+    )
     return properties, set(required), other_schemas if is_open or not declared else [False]
 
 
