@@ -1,6 +1,7 @@
 """The engine and panel clients against scripted servers on real sockets."""
 
 import asyncio
+import contextlib
 import json
 from unittest.mock import Mock
 
@@ -314,3 +315,20 @@ async def test_silence_beside_another_calls_output_is_no_progress():
     engine.start_call(body, Mock()).handle_text("a", 1)
     engine._check_silence()
     listener.handle_progress.assert_not_called()
+
+
+@pytest.mark.parametrize(
+    ("head", "is_complete"),
+    [
+        (b"Content-Length: 5\r\n\r\n", False),
+        (b"Transfer-Encoding: chunked\r\n\r\n5\r\n", False),
+        (b"\r\n", True),
+    ],
+)
+async def test_poller_refuses_a_body_that_ends_before_its_length(head, is_complete):
+    async def respond(body, writer):
+        writer.write(b"HTTP/1.1 200 OK\r\n" + head + b"1000")
+
+    async with serve_script(respond) as url:
+        with contextlib.nullcontext() if is_complete else pytest.raises(ConnectionResetError):
+            assert await HttpPoller(url).fetch_body(30) == b"1000"

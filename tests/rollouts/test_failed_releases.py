@@ -4,10 +4,12 @@ import contextlib
 import http.client
 import ssl
 
+import msgspec
 import pytest
 
 from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.pki.authority import Authority
+from hearthline.release.plan import PLAN_COPY_FILE, SignedPlan
 from hearthline.testbed.fake_engine.config import MODEL
 from tests.support.rollouts import (
     build_agent_wheel,
@@ -86,6 +88,12 @@ def test_commands_name_the_cause_of_bad_input(fleet, tmp_path):
     fleet.run_command("model", "add", MODEL, "--version", "v2", "--canaries", canaries)
     fleet.run_command(*start, "v2")
     assert "is not complete" in fleet.run_command(*start, "v2", exit_code=1)
+    number = fleet.fetch_status()["number"]
+    assert "already started" in fleet.run_command(*start, "v2", "--force")
+    fleet.run_command(*start, "v2", "--force", "--soak-s", 700)
+    (plan_path,) = fleet.cluster.state_directory.rglob(PLAN_COPY_FILE)
+    rollouts = msgspec.json.decode(plan_path.read_bytes(), type=SignedPlan).decode_plan().rollouts
+    assert [each.is_withdrawn for each in rollouts[number - 1 :]] == [True, False]
     fleet.run_command("rollout", "pause")
     assert fleet.fetch_status()["state"] == "paused"
     fleet.run_command("rollout", "rollback")

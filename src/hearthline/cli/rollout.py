@@ -70,7 +70,7 @@ def command() -> None:
 @click.option(
     "--max-slowdown", default=1.3, show_default=True, help="Of a GPU, against its earlier speed."
 )
-@click.option("--force", is_flag=True, help="Treat an unfinished rollout as complete.")
+@click.option("--force", is_flag=True, help="Treat another unfinished rollout as complete.")
 @authority_option
 @_admin.metro_options
 def start_rollout(
@@ -93,13 +93,19 @@ def start_rollout(
     _check_canaries(editor.fleet, plan.profiles[rollout.profile])
     if rollouts and editor.state.stopped_number == len(rollouts):
         rollouts[-1] = replace(rollouts[-1], is_withdrawn=True)
-    elif rollouts and not (force or rollouts[-1].is_withdrawn):
-        status = _fetch_status(_admin.list_all_metros(), editor.state, plan)
-        if status.state != "complete":
+    elif rollouts and not rollouts[-1].is_withdrawn:
+        newest, status = rollouts[-1], _fetch_status(_admin.list_all_metros(), editor.state, plan)
+        if status.state != "complete" and not force:
             raise AdminError(
                 f"rollout {status.number} of {status.rollout.profile} is not complete; wait, or "
                 "run `hearthline rollout rollback`, or pass --force"
             )
+        if status.state != "complete" and newest == rollout:
+            click.echo(f"Rollout {status.number} has already started.")
+            return
+        # As complete, it would put the same profile on the same homes without any phase.
+        is_repeat = (newest.profile, newest.selector) == (rollout.profile, rollout.selector)
+        rollouts[-1] = replace(newest, is_withdrawn=is_repeat and status.state != "complete")
     editor.replace_plan(replace(plan, rollouts=(*rollouts, rollout)))
     click.echo(f"Rollout {len(rollouts) + 1} has started. See `hearthline rollout status`.")
 

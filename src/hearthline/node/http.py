@@ -86,6 +86,11 @@ class _Response:
         self.status = 0
         self.is_complete = False
         self.is_reusable = False
+        self.is_framed = False
+        """Whether the body has a length or chunks. Otherwise the connection's close ends it."""
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        self.is_framed |= name.lower() in (b"content-length", b"transfer-encoding")
 
     def on_headers_complete(self) -> None:
         self.status = self.parser.get_status_code()
@@ -162,6 +167,8 @@ class HttpPoller:
             response.parser.feed_data(data)
         if not response.status:
             raise ConnectionResetError("the connection closed before a response")
+        if response.is_framed and not response.is_complete:
+            raise ConnectionResetError("the connection closed within a response")
 
 
 async def fetch_body(
