@@ -28,7 +28,8 @@ at 10,000 it left 440. So busy replies are paced at 10,000 a second, and other r
 | Connections | `api_connection_limit`, 10,000, and half of the descriptor limit | A new connection replaces the least recently used idle one, of the tenants or of the clients without a valid key, whichever have more |
 | Connections with an open call or an unacknowledged reply | 63/64 of that limit | From 62/64 on, the tenant with the most gets 429. At the limit, a smaller tenant's call replaces that tenant's newest |
 | Bodies and outcomes of open calls, at three times their size | `api_memory_limit_mib`, 256. A tenant may hold as much as remains free | 429 |
-| Large or refused bodies | About a quarter of a core for each tenant | 429 |
+| Calls, prompts, outputs and batch lines together | 2.5 times that limit. Queued work leaves 30% of it | 429 |
+| The measured CPU time of creations, beyond 6 ms for each that reaches admission | About a quarter of a core, shared by the tenants that exceed it | 429, for at most 3 s |
 | Fetches, polls, resumes and cancels | About 1,250 a second or 16 MB/s, shared by the tenants that exceed it | They wait, and get 429 after 30 s |
 | Reads of the responses that new requests refer to | 32 at a time for a tenant, the oldest request's first | 429 if the request waits for other requests' reads when it is 0.5 s old, or 10 s for flex |
 | Readers | 32 for a request, and 512 for a tenant beyond the first of each request | 429 |

@@ -1,22 +1,15 @@
-# K24: Waiting prompts are outside a router's bound of 1 GiB
+# K24: Waiting prompts were outside a router's bound of 1 GiB
 
-**Severity:** availability
-
-**Issue:** Waiting flex and background prompts can add 2.8 GiB to a router's 1 GiB, and each running request 4 MiB
-
-**Workaround:** Size the router's memory for them
-
-**Status:** open
+**Status:** fixed. The growth of answers that are already running is [K1643](K1643.md).
 
 **Found by:** the project's records
 
-**Symptom:** Several tenants together can make a router hold 1.4 times 1,000 MiB of flex prompts, and as much of background ones. This is reasoned: no
-router has run out of memory in a test.
+**Symptom:** Several tenants together could make a router hold 1.4 times 1,000 MiB of flex prompts, and as much of background ones.
 
-**Cause:** The two budgets are constants, separate from `api_memory_limit_mib`. The output of running requests has no common budget.
+**Cause:** The two budgets were constants, separate from `api_memory_limit_mib`. The output of running requests had no common budget.
 
-**Fix:** None.
+**Fix:** Calls, prompts, outputs and batch lines share one limit. A tenant's waiting flex prompts beyond 32 MiB stay only in the journal. See [measured-costs.md](../measured-costs.md#memory).
 
-**Test:** `tests/simulator/test_flex_queue.py::test_admitted_prompts_fit_in_1_gib` shows what admission accepts. It does not measure memory.
+**Test:** `tests/simulator/test_flex_queue.py::test_admitted_prompts_fit_in_1_gib` and `test_waiting_prompts_leave_the_memory_and_return_for_a_grant_or_an_outcome`
 
-**Failed attempts:** None was run. Budgets that fit in 1 GiB would refuse the flex batches of 500 MiB that release 0.7.0 documents. Reading a queued flex prompt from the journal at its grant would remove one budget, but not that of background prompts or the output.
+**Cost:** Such a flex request needs one more read of the journal. A tenant's running prompts may take about 230 MiB of a router instead of 500.

@@ -7,10 +7,12 @@ import tracemalloc
 
 import pytest
 
+from hearthline.budget import SharedBudget
 from hearthline.protocol.errors import RequestError
 from hearthline.router import failures
 from hearthline.router.api import accounts, connection, server
 from hearthline.router.api.calls import MAX_READER_COUNT
+from hearthline.runtime import Runtime
 from tests.support.api import (
     API_KEY,
     MAX_HELD_BYTES,
@@ -117,7 +119,7 @@ async def test_silent_connection_is_closed(send_bytes, monkeypatch, data):
 
 def test_only_unused_accounts_are_removed_beyond_their_limit(monkeypatch):
     monkeypatch.setattr(accounts, "MAX_ACCOUNT_COUNT", 10)
-    table = accounts.Accounts(lambda: 0.0, 100)
+    table = accounts.Accounts(Runtime(get_time=lambda: 0.0), SharedBudget(100))
     before = {tenant: table.get_account(tenant) for tenant in ("holding", "charged", "unused")}
     table.memory.add_amount("holding", 1)
     before["charged"].bodies.charge_time(1.0, 0.0)

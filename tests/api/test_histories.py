@@ -1,6 +1,8 @@
 """A conversation is resolved from its turns, each of which stores only its own input."""
 
 import asyncio
+import contextlib
+import gc
 import random
 import tracemalloc
 
@@ -96,9 +98,28 @@ async def test_answer_that_was_still_running_is_not_copied():
     assert responses.read_count == 2
 
 
+async def test_refused_history_leaves_no_cycle():
+    responses = Responses()
+    for _ in range(6):
+        await responses.add_turn(None, [build_question("a" * 900_000)])
+    references = list(map(build_reference, responses.outcomes))
+    for outcome in responses.outcomes.values():
+        outcome.events.append("a" * 900_000)
+    gc.collect()
+    tracemalloc.start()
+    try:
+        with contextlib.suppress(RequestError):
+            await responses.add_turn(None, references)
+            raise AssertionError("the history fits")
+        await asyncio.sleep(0)
+        assert tracemalloc.get_traced_memory()[0] < 500_000
+    finally:
+        tracemalloc.stop()
+
+
 async def test_histories_that_are_read_take_no_more_memory_than_their_size():
     responses = Responses()
-    padded = build_question("a") | {"annotations": [[[0]]] * 10_000}
+    padded = build_question("a") | {f"{index:x}": [] for index in range(10_000)}
     for _ in range(10):
         await responses.add_turn(None, [padded])
     size_bytes = sum(len(outcome.conversation_state) for outcome in responses.outcomes.values())

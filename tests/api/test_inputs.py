@@ -215,8 +215,9 @@ async def test_mutated_requests_are_accepted_or_refused_but_never_a_500(http, pa
 
 async def test_input_that_grows_beyond_a_frame_s_metadata_is_a_413(http, service):
     item = {"role": "user", "content": "Hi", "extra": "NUMBERS"}
-    numbers = ",".join(["1e15"] * 200_000)  # Each is encoded again with 18 characters.
-    body = json.dumps({"model": MODEL, "input": [item]}).replace('"NUMBERS"', f"[{numbers}]")
+    # Each is encoded again with 18 characters.
+    numbers = ",".join(f'"{index:x}":1e15' for index in range(80_000))
+    body = json.dumps({"model": MODEL, "input": [item]}).replace('"NUMBERS"', f"0,{numbers}")
     assert len(body) < MAX_BODY_BYTES
     error = await read_error(await http.post("/v1/responses", data=body), 413)
     assert (error["code"], service.submissions) == ("request_too_large", [])

@@ -5,6 +5,7 @@ import contextlib
 import openai
 import pytest
 
+from hearthline.budget import SharedBudget
 from hearthline.journal.records import FirstTokenTiming, Outcome
 from hearthline.router import failures
 from hearthline.router.api.server import ApiServer
@@ -23,7 +24,9 @@ def counts():
 
 @pytest.fixture
 async def api_server(service, catalogue, counts):
-    server = ApiServer(service, catalogue, Runtime(), 100, 1 << 26, None, StreamResults(counts))
+    server = ApiServer(
+        service, catalogue, Runtime(), 100, SharedBudget(1 << 26), None, StreamResults(counts)
+    )
     await server.start()
     yield server
     await server.stop()

@@ -25,6 +25,7 @@ from hearthline.router.batches.uploads import FileWriter
 from hearthline.router.batches.window import LineMemory, Window
 from hearthline.router.config import BatchLimits
 from hearthline.router.fleet.loop_lag import LoopLag
+from hearthline.router.memory_budget import MemoryBudget
 from hearthline.router.tenant_slots import TenantSlots
 from hearthline.storage_errors import OutageError
 from hearthline.testbed.simulator.network import Host
@@ -111,7 +112,7 @@ class World:
             None,
             store,
             self,
-            LineMemory(),
+            LineMemory(MemoryBudget(256 << 20)),
             pacer,
             pacer,
             slots,

@@ -9,6 +9,7 @@ import pytest
 from hearthline.router.batches.pacing import CpuPacer, PacedObjectStore
 from hearthline.router.batches.window import MAX_HELD_BYTES, Lane, LaneKey, LineMemory, Window
 from hearthline.router.fleet.loop_lag import LoopLag
+from hearthline.router.memory_budget import MemoryBudget
 from hearthline.testbed.simulator.objects import MemoryObjectStore
 
 
@@ -50,7 +51,7 @@ async def test_lanes_that_cannot_start_delay_no_other():
 
 
 async def test_tenants_whose_lines_wait_leave_memory_for_a_new_one():
-    memory = LineMemory()
+    memory = LineMemory(MemoryBudget(256 << 20))
     for index in range(20):
         with pytest.raises(TimeoutError):
             for _ in range(1 + (MAX_HELD_BYTES >> 22)):

@@ -20,6 +20,7 @@ from hearthline.router.api.calls import CALL_COST_S
 from hearthline.router.api.organization.calls import AccountCall
 from hearthline.router.decay import DecayingSums
 from hearthline.router.fleet.pools import Pool
+from hearthline.router.memory_budget import MemoryBudget
 from hearthline.router.placement.demand import Demand
 from hearthline.router.placement.shares import (
     MAX_SHARED_TENANT_COUNT,
@@ -263,7 +264,11 @@ async def test_change_without_an_effect_is_charged_for_its_call_to_each_metro():
 )
 def test_only_declines_lower_the_slot_limit_and_it_recovers(deadline_s, failed_at, is_lowered):
     """Which failed searches lower the limit on a metro's slots."""
-    allocations, shares, pool = TenantAllocations(lambda: 0.0), SlotShares(), Pool()
+    allocations, shares, pool = (
+        TenantAllocations(lambda: 0.0, MemoryBudget(256 << 20)),
+        SlotShares(),
+        Pool(),
+    )
     pool.local.slot_count = 100
     shares.add_local_slots("large", 82)
     prompt = Prompt(body=b"", token_count=10, prefixes=[])

@@ -1,11 +1,13 @@
 """A router's garbage collection policy."""
 
 import gc
+import itertools
 import weakref
+from unittest.mock import Mock
 
 import pytest
 
-from hearthline.router.memory import collect_excess_garbage
+from hearthline.router.memory import Collector
 from tests.support.expected_failures import expect_failure_if
 from tests.support.router_parts import Cycle
 
@@ -13,6 +15,13 @@ STREAM_COUNT = 2000
 OBJECTS_PER_STREAM = 130
 MAX_SCANNED_COUNT = 150_000
 """About 150 ms, the goal for a busy reply."""
+
+
+def create_collector(resident_sizes=None):
+    """`resident_sizes` has the result of each measurement of the memory, in MiB."""
+    collector, sizes = Collector(), iter(resident_sizes or itertools.repeat(100))
+    collector._process = Mock(memory_info=lambda: Mock(rss=next(sizes) << 20))
+    return collector
 
 
 @pytest.fixture
@@ -30,8 +39,17 @@ def test_garbage_is_collected_only_beyond_what_requests_explain(
     reference = weakref.ref(Cycle())
     for _ in range(250_000):
         Cycle()
-    collect_excess_garbage(request_count)
+    create_collector().collect_excess_garbage(request_count)
     assert (reference() is None) == is_collected
+
+
+def test_few_cycles_are_collected_once_they_hold_much_memory(manual_collection):
+    collector, results = create_collector([200, 300, 290, 380, 390, 300]), []
+    for _ in range(4):
+        reference = weakref.ref(Cycle())
+        collector.collect_excess_garbage(0)
+        results.append(reference() is None)
+    assert results == [False, True, False, True]
 
 
 @pytest.fixture
@@ -60,5 +78,5 @@ def test_collection_scans_a_bounded_number_of_live_objects(scanned_counts, has_g
     for _ in range(500_000 if has_garbage else 0):
         Cycle()
     garbage_count = len(gc.get_objects()) - live_count
-    collect_excess_garbage(len(streams))
+    create_collector().collect_excess_garbage(len(streams))
     assert max(scanned_counts, default=0) - garbage_count <= MAX_SCANNED_COUNT

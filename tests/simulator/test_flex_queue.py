@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from hearthline.journal.records import Mode
 from hearthline.node.scheduling.ledger import GrantRejectedError, SlotLedger
 from hearthline.protocol.errors import Failure
+from hearthline.protocol.events import MAX_OUTPUT_BYTES
 from hearthline.router.placement.prompts import build_prompt
 from hearthline.router.policy import build_policy
 from hearthline.testbed.fake_engine.config import MODEL
@@ -130,7 +131,31 @@ def test_prompts_that_fit_no_usable_gpu_block_no_other(monkeypatch, tenant_count
     assert len(read_records(cluster)) == 40
 
 
-@expect_failure("K24: the budgets for waiting prompts are outside the router's bound")
+def test_waiting_prompts_leave_the_memory_and_return_for_a_grant_or_an_outcome(monkeypatch):
+    monkeypatch.setattr("hearthline.router.admission.permits._MAX_QUEUED_PROMPT_BYTES", 0)
+    cluster = create_uniform_metro(1, 1)
+
+    async def queue_and_run():
+        await start_without_power(cluster)
+        router = cluster.routers[ROUTER_ID].router
+        records = [
+            await submit_background(cluster, ROUTER_ID, 5, 3000, label=f"r{index}", is_flex=True)
+            for index in range(4)
+        ]
+        assert not any(each.context.work.prompt.body for each in router.requests.by_id.values())
+        assert router.memory.limit_bytes - router.memory.free_bytes == 4 * (16 << 10)
+        assert (
+            await make_call(cluster, records[0], "cancel", ROUTER_ID)
+        ).error_code == "request_cancelled"
+        await cluster.set_budget(next(iter(cluster.homes)), 10_000)
+        await asyncio.sleep(20)
+        assert router.memory.free_bytes == router.memory.limit_bytes
+
+    cluster.scheduler.run(queue_and_run())
+    assert [run.label for run in list_runs(cluster)] == ["r1", "r2", "r3"]
+    assert not read_records(cluster)
+
+
 def test_admitted_prompts_fit_in_1_gib():
     """Only the sizes are submitted, so that the test needs no such memory."""
     cluster, byte_count = create_cluster(), 4 << 20
@@ -155,3 +180,17 @@ def test_admitted_prompts_fit_in_1_gib():
     results = cluster.scheduler.run(admit_requests())
     admitted_count = sum(not isinstance(result, Failure) for result in results)
     assert 1.4 * admitted_count * byte_count < 1 << 30
+
+
+@expect_failure("K1643: output is charged only as it arrives")
+def test_admitted_answers_fit_in_1_gib():
+    cluster = create_uniform_metro(30, 1)
+
+    async def start_answers():
+        await cluster.wait_until_ready()
+        await asyncio.sleep(3)
+        for index in range(260):
+            await submit_background(cluster, ROUTER_ID, 4000, label=f"r{index}")
+
+    cluster.scheduler.run(start_answers())
+    assert len(read_records(cluster)) * MAX_OUTPUT_BYTES < 1 << 30

@@ -68,6 +68,20 @@ def test_journal_outage_consumes_no_retention():
     run_script(cluster, check_retention)
 
 
+def test_journal_time_keeps_pace_although_commits_are_slow():
+    cluster = create_cluster()
+
+    async def measure_time():
+        cluster.journals[METRO].commit_delay_s = 0.05
+        state = next(iter(cluster.routers.values())).router.membership.journal_state
+        await asyncio.sleep(5)
+        start_s = state.time_s
+        await asyncio.sleep(100)
+        assert 98 < state.time_s - start_s < 101
+
+    run_script(cluster, measure_time)
+
+
 def test_outcomes_expire_while_a_full_disk_refuses_every_put():
     cluster = create_cluster(
         journal=Journal(retention_s=RETENTION_S, stored_retention_s=RETENTION_S)

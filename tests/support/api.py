@@ -168,6 +168,7 @@ class ScriptedService:
         key: KeyProof = NO_KEY,
         *,
         is_poll: bool = False,
+        is_continuation: bool = False,
     ) -> RequestInfo:
         submission = self.submissions[-1]
         return RequestInfo(

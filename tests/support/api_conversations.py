@@ -19,6 +19,9 @@ class Responses:
     def __init__(self):
         self.outcomes, self.copies, self.read_count = {}, {}, 0
 
+    def check_budget(self):
+        pass
+
     def get_wall_time(self):
         return 0.0
 

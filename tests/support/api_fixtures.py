@@ -6,6 +6,7 @@ import aiohttp
 import openai
 import pytest
 
+from hearthline.budget import SharedBudget
 from hearthline.router.api.server import ApiServer
 from hearthline.router.catalogue import Catalogue
 from hearthline.router.fleet.fleet import Fleet
@@ -26,7 +27,9 @@ def catalogue():
 @pytest.fixture
 async def api_server(service, catalogue):
     runtime = Runtime()
-    server = ApiServer(service, catalogue, runtime, MAX_CONNECTION_COUNT, MAX_HELD_BYTES)
+    server = ApiServer(
+        service, catalogue, runtime, MAX_CONNECTION_COUNT, SharedBudget(MAX_HELD_BYTES)
+    )
     await server.start()
     yield server
     await server.stop()

@@ -82,6 +82,7 @@ class JournalClock:
             return
         if result.is_applied:
             self._set_reading(Entry(keys.CLOCK, value, result.revision), reading)
+            self._seen_at = now  # The reading is that of `now`, however long its write took.
 
     async def read_expiry_time(self) -> ExpiryTime:
         """Return the time by which expiry can also free a full store."""

@@ -217,6 +217,14 @@ class RequestJournal(OutcomeStore):
         work = decode_entry(entry, Work) if entry and not predates_restore(entry, result) else None
         return work.info if work else None
 
+    async def read_work(self, request_id: str, tenant: str) -> Work:
+        """Read the prompt of an owned request. If it is corrupt, a later claim fails that."""
+        key = keys.WORK + _encode_id(request_id)
+        result = await self._store.transact(Transaction(reads=[key], is_bulk=True, tenant=tenant))
+        if not ((entry := result.find_entry(key)) and (work := decode_entry(entry, Work))):
+            raise OwnershipLostError
+        return work
+
     async def scan_records(self, metro: str, now: float) -> AsyncIterator[list[VersionedRecord]]:
         """Yield every unfinished request, a page at a time. `now` is a wall time."""
         async for entries in read_slices(self._store, split_prefix(keys.RECORD, metro, now)):

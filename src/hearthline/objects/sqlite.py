@@ -162,8 +162,9 @@ class SqliteObjectStore(ObjectStore):
         return bool(row_count)
 
     def _truncate_erased_data(self, connection: sqlite3.Connection) -> None:
+        timeout_ms = 0 if self._has_erased_data else _CHECKPOINT_TIMEOUT_MS
         self._has_erased_data = True
-        self._has_erased_data = not _truncate_log(connection)
+        self._has_erased_data = not _truncate_log(connection, timeout_ms)
 
     async def _repeat_truncation(self) -> None:
         while self._has_erased_data:
@@ -241,9 +242,9 @@ def _release_free_pages(connection: sqlite3.Connection) -> None:
             )
 
 
-def _truncate_log(connection: sqlite3.Connection) -> bool:
+def _truncate_log(connection: sqlite3.Connection, timeout_ms: int = _CHECKPOINT_TIMEOUT_MS) -> bool:
     """Return False if a reader still uses the log."""
-    connection.execute(f"PRAGMA busy_timeout = {_CHECKPOINT_TIMEOUT_MS}")
+    connection.execute(f"PRAGMA busy_timeout = {timeout_ms}")
     try:
         return not connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()[0]
     finally:

@@ -154,7 +154,7 @@ class RouterConfig(Config, frozen=True):
     api_connection_limit: PositiveInt = 10_000
     """The maximum number of client connections."""
     api_memory_limit_mib: Annotated[int, msgspec.Meta(ge=128)] = 256
-    """The memory for the bodies and outcomes of calls in progress."""
+    """The memory for calls in progress. With prompts and outputs, a router holds 2.5 times this."""
     batch_limits: BatchLimits = BatchLimits()
     """Each tenant's batch limits in this metro."""
     conversation_limit_gib: PositiveFloat = 1024.0

@@ -73,6 +73,7 @@ class Router:
         self.fleet, self.homes, self.placer = capacity.fleet, capacity.homes, capacity.placer
         self.catalogue, self.auditor = capacity.catalogue, capacity.auditor
         self.readiness, self.requests = capacity.readiness, execution.requests
+        self.memory = capacity.memory
         self.claims, self.local_submitter = ingress.claims, ingress.local_submitter
         self.service = ingress.service
         self._poll_links = network.poll_links

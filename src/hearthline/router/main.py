@@ -30,6 +30,7 @@ from hearthline.router.admin.enrolment import create_enrolment_application
 from hearthline.router.admin.views import Views
 from hearthline.router.api.batches.endpoints import serve_batches
 from hearthline.router.api.conversations.jobs import serve_conversations
+from hearthline.router.api.metering import meter_child_tasks
 from hearthline.router.api.organization.routes import build_organization_routes
 from hearthline.router.api.server import ApiServer
 from hearthline.router.api.standby import StandbyClient
@@ -169,10 +170,12 @@ def _create_api_context(config: RouterConfig) -> ssl.SSLContext | None:
 
 async def _serve_api(stack: contextlib.AsyncExitStack, router: Router) -> ApiServer:
     config = router.config
-    limits = config.api_connection_limit, config.api_memory_limit_mib << 20
+    memory = router.memory.create_part(config.api_memory_limit_mib << 20)
+    limits = config.api_connection_limit, memory
     standby = None
     if path := config.standby_socket_path:
         standby = StandbyClient(path, config.api_address, config.api_connection_limit)
+    meter_child_tasks()
     results = StreamResults(router.metrics.stream_results.counts)
     router.metrics.client_streams.set_function(results.count_open_streams)
     server = ApiServer(router.service, router.catalogue, router.runtime, *limits, standby, results)

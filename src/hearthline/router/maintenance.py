@@ -28,9 +28,9 @@ _ARCHIVE_CLEANUP_INTERVAL_S = 15.0
 ERASURE_INTERVAL_S = 3.0
 _TOTALS_INTERVAL_S = 60.0
 _SLOW_JOB_MAX_AGE_S = 900.0
-_CLOCK_INTERVAL_S = MAX_STEP_S / 2
+_CLOCK_INTERVAL_S = MAX_STEP_S / 3
 _STANDBY_INTERVAL_S = MAX_STEP_S / 4
-"""Journal time loses the duration of each write, and a standby's delay in seeing the last one."""
+"""Journal time loses a standby's delay in seeing the last write."""
 _CLOCK_ROUTER_COUNT = 3
 """One advances journal time, and the others stand by for it."""
 

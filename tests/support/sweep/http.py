@@ -57,7 +57,8 @@ class _Connection(ClientConnection):
 
 def start_api_server(router) -> ApiServer:
     """Start the public port's handlers and loops. Call this in the router's process."""
-    server = ApiServer(router.service, router.catalogue, router.runtime, 1000, 128 << 20)
+    memory = router.memory.create_part(128 << 20)
+    server = ApiServer(router.service, router.catalogue, router.runtime, 1000, memory)
     server.application.add_routes(build_organization_routes(router))
     for loop in server.start(), *serve_batches(server, router), *serve_conversations(router):
         router.runtime.spawn_task(loop)

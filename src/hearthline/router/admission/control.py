@@ -20,6 +20,7 @@ from hearthline.router.admission.permits import (
     AdmissionPermit,
     TenantAllocations,
     compute_work,
+    estimate_memory_bytes,
 )
 from hearthline.router.admission.refusals import (
     MAX_FAILURE_COUNT,
@@ -167,17 +168,22 @@ class AdmissionControl:
         allocations, is_flex = self._allocations, policy.is_flex
         self._limiter.unparsed_work = 0
         work = 0 if is_flex else compute_work(byte_count)
-        now, byte_count = allocations.get_time(), max(byte_count, MIN_REQUEST_MEMORY_BYTES)
-        memory = allocations.flex_memory if is_flex else allocations.memory
-        if not memory.has_capacity(tenant, byte_count):
+        now, memory = (
+            allocations.get_time(),
+            allocations.flex_memory if is_flex else allocations.memory,
+        )
+        if not allocations.has_memory(tenant, byte_count, is_flex=is_flex):
             raise RequestError(self._refuse_request(failures.ROUTER_BUSY, tenant, now))
         if work:
             self._limiter.record_work(tenant, work, self._get_weight(tenant), now)
-        memory.add_amount(tenant, byte_count)
+        resident = allocations.flex_resident if is_flex else allocations.resident
+        resident.add_amount(tenant, resident_bytes := estimate_memory_bytes(byte_count))
+        memory.add_amount(tenant, byte_count := max(byte_count, MIN_REQUEST_MEMORY_BYTES))
         allocations.starting_work.add_amount(tenant, work)
         try:
             yield
         finally:
+            resident.add_amount(tenant, -resident_bytes)
             memory.add_amount(tenant, -byte_count)
             allocations.starting_work.add_amount(tenant, -work)
 
@@ -216,7 +222,11 @@ class AdmissionControl:
 
     def can_adopt_flex(self) -> bool:
         """Return whether the memory for flex prompts allows adopting queued ones."""
-        return self._allocations.flex_memory.adoptable_amount > 0
+        allocations = self._allocations
+        return (
+            allocations.flex_memory.adoptable_amount > 0
+            and allocations.flex_resident.has_free_bytes
+        )
 
     def _find_pool(self, model: str, prompt: Prompt, may_spill: bool) -> Pool | Failure:
         if not (pool := self._fleet.get_pool(model)):
@@ -261,7 +271,7 @@ class AdmissionControl:
         self, pool: Pool, demand: Demand, byte_count: int, now: float
     ) -> Failure | None:
         tenant, allocations = demand.tenant, self._allocations
-        if not allocations.memory.has_capacity(tenant, max(byte_count, MIN_REQUEST_MEMORY_BYTES)):
+        if not allocations.has_memory(tenant, byte_count, is_flex=False):
             return failures.ROUTER_BUSY
         if not self._sheds_load:
             return None
@@ -307,8 +317,7 @@ class AdmissionControl:
         self, pool: Pool, demand: Demand, byte_count: int, now: float
     ) -> Failure | None:
         allocations, deadline_s = self._allocations, demand.deadline_at - demand.started_at
-        memory_bytes = max(byte_count, MIN_REQUEST_MEMORY_BYTES)
-        if not allocations.flex_memory.has_capacity(demand.tenant, memory_bytes):
+        if not allocations.has_memory(demand.tenant, byte_count, is_flex=True):
             return failures.FLEX_QUEUE_FULL
         if not (backlog := allocations.flex_backlogs.get((demand.tenant, demand.model))):
             return None

@@ -12,6 +12,7 @@ from hearthline.router.admission.flex import CommitTurns, FlexBacklog
 from hearthline.router.admission.refusals import RefusalHistory, SearchThrottle
 from hearthline.router.fleet.node_link import NodeLink
 from hearthline.router.fleet.pools import Pool
+from hearthline.router.memory_budget import MemoryBudget
 from hearthline.router.placement.demand import Demand
 from hearthline.router.placement.flex import estimate_gpu_s
 from hearthline.router.placement.reservations import Reservation
@@ -22,6 +23,15 @@ MAX_MEMORY_BYTES = 1000 << 20
 """The limit on the prompts of interactive requests. Flex requests have the same again."""
 MIN_REQUEST_MEMORY_BYTES = 50 << 10
 """A smaller request counts as this, which limits a router to 20,480 of each kind."""
+_REQUEST_BYTES = 16 << 10
+"""The memory of a request without its prompt and its output."""
+_MEMORY_PER_PROMPT_BYTE = 1.4
+_MEMORY_PER_OUTPUT_BYTE = 2
+_OUTPUT_STEP_BYTES = 8 << 10
+"""Output is charged ahead in such steps."""
+_RESERVED_LOGPROB_TOKENS = 1024
+_MAX_QUEUED_PROMPT_BYTES = 32 << 20
+"""Beyond this, a tenant's waiting flex requests keep their prompts only in the journal."""
 _OUTPUT_BYTES_PER_TOKEN = 16
 """Four times the size of plain text, which is also compressed in the journal."""
 
@@ -29,6 +39,11 @@ _OUTPUT_BYTES_PER_TOKEN = 16
 def compute_work(byte_count: int) -> int:
     """Return the work that a request causes the router and the journal, in small requests."""
     return 1 + byte_count // parameters.BYTES_PER_WORK_UNIT
+
+
+def estimate_memory_bytes(byte_count: int, output_bytes: int = 0) -> int:
+    prompt_bytes = round(_MEMORY_PER_PROMPT_BYTE * byte_count)
+    return _REQUEST_BYTES + prompt_bytes + _MEMORY_PER_OUTPUT_BYTE * output_bytes
 
 
 def _indicates_full_metro(demand: Demand, now: float) -> bool:
@@ -60,8 +75,11 @@ def _estimate_reservation(pool: Pool, demand: Demand) -> tuple[int, float]:
 class TenantAllocations:
     """The router's memory and work budgets, and how much of each the tenants hold."""
 
-    def __init__(self, get_time: Callable[[], float]) -> None:
+    def __init__(self, get_time: Callable[[], float], memory_budget: MemoryBudget) -> None:
         self.get_time = get_time
+        self.resident = memory_budget.create_part()
+        """The memory that requests take. `memory` counts their prompts, wherever those are."""
+        self.flex_resident = memory_budget.create_part(is_queued=True)
         self.memory = SharedBudget(MAX_MEMORY_BYTES)
         self.flex_memory = SharedBudget(MAX_MEMORY_BYTES)
         self.starting_work = SharedBudget(parameters.MAX_STARTING_WORK)
@@ -75,6 +93,14 @@ class TenantAllocations:
         self.refusals = RefusalHistory()
         self.search_throttle = SearchThrottle()
 
+    def has_memory(self, tenant: str, byte_count: int, *, is_flex: bool) -> bool:
+        prompts = self.flex_memory if is_flex else self.memory
+        resident = self.flex_resident if is_flex else self.resident
+        has_prompt_memory = prompts.has_capacity(tenant, max(byte_count, MIN_REQUEST_MEMORY_BYTES))
+        return has_prompt_memory and resident.has_capacity(
+            tenant, estimate_memory_bytes(byte_count)
+        )
+
 
 class AdmissionPermit:
     """One admitted request's part of `TenantAllocations` and `SlotShares`, until `release`."""
@@ -82,6 +108,7 @@ class AdmissionPermit:
     __slots__ = (
         "_allocations",
         "_byte_count",
+        "_charged_output_bytes",
         "_flex_gpu_s",
         "_flex_reservation",
         "_has_slot",
@@ -93,8 +120,10 @@ class AdmissionPermit:
         "_offered_at",
         "_output_bytes",
         "_pool",
+        "_resident_bytes",
         "_shares",
         "_starting_work",
+        "_unloaded_bytes",
         "demand",
     )
 
@@ -118,6 +147,7 @@ class AdmissionPermit:
         self._has_slot = self._is_waiting = True
         self._is_uncounted = self._is_moving = False
         self._starting_work = self._output_bytes = 0
+        self._charged_output_bytes = self._resident_bytes = self._unloaded_bytes = 0
         self._flex_gpu_s = 0.0
         self._flex_reservation = 0, 0.0
         self._offered_at: float | None = None
@@ -132,6 +162,23 @@ class AdmissionPermit:
                 self._flex_reservation = _estimate_reservation(pool, demand)
         shares.add_local_slots(demand.tenant, 1)
         self._add_allocations(1)
+        self._update_resident_bytes()
+
+    @property
+    def should_unload_prompt(self) -> bool:
+        tenant_bytes = self._allocations.flex_resident.amounts.get(self.demand.tenant, 0)
+        return self._byte_count > _REQUEST_BYTES // 4 and tenant_bytes > _MAX_QUEUED_PROMPT_BYTES
+
+    def record_unloaded_bytes(self, byte_count: int) -> None:
+        """Note how much of the request only the journal has."""
+        self._unloaded_bytes = byte_count
+        self._update_resident_bytes()
+
+    def record_output(self, byte_count: int) -> None:
+        """Charge the output so far. No limit fails a request, but new ones are refused."""
+        if byte_count > self._charged_output_bytes:
+            self._charged_output_bytes = byte_count + _OUTPUT_STEP_BYTES
+            self._update_resident_bytes()
 
     def wait_for_commit_turn(self, callback: Callable[[], None]) -> None:
         """Call `callback` when a flex request may commit its creation, which may be at once."""
@@ -143,9 +190,11 @@ class AdmissionPermit:
         self._offered_at = now if offer else None
         if not offer and _indicates_full_metro(self.demand, now):
             self._shares.record_failed_search(compute_slot_limit(self._pool.local.slot_count), now)
-        is_flex = self.demand.priority is Priority.FLEX
+        is_flex, features = self.demand.priority is Priority.FLEX, self.demand.prompt.features
+        if offer and Capability.LOGPROBS in features.capabilities:
+            # Such output grows by megabytes faster than refusals could make room for it.
+            self.record_output(_estimate_max_output_bytes(features, _RESERVED_LOGPROB_TOKENS))
         if offer and is_flex:
-            features = self.demand.prompt.features
             self._reserve_output(
                 _estimate_max_output_bytes(features, offer.gpu.info.context_tokens)
             )
@@ -225,9 +274,20 @@ class AdmissionPermit:
                     tenant, self.demand.model
                 ].finished_gpu_s += self._flex_gpu_s
         self._add_allocations(-1)
+        self._update_resident_bytes(is_released=True)
         if self._output_bytes:
             self._reserve_output(0)
         self.record_commit()
+
+    def _update_resident_bytes(self, *, is_released: bool = False) -> None:
+        allocations, is_flex = self._allocations, self.demand.priority is Priority.FLEX
+        prompt_bytes = self._byte_count - self._unloaded_bytes
+        size_bytes = (
+            0 if is_released else estimate_memory_bytes(prompt_bytes, self._charged_output_bytes)
+        )
+        resident = allocations.flex_resident if is_flex else allocations.resident
+        resident.add_amount(self.demand.tenant, size_bytes - self._resident_bytes)
+        self._resident_bytes = size_bytes
 
     def _add_allocations(self, sign: int) -> None:
         allocations, demand = self._allocations, self.demand

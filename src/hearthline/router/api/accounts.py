@@ -7,6 +7,7 @@ from collections import OrderedDict
 from collections.abc import Callable
 
 from hearthline.budget import SharedBudget
+from hearthline.runtime import Runtime
 
 CPU_FRACTION = 0.25
 """The fraction of one core for each of: refusals, queries, and large or refused bodies."""
@@ -19,6 +20,9 @@ MAX_STARTING_CREATIONS = 64
 """The limit on one tenant's creations between the header check and the parsing of the body."""
 MAX_ACCOUNT_COUNT = 20_000
 """The number of accounts beyond which unused ones are removed."""
+
+MAX_DEBT_S = 3.0
+"""The longest that a tenant waits or is refused for the CPU time that it has used."""
 
 _TIMER_INTERVAL_S = 0.004
 
@@ -95,7 +99,8 @@ class CpuBudget:
 
     def charge_time(self, cost_s: float, now: float) -> None:
         delay_s = cost_s * (len(self._backlogged) or 1) / CPU_FRACTION
-        self.available_at = max(self.available_at, now - self._burst_s) + delay_s
+        start_at = max(self.available_at, now - self._burst_s)
+        self.available_at = min(start_at + delay_s, now + MAX_DEBT_S)
 
     def is_available(self, now: float) -> bool:
         return self.available_at <= now and self.free_slots > 0 and not self._waiting
@@ -129,6 +134,19 @@ class CpuBudget:
         self.schedule_actions()
 
 
+class RefusingCpuBudget(CpuBudget):
+    """A budget whose calls are refused instead of queued, so `backlogged` has those in debt."""
+
+    __slots__ = ()
+
+    def charge_time(self, cost_s: float, now: float) -> None:
+        if backlogged := self._backlogged:
+            backlogged -= {each for each in backlogged if each.available_at + each._burst_s < now}
+        super().charge_time(cost_s, now)
+        if self.available_at > now:
+            backlogged.add(self)
+
+
 class Account:
     """One tenant's use of this router. Clients without a valid key share one account."""
 
@@ -138,6 +156,7 @@ class Account:
         "call_counts",
         "creations",
         "extra_reader_count",
+        "has_exempt_call",
         "queries",
         "read_slots",
         "refusals",
@@ -155,6 +174,8 @@ class Account:
         creations.free_slots = MAX_STARTING_CREATIONS
         self.read_slots = ReadSlots(MAX_CONCURRENT_READS)
         self.extra_reader_count = 0
+        self.has_exempt_call = False
+        """Whether one call may finish its expensive steps beyond the budget."""
         self.stream_share = 1.0
         """The share of the tenant's recent requests that were interactive streams."""
         self.call_counts: dict[bytes, int] = {}
@@ -186,13 +207,15 @@ class Account:
 
 
 class Accounts:
-    def __init__(self, get_time: Callable[[], float], max_held_bytes: int) -> None:
-        self.memory = SharedBudget(max_held_bytes)
+    def __init__(self, runtime: Runtime, memory: SharedBudget) -> None:
+        self.memory = memory
         """The bytes of the bodies and outcomes that calls hold."""
-        self.get_time = get_time
+        self.get_time = runtime.get_time
+        self.get_cpu_time = runtime.get_cpu_time
         self._accounts = OrderedDict[str, Account]()
         self._backlogged_refusals: set[CpuBudget] = set()
         self._backlogged_queries: set[CpuBudget] = set()
+        self._backlogged_bodies: set[CpuBudget] = set()
 
     def get_account(self, tenant: str) -> Account:
         account = self._accounts.get(tenant)
@@ -202,7 +225,7 @@ class Accounts:
             account = self._accounts[tenant] = Account(
                 CpuBudget(self.get_time, self._backlogged_refusals, burst_s=0.1),
                 CpuBudget(self.get_time, self._backlogged_queries, burst_s=1.0),
-                CpuBudget(self.get_time, set(), burst_s=1.0),
+                RefusingCpuBudget(self.get_time, self._backlogged_bodies, burst_s=1.0),
                 CpuBudget(self.get_time, set(), burst_s=0.0),
             )
         return account

@@ -4,6 +4,7 @@ import logging
 import re
 
 from hearthline.protocol.errors import Failure, RequestError
+from hearthline.router import failures
 from hearthline.router.api.chat import ChatEndpoints
 from hearthline.router.api.connection import Request
 from hearthline.router.api.conversations.access import Conversations
@@ -22,12 +23,14 @@ from hearthline.router.catalogue import Catalogue
 from hearthline.runtime import Runtime
 
 _INVALID_TARGET = Failure(400, "invalid_request", "The request's target is not a valid URL.")
+_BUSY_CODES = "fleet_busy", "rate_limit_exceeded"
 _logger = logging.getLogger(__name__)
 
 
 class Application:
     def __init__(self, gate: Gate, catalogue: Catalogue, runtime: Runtime) -> None:
         self._gate = gate
+        self._add_jitter = runtime.add_jitter
         self._prompt_sizes = PromptSizes(catalogue)
         chat = ChatEndpoints(gate.service, catalogue, runtime)
         conversations = Conversations(gate.service, runtime)
@@ -69,9 +72,15 @@ class Application:
         try:
             try:
                 response = await self._find_handler(request)(request)
+                if response and request.call.head.method == b"GET":
+                    request.call.hold_reply(len(response.body))
             except RequestError as error:
-                headers, request.progress.ending = request.call.head.headers, error.failure
-                response = create_error_response(qualify_busy_reply(error.failure, headers))
+                failure = request.progress.ending = error.failure
+                if failure.code in _BUSY_CODES:
+                    failure = failures.create_client_error(failure, self._add_jitter).failure
+                response = create_error_response(
+                    qualify_busy_reply(failure, request.call.head.headers)
+                )
             except ConnectionError:
                 raise
             except Exception:
@@ -80,6 +89,7 @@ class Application:
                 response = create_error_response(INTERNAL_ERROR, may_retry=may_retry)
                 request.progress.ending = INTERNAL_ERROR
             finally:
+                request.handle_acceptance = None  # It refers to `request`.
                 self._gate.stream_results.finish_call(request.call, self._gate.get_time())
             if response:
                 await request.writer.send_response(response)

@@ -3,13 +3,15 @@
 import asyncio
 import contextlib
 import math
-import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Sequence
 from typing import TypeVar
 
+from hearthline.journal.records import Outcome
 from hearthline.protocol.errors import Failure, RequestError
+from hearthline.protocol.events import Event, get_event_size
 from hearthline.router.api.accounts import Accounts, CpuBudget
 from hearthline.router.api.messages import RequestHead
+from hearthline.router.requests.interfaces import PartialOutput
 
 MAX_READER_COUNT = 32
 """The limit on one request's readers, on one router."""
@@ -18,10 +20,13 @@ MAX_EXTRA_READER_COUNT = 512
 SMALL_BYTES = 64 << 10
 """An outcome up to this size costs no more than its call."""
 
-# CPU time, as measured by scripts/isolation-benchmark.
+# The least CPU time that a call is charged. It includes the work outside its handler, in the
+# callbacks of sockets, as measured by scripts/isolation-benchmark.
 CALL_COST_S = 200e-6
 BYTE_COST_S = 15e-9
 
+_EVENT_BYTES = 100
+"""The memory and the rendering time of an event, as that of so many bytes of text."""
 _COPY_COUNT = 3
 """How often a body or an outcome is in memory while its call lasts."""
 _QUERY_SLOT_TIMEOUT_S = 1.0
@@ -30,11 +35,16 @@ _MAX_READ_WAIT_S = 0.5
 """Leaves the reads that have begun 300 ms to end before the refusal is due."""
 _MAX_FLEX_READ_WAIT_S = 10.0
 """Replaces it for a flex request, whose reads therefore yield to the others."""
-_UNTIMED_BODY_BYTES = 16 << 10
-_FREE_BODY_COST_S = 0.002
-"""Admission accounts for this much of each request's CPU time."""
+_MAX_CHEAP_BODY_BYTES = 16 << 10
+_FREE_CREATION_COST_S = 0.006
+"""Admission accounts for this much of the CPU time of each request that reaches it."""
+_MAX_QUERY_DEBT_S = 1.0
+"""Queries wait for their budget before they start, so only a debt of this length stops one."""
 BODIES_OVER_BUDGET = Failure(
     429, "fleet_busy", "This tenant sends large or refused bodies faster than a router reads them."
+)
+_QUERIES_OVER_BUDGET = Failure(
+    429, "rate_limit_exceeded", "This tenant's queries take more than its share of the router."
 )
 _MEMORY_OVER_BUDGET = Failure(
     429, "fleet_busy", "This tenant's open calls hold all of its share of the router's memory."
@@ -48,6 +58,16 @@ _TOO_MANY_READERS = Failure(
 _T = TypeVar("_T")
 
 
+def measure_events(events: Sequence[Event]) -> int:
+    return sum(map(get_event_size, events)) + _EVENT_BYTES * len(events)
+
+
+def measure_state(state: PartialOutput | Outcome) -> int:
+    outputs = state.events, *(each.events for each in state.abandoned_outputs)
+    conversation_bytes = len(state.conversation_state) if isinstance(state, Outcome) else 0
+    return sum(map(measure_events, outputs)) + conversation_bytes
+
+
 class Call:
     """The resources of one HTTP request, from its headers until `release` frees them."""
 
@@ -55,19 +75,25 @@ class Call:
         "_accounts",
         "_has_creation_slot",
         "_held_bytes",
+        "_is_exempt",
         "_is_reader",
-        "_is_released",
+        "_prepaid_s",
         "_query_slot_timer",
         "_queue_entry",
         "account",
         "api_key",
         "body",
+        "body_timeout_at",
+        "get_cpu_time",
         "head",
         "is_admin",
         "is_counted",
         "is_query",
+        "is_released",
         "is_standby_replay",
+        "is_submitted",
         "is_upload",
+        "outcome",
         "reply",
         "subject",
         "tenant",
@@ -82,6 +108,8 @@ class Call:
         self.api_key = ""
         self.account = accounts.get_account(tenant)
         self.body = bytearray()
+        self.body_timeout_at = 0.0
+        """If set, the body may arrive until then, as long as it makes progress."""
         self.reply: Failure | str | None = None
         """A refusal, or the `status` of a health check. With None, the call gets a handler."""
         self.is_counted = False
@@ -92,9 +120,16 @@ class Call:
         """Whether its handler starts before the body, which may exceed `MAX_BODY_BYTES`."""
         self.subject: bytes | None = None
         """The request ID or the idempotency key whose outcome the call may wait for."""
+        self.is_submitted = False
+        """Whether its request has reached admission, after which no budget refuses the call."""
+        self.outcome: Outcome | int | None = None
+        """What the call keeps until its reply is sent. `hold_backlog` replaces it with its size."""
+        self.get_cpu_time = accounts.get_cpu_time
         self._accounts = accounts
+        self._prepaid_s = _FREE_CREATION_COST_S
+        """The CPU time that the call can still use without a charge."""
         self._held_bytes = 0
-        self._has_creation_slot = self._is_reader = self._is_released = False
+        self._has_creation_slot = self._is_reader = self._is_exempt = self.is_released = False
         self._query_slot_timer: asyncio.TimerHandle | None = None
         self._queue_entry: tuple[CpuBudget, Callable[[], None]] | None = None
 
@@ -108,7 +143,38 @@ class Call:
         self.release_query_slot()
         self._release_creation_slot()
         self._remove_reader()
-        self._is_released = True
+        is_unbilled = not (self.is_query or self.is_submitted or self.is_released)
+        if is_unbilled and self._prepaid_s < _FREE_CREATION_COST_S:
+            self._charge_budget(_FREE_CREATION_COST_S - self._prepaid_s)
+            self._prepaid_s = 0.0
+        self._end_exemption()
+        self.outcome, self.is_released = None, True
+
+    def record_submission(self) -> None:
+        self.is_submitted = True
+        self._end_exemption()
+
+    def charge_time(self, cost_s: float) -> None:
+        """Charge CPU time that the call has used, in this process or another."""
+        self._prepaid_s -= cost_s
+        if self._prepaid_s < 0:
+            self._charge_budget(-self._prepaid_s)
+            self._prepaid_s = 0.0
+
+    def check_budget(self) -> None:
+        """Raise a 429 instead of starting an expensive step for a tenant that is in debt.
+
+        One call is exempt, because a call's own steps can exceed the budget.
+        """
+        if self._is_exempt or self.is_submitted:
+            return
+        if self.is_query:
+            if self.account.queries.available_at > self._accounts.get_time() + _MAX_QUERY_DEBT_S:
+                raise RequestError(_QUERIES_OVER_BUDGET)
+        elif self.is_over_body_budget:
+            raise RequestError(BODIES_OVER_BUDGET)
+        if not (self.account.has_exempt_call or self.is_released):
+            self._is_exempt = self.account.has_exempt_call = True
 
     def enqueue_action(
         self, budget: CpuBudget, action: Callable[[], None], overdue_at: float = math.inf
@@ -134,7 +200,8 @@ class Call:
             account.call_counts[self.subject] = count + 1
             self._is_reader = True
         if self.is_query:
-            account.queries.charge_time(CALL_COST_S, self._accounts.get_time())
+            self._prepaid_s = 0.0
+            self._prepay_time(CALL_COST_S)
             account.queries.free_slots -= 1
             loop = asyncio.get_running_loop()
             self._query_slot_timer = loop.call_later(_QUERY_SLOT_TIMEOUT_S, self.release_query_slot)
@@ -171,7 +238,7 @@ class Call:
     def hold_bytes(self, byte_count: int) -> Failure | None:
         """Account for a body or an outcome until `release_bytes`, or return the refusal."""
         byte_count *= _COPY_COUNT
-        if self._is_released or byte_count > self._accounts.memory.compute_headroom(self.tenant):
+        if self.is_released or byte_count > self._accounts.memory.compute_headroom(self.tenant):
             return _MEMORY_OVER_BUDGET
         self._held_bytes += byte_count
         self._accounts.memory.add_amount(self.tenant, byte_count)
@@ -185,14 +252,29 @@ class Call:
 
     def hold_outcome(self, byte_count: int) -> None:
         """Account for the outcome that a query or a repeat has read, or raise a 429."""
-        now = self._accounts.get_time()
         if not self.is_query:
-            self.account.bodies.charge_time(CALL_COST_S + byte_count * BYTE_COST_S, now)
+            self._charge_budget(CALL_COST_S + byte_count * BYTE_COST_S)
         if byte_count > SMALL_BYTES:
-            self.account.queries.charge_time(byte_count * BYTE_COST_S, now)
+            self.check_budget()
+            if self.is_query:
+                self._prepay_time(byte_count * BYTE_COST_S)
             self.release_query_slot(is_large=True)
             if failure := self.hold_bytes(byte_count):
                 raise RequestError(failure)
+
+    def hold_reply(self, byte_count: int) -> None:
+        """Account for a whole reply, unless its outcome covers it, or raise a 429."""
+        if byte_count > SMALL_BYTES:
+            self.release_query_slot(is_large=True)
+            if failure := self._hold_at_least(byte_count):
+                raise RequestError(failure)
+
+    def hold_backlog(self, byte_count: int) -> bool:
+        """Account for output that the client is slow to read. Return False if it does not fit."""
+        if isinstance(self.outcome, Outcome):
+            self.outcome = measure_state(self.outcome)
+        byte_count = max(byte_count, self.outcome or 0)
+        return byte_count <= SMALL_BYTES or not self._hold_at_least(byte_count)
 
     def replace_held_bytes(self, byte_count: int) -> None:
         """Account for a prompt in place of the outcomes that it was built from, or raise a 429."""
@@ -201,33 +283,41 @@ class Call:
             raise RequestError(failure)
 
     def parse_body(self, parse: Callable[[bytes], _T]) -> _T:
-        """Pass the body to `parse`, free it, and charge the CPU time of a large one."""
+        """Pass the body to `parse`, and free it."""
         self._release_creation_slot()
         body = bytes(self.body)
         self.body.clear()
-        if len(body) <= _UNTIMED_BODY_BYTES:
+        if len(body) <= _MAX_CHEAP_BODY_BYTES:
             return parse(body)
-        if self.is_over_body_budget:
-            raise RequestError(BODIES_OVER_BUDGET)
-        return self.run_parser(lambda: parse(body), len(body) * BYTE_COST_S)
+        result = self.run_parser(lambda: parse(body))
+        self.charge_time(len(body) * BYTE_COST_S)
+        return result
 
-    def run_parser(self, parse: Callable[[], _T], cost_s: float = 0.0) -> _T:
-        """Call `parse`, and charge its CPU time and `cost_s` to the budget for bodies."""
-        now, started_cpu_s = self._accounts.get_time(), time.thread_time()
-        try:
-            return parse()
-        finally:
-            cost_s += time.thread_time() - started_cpu_s
-            self.account.bodies.charge_time(max(0.0, cost_s - _FREE_BODY_COST_S), now)
-
-    def charge_body_time(self, cost_s: float) -> None:
-        """Charge what the body costs another process."""
-        self.account.bodies.charge_time(cost_s, self._accounts.get_time())
+    def run_parser(self, parse: Callable[[], _T]) -> _T:
+        """Call `parse`, which is an expensive step of a handler."""
+        self.check_budget()
+        return parse()
 
     def charge_status(self, status: int) -> None:
         """Charge a creation that its handler has refused, since admission has not counted it."""
         if not self.is_query and 400 <= status <= 429:
             self.account.bodies.charge_time(CALL_COST_S, self._accounts.get_time())
+
+    def _charge_budget(self, cost_s: float) -> None:
+        budget = self.account.queries if self.is_query else self.account.bodies
+        budget.charge_time(cost_s, self._accounts.get_time())
+
+    def _prepay_time(self, cost_s: float) -> None:
+        self._charge_budget(cost_s)
+        self._prepaid_s += cost_s
+
+    def _hold_at_least(self, byte_count: int) -> Failure | None:
+        missing_bytes = byte_count - self._held_bytes // _COPY_COUNT
+        return self.hold_bytes(missing_bytes) if missing_bytes > 0 else None
+
+    def _end_exemption(self) -> None:
+        if self._is_exempt:
+            self._is_exempt = self.account.has_exempt_call = False
 
     def _release_creation_slot(self) -> None:
         if self._has_creation_slot:

@@ -18,7 +18,7 @@ from hearthline.protocol.tls_session import TlsSession
 from hearthline.router.fleet.polling import get_next_step
 
 WRITE_TIMEOUT_S = 30.0
-"""A client that does not accept one write within this time is disconnected."""
+"""A client that is behind, and acknowledges nothing for this long, is disconnected."""
 WRITE_BUFFER_BYTES = 64 << 10
 MAX_UNACKNOWLEDGED_REPLY_COUNT = 16
 """The limit for one connection. Only a client that pipelines its calls can have more than two."""
@@ -96,6 +96,10 @@ class Channel(asyncio.Protocol, abc.ABC):
         """React to the client's FIN or `close_notify`, which must lead to `close`."""
 
     @abc.abstractmethod
+    def hold_backlog(self, byte_count: int) -> bool:
+        """Return whether there is memory for `byte_count` bytes that wait for the client."""
+
+    @abc.abstractmethod
     def handle_all_acknowledged(self) -> None:
         """React to `has_unacknowledged_reply` becoming false on an open connection."""
 
@@ -161,15 +165,26 @@ class Channel(asyncio.Protocol, abc.ABC):
             self._transport.write(data)
 
     async def wait_until_writable(self) -> None:
-        """Wait while the client is behind. Raise `ConnectionError` after `WRITE_TIMEOUT_S`."""
+        """Wait while the client is behind.
+
+        Raise `ConnectionError` after `WRITE_TIMEOUT_S` without progress, or for lack of memory.
+        """
         while self.is_congested or len(self._unacknowledged) >= MAX_UNACKNOWLEDGED_REPLY_COUNT:
+            if self._final_offset is not None:
+                raise ConnectionResetError("the client closed the connection")
+            if not self.hold_backlog(self._transport.get_write_buffer_size()):
+                raise ConnectionResetError("the tenant's unread replies exceed its memory")
             self._write_event = self._write_event or asyncio.Event()
+            # Linux reports a socket as writable only once a third of its buffer is free.
+            acknowledged_bytes = self._read_tcp_info().acknowledged_bytes
             try:
                 async with asyncio.timeout(WRITE_TIMEOUT_S):
                     await self._write_event.wait()
             except TimeoutError:
-                message = f"the client did not read a write within {WRITE_TIMEOUT_S:g} s"
-                raise ConnectionResetError(message) from None
+                is_open = self._final_offset is None
+                if is_open and self._read_tcp_info().acknowledged_bytes == acknowledged_bytes:
+                    message = f"the client read nothing for {WRITE_TIMEOUT_S:g} s"
+                    raise ConnectionResetError(message) from None
 
     def watch_acknowledgement(self, handler: AcknowledgementHandler | None) -> None:
         """Call `handler` once the bytes written so far are acknowledged, or the connection ends."""

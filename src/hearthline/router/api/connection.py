@@ -23,6 +23,7 @@ from hearthline.router.api.errors import BODY_TIMED_OUT, INVALID_FRAMING
 from hearthline.router.api.gate import ANONYMOUS, MAX_DISCARDED_BYTES, QUERY_TIMED_OUT, Gate
 from hearthline.router.api.inputs import BODY_TOO_LARGE, MAX_BODY_BYTES
 from hearthline.router.api.messages import ChunkedDecoder, RequestHead, validate_head
+from hearthline.router.api.metering import MeteredCoroutine
 from hearthline.router.api.response import ResponseWriter
 from hearthline.router.api.standby import StandbyClient
 from hearthline.router.api.stream_results import StreamProgress
@@ -164,6 +165,9 @@ class ClientConnection(Channel):
         else:
             self._close_after_replies()
 
+    def hold_backlog(self, byte_count: int) -> bool:
+        return not self.call or self.call.hold_backlog(byte_count)
+
     def handle_all_acknowledged(self) -> None:
         if not self.call or self.call.reply:
             self._limit.mark_idle(self, is_anonymous=self._is_anonymous)
@@ -257,16 +261,23 @@ class ClientConnection(Channel):
             self._read_chunks(call, self._chunked_decoder, data[offset:end])
         elif not call.reply:
             call.body += memoryview(data)[offset:end]
+            if call.body_timeout_at:
+                self.timeout_at = min(call.body_timeout_at, self._gate.get_time() + INPUT_TIMEOUT_S)
             if not self._remaining_bytes:
                 self._gate.admit_call(call, self._start_handler)
         return end
 
     def _read_chunks(self, call: Call, decoder: ChunkedDecoder, data: bytes) -> None:
+        started_cpu_s = call.get_cpu_time()
         try:
-            is_complete = call.run_parser(lambda: decoder.feed_data(data))
+            is_complete = decoder.feed_data(data)
         except httptools.HttpParserError:
             self._refuse_call(call, INVALID_FRAMING)
             return
+        finally:
+            call.account.bodies.charge_time(
+                call.get_cpu_time() - started_cpu_s, self._gate.get_time()
+            )
         if len(call.body) > MAX_BODY_BYTES or not self._remaining_bytes:
             self._refuse_call(call, BODY_TOO_LARGE)
         elif call.is_over_body_budget:
@@ -284,7 +295,8 @@ class ClientConnection(Channel):
             return
         self._has_served, self.timeout_at = True, math.inf
         request = Request(self, call, ResponseWriter(self, self._gate, call))
-        self.task = asyncio.get_running_loop().create_task(self._serve_request(request))
+        handler = MeteredCoroutine(self._serve_request(request), call)
+        self.task = asyncio.get_running_loop().create_task(handler)
 
     def _refuse_call(self, call: Call, reply: Failure | str) -> None:
         call.reply = reply

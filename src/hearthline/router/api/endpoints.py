@@ -161,7 +161,6 @@ class Endpoints(abc.ABC):
         try:
             parsed = await self._parse_request(request, tenant, build)
         except RequestError as error:
-            request.handle_acceptance = None
             self._service.count_refusal(error.failure)
             raise
         try:
@@ -175,6 +174,7 @@ class Endpoints(abc.ABC):
                 is_interactive_stream = submission.mode is Mode.STREAMING and not submission.is_flex
                 request.progress.is_interactive_stream = is_interactive_stream
                 request.progress.arrived_at = received_at - waited_s
+                request.call.record_submission()
                 handle = await self._service.submit(submission)
             if request.handle_acceptance:
                 await request.handle_acceptance(handle)
@@ -279,7 +279,7 @@ class Endpoints(abc.ABC):
     async def _wait_for_outcome(self, request: Request, handle: RequestHandle) -> Response:
         info = handle.info
         try:
-            request.ending = outcome = await handle.wait_for_outcome()
+            request.call.outcome = request.ending = outcome = await handle.wait_for_outcome()
         except RequestError as error:
             request.ending = error.failure
             # The request goes on. Without an idempotency key, a retry would run it twice.
@@ -368,6 +368,7 @@ class Endpoints(abc.ABC):
                 )
             else:
                 outcome = state
+            request.call.outcome = outcome
             if outcome.failure is None:
                 await self._prepare_completion(request, outcome.info, is_replay=outcome is state)
                 return await _render_remainder(outcome, cursor, stream, renderer), outcome

@@ -11,6 +11,7 @@ from typing import Protocol
 from hearthline.journal.records import Outcome
 from hearthline.protocol.errors import Failure
 from hearthline.protocol.events import Event
+from hearthline.router.api.calls import measure_events
 from hearthline.router.api.completions import BATCH_EVENT_COUNT
 from hearthline.router.api.response import ResponseWriter
 from hearthline.router.requests.interfaces import Cursor
@@ -74,11 +75,13 @@ class EventStream:
 
     Until the channel is congested, each call is one write. Then events go to a backlog that a task
     renders in batches. The backlog holds references to one attempt's events, so `MAX_OUTPUT_BYTES`
-    bounds it, and a slow client never pauses a node link.
+    bounds it, and a slow client never pauses a node link. A client whose backlog exceeds its
+    tenant's memory is disconnected, and can resume.
     """
 
     __slots__ = (
         "_backlog",
+        "_backlog_bytes",
         "_backlog_task",
         "_channel",
         "_cursor",
@@ -109,6 +112,8 @@ class EventStream:
         self._runtime = runtime
         self._standby_slot = standby_slot
         self._backlog: deque[tuple[int, int, Sequence[Event], int]] = deque()
+        self._backlog_bytes = 0
+        """The size of the events that have entered the backlog since it was empty."""
         self._backlog_task: asyncio.Task[None] | None = None
         self.has_output = False
         """Whether an event has rendered a frame. A renderer may hold events back."""
@@ -129,6 +134,8 @@ class EventStream:
             batch = events[start : start + BATCH_EVENT_COUNT]
             token_count = self._cursor.token_count if start + len(batch) == len(events) else 0
             self._backlog.append((attempt, sequence + start, batch, token_count))
+        self._backlog_bytes += measure_events(events)
+        self._hold_backlog()
         if self._backlog_task is None:
             self._backlog_task = self._runtime.spawn_task(self._write_backlog())
 
@@ -144,6 +151,7 @@ class EventStream:
     async def flush(self) -> None:
         """Wait until every event is rendered, or the client is disconnected."""
         if self._backlog_task is not None:
+            self._hold_backlog()
             await self._backlog_task
 
     def finish(self, frames: bytes) -> None:
@@ -158,6 +166,10 @@ class EventStream:
         self._keep_alive_timer.cancel()
         if self._backlog_task is not None:
             self._backlog_task.cancel()
+
+    def _hold_backlog(self) -> None:
+        if self._channel.is_congested and not self._channel.hold_backlog(self._backlog_bytes):
+            self._channel.abort()
 
     def _write_batch(
         self, attempt: int, sequence: int, events: Sequence[Event], token_count: int
@@ -200,13 +212,14 @@ class EventStream:
     async def _write_backlog(self) -> None:
         try:
             while self._backlog and not self._channel.is_closing:
+                self._hold_backlog()
                 await self._channel.wait_until_writable()
                 self._write_batch(*self._backlog.popleft())
                 # A long replay to a fast client must not delay other streams.
                 await asyncio.sleep(0)
         except ConnectionError:
             self._channel.abort()
-        self._backlog_task = None
+        self._backlog_task, self._backlog_bytes = None, 0
 
     def _schedule_keep_alive(self) -> None:
         self._is_idle = True

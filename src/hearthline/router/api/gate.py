@@ -2,7 +2,6 @@
 
 import collections
 import functools
-import time
 from collections.abc import Callable
 from hmac import compare_digest
 from http import HTTPStatus
@@ -25,6 +24,7 @@ from hearthline.router.api.inputs import (
 from hearthline.router.api.messages import RequestHead, parse_target
 from hearthline.router.api.standby import StandbyClient
 from hearthline.router.api.stream_results import StreamResults
+from hearthline.router.batches.uploads import UPLOAD_TIMEOUT_S
 from hearthline.router.requests.interfaces import RequestService
 from hearthline.runtime import Runtime
 from hearthline.standby.table import SECRET_HEADER
@@ -62,6 +62,7 @@ class Gate:
         self.cors_origins: frozenset[str] = frozenset()
         self.standby: StandbyClient | None = None
         self.stream_results = StreamResults(collections.defaultdict(float))
+        self.runtime = runtime
         self.get_time = runtime.get_time
         self._add_jitter = runtime.add_jitter
 
@@ -93,6 +94,8 @@ class Gate:
         if path == b"/v1/files" and _is_large_upload(head):
             call.is_upload, call.reply = True, call.hold_bytes(_UPLOAD_HELD_BYTES)
             return call
+        if path == b"/v1/files":
+            call.body_timeout_at = self.get_time() + UPLOAD_TIMEOUT_S
         if (head.body_bytes or 0) > MAX_BODY_BYTES:
             call.reply = BODY_TOO_LARGE
         elif head.method == b"POST" and path in _CREATION_PATHS:
@@ -163,13 +166,13 @@ class Gate:
             return None
         if call.is_over_body_budget:
             return BODIES_OVER_BUDGET
-        started_cpu_s = time.thread_time()
+        started_cpu_s = call.get_cpu_time()
         try:
             body = decompress_body(bytes(call.body), encoding.decode("latin-1"))
         except RequestError as error:
             return error.failure
         finally:
-            call.account.bodies.charge_time(time.thread_time() - started_cpu_s, self.get_time())
+            call.account.bodies.charge_time(call.get_cpu_time() - started_cpu_s, self.get_time())
         call.release_bytes()
         call.body += body
         return call.hold_bytes(len(body))

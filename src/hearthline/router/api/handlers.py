@@ -4,9 +4,9 @@ from collections.abc import Awaitable, Callable
 from typing import TypeAlias
 
 from hearthline.journal.records import Outcome, RequestInfo
-from hearthline.protocol.events import get_event_size
 from hearthline.registry.key_proofs import KeyProof
 from hearthline.router.api import inputs
+from hearthline.router.api.calls import measure_state
 from hearthline.router.api.connection import Request
 from hearthline.router.api.response import Response
 from hearthline.router.requests.interfaces import (
@@ -19,8 +19,6 @@ Handler: TypeAlias = Callable[[Request], Awaitable[Response | None]]
 Routes: TypeAlias = dict[str, dict[bytes, Handler]]
 """Handlers by the path's regular expression, whose group is `path_parameter`, and by method."""
 REQUEST_ID_PATTERN = "([A-Za-z0-9._~-]{1,200})"
-_EVENT_BYTES = 100
-"""The memory and the rendering time of an event, as that of so many bytes of text."""
 
 
 def authenticate(service: RequestService, request: Request) -> str:
@@ -39,9 +37,5 @@ def prove_key(service: RequestService, request: Request) -> KeyProof:
 def hold_state(request: Request, state: RequestInfo | PartialOutput | Outcome) -> None:
     """Charge the memory of `state` to the tenant's account, and free the call's query slot."""
     if not isinstance(state, RequestInfo):
-        byte_count = 0
-        for events in (state.events, *(each.events for each in state.abandoned_outputs)):
-            byte_count += sum(map(get_event_size, events)) + _EVENT_BYTES * len(events)
-        conversation_bytes = len(state.conversation_state) if isinstance(state, Outcome) else 0
-        request.call.hold_outcome(byte_count + conversation_bytes)
+        request.call.hold_outcome(measure_state(state))
     request.call.release_query_slot()

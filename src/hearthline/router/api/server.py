@@ -6,6 +6,7 @@ import ssl
 from collections.abc import Iterable
 from typing import cast
 
+from hearthline.budget import SharedBudget
 from hearthline.router.api.accounts import Accounts
 from hearthline.router.api.application import Application
 from hearthline.router.api.connection import ClientConnection
@@ -29,7 +30,7 @@ class ApiServer:
         catalogue: Catalogue,
         runtime: Runtime,
         max_connection_count: int,
-        max_held_bytes: int,
+        memory: SharedBudget,
         standby: StandbyClient | None = None,
         stream_results: StreamResults | None = None,
     ) -> None:
@@ -38,7 +39,7 @@ class ApiServer:
         self._limit = ConnectionLimit(min(max_connection_count, descriptor_limit // 2))
         self.ssl_context: ssl.SSLContext | None = None
         """The TLS context. A replacement applies to the connections accepted from then on."""
-        self.accounts = Accounts(runtime.get_time, max_held_bytes)
+        self.accounts = Accounts(runtime, memory)
         self.gate = Gate(service, runtime, self.accounts)
         self.gate.standby = standby
         self.gate.stream_results = stream_results or self.gate.stream_results

@@ -63,7 +63,7 @@ class Feeder:
             router.store,
             store,
             LineRunner(router, codec, pacer),
-            LineMemory(),
+            LineMemory(router.memory),
             pacer,
             bulk_pacer,
             TenantSlots(1, _MAX_VALIDATION_COUNT),

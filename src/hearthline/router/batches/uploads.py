@@ -128,6 +128,7 @@ class FileWriter:
     async def _discard_parts(self) -> None:
         """Erase the parts, and have the cleaner erase what is written late, even a record."""
         await asyncio.gather(*self._writes, return_exceptions=True)
+        self._writes.clear()  # The traceback of a failed write refers to this writer.
         store, tenant, data_key = self._store, self._tenant, self._data_key
         while self._runtime.get_time() < self._timeout_at:  # The upload's first check follows.
             with contextlib.suppress(OutageError):

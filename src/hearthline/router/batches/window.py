@@ -13,7 +13,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from hearthline.budget import SharedBudget
+from hearthline.router.memory_budget import MemoryBudget
 
 MAX_HELD_BYTES = 128 << 20
 MIN_LINE_BYTES = 16 << 10
@@ -36,14 +36,14 @@ class LineMemory:
     budget, up to its double, and the first line of a window may use half of that excess.
     """
 
-    def __init__(self) -> None:
-        self._budget = SharedBudget(MAX_HELD_BYTES)
+    def __init__(self, memory: MemoryBudget) -> None:
+        self._budget = memory.create_part(MAX_HELD_BYTES, is_queued=True)
         self._locks = weakref.WeakValueDictionary[str, asyncio.Lock]()
         self.add_bytes = self._budget.add_amount
 
     def has_capacity(self, tenant: str, byte_count: int, *, is_first: bool = False) -> bool:
         budget = self._budget
-        return (
+        return budget.has_free_bytes and (
             budget.has_capacity(tenant, byte_count)
             or (tenant not in budget.amounts and budget.free_amount > -MAX_HELD_BYTES)
             or (is_first and budget.free_amount > -MAX_HELD_BYTES / 2)

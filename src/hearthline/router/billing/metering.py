@@ -29,6 +29,7 @@ from hearthline.protocol.errors import Failure, RequestError
 from hearthline.registry.key_proofs import KeyProof
 from hearthline.router import failures
 from hearthline.router.admission.tenants import Tenants
+from hearthline.router.concurrency import run_concurrently
 from hearthline.router.metros.first_routers import FirstRouterMethod, FirstRouters
 from hearthline.router.rpc.methods import PeerUnavailableError
 from hearthline.router.tenant_slots import TenantSlots
@@ -158,12 +159,7 @@ class Metering:
             except TooManyResultsError:
                 raise RequestError(_TOO_MANY_RESULTS) from None
 
-        try:
-            async with asyncio.TaskGroup() as group:
-                for metro in self._first_routers.list_all_metros():
-                    group.create_task(add_metro(metro))
-        except ExceptionGroup as errors:
-            raise errors.exceptions[0] from None
+        await run_concurrently(add_metro, self._first_routers.list_all_metros())
         if query.start_minute < (first_minute := max(first_minutes)):
             raise _create_incomplete_period_error(first_minute * MINUTE_S)
         return sums

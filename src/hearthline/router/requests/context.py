@@ -5,6 +5,8 @@ import logging
 from collections.abc import Callable
 from typing import Concatenate, ParamSpec, Protocol, TypeVar
 
+from msgspec.structs import replace
+
 from hearthline.journal.records import Work
 from hearthline.router.admission.permits import AdmissionPermit
 from hearthline.router.requests import events
@@ -22,6 +24,7 @@ class RequestContext:
         "apply_effect",
         "dependencies",
         "has_write",
+        "is_unloaded",
         "permit",
         "state",
         "tick_at",
@@ -44,6 +47,8 @@ class RequestContext:
         """Runs one effect. `Close` deletes it, so that no reference cycle outlives the request."""
         self.has_write = False
         """Whether a journal write is in progress."""
+        self.is_unloaded = False
+        """Whether `work` lacks the prompt's body and the stored input, which the journal has."""
         self.tick_at = 0.0
         """The time before which the request needs no tick."""
         self._pending_events: list[events.RequestEvent] = []
@@ -62,6 +67,17 @@ class RequestContext:
                     self.handle_exception()
         finally:
             pending.clear()
+
+    def unload_prompt(self) -> None:
+        """Free the bulk of a committed request that waits. Its next write reads that again."""
+        work = self.work
+        self.permit.record_unloaded_bytes(len(work.prompt.body) + len(work.conversation_state))
+        prompt = self.permit.demand.prompt = replace(work.prompt, body=b"")
+        self.work, self.is_unloaded = replace(work, prompt=prompt, conversation_state=b""), True
+
+    def restore_prompt(self, stored: Work) -> None:
+        self.permit.record_unloaded_bytes(0)
+        self.work, self.is_unloaded = stored, False
 
     def handle_exception(self) -> None:
         """End the request with `INTERNAL_FAILURE`. Call this in an `except` block."""

@@ -164,6 +164,8 @@ class OwnedRequest:
     def handle_tick(self, now: float, tick: events.Tick) -> None:
         is_streaming = self._attempts.check_progress(now)
         self._searches.record_wait(now)
+        if attempt := self._attempts.current:
+            self.context.permit.record_output(attempt.output_bytes)
         self.handle_event(tick)
         if is_streaming:
             self.context.tick_at = now + _STREAMING_TICK_INTERVAL_S

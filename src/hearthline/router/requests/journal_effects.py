@@ -9,7 +9,7 @@ from typing import Any, Protocol, TypeVar
 from msgspec.structs import replace
 
 from hearthline.billing.usage import OutcomeSummary, UsageRecord
-from hearthline.journal.records import KeyStatus, Outcome
+from hearthline.journal.records import KeyStatus, Outcome, Work
 from hearthline.journal.requests import ClaimWrite, VersionedRecord
 from hearthline.router import failures
 from hearthline.router.requests import events
@@ -147,6 +147,9 @@ class JournalEffects:
         self._start_write(send, self._handle_creation)
 
     def update_record(self, effect: events.UpdateRecord, now: float) -> None:
+        if self.context.is_unloaded:
+            self._load_prompt(functools.partial(self.update_record, effect))
+            return
         state, info = self.context.state, self.context.work.info
         journal, outputs = self.context.dependencies.journal, self._attempts.abandoned_outputs
         record = (
@@ -163,6 +166,9 @@ class JournalEffects:
         context, attempts = self.context, self._attempts
         dependencies, state, demand = context.dependencies, context.state, context.permit.demand
         attempts.release_capacity()
+        if context.is_unloaded:
+            self._load_prompt(functools.partial(self.commit_outcome, effect))
+            return
         if attempts.current:
             self.progress = attempts.current.measure_progress()
         result = build_final_result(
@@ -247,6 +253,20 @@ class JournalEffects:
             is_creation=not context.state.revision,
         )
         context.has_write = True
+
+    def _load_prompt(self, start_write: Callable[[float], None]) -> None:
+        """Read the prompt as the first part of a write, and then call `start_write`."""
+        info = self.context.work.info
+        read = functools.partial(
+            self.context.dependencies.journal.read_work, info.request_id, info.tenant
+        )
+        self._start_write(read, functools.partial(self._handle_prompt, start_write))
+
+    @contain_errors
+    def _handle_prompt(self, start_write: Callable[[float], None], stored: Work) -> None:
+        self.context.has_write = False
+        self.context.restore_prompt(stored)
+        start_write(self.context.dependencies.runtime.get_time())
 
     def _handle_creation(self, current: VersionedRecord) -> None:
         self._record_creation(current)

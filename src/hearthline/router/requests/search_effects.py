@@ -49,6 +49,9 @@ class SearchEffects:
         if self._search:
             self._search.cancel()
         state = context.state
+        is_queued = state.policy.is_flex and state.revision and not context.is_unloaded
+        if is_queued and context.permit.should_unload_prompt:
+            context.unload_prompt()
         is_commit_first = state.policy.is_keyed and state.may_grant_early is False
         context.permit.record_search_start(is_commit_first=is_commit_first)
         demand = context.permit.demand

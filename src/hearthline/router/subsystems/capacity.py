@@ -12,6 +12,7 @@ from hearthline.router.catalogue import Catalogue
 from hearthline.router.config import RouterConfig
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.homes import Homes
+from hearthline.router.memory_budget import MemoryBudget
 from hearthline.router.placement.placer import Placer
 from hearthline.router.prefix_copies import PrefixCopier
 from hearthline.router.registry.changes import ChangedNames
@@ -33,7 +34,8 @@ class Capacity:
         self.counters = MetroCounters(fleet, self.placer.shares_by_model, storage.journal.space)
         self.commit_lag = CommitLag()
         self.readiness = Readiness(runtime, membership, self.commit_lag, fleet, tenants)
-        self._allocations = TenantAllocations(runtime.get_time)
+        self.memory = MemoryBudget(config.api_memory_limit_mib << 20)
+        self._allocations = TenantAllocations(runtime.get_time, self.memory)
         self.admission = AdmissionControl(
             fleet,
             self.counters,

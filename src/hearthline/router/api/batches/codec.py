@@ -1,5 +1,6 @@
 """Passes the body of a batch's line through the same parser and renderer as a direct call."""
 
+import asyncio
 import contextlib
 from collections.abc import Mapping
 
@@ -16,9 +17,11 @@ from hearthline.router.api.endpoints import Endpoints
 from hearthline.router.api.gate import Gate
 from hearthline.router.api.inputs import BODY_TOO_LARGE, MAX_BODY_BYTES
 from hearthline.router.api.messages import RequestHead
+from hearthline.router.api.metering import MeteredCoroutine
 from hearthline.router.api.response import ResponseWriter, create_error_response
 from hearthline.router.api.submissions import Refusal
 from hearthline.router.batches.runner import LineSource
+from hearthline.router.memory_budget import MemoryBudget
 from hearthline.router.requests.interfaces import Submission
 
 _HEAD = RequestHead(b"POST / HTTP/1.1\r\n\r\n")
@@ -41,25 +44,32 @@ class ApiLineCodec:
     is_transient = staticmethod(errors.is_transient)
 
     def __init__(
-        self, endpoints: Mapping[str, Endpoints], gate: Gate, connection: ClientConnection
+        self,
+        endpoints: Mapping[str, Endpoints],
+        gate: Gate,
+        connection: ClientConnection,
+        memory: MemoryBudget,
     ) -> None:
         """`endpoints` are by path. `connection` is never connected."""
         self._endpoints = endpoints
         self._gate = gate
         self._connection = connection
-        self._accounts = Accounts(gate.get_time, _MAX_HELD_BYTES)
+        self._accounts = Accounts(gate.runtime, memory.create_part(_MAX_HELD_BYTES))
 
     async def parse_body(self, source: LineSource, body: bytes) -> Submission:
         if len(body) > MAX_BODY_BYTES:
             raise RequestError(BODY_TOO_LARGE)
         _check_excluded_fields(body)
         call = Call(_HEAD, source.tenant, self._accounts)
+        call.is_query = False
         members = body[1:-1].strip()
         call.body += b"{%b}" % b",".join(filter(None, [members, _FIXED_MEMBERS]))
         writer = ResponseWriter(self._connection, self._gate, call)
         request = Request(self._connection, call, writer, key=source.key)
         try:
-            parsed = await self._endpoints[source.endpoint].parse_batch_line(request)
+            parse = self._endpoints[source.endpoint].parse_batch_line(request)
+            parsed = await asyncio.create_task(MeteredCoroutine(parse, call))
+            call.record_submission()
         finally:
             request.handle_acceptance = None  # It refers to `request`.
             call.release()

@@ -137,14 +137,14 @@ class BatchEndpoints:
     async def _store_upload(self, request: Request) -> FileRecord:
         batches, headers = self._batches, request.call.head.headers
         tenant = authenticate(self._requests, request)
-        form = UploadForm(headers.get(b"content-type", b""))
         if request.call.is_upload and headers.get(b"content-encoding", b"identity") != b"identity":
             raise RequestError(_ENCODED_UPLOAD)
         if (request.call.head.body_bytes or 0) > MAX_FILE_BYTES + PART_BYTES:
             raise RequestError(FILE_TOO_LARGE)
         min_bytes = min((request.call.head.body_bytes or 0) - _MAX_FORM_BYTES, MAX_FILE_BYTES)
+        form = UploadForm(headers.get(b"content-type", b""))
         writer = FileWriter(tenant, batches.store, batches.operations, batches.runtime, min_bytes)
-        with batches.guard_local_call(), contextlib.closing(writer):
+        with contextlib.closing(form), batches.guard_local_call(), contextlib.closing(writer):
             async for data in _iterate_body(request):
                 for offset in range(0, len(data), _SLICE_BYTES):
                     await batches.bulk_pacer.wait_for_slice()
@@ -326,7 +326,9 @@ def _encode_response(value: object, headers: dict[str, str] | None = None) -> Re
 
 def serve_batches(server: ApiServer, router: Router) -> list[Loop]:
     """Add Files and Batches to the public port. Return the loops that the caller must start."""
-    codec = ApiLineCodec(server.application.endpoints, server.gate, server.create_connection())
+    codec = ApiLineCodec(
+        server.application.endpoints, server.gate, server.create_connection(), router.memory
+    )
     service = BatchService(router, codec)
     server.application.add_routes(BatchEndpoints(service, router.service).get_routes())
     return service.list_loops()

@@ -51,6 +51,10 @@ class UploadForm:
         content, self._content = b"".join(self._content), []
         return content
 
+    def close(self) -> None:
+        """Free the content, and the parser, whose callbacks refer to this form."""
+        del self._parser, self._content
+
     def finish_fields(self) -> dict[str, str]:
         """Return the fields of the complete form, with the name of the file as `file`."""
         if not self._is_complete:

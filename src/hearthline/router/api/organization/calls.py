@@ -1,5 +1,6 @@
 """What the handlers of `/v1/organization` share: authentication, parsing, paging and errors."""
 
+import itertools
 from collections.abc import Awaitable, Callable, Collection, Iterable
 from typing import Annotated, Any, TypeAlias, TypeVar
 from urllib.parse import parse_qsl
@@ -115,15 +116,19 @@ def create_handler(
             raise failures.create_client_error(_UNCONFIRMED, router.runtime.add_jitter) from None
         except RegistryError as error:
             raise RequestError(_describe_error(error, router.registry.is_complete)) from None
-        request.call.hold_outcome(len(body))
         return Response(body)
 
     return handle_call
 
 
+def select_ids(ids: Iterable[str], query: PageQuery) -> list[str]:
+    """Return the IDs after the cursor, in their own order, so that a cursor survives a deletion."""
+    return sorted(each for each in ids if each > (query.after or ""))
+
+
 def render_page(items: Iterable[JsonObject], query: PageQuery) -> JsonObject:
-    """Render one page of `items` in the order of their IDs, so a cursor survives a deletion."""
-    remaining = sorted((e for e in items if e["id"] > (query.after or "")), key=lambda e: e["id"])
+    """Render the first of `items`, which are in the order of `select_ids`."""
+    remaining = list(itertools.islice(items, query.limit + 1))
     page = remaining[: query.limit]
     return {
         "object": "list",

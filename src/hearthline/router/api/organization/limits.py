@@ -20,6 +20,7 @@ from hearthline.router.api.organization.calls import (
     PageQuery,
     refuse_fields,
     render_page,
+    select_ids,
 )
 
 _RATE_LIMIT_PREFIX = "rl-"
@@ -77,7 +78,11 @@ async def delete_spend_limit(call: AccountCall) -> JsonObject:
 
 async def list_rate_limits(call: AccountCall) -> JsonObject:
     query, project_id = call.parse_query(_RateLimitQuery), call.project_id
-    limits = [_render_rate_limit(call, project_id, each) for each in call.router.catalogue.entries]
+    rendered = (
+        _render_rate_limit(call, project_id, each) for each in call.router.catalogue.entries
+    )
+    limits_by_id = {each["id"]: each for each in rendered}
+    limits = map(limits_by_id.__getitem__, select_ids(limits_by_id, query))
     return render_page((e for e in limits if not query.before or e["id"] < query.before), query)
 
 

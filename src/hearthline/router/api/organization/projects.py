@@ -17,6 +17,7 @@ from hearthline.router.api.organization.calls import (
     PageQuery,
     refuse_fields,
     render_page,
+    select_ids,
 )
 from hearthline.router.api.organization.limits import SpendLimitBody, render_spend_limit
 
@@ -81,7 +82,8 @@ class _KeyQuery(PageQuery):
 async def list_projects(call: AccountCall) -> JsonObject:
     query, prefix = call.parse_query(_ProjectQuery), f"{call.tenant}/"
     ids = {"", *(each.removeprefix(prefix) for each in call.registry.projects.list_names(prefix))}
-    projects = (_render_project(call, each) for each in ids)
+    names = {format_project_id(call.tenant, each): each for each in ids}
+    projects = (_render_project(call, names[each]) for each in select_ids(names, query))
     return render_page(
         (e for e in projects if query.include_archived or not e["archived_at"]), query
     )
@@ -112,8 +114,9 @@ async def archive_project(call: AccountCall) -> JsonObject:
 async def list_accounts(call: AccountCall) -> JsonObject:
     project_id = call.project_id
     names = call.registry.service_accounts.list_names(f"{call.tenant}/{project_id}/")
-    accounts = (_render_account(call, project_id, each.rpartition("/")[2]) for each in names)
-    return render_page(accounts, call.parse_query(PageQuery))
+    query = call.parse_query(PageQuery)
+    account_ids = select_ids((each.rpartition("/")[2] for each in names), query)
+    return render_page((_render_account(call, project_id, each) for each in account_ids), query)
 
 
 async def create_account(call: AccountCall) -> JsonObject:
@@ -151,8 +154,11 @@ async def create_key(call: AccountCall) -> JsonObject:
 async def list_keys(call: AccountCall) -> JsonObject:
     query = call.parse_query(_KeyQuery)
     keys = changes.list_project_keys(call.registry, call.tenant, call.project_id)
-    rendered = (_render_key(call, *each) for each in keys.items())
+    hashes = {key_hash[:KEY_ID_LENGTH]: key_hash for key_hash in keys}
     has_results = query.owner_project_access != "inactive"
+    rendered = (
+        _render_key(call, hashes[each], keys[hashes[each]]) for each in select_ids(hashes, query)
+    )
     return render_page(
         (e for e in rendered if has_results and query.status in ("all", e["status"])), query
     )

@@ -4,7 +4,7 @@ A conversation needs each of its turns, so it ends when one is deleted or expire
 from their metro's copy of the conversation if it has them. See journal/stored-conversations.md.
 """
 
-import asyncio
+import functools
 import math
 from collections.abc import Iterable, Sequence
 from contextlib import AbstractAsyncContextManager
@@ -29,10 +29,14 @@ from hearthline.router.api.responses.rendering import (
     render_partial_items,
 )
 from hearthline.router.api.responses.tools import JsonObject
+from hearthline.router.concurrency import run_concurrently
 from hearthline.router.requests.interfaces import PartialOutput
 
 MAX_READ_BYTES = 4 * MAX_BODY_BYTES
 """The limit on the turns that one request reads, with the items that it does not refer to."""
+MAX_ANNOTATION_COUNT = 64
+"""Further annotations of a part are not stored."""
+_ITEM_PARTS = "content", "output", "summary", "hearthline"
 _SOURCE_BASE = 8
 """A turn names the ancestors whose distance has one digit other than 0 in this base."""
 _SOURCE_DISTANCES = [
@@ -50,6 +54,8 @@ class TurnReader(Protocol):
     """One request's access to its tenant's responses."""
 
     def hold_read_slot(self) -> AbstractAsyncContextManager[None]: ...
+
+    def check_budget(self) -> None: ...
 
     def get_wall_time(self) -> float: ...
 
@@ -211,6 +217,7 @@ class Conversation:
                     raise self._create_missing_item_error(head.id or "")
                 items[index] = items_by_id[head.id]
         _check_size(sum(map(len, items)), len(items))
+        self._reader.check_budget()
         return list(map(msgspec.json.decode, items))
 
     async def _load_turns(self, response_ids: Iterable[str], *, needs_input: bool) -> None:
@@ -223,12 +230,8 @@ class Conversation:
                     self._add_turn(response_id, turn)
                 else:
                     unread_ids.append(response_id)
-        try:
-            async with asyncio.TaskGroup() as group:
-                for response_id in unread_ids:
-                    group.create_task(self._read_turn(response_id, needs_input=needs_input))
-        except ExceptionGroup as errors:
-            raise errors.exceptions[0] from None
+        read_turn = functools.partial(self._read_turn, needs_input=needs_input)
+        await run_concurrently(read_turn, unread_ids)
 
     async def _load_copy(self, response_id: str) -> dict[str, _Turn]:
         """Return the copy in the metro of `response_id`."""
@@ -315,7 +318,38 @@ def _normalize_item(item: JsonObject, index: int) -> JsonObject:
     if _is_reference(item) or ("id" in item and "role" not in item and not item.get("type")):
         reference = validate_fields(item, _Reference, path=f"input[{index}]")
         return {"type": "item_reference", "id": reference.item_id or reference.id}
-    return {key: value for key, value in item.items() if key != "id"} if "id" in item else item
+    return {key: value for key, value in _drop_unknown_structure(item).items() if key != "id"}
+
+
+def _drop_unknown_structure(
+    fields: JsonObject, nested_names: Sequence[str] = _ITEM_PARTS
+) -> JsonObject:
+    """Empty each array and object that no turn reads, which would cost each turn its decoding."""
+    kept = fields
+    for name, value in fields.items():
+        if type(value) not in (list, dict) or not value:
+            continue
+        if name not in nested_names:
+            value = type(value)()
+        elif isinstance(value, dict):
+            value = _drop_unknown_structure(value, ())
+        else:
+            names, parts = (
+                ((), value[:MAX_ANNOTATION_COUNT])
+                if name == "annotations"
+                else (("annotations",), value)
+            )
+            value = [
+                _drop_unknown_structure(each, names)
+                if isinstance(each, dict)
+                else []
+                if isinstance(each, list)
+                else each
+                for each in parts
+            ]
+        kept = dict(kept) if kept is fields else kept
+        kept[name] = value
+    return kept
 
 
 def _create_size_error(cause: str) -> RequestError:

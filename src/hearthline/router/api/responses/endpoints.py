@@ -75,6 +75,7 @@ class CallTurnReader:
         self, service: RequestService, request: Request, tenant: str, runtime: Runtime
     ) -> None:
         self.is_flex = False
+        self.check_budget = request.call.check_budget
         self.get_wall_time = runtime.get_wall_time
         self._service = service
         self._request = request

@@ -143,10 +143,10 @@ async def _count_prompt(
     if extract_features(request).media_count:
         return "the size of an image depends on the engine"
     encoded = msgspec.json.encode(request)
-    call.charge_body_time(estimated_s := len(encoded) * _TOKENIZER_BYTE_COST_S)
+    call.charge_time(estimated_s := len(encoded) * _TOKENIZER_BYTE_COST_S)
 
     def charge_excess(cpu_s: float) -> None:
-        call.charge_body_time(max(0.0, cpu_s - estimated_s))
+        call.charge_time(max(0.0, cpu_s - estimated_s))
 
     try:
         async with asyncio.timeout(COUNT_TIMEOUT_S):
