@@ -8,6 +8,6 @@
 
 **Cause:** A router without a status was assumed to have every model, and two such refusals ended the search.
 
-**Fix:** An unpolled router has the models that its metro last reported. A metro that turns out to lack the model does not count towards the search's limits.
+**Fix:** An unpolled router has the models that its metro last reported, and its status is fetched again before its first submission. A metro that turns out to lack the model does not count towards the search's limits.
 
 **Test:** `tests/simulator/test_shared_health.py`

@@ -8,7 +8,7 @@
 
 **Cause:** The entering router stopped after three refusals, whatever the other metros had.
 
-**Fix:** Routers report their GPUs' capabilities and contexts. After such a refusal, a request goes to each metro that can do more than those that have refused it, and to no other.
+**Fix:** Routers report their GPUs' capabilities and contexts. After such a refusal, a request goes to each metro that can do more than those that have refused it, and to at most one other.
 
 **Test:** `tests/router/test_targets.py::test_unsupported_request_goes_to_each_metro_whose_gpus_can_do_more`
 

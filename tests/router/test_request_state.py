@@ -196,11 +196,11 @@ def test_adopted_blocking_flex_request_runs_only_for_a_client(has_client):
     policy = build_policy(Mode.BLOCKING, is_flex=True)
     state = RequestState(Record("session", 1, None, 0), 4, 2 * REQUEST_TIMEOUT_S, policy)
     assert feed_events(state, events.Adopted(), events.Tick(0, True)) == []
-    assert feed_events(state, events.Tick(0, False), now=300) == []
+    assert feed_events(state, events.Tick(0, False), now=80) == []
     if has_client:
-        assert feed_events(state, events.ClientSeen(), now=300) == ["StartSearch"]
+        assert feed_events(state, events.ClientSeen(), now=80) == ["StartSearch"]
     else:
-        assert feed_events(state, events.Tick(0, False), now=700) == ["CommitOutcome"]
+        assert feed_events(state, events.Tick(0, False), now=100) == ["CommitOutcome"]
 
 
 def test_search_that_avoids_nodes_starts_again_once():

@@ -114,7 +114,7 @@ def test_large_prompt_gets_time_for_its_hop_within_its_deadline(
     [
         ([([], 8)] * 6 + [(["vision"], 4)], [0, 6]),
         ([([], size) for size in (2, 1, 3, 4, 4, 5, 6)], [0, 2, 3, 5, 6]),
-        ([(["vision"], 8)] * 7, [0]),
+        ([(["vision"], 8)] * 7, [0, 1]),
     ],
 )
 def test_unsupported_request_goes_to_each_metro_whose_gpus_can_do_more(limits, expected_metros):

@@ -21,9 +21,10 @@ from hearthline.objects.interface import (
     MAX_LIST_COUNT,
     ObjectInfo,
     ObjectStore,
-    ObjectStoreUnavailableError,
 )
+from hearthline.protocol.request_ids import parse_metro
 from hearthline.runtime import Runtime
+from hearthline.storage_errors import StorageError
 
 DIRECTORY = "conversations"
 MIN_COUNTED_BYTES = 4096
@@ -84,7 +85,9 @@ class ConversationObjects:
         self, objects: ObjectStore, metro: str, quota_bytes: float, runtime: Runtime
     ) -> None:
         self._objects = objects
-        self._directory = f"{DIRECTORY}/{metro}"
+        self._metro = metro
+        self.list_metro_names: Callable[[], Awaitable[list[str]]] = self._list_only_name
+        """Returns the former names too. An object stays below the name that its ID has."""
         self._quota_bytes = quota_bytes
         self._runtime = runtime
         self._estimates: dict[str, _Estimate] = {}
@@ -92,7 +95,7 @@ class ConversationObjects:
 
     async def run_call(self, tenant: str, conversation_id: str, call: ObjectCall) -> ObjectReply:
         name = hashlib.blake2s(conversation_id.encode(), digest_size=_NAME_BYTES).hexdigest()
-        objects, path = self._objects, f"{self._directory}/{tenant}/{name}"
+        objects, path = self._objects, f"{self._get_directory(conversation_id)}/{tenant}/{name}"
         if call.action is Action.DELETE:
             if stored := await objects.get_object(path):
                 await objects.replace_object(path, TOMBSTONE, stored.version)
@@ -114,12 +117,13 @@ class ConversationObjects:
 
     async def list_markers(self, max_count: int) -> list[ErasureMarker]:
         markers: list[ErasureMarker] = []
-        async for info in self._scan_objects(f"{self._directory}/{_MARKERS}"):
-            *_, tenant, name = info.path.split("/")
-            conversation_id, _, nonce = name.partition("=")
-            markers.append(ErasureMarker(tenant, conversation_id, nonce))
-            if len(markers) == max_count:
-                break
+        for directory in await self._list_directories():
+            async for info in self._scan_objects(f"{directory}/{_MARKERS}"):
+                *_, tenant, name = info.path.split("/")
+                conversation_id, _, nonce = name.partition("=")
+                markers.append(ErasureMarker(tenant, conversation_id, nonce))
+                if len(markers) == max_count:
+                    return markers
         return markers
 
     async def delete_marker(self, marker: ErasureMarker) -> None:
@@ -137,7 +141,7 @@ class ConversationObjects:
         self, tenant: str, reduce_document: Callable[[str, bytes], Awaitable[bytes | None]]
     ) -> bool:
         """Replace each document with what `reduce_document` leaves. Return whether none remains."""
-        objects, after, is_erased = self._objects, "", True
+        objects, is_erased = self._objects, True
 
         async def erase_document(info: ObjectInfo) -> bool:
             stored = await objects.get_object(info.path)
@@ -147,30 +151,36 @@ class ConversationObjects:
             await objects.delete_object(info.path)
             return True
 
-        while page := await objects.list_objects(f"{self._directory}/{tenant}", after):
-            is_erased &= all(await map_concurrently(erase_document, page))
-            after = page[-1].path
-        while page := await objects.list_objects(f"{self._directory}/{_TURN_LINKS}/{tenant}"):
-            await map_concurrently(objects.delete_object, (each.path for each in page))
+        for directory in await self._list_directories():
+            after = ""
+            while page := await objects.list_objects(f"{directory}/{tenant}", after):
+                is_erased &= all(await map_concurrently(erase_document, page))
+                after = page[-1].path
+            while page := await objects.list_objects(f"{directory}/{_TURN_LINKS}/{tenant}"):
+                await map_concurrently(objects.delete_object, (each.path for each in page))
         return is_erased
 
     async def has_objects(self) -> bool:
         """Return whether the metro stores any conversation, and True if the store is down."""
-        links, after = f"{self._directory}/{_TURN_LINKS}/", ""
-        with contextlib.suppress(ObjectStoreUnavailableError):
-            while page := await self._objects.list_objects(self._directory, after):
-                if not all(each.path.startswith(links) or _is_tombstone(each) for each in page):
-                    return True
-                after = f"{links}~" if page[-1].path.startswith(links) else page[-1].path
+        with contextlib.suppress(StorageError):
+            for directory in await self._list_directories():
+                links, after = f"{directory}/{_TURN_LINKS}/", ""
+                while page := await self._objects.list_objects(directory, after):
+                    if not all(each.path.startswith(links) or _is_tombstone(each) for each in page):
+                        return True
+                    after = f"{links}~" if page[-1].path.startswith(links) else page[-1].path
             return False
         return True
 
     async def estimate_bytes(self, tenant: str) -> float:
-        """Estimate the size of the tenant's objects from one page, which starts at a random name.
+        directories = await self._list_directories()
+        return sum([await self._estimate_directory(f"{each}/{tenant}") for each in directories])
+
+    async def _estimate_directory(self, directory: str) -> float:
+        """Estimate the size of a tenant's objects from one page, which starts at a random name.
 
         Names are uniform, so that page is a sample of a known share.
         """
-        directory = f"{self._directory}/{tenant}"
         start = self._runtime.rng.randrange(int(_NAME_COUNT * (1 - _MIN_SAMPLED_SHARE)))
         page = await self._objects.list_objects(directory, f"{directory}/{start:032x}")
         is_full = len(page) == MAX_LIST_COUNT
@@ -191,10 +201,20 @@ class ConversationObjects:
 
     def _get_marker_path(self, marker: ErasureMarker) -> str:
         name = f"{marker.conversation_id}={marker.nonce}"
-        return f"{self._directory}/{_MARKERS}/{marker.tenant}/{name}"
+        return f"{self._get_directory(marker.conversation_id)}/{_MARKERS}/{marker.tenant}/{name}"
 
     def _get_link_path(self, tenant: str, response_id: str) -> str:
-        return f"{self._directory}/{_TURN_LINKS}/{tenant}/{response_id}"
+        return f"{self._get_directory(response_id)}/{_TURN_LINKS}/{tenant}/{response_id}"
+
+    def _get_directory(self, object_id: str) -> str:
+        metro = parse_metro(f"req_{object_id.partition('_')[2]}")
+        return f"{DIRECTORY}/{metro or self._metro}"
+
+    async def _list_directories(self) -> list[str]:
+        return [f"{DIRECTORY}/{each}" for each in await self.list_metro_names()]
+
+    async def _list_only_name(self) -> list[str]:
+        return [self._metro]
 
     def _check_quota(self, tenant: str) -> bool:
         """Return whether the last estimate exceeds the quota. No call waits for a new one."""
@@ -206,7 +226,7 @@ class ConversationObjects:
         return size_bytes > self._quota_bytes
 
     async def _update_estimate(self, tenant: str, started_at: float) -> None:
-        with contextlib.suppress(ObjectStoreUnavailableError):
+        with contextlib.suppress(StorageError):
             self._estimates[tenant] = _Estimate(started_at, await self.estimate_bytes(tenant))
 
 

@@ -28,6 +28,7 @@ from hearthline.billing.usage import LOST_STATUS
 from hearthline.journal.archive_position import ArchivePosition, JournalView, read_journal_view
 from hearthline.journal.config import Retention
 from hearthline.journal.expiry import ExpiringKeys, encode_expiry, get_archived_key
+from hearthline.journal.metro_names import read_first_name
 from hearthline.journal.queue import (
     BULK_KEY_COUNT,
     BillUpdate,
@@ -113,7 +114,8 @@ class Archiver:
         view = await read_journal_view(self._store)
         if view.is_migrating:
             return
-        name = view.position.archive_name if view.position else self._metro
+        name = view.position.archive_name if view.position else None
+        name = name or await read_first_name(self._objects, self._metro)
         archive = Archive(self._objects, name)
         run = _Pass(self._runtime, self._store, archive, self._retention, view, self._metro)
         was_interrupted, self._is_interrupted = self._is_interrupted, True

@@ -7,6 +7,7 @@
 | `hours/HOUR/COUNT-ID`       | A version of an `Hour` that has COUNT deltas. It never changes |
 | `months/YYYY-MM`            | A `Month`. Its conditional write commits a merge               |
 | `bills/`                    | See `ClosedBills`                                              |
+| `names`                     | See `journal/metro_names.py`                                   |
 | `stop-count`                | See `objects/stop_count.py`                                    |
 | `rates`                     | The `Schedule`                                                 |
 """

@@ -43,7 +43,7 @@ def is_in_policy(path: str) -> bool:
 
 
 def format_policy(bucket: str, prefix: str, metro_names: Sequence[str]) -> bytes:
-    """Return an identity policy in JSON. A renamed metro also needs its first name."""
+    """Return an identity policy in JSON. A renamed metro also needs its earlier names."""
     bucket_name = f"arn:aws:s3:::{bucket}"
     root = "/".join(filter(None, [bucket_name, prefix.rstrip("/")]))
 

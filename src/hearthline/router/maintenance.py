@@ -14,6 +14,7 @@ from hearthline.journal.checked_store import CheckedStore
 from hearthline.journal.clock import MAX_STEP_S, JournalClock
 from hearthline.journal.conversations import expire_copies
 from hearthline.journal.expiry import expire_texts, remove_archived_outcomes
+from hearthline.journal.metro_names import MetroNames
 from hearthline.journal.outcomes import OutcomeStore, finish_erasures
 from hearthline.journal.restored_texts import drop_restored_texts
 from hearthline.journal.sessions import Membership
@@ -45,7 +46,9 @@ class JournalMaintenance:
         outcomes: OutcomeStore,
         store: Store,
         objects: ObjectStore,
+        names: MetroNames,
     ) -> None:
+        self._names = names
         self._membership = membership
         self._outcomes = outcomes
         self._store = store = CheckedStore(store, membership.journal_state, BACKGROUND_DELAY_S)
@@ -140,13 +143,14 @@ class JournalMaintenance:
     async def _erase_outcomes(self) -> None:
         archive, _ = await open_archive(self._store, self._objects)
         max_age_s = self._outcomes.retention.max_s + 2 * INDEX_MARGIN_S
-        await janitor.erase_deleted_outcomes(
-            archive,
-            self._membership.journal_state.metro,
-            self._runtime.get_wall_time() - max_age_s,
-            self._outcomes.has_request,
-            self._outcomes.conversations.erase_copy_of_record,
-        )
+        for metro in await self._names.list_names():
+            await janitor.erase_deleted_outcomes(
+                archive,
+                metro,
+                self._runtime.get_wall_time() - max_age_s,
+                self._outcomes.has_request,
+                self._outcomes.conversations.erase_copy_of_record,
+            )
 
     async def _repair_index(self) -> None:
         archive, _ = await open_archive(self._store, self._objects)

@@ -174,6 +174,9 @@ class BatchService:
                 with self.guard_local_call():
                     return await operation(caller.tenant, argument)
             if not (addresses := router.ingress.metros.list_addresses(metro)):
+                with self.guard_local_call():
+                    if await router.ingress.resolver.is_former_name(metro):
+                        return await operation(caller.tenant, argument)
                 raise RequestError(
                     router.ingress.resolver.describe_unlisted_metro(metro, not_found)
                 )

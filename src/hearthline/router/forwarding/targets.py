@@ -199,9 +199,12 @@ def _select_target(
         and not fleet.lacks_model(name, submission.model)
     ]
     exceeded = [e for each in refusals for e in _list_exceeded_limits(submission, each, fleet)]
+    if exceeded:
+        limits = {each: fleet.list_gpu_limits(each, submission.model) for each in metros}
+        capable_metros = [each for each in metros if not _is_ruled_out(limits[each], exceeded)]
+        # Reports can be outdated, so the first refusal alone is never final.
+        metros = [*capable_metros, *(metros if len(refusals) == 1 else ())]
     for metro in metros if len(searched_metros) < _MAX_METRO_COUNT else ():
-        if exceeded and _is_ruled_out(fleet.list_gpu_limits(metro, submission.model), exceeded):
-            continue
         if metro not in refusing_metros and (
             target := fleet.select_target(metro, model, failed_routers)
         ):

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from hearthline.archive.conversation_objects import ConversationObjects
 from hearthline.journal.archive_position import ArchiveNotReadyError
 from hearthline.journal.conversations import ConversationCopy
+from hearthline.journal.metro_names import MetroNames
 from hearthline.journal.outcomes import LOST, build_unknown_info
 from hearthline.journal.records import LARGE_WORK_BYTES, Mode, Outcome, Receipt, RequestInfo
 from hearthline.journal.requests import OwnershipLostError, VersionedRecord
@@ -88,7 +89,9 @@ class Resolver:
         recovery: Recovery,
         conversation_objects: ConversationObjects,
         get_routing: Callable[[], Routing | None],
+        names: MetroNames,
     ) -> None:
+        self._names = names
         self.active_count = 0
         self._waiting_count = 0
         self._polled_bytes = 0
@@ -125,7 +128,7 @@ class Resolver:
             raise RequestError(failures.NOT_FOUND)
         self.active_count += 1
         try:
-            if origin.metro != self._metro:
+            if origin.metro != self._metro and not await self.is_former_name(origin.metro):
                 return await self._query_other_metro(origin.metro, query, sink)
             if is_new_call and not self._membership.is_registry_current:
                 raise RequestError(failures.JOURNAL_UNAVAILABLE)
@@ -156,6 +159,10 @@ class Resolver:
             raise failures.create_client_error(failure, self._runtime.add_jitter) from None
         finally:
             self.active_count -= 1
+
+    async def is_former_name(self, metro: str) -> bool:
+        """Return whether this metro has been renamed from `metro`. Can raise `StorageError`."""
+        return not self._metros.list_addresses(metro) and metro in await self._names.list_names()
 
     def is_in_lost_metro(self, request_id: str) -> bool:
         return self._metros.is_lost(parse_metro(request_id))

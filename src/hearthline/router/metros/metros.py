@@ -39,6 +39,8 @@ _MAX_FIRST_POLL_COUNT = 64
 """Limit on the concurrent polls of routers without a status, each of which may need a dial."""
 _MAX_NEW_POLL_COUNT = 12
 """Limit on the polls that start in a quarter of `_POLL_INTERVAL_S`. A dial takes 2 to 5 ms."""
+_IDENTITY_SAMPLE_COUNT = 3
+"""How many metros a new journal asks for their store. Each dial leaves a link to keep alive."""
 _IDLE_TIMEOUT_S = 600.0
 """A router with homes stops polling this long after it last forwarded. An entry always polls."""
 _DISCOVERY_INTERVAL_S = 60.0
@@ -350,7 +352,7 @@ class RemoteMetros:
     async def fetch_store_identities(self) -> dict[str, bytes]:
         """Ask one router of each of a few metros, and return the identities that are then known."""
         rng = self._runtime.rng
-        metros = rng.sample([*self._routers], min(len(self._routers), _MAX_NEW_POLL_COUNT))
+        metros = rng.sample([*self._routers], min(len(self._routers), _IDENTITY_SAMPLE_COUNT))
         calls = (self._fetch_addresses(m, rng.choice(self.list_addresses(m))) for m in metros)
         self.store_identities = {}
         await asyncio.gather(*calls)
@@ -395,6 +397,7 @@ class RemoteMetros:
                     await self._update_status(router)
             await asyncio.sleep(self._runtime.add_jitter(_POLL_INTERVAL_S))
         router.is_polled, router.is_ready, router.status = False, True, None
+        router.clock_id = None  # The next submission first fetches a status, with the models.
 
     async def _update_status(self, router: RemoteRouter) -> None:
         sent_at = self._runtime.get_time()

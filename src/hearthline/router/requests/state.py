@@ -55,8 +55,8 @@ _ADOPTION_LINK_TIMEOUT_S = 2.0
 
 A router that has just started or resumed may claim a request before the home redials.
 """
-_UNREAD_TIMEOUT_S = 600.0
-"""How long a blocking flex request waits for a previous owner that is only cut off."""
+_UNREAD_TIMEOUT_S = 60.0
+"""How much longer than others a blocking flex request waits for an owner that is only cut off."""
 _AVOIDANCE_TIMEOUT_S = 10.0
 """A search that avoids nodes starts again after this time, since the others may stay full."""
 _REJECTION_TIMEOUT_S = 0.5
@@ -647,7 +647,9 @@ def _check_timeouts(state: RequestState, tick: events.Tick, now: float) -> Effec
     if record.attempt > 1:
         return ()
     if state.needs_reader and is_unread:
-        return _finalize_request(state, failures.CLIENT_GONE)
+        # A client that still waits at the previous owner needs an error that it can retry.
+        is_parked = state.phase is Phase.UNREAD
+        return _finalize_request(state, failures.NO_CAPACITY if is_parked else failures.CLIENT_GONE)
     return ()
 
 

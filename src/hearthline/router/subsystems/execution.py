@@ -49,6 +49,7 @@ class Execution:
             storage.journal,
             storage.store,
             storage.objects,
+            storage.metro_names,
         )
         capacity.fleet.unclaimed_listeners.append(self.recovery.handle_unclaimed)
         storage.session_end_listeners.append(self.requests.release_all_requests)

@@ -63,6 +63,7 @@ class Ingress:
             execution.recovery,
             storage.conversation_objects,
             get_routing,
+            storage.metro_names,
         )
         first_routers = FirstRouters(
             metro, storage.membership, peers, metros, list_metro_names, get_routing

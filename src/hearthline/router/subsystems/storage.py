@@ -8,6 +8,7 @@ from hearthline.jobs import JobRunner
 from hearthline.journal.archive_position import has_journal_archive
 from hearthline.journal.checked_store import CheckedStore
 from hearthline.journal.epochs import EpochStore
+from hearthline.journal.metro_names import MetroNames
 from hearthline.journal.requests import RequestJournal
 from hearthline.journal.sessions import Member, Membership
 from hearthline.migrations.migration import Migration
@@ -94,6 +95,8 @@ class Storage:
         self.journal = RequestJournal(
             self.store, self.objects, state, config.journal.retention, runtime.get_wall_time
         )
+        self.metro_names = MetroNames(config.metro, CheckedStore(self.store, state), self.objects)
+        self.conversation_objects.list_metro_names = self.metro_names.list_names
         self.journal.get_tenant_retention_s = self._get_tenant_retention_s
 
     def list_loops(self) -> list[Loop]:

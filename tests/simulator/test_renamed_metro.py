@@ -1,0 +1,78 @@
+"""A renamed metro keeps what it has stored under its earlier names."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from hearthline.protocol.link import Identity, Role
+from hearthline.testbed.fake_engine.config import MODEL
+from hearthline.testbed.scenario import Metro, Tenant
+from hearthline.testbed.simulator.router import create_credentials
+from tests.support.expected_failures import expect_failure
+from tests.support.journal_simulation import restore_database
+from tests.support.simulator import METRO
+from tests.support.sweep.fleet import ENTRY_ROUTER, METRO_ROUTERS, Fleet
+
+
+async def rename_metro(fleet, name):
+    for router_id in METRO_ROUTERS:
+        fleet.cluster.routers[router_id].kill()
+    for router_id in METRO_ROUTERS:
+        router = fleet.cluster.routers[router_id]
+        router._config = replace(router._config, metro=name)
+        router._identity = Identity(Role.ROUTER, router_id, name)
+        router.credentials = create_credentials(router._identity)
+        router.start()
+        fleet._start_server(router_id)
+    await asyncio.sleep(20)
+
+
+async def store_text(fleet):
+    """Return the paths of a response and a conversation that hold the word `private`."""
+    bodies = {
+        "responses": {"model": MODEL, "input": "private", "max_output_tokens": 16},
+        "conversations": {"items": [{"role": "user", "content": "private"}]},
+    }
+    replies = {
+        path: await fleet.call_until_success(METRO_ROUTERS[0], "POST", path, b)
+        for path, b in bodies.items()
+    }
+    await asyncio.sleep(5)
+    return [f"{path}/{reply['id']}" for path, reply in replies.items()]
+
+
+@pytest.mark.parametrize("is_journal_lost", [False, True])
+def test_earlier_ids_can_be_read_and_erased(is_journal_lost):
+    """K1387, K1392."""
+    fleet = Fleet(metros=(Metro(METRO, nodes=1, routers=2),), tenants=(Tenant("tenant"),))
+
+    async def run_steps():
+        paths = await store_text(fleet)
+        await rename_metro(fleet, "aurora")
+        if is_journal_lost:
+            restore_database(fleet.cluster.journals[METRO].database, {})
+        await rename_metro(fleet, "aurora" if is_journal_lost else "boulder")
+        for method in ("GET", "DELETE"):
+            for path in paths:
+                assert (await fleet.call(METRO_ROUTERS[1], method, path)).status == 200
+        await fleet.wait_for_erasure("private")
+
+    fleet.run(run_steps)
+
+
+@expect_failure("K1608: only the renamed metro knows its earlier names")
+def test_another_metro_forwards_an_earlier_id():
+    fleet = Fleet()
+
+    async def run_steps():
+        path, _ = await store_text(fleet)
+        await rename_metro(fleet, "aurora")
+        addresses = [fleet.cluster.routers[each]._config.link_address for each in METRO_ROUTERS]
+        fleet.cluster.routers[ENTRY_ROUTER].router.ingress.metros.set_addresses(
+            {"aurora": addresses}
+        )
+        await asyncio.sleep(10)
+        assert (await fleet.call(ENTRY_ROUTER, "GET", path)).status == 200
+
+    fleet.run(run_steps)
