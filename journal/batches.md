@@ -74,7 +74,7 @@ Tenants share GPUs by weight, and a tenant's batches take turns.
 
 `hearthline_batches` and `hearthline_batch_lines` count a router's batches and their unanswered lines.
 
-A byte order mark, CRLF and empty lines in an input file have no effect. Concurrent calls can exceed a tenant's limits slightly.
+A byte order mark, CRLF and empty lines in an input file have no effect. [Lanes](batch-lanes.md) has the later design of waiting lines and of the storage limit.
 
 `scripts/batch-benchmark` uses 100 emulated homes, three routers and a fake S3 server, on eight EPYC cores. Documents have 400 tokens. Each run with kills answered and billed every line once. Chat counts streams whose deadline is 800 ms.
 

@@ -21,14 +21,14 @@ The cost is that a conversation is unavailable while its metro is, and keeps tha
 | Option | Why not |
 |---|---|
 | The accepting router appends after the outcome | Its death, or a background request, loses the turn |
-| The outcome's commit records a task in etcd | A second queue, and the owner's metro may not be the conversation's |
+| The outcome's commit records a task in etcd | A second queue, and the owner's metro may not be the conversation's. It was [added later](owed-conversation-work.md) |
 | Record the turn before the submission | It has no ID yet, and each refusal would cost two writes |
 | **Record the ID as pending during the prefill. The call that delivers a completion appends it, and any read appends a turn that has completed** | Chosen |
 
 The acknowledgement waits for that write, and the request is abandoned if it fails. The call that delivers a completion appends the turn first, and fails if it cannot. At first it gave up silently after 2 s, which lost turns ([K981](bugs/K981.md)).
 Each change is idempotent, because a lost reply makes the writer apply it to its own result. An append counts as a delivery. Otherwise a keyed call could disconnect and read its answer from the items for free.
 
-A background turn that nobody fetches or reads within its retention is lost. Closing that gap needs the queue above.
+Until release 0.9.0, a background turn that nobody fetched or read within its retention was lost. [Owed work](owed-conversation-work.md) closes that gap.
 
 ## Which turns belong to it
 
@@ -45,12 +45,12 @@ The difficulty is a write of the pending ID that fails, but may have taken effec
 
 A held request generates, but relays nothing, and its only possible outcome is a refusal. The release is a commit of its record, so an adopter refuses a held one too. Every completion therefore has a pending ID, and readers need nothing but the outcome.
 That replaced a read and a write of the object store with a read and a commit of the journal. They precede the first token only if the store's write outlasts the prefill.
-A keyed request is not held, because its key may have only one request. Its retry cannot double it anyway ([K1010](bugs/K1010.md)).
+A keyed request was not held at first, because its key may have only one request. It is now ([K1010](bugs/K1010.md)).
 
 ## What real clients did
 
 The Agents SDK 0.30 and 0.33 worked unchanged, with a session and with `conversation_id`. The Vercel AI SDK 6 did not: in a tool loop it sends the user's message again before the result, and its system message with every turn.
-The prompt was `user, call, user, result`, and the system message grew by one copy a turn. `resent_items.py` drops exactly those two patterns. An equal message of the user alone is still a new turn.
+The prompt was `user, call, user, result`, and the system message grew by one copy a turn. `resent_items.py` recognizes such items by their IDs or by their position at the history's end. An equal message of the user alone is still a new turn.
 
 ## The quota
 

@@ -1,20 +1,15 @@
-# K1010: Rare cases in which a conversation does not have a turn
+# K1010: An outage and a router's exit dropped a completed turn
 
-**Severity:** wrong
+**Status:** fixed
 
-**Issue:** After an outage and a router's exit, a turn is dropped if nobody reads its conversation within the retention, and a refused keyed turn can outlive the conversation's delete
+**Rank:** 1
 
-**Workaround:** Read a conversation within 30 days of its last turn. Repeat a keyed turn until it has an answer
+**Found by:** an independent model-run test of release 0.9.0
 
-**Details:** A keyed turn that got a 503 may still be appended. No call appends a turn that nobody receives, or whose key is revoked while it runs in another metro. After an outage, the router retries an append ([K1012](K1012.md)), or a refused keyed turn's listing ([K1100](K1100.md)).
-It has up to 10,000 such retries in memory, and its exit loses them. A refused keyed turn then expires as usual, unless a repeat erases it.
+**Symptom:** A completed turn that nobody read before its expiry had no items. A refused keyed turn outlived the delete of its conversation.
 
-**Status:** open
+**Cause:** The retries of an append and of a listing were in one router's memory, and only a client's call began them.
 
-**Found by:** the design of [conversations](../conversations-api.md#which-turns-belong-to-it)
+**Fix:** The outcome's commit records the append, and a keyed turn is held until it is listed. See [owed work](../owed-conversation-work.md).
 
-**Why it remains:** An idempotency key has one request, so a failed write cannot refuse it. Durable retries would need a queue in the journal, and a way to act in another metro without the client's key.
-
-Two more cases follow from the bounds. If concurrent additions leave no capacity for a running turn, it completes but stays pending, and further turns get 400 until items are deleted. A page of items that follows a deleted item gets 400.
-
-**Failed attempts:** None was built.
+**Test:** `tests/simulator/test_conversation_jobs.py::test_unread_turn_is_appended_and_billed_and_outlasts_its_response`, and `CreateKeyedStream` in `tests/sweep/test_operations.py`

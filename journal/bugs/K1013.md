@@ -2,6 +2,8 @@
 
 **Severity:** limit
 
+**Rank:** 3
+
 **Issue:** If all of 300 requests/s continue stored responses, the journal has about 600 MB instead of under 300 MB
 
 **Workaround:** Give replicas memory for that

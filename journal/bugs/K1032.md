@@ -2,6 +2,8 @@
 
 **Severity:** limit
 
+**Rank:** 2
+
 **Issue:** Revoking or rotating a key, or its expiry, fails its unfinished batches
 
 **Workaround:** Revoke a key after its batches have ended, or submit their unrun lines again
@@ -24,6 +26,9 @@ Revoking the key is what stops such a router from starting work at a tenant's co
 | Prove the lines with another key of the project | The feeder has no such key until a client sends one, and that key's owner has not asked to pay for the batch |
 | Run the remaining lines only in the batch's own metro | This keeps the guard, but an entry has no homes, and a tenant or a model may be confined to other metros. A revocation also deletes the key's spend limit, so revoking a leaked key would lift the limit on its batches |
 
+`key rotate` is also the documented way to stop a stolen router's batches, and the registry does not record whether a plain rotation or an earlier `key revoke` ended a key.
+A fix therefore needs a second kind of rotation, and a client's call that hands the new key's proof to the feeder.
+
 **Fix of the status:** Once the feeder's own registry refuses the key, the batch stops as it does after a cancel. If only another router refuses the key, the line is repeated, so no other metro can fail a batch.
 
-**Test:** `tests/batches/test_metros.py::test_lines_follow_their_key_and_tenant`, `tests/batches/test_runner.py` and `tests/batches/test_run.py`
+**Test:** `tests/batches/test_metros.py::test_lines_follow_their_key_and_tenant`, `tests/batches/test_runner.py` and `tests/batches/test_run.py`. The open part is in `tests/batches/test_progress.py::test_batch_outlasts_a_rotation_of_its_key`.

@@ -1,16 +1,19 @@
-# K1090: leads that an independent model-run test did not repeat
+# K1090: The delete of an expired or lost response left its items
 
-**Severity:** wrong
+**Status:** fixed, except for turns that release 0.9.0 has appended ([K1620](K1620.md))
 
-**Issue:** Seen once each: a lost response's items outlived its delete, and two router kills let a spend limit reach 172%
+**Rank:** 1
 
-**Workaround:** Delete the conversation's items themselves
+**Found by:** an independent model-run test, at commit b5fcd1d3 and again on release 0.9.0
 
-**Status:** open
+**Symptom:** The delete of an expired response gave 410, and its conversation kept both items.
 
-**Details:** The first followed the loss of every disk of a journal, and the delete gave 200. The second had a limit of 10 cents, and its control reached 123%. An entry with batches also took 115 s to stop once, and probably waited for another feeder's lines.
-By the code alone, renaming a metro would orphan its conversations. The delete of an expired response gives 410, and leaves its items.
+**Cause:** Only the response itself named its conversation.
 
-**Found by:** an independent model-run test, at commit b5fcd1d3. No test shows them.
+**Fix:** Before a turn is appended, its metro stores a link from the response to the conversation. The link lasts until the tenant is deleted.
 
-**Failed attempts:** None.
+**Test:** `tests/simulator/test_conversation_jobs.py::test_delete_of_an_expired_response_removes_its_items`
+
+**Cost:** One small object for each turn. A completion needs the object store in the turn's metro too.
+
+This account also had two other leads. The spend limit that reached 172% belongs to the bugs of the limits. That a renamed metro would orphan its conversations was only read in the code, and has not been tested.

@@ -2,9 +2,11 @@
 
 **Severity:** limit
 
-**Issue:** If its metro is unreachable for over 15 s just after accepting it, a conversation's turn without a key can get its ID, and then fail unbilled with `request_not_acknowledged`
+**Rank:** 2
 
-**Workaround:** Submit the turn again, or send an `Idempotency-Key`
+**Issue:** If its metro is unreachable for over 15 s just after accepting it, a conversation's turn can get its ID, and then fail unbilled with `request_not_acknowledged`
+
+**Workaround:** Submit the turn again
 
 **Status:** partly fixed. An outage of 2.4 s used to suffice.
 
@@ -14,4 +16,4 @@
 
 **Why it remains:** After that time the router cannot know whether the release has committed. With the ID, the client can read the outcome, which shows it.
 
-**Test:** `test_release_is_repeated_after_a_503_until_its_timeout`
+**Test:** `test_release_is_repeated_after_a_503_until_its_timeout`. The open part is in `tests/simulator/test_conversation_jobs.py::test_turn_whose_release_is_unknown_gets_no_id_before_its_refusal`.

@@ -2,14 +2,18 @@
 
 **Severity:** availability
 
-**Issue:** Until a new spend limit's costs are read, long requests can count up to four times, which causes temporary refusals. Stuck retries of one conversation delay those of others
+**Rank:** 3
+
+**Issue:** Until a new spend limit's costs are read, long requests can count up to four times, which causes temporary refusals
 
 **Workaround:** Retry
 
-**Status:** open
+**Status:** partly fixed
 
 **Found by:** a model-run review. Neither was reproduced.
 
-**Cause:** `MonthlySpend` records a running reservation at each report, and adds their sum while no metro has answered. All tenants share the queue of `conversations/retries.py`, which sleeps 0.5 s after each failure.
+**Cause:** `MonthlySpend` records a running reservation at each report, and adds their sum while no metro has answered.
+
+**Fixed:** One conversation's stuck retries delayed those of all tenants. Jobs that take tenants in turns have replaced their shared queue.
 
 **Failed attempts:** None.

@@ -13,3 +13,5 @@
 **Test:** `tests/router/test_targets.py::test_unsupported_request_goes_to_each_metro_whose_gpus_can_do_more`
 
 **Cost:** The refusal is still a 400 while the only capable metro is down.
+
+**Batches:** A line also tried at most three metros, and 24 of 40 image lines failed. It now tries all, in a fixed order after the first: `tests/batches/test_runner.py::test_line_tries_every_metro_before_it_fails_for_a_missing_capability`.

@@ -2,6 +2,8 @@
 
 **Severity:** availability
 
+**Rank:** 2
+
 **Issue:** On a small journal, flex requests without token limits run a few at a time, and some fail with `no_capacity`
 
 **Workaround:** Set `max_tokens`

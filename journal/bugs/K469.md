@@ -2,6 +2,8 @@
 
 **Severity:** availability
 
+**Rank:** 3
+
 **Issue:** A tenant that continues over 30 stored conversations at once through one router can get 429
 
 **Workaround:** Retry, or use flex

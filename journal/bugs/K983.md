@@ -2,14 +2,16 @@
 
 **Severity:** limit
 
+**Rank:** 2
+
 **Issue:** Deleting a conversation gives 503 while a metro that ran one of its turns is down, and so does reading it while such a turn is not yet appended. The first delete erases its items
 
-**Workaround:** Repeat the call when the metro is back, or declare it lost with `forwarding set --lost`. Then erase its directories of the object store, because deletes skip it
+**Workaround:** Wait: the delete finishes by itself when the metro is back. If it never returns, declare it lost with `forwarding set --lost`, and erase its directories of the object store
 
-**Status:** partly fixed. The 503 used to continue after the metro was declared lost.
+**Status:** partly fixed. The 503 used to continue after the metro was declared lost, and a metro that returned kept the text. A metro that never returns still keeps its archived text.
 
 **Found by:** an independent model-run test
 
 **Why it remains:** Only a response's own metro can read or erase it. Any other reply could omit a completed turn, or report an erasure that has not happened.
 
-**Test:** `test_read_fails_instead_of_omitting_a_turn_until_its_metro_is_declared_lost`
+**Test:** `test_read_fails_instead_of_omitting_a_turn_until_its_metro_is_declared_lost`. The open part is in `tests/simulator/test_conversation_jobs.py::test_delete_erases_the_archived_text_of_a_metro_that_never_returns`.

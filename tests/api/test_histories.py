@@ -6,6 +6,7 @@ import gc
 import random
 import tracemalloc
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -340,3 +341,20 @@ async def test_unrelated_conversations_are_accepted_and_read_in_few_round_trips(
     references = [{"type": "item_reference", "id": f"msg_{each}_1_0"} for each in last_ids]
     assert (await responses.add_turn(None, references))[1] == last_ids
     assert responses.round_trip_count <= 3  # The latest response, its copy, and then the rest.
+
+
+@expect_failure("K1621: a migrated snapshot does not name the turns that it has copied")
+async def test_delete_of_a_migrated_turn_ends_the_chain_that_has_a_snapshot_of_it():
+    responses = Responses()
+    first_id, _ = await responses.add_turn(None, [build_question("deleted")])
+    snapshot_id, _ = await responses.add_turn(
+        None, [build_question("deleted"), build_question("b")]
+    )
+    turn = msgspec.json.decode(responses.outcomes[snapshot_id].conversation_state)
+    state = msgspec.json.encode(turn | {"inherited_count": 1})
+    responses.outcomes[snapshot_id] = replace(
+        responses.outcomes[snapshot_id], conversation_state=state
+    )
+    del responses.outcomes[first_id]
+    _, texts = await responses.add_turn(snapshot_id, [build_question("c")])
+    assert "deleted" not in texts

@@ -7,12 +7,16 @@ import json
 import pytest
 
 from hearthline.objects.interface import StoredObject
+from hearthline.protocol.pki.credentials import hash_secret
+from hearthline.registry.changes import AddKey
 from hearthline.router.batches import run, window
 from hearthline.router.batches.quota import StorageQuota
 from hearthline.router.requests.interfaces import Submission
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.scenario import Metro
 from tests.support.batches import build_line, encode_lines
+from tests.support.expected_failures import expect_failure
+from tests.support.registry import apply_directly
 from tests.support.simulator import METRO
 from tests.support.sweep.batches import (
     OTHER_ROUTER,
@@ -24,7 +28,7 @@ from tests.support.sweep.batches import (
     upload_file,
     wait_for_end,
 )
-from tests.support.sweep.fleet import Fleet
+from tests.support.sweep.fleet import ENTRY_ROUTER, Fleet
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
 
@@ -228,5 +232,47 @@ def test_waiting_follow_up_lines_hold_no_prompt():
         gc.collect()
         submissions = (each for each in gc.get_objects() if isinstance(each, Submission))
         assert sum(each.model == "absent" for each in submissions) < 10
+
+    fleet.run(run_steps)
+
+
+def test_delete_erases_a_file_without_the_cleaner():
+    fleet = Fleet()
+
+    async def run_steps():
+        file = await upload_file(fleet.call_until_success, build_input())
+        await fleet.call_until_success(ROUTER, "DELETE", f"files/{file['id']}")
+        assert fleet.find_text(SECRET) == []
+
+    fleet.run(run_steps)
+
+
+@expect_failure("K1322: the claim is in the metro of the input file")
+def test_key_creates_one_batch_in_the_fleet():
+    fleet = Fleet()
+
+    async def run_steps():
+        statuses = []
+        for router_id in ROUTER, ENTRY_ROUTER:
+            file = await upload_file(fleet.call_until_success, build_input(), router_id)
+            creation = build_creation(file["id"])
+            statuses.append(
+                (await fleet.call(router_id, "POST", "batches", creation, key="a")).status
+            )
+        assert statuses == [200, 422]
+
+    fleet.run(run_steps)
+
+
+@expect_failure("K1032: each line needs the key that has created its batch")
+def test_batch_outlasts_a_rotation_of_its_key():
+    fleet = Fleet()
+
+    async def run_steps():
+        batch = await create_batch(fleet, build_input(200))
+        for simulated in fleet.cluster.routers.values():
+            rotation = AddKey("tenant", hash_secret("new-key"), revokes_others=True)
+            apply_directly(simulated.router.registry.current, rotation)
+        assert (await wait_for_end(fleet, batch["id"], tenant="new-key"))["status"] == "completed"
 
     fleet.run(run_steps)

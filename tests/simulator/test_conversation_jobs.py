@@ -16,6 +16,7 @@ from hearthline.store import keys
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.scenario import Journal
 from hearthline.testbed.simulator.usage import list_written_usage
+from tests.support.expected_failures import check_setup, expect_failure
 from tests.support.journal_simulation import call_router
 from tests.support.registry import apply_directly
 from tests.support.simulator import METRO
@@ -309,3 +310,58 @@ def test_long_chain_continues_after_its_copy_is_gone():
             assert int(reply.headers["hearthline-deadline-ms"]) > 1500
 
     fleet.run(run_steps)
+
+
+@expect_failure("K1620: release 0.9.0 has stored no link from a turn to its conversation")
+def test_delete_of_an_expired_turn_without_a_link_removes_its_items():
+    client = Client(journal=SHORT_RETENTION)
+    database = client.cluster.object_service.database
+
+    async def run_steps():
+        path = f"responses/{(await client.create_turn()).body['id']}"
+        await asyncio.sleep(EXPIRY_S)
+        database.delete_object(next(each for each in database.objects if "=turns" in each))
+        await client.call("DELETE", path)
+        assert await client.list_texts() == []
+
+    client.run(run_steps)
+
+
+@expect_failure("K983: only a response's own metro can erase it")
+def test_delete_erases_the_archived_text_of_a_metro_that_never_returns():
+    client = Client()
+
+    async def run_steps():
+        await client.create_turn()
+        await asyncio.sleep(10)
+        for router_id in METRO_ROUTERS:
+            client.cluster.routers[router_id].kill()
+        client.set_lost_metros(METRO)
+        check_setup(await client.call("DELETE", client.path) == 200, "the delete to succeed")
+        await client.fleet.wait_for_erasure(SECRET, 60)
+
+    client.run(run_steps)
+
+
+@expect_failure("K1104: after 15 s a turn gets its ID, although its hold may not have ended")
+def test_turn_whose_release_is_unknown_gets_no_id_before_its_refusal():
+    client = Client()
+
+    def pause_metro(process, operation, path):
+        if operation == "write" and path.startswith("conversations/"):
+            client.cluster.object_service.observers.clear()
+            for router_id in METRO_ROUTERS:
+                client.cluster.routers[router_id].pause()
+
+    async def run_steps():
+        client.cluster.object_service.observers.append(pause_metro)
+        turn = asyncio.ensure_future(client.create_turn(background=True))
+        await asyncio.sleep(40)
+        for router_id in METRO_ROUTERS:
+            client.cluster.routers[router_id].resume()
+        if (reply := await turn).status == 200:
+            path = f"responses/{reply.body['id']}?wait=30"
+            response = await client.fleet.call_until_success(ENTRY_ROUTER, "GET", path)
+            assert response["status"] != "failed"
+
+    client.run(run_steps)

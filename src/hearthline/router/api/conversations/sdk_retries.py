@@ -3,7 +3,7 @@
 Such a retry says only that an earlier try has failed. If the conversation has just accepted an
 equal body, that was either the earlier try, whose reply was lost, or the client's previous call.
 A lost reply ends its connection and a refusal does not, which tells the two apart.
-See journal/conversations-api.md.
+See journal/owed-conversation-work.md.
 """
 
 from typing import Any

@@ -1,0 +1,33 @@
+# Batch lines that cannot start
+
+**Problem.** In release 0.9.0, a line took memory and a place in the window before anybody knew whether it could run, and a refusal paused its whole metro.
+So a model without homes, a failed metro, a router without homes or 32 waiting batches stalled unrelated lines, and even a cancel. One router without homes took a batch from 35 lines/s to about 1.
+
+## Waiting lines
+
+| Option | Why not |
+|---|---|
+| A larger window and more memory | Moves the number of waiting batches at which everything stalls |
+| A window for each model | Lines of one model also wait for different things: a context length, a capability, a tenant's limit |
+| **A line that cannot start releases everything, and only its index waits, in a lane for what it lacks** | Chosen |
+
+A line is read, parsed and charged only once it has a slot. A refusal paces only its own lane. The cost is that a refused line is read again, so input blocks are in a cache that evicts the least recently used.
+A cancel needs neither a slot nor a block of another batch. With 50 batches it took 0.5 s.
+
+A line that one metro's GPUs cannot serve tries the other metros in a fixed order, and fails only when all have said so. A metro whose homes are absent gives no such answer.
+
+## Space
+
+| Option | Why not |
+|---|---|
+| Check the limit after the upload, as in 0.9.0 | Refused and concurrent uploads were stored whole, and filled the journal's disk |
+| A counter for each tenant | A router's death between the counter's write and the file's leaves it wrong for good |
+| **An upload writes a reservation before its first part, and then lists files and reservations** | Chosen |
+
+Of two concurrent uploads, at least one counts both. Of 12 concurrent uploads of 8 MiB under a limit of 10 MiB, one succeeded. An upload has three to six more calls of the store.
+A delete erases the parts before it returns, so deleted files need no count. The embedded store also refuses tenants' data once less than 1 GiB or 40% of its disk is free.
+
+## Late writes and damage
+
+A part's write can apply after its file was erased, so the cleaner checks erased data again after 30 s, and then at intervals that grow fourfold.
+Checksums are in the file's record instead of in the parts, so routers of 0.9.0 read new parts, and their parts stay readable without a check.

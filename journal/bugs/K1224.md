@@ -1,0 +1,15 @@
+# K1224: Concurrent turns were completed but did not fit
+
+**Status:** fixed
+
+**Rank:** 2
+
+**Found by:** an independent model-run test of release 0.9.0
+
+**Symptom:** Of eight turns with a photo each, three were `completed` and absent from the items.
+
+**Cause:** The size was checked only at the append, whose failure counted as success.
+
+**Fix:** A turn reserves its input when it begins, and answers may exceed the limit up to 5.25 MiB. A turn beyond that gets 400. That needs concurrent answers of over 1.25 MiB in all, and a later GET still calls it `completed`.
+
+**Test:** `tests/simulator/test_conversation_jobs.py::test_running_turns_reserve_their_space_and_refused_keyed_ones_do_not_run`

@@ -1,0 +1,44 @@
+# Turns and deletes that finish without their client
+
+**Problem.** In release 0.9.0, a turn and a delete were each several writes, joined only by a router's memory or by the client's call. An independent model-run test found 30 bugs in conversations, most of them from that cause.
+`router/api/conversations/document.py` now has one table of the states. Before each step, a durable record says that the next step is owed, and a [job](background-jobs.md) takes it if no call does.
+
+The fault sweep (`tests/sweep`) runs each operation once for each of its calls and each kind of fault. On the code of 0.9.0 it showed K1010, K1221, K1226, K1231, K1233, K1234, K1235 and K1236.
+All points take about 290 core-seconds for conversations and 190 for batches, so the suite runs every third point.
+
+## The append
+
+| Option | Why not |
+|---|---|
+| The delivering call or a later read appends, as in 0.9.0 | A turn that nobody fetched or read within its retention was lost |
+| A job scans each conversation's pending turns | It needs an index of such conversations, which is one more write of the object store before the first token |
+| The outcome's commit also writes a copy of the outcome for the append | Doubles the journal's bytes for every turn |
+| **The outcome's commit writes a small `owed-turn/` key. The outcome is copied only if its text would expire first** | Chosen |
+
+A completed turn is billed at its commit, because anybody who reads the conversation gets its text. The job has no API key, so it acts with its metro's authority, and only for that metro's responses.
+
+A keyed turn is now held until its pending write has succeeded, like one without a key. A router of 0.9.0 would run a held request that has a key, so the submission has the new field `names_conversation`, which such a router ignores.
+
+## The delete
+
+The first write is a marker in `conversations/METRO/=erasing`. The document then lists each affected response as ERASING until that response's metro confirms the erasure.
+The job writes the document even if nothing has changed, so that a delayed write of the client's call cannot apply after the marker is gone.
+
+A deleted conversation stays as a tombstone without text. Without it, a delayed copy of the creating write would revive the conversation. Creating in two steps also prevents that, but costs every creation a second write.
+
+A response's text expires, and with it the name of its conversation. So its metro stores a link in `conversations/METRO/=turns` before the append. Turns that 0.9.0 has appended have no link ([K1620](bugs/K1620.md)).
+
+## An SDK's automatic retry
+
+OpenAI's SDKs send no idempotency key, but mark a retry with `x-stainless-retry-count`. An equal body alone is no evidence: a user can say "yes" twice, and the second call can be refused once.
+A lost reply ends its connection and a refusal does not. So a marked retry on a new connection, within 30 s of an equal call's end, gets that call's result.
+
+Two cases remain wrong, and an idempotency key prevents both:
+
+- The second of two equal calls fails before it reaches a router, and its retry gets the first call's result.
+- A reply is lost, and the SDK retries on another open connection of its pool. That appends twice, as in 0.9.0.
+
+## Long chains
+
+A chain's copy lasts ten minutes. Afterwards each 16 turns are a round of reads, and those outlasted the default deadline. Only an accepted request wrote the copy, so every retry was refused too.
+A request with over 16 reads now has their time added to its default deadline, and writes the copy before its submission. A permanent copy would have been a second place to erase for each delete.
