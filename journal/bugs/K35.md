@@ -1,27 +1,28 @@
-# K35: Erased text stays in backups and in etcd's files
+# K35: Erased text stays in backups
 
 **Severity:** limit
 
-**Issue:** Erased text stays in backups, and for a time in etcd's files
+**Rank:** 1
 
-**Workaround:** Encrypt the disks, and expire backups
+**Issue:** Erased text stays in the backups that were taken before its erasure, or with etcd up to 12 hours after it
 
-**Details:** Deleted or expired text stays in backups, and in etcd's log and free pages until later writes replace them.
+**Workaround:** Expire backups
 
-**Status:** open, as a [limit](../../README.md#limits) of the design. SQLite's files and `archived/` now have [bounds](../../docs/journal.md#erased-text-on-disk).
+**Status:** partly fixed. Every file of the running system has a [bound](../../docs/journal.md#erased-text-on-disk). A backup has none.
 
 **Found by:** the project's records
 
-**Fix:** SQLite zeroes deleted rows, and a router truncates its log every 30 s. A replica deletes each copy in `archived/` after 24 hours of voting.
+**Cause:** etcd has no setting that overwrites a freed page or shortens a file of its log, so an idle metro kept erased text for days. A backup is a file that the operator has moved out of the system's reach.
 
-**Why it remains:** A backup is a file that the operator has moved out of the system's reach. Encrypting each text with its own key only moves the problem:
-a backup that can be restored after the loss of every replica must contain the keys.
-etcd has no setting that overwrites a freed page or shortens a log segment, and a consensus log must not be edited.
+**Fix:** Each replica defragments its database twice a day, in turn, and a leader hands over its role first. The leader appends 8 KiB that change nothing every 6 s, so that etcd starts a new log file and deletes the old one within 17 hours.
+SQLite zeroes deleted rows, and a router truncates its log every 30 s. A replica deletes each copy in `archived/` after 24 hours of voting.
 
-**Test:** `test_deleted_or_replaced_text_is_in_no_file` in `tests/journal/test_sqlite_faults.py`, and `tests/journal/test_replica_disk.py`.
+**Why it remains:** Encrypting each text with its own key only moves the problem: a backup that can be restored after the loss of every replica must contain the keys.
+
+**Test:** `tests/journal/replicas/test_erasure.py`, `test_deleted_or_replaced_text_is_in_no_file` in `tests/journal/test_sqlite_faults.py`, and `tests/journal/test_replica_disk.py`.
 
 **Expected failure:** `tests/simulator/test_erasures.py::test_deleted_completion_cannot_be_read_from_a_backup`.
 
-**Cost:** An operator has one day to copy `archived/`.
+**Cost:** 120 MB of writes a day on each replica, and up to six transfers of the leader's role. A replica serves nothing while it rewrites its file, so a sole one pauses the journal. An operator has one day to copy `archived/`.
 
-**Failed attempts:** None was built. A daily defragmentation would bound the free pages, but stalls each replica in turn, and the log would still hold the text.
+**Failed attempts:** None. Replacing the log by a rolling rejoin was not built, because each rejoin leaves the group without a spare replica for much longer.

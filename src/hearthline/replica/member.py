@@ -15,6 +15,7 @@ from hearthline.replica import election_timeout, membership, rules
 from hearthline.replica.data_check import DataCheck, Verdict
 from hearthline.replica.database_scan import DAMAGE_REASON, scan_file
 from hearthline.replica.disk_monitor import parse_metrics
+from hearthline.replica.erasure import FileEraser
 from hearthline.replica.etcd_process import (
     NO_OVERRIDES,
     Overrides,
@@ -86,7 +87,7 @@ class MemberRunner:
         self._snapshot_count = 0
         """How many of a leader's databases etcd has been allowed to install."""
         self._defragmentation_until = 0.0
-        """A defragmentation has killed etcd, and its retry can precede the next status."""
+        """A defragmentation is due, or has killed etcd and may be retried before a status."""
         self._is_source_verified = False
         """True from the checks of one copy of a database, until etcd has installed the next."""
         self._election_timeout_ms = replica.config.election_timeout_ms
@@ -150,6 +151,8 @@ class MemberRunner:
                 checks.append(spawn_task(self._check_data_periodically()))
                 checks.append(spawn_task(self._remove_unlisted_voters()))
                 checks.append(spawn_task(self._age_archived_data()))
+                eraser = FileEraser(replica, self._allow_defragmentation)
+                checks += spawn_task(eraser.pad_log()), spawn_task(eraser.defragment_in_turn())
             if replica.revocations:
                 checks.append(spawn_task(self._wait_for_revocation(replica.revocations)))
             try:
@@ -363,6 +366,10 @@ class MemberRunner:
                 replica.require_scan()
                 return f"refused the leader's database: {error}"
             gate.resume_process()
+
+    async def _allow_defragmentation(self) -> None:
+        self._defragmentation_until = time.monotonic() + _DEFRAGMENTATION_RETRY_S
+        await asyncio.sleep(2 * TICK_INTERVAL_S)  # Each tick chooses the gate's signal.
 
     def _may_install(self) -> bool:
         """Return whether etcd may replace its database file.

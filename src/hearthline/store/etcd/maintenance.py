@@ -81,6 +81,13 @@ async def commit_barrier(endpoint: Endpoint, timeout_s: float) -> Header:
     return decode_batch(endpoint.url, message, 0)[0]
 
 
+async def commit_padding(endpoint: Endpoint, size_bytes: int) -> None:
+    """Commit an entry of `size_bytes` that changes nothing: the delete of a nonexistent key."""
+    request = Method.TRANSACT.request_type()
+    request.success.add().delete.key = bytes(size_bytes)
+    await endpoint.call(TRANSACT_PATH, request.SerializeToString(), CALL_TIMEOUT_S)
+
+
 async def list_voters(endpoint: Endpoint, timeout_s: float) -> list[Voter]:
     membership = await call_method(endpoint, Method.LIST_MEMBERS, {}, _Membership, timeout_s)
     return [member for member in membership.members if not member.is_learner]
