@@ -23,7 +23,7 @@ routers take the metro from a sample of its request IDs.
 That check runs whenever the key is absent, because the restore of an etcd backup without a format 2 batch leaves no trace. A backup with
 no request and no usage passes, and has nothing to bill twice.
 
-**Test:** `tests/journal/test_usage_export.py::test_backup_of_another_metro_is_neither_served_nor_exported`.
+**Test:** `tests/journal/test_usage_export.py::test_backup_of_another_metro_is_neither_served_nor_exported`, and the expected failure in `tests/journal/test_usage_export.py`
 
 **Cost:** The metro is unavailable until the right backup is restored. A metro that is renamed during its upgrade looks the same, and is
 refused until one router of this release has run under the old name. [K477](K477.md) records a later renaming.

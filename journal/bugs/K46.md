@@ -19,7 +19,7 @@
 **Fix:** It sends such a request again only if the first was never sent, or was refused. After a lost reply or confirmation the client gets 503. That
 one run may still go on unseen and unbilled, also beside a client's own retry, unless the request has an `Idempotency-Key`.
 
-**Test:** `tests/simulator/test_overlap.py::test_forwarded_request_is_not_sent_again_after_its_owner_may_have_granted_it`
+**Test:** `tests/simulator/test_overlap.py::test_forwarded_request_is_not_sent_again_after_its_owner_may_have_granted_it`, and the expected failure in `tests/simulator/test_overlap.py`
 
 **Cost:** Requests without a key that are on their way to a router when it fails get 503 instead of a second try.
 

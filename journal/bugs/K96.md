@@ -20,7 +20,7 @@
 the others an empty value, and vacuums. Those are then ordinary corrupt values. Each transaction of the failed batch is repeated alone, so
 the damage does not fail its neighbours. Damage to both the table and its index, or to the schema, still needs a restore.
 
-**Test:** `tests/journal/test_sqlite_faults.py`.
+**Test:** `tests/journal/test_sqlite_faults.py`, and the expected failure in `tests/journal/test_sqlite_faults.py`
 
 **Cost:** The journal takes no writes during the rebuild, which needs disk for two more copies.
 

@@ -21,7 +21,7 @@ from hearthline.store.interface import (
 )
 from hearthline.store.sqlite.store import SqliteStore
 from hearthline.store.values import encode_value
-from tests.support.expected_failures import expect_failure_if
+from tests.support.expected_failures import expect_failure, expect_failure_if
 from tests.support.receipts import COMPLETION, finish_request
 from tests.support.records import archive_outcomes, create_journal, open_store_with_sessions
 from tests.support.sqlite_journal import QUOTA_BYTES, open_journal, run_on_small_disk
@@ -136,6 +136,18 @@ async def test_restore_replaces_a_journal_with_a_damaged_header(path):
     restore_sqlite(path.with_name("backup"), path, may_replace=True)
     async with open_journal(path) as store:
         assert await read_values(store) == ENTRIES
+
+
+@expect_failure("K96: a rebuild needs the table or its index", raises=StoreUnavailableError)
+async def test_journal_serves_after_damage_to_its_table_and_its_index(path):
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        query = "SELECT rootpage FROM sqlite_schema WHERE tbl_name = 'entries'"
+        page_numbers = [number for (number,) in database.execute(query)]
+    with path.open("r+b") as file:
+        for number in page_numbers:
+            os.pwrite(file.fileno(), bytes(PAGE_BYTES), (number - 1) * PAGE_BYTES)
+    async with open_journal(path) as store:
+        await retry_transaction(store, Transaction(puts=[(b"key/new", b"value")]))
 
 
 async def test_restore_refuses_any_flipped_bit_or_truncation(path):

@@ -26,6 +26,7 @@ from hearthline.journal.archive_position import open_usage_export
 from hearthline.journal.checked_store import CheckedStore
 from hearthline.journal.generation import (
     ForeignJournalError,
+    encode_generation,
     predates_restore,
     register_generation,
 )
@@ -38,6 +39,7 @@ from hearthline.runtime import Runtime
 from hearthline.store import keys
 from hearthline.store.interface import Transaction, select_prefix
 from hearthline.testbed.simulator.objects import MemoryObjectStore
+from tests.support.expected_failures import expect_failure
 from tests.support.receipts import COMPLETION, FETCH_RECEIPT, send_receipt
 from tests.support.receipts import finish_request as finish_stream
 from tests.support.records import (
@@ -138,6 +140,21 @@ async def test_export_continues_after_its_file_was_moved(store, operator, tmp_pa
     await write_batches(store, [1])
     await operator.export_usage("a")
     assert operator.sum_tokens() == {build_id(0): 1, build_id(1): 1}
+
+
+async def test_export_repeats_no_record_of_a_moved_file_after_a_restore(store, operator, tmp_path):
+    """K20."""
+    await write_batches(store, [0])
+    operator.back_up_journal()
+    await write_batches(store, [1])
+    await operator.export_usage("a")
+    (tmp_path / "old").mkdir()
+    for path in tmp_path.glob("a.jsonl*"):
+        path.rename(tmp_path / "old" / path.name)
+    await operator.recover_journal()
+    await write_batches(store, [2])
+    await operator.export_usage("b")
+    assert operator.sum_tokens("**/*.jsonl") == {build_id(index): 1 for index in range(3)}
 
 
 async def test_damaged_entry_is_reported_and_skipped(store, operator):
@@ -245,6 +262,15 @@ async def test_backup_of_another_metro_is_neither_served_nor_exported(store, ope
         await register_generation(store, sessions, 0, "denver")
     assert "backup of the metro boulder" in (await operator.run_export()).stderr
     assert not operator.sum_tokens()
+
+
+@expect_failure("K233: only the routers compare the metro", raises=pytest.fail.Exception)
+async def test_restore_refuses_the_backup_of_another_metro(store, operator):
+    await register_generation(store, select_prefix(keys.SESSION, 10), 0, "boulder")
+    operator.back_up_journal()
+    await store.transact(Transaction(puts=[encode_generation(1, metro="denver")]))
+    with pytest.raises(ConfigError):
+        await operator.restore_journal()
 
 
 async def test_renamed_metro_restores_its_later_backups(store, operator):

@@ -8,7 +8,7 @@ from hearthline.protocol.messages import UNCLAIMED_TIMEOUT_S
 from hearthline.store import keys
 from hearthline.testbed.scenario import Metro
 from hearthline.testbed.simulator.network import cut_routes
-from tests.support.expected_failures import expect_failure
+from tests.support.expected_failures import check_setup, expect_failure
 from tests.support.simulation.failover import (
     LONG_OUTPUT_TOKENS,
     cut_journal_routes,
@@ -145,6 +145,31 @@ def test_forwarded_request_is_not_sent_again_after_its_owner_may_have_granted_it
         assert (await call).calls[0].http_status == 503
 
     cluster.scheduler.run(kill_owner_after_its_grant())
+
+
+@expect_failure("K46: nothing relates a retry without a key to the run whose reply was lost")
+def test_retry_without_a_key_does_not_overlap_a_lost_forward():
+    cluster = create_fleet()
+    owner_ids = [router_id for router_id in cluster.routers if router_id != ENTRY_ROUTER]
+
+    async def retry_lost_forward():
+        await cluster.wait_until_ready()
+        await asyncio.sleep(2)
+        for journal in cluster.journals.values():
+            journal.reply_delay_s_by_host.update(dict.fromkeys(owner_ids, 0.2))
+        (request,) = create_requests(1, output_tokens=900)
+        call = asyncio.create_task(submit_once(cluster, request))
+        while not list_busy_homes(cluster):
+            await asyncio.sleep(0.01)
+        (owner_id,) = (each for each in owner_ids if cluster.routers[each].router.requests.by_id)
+        await cluster.kill("router", owner_id)
+        check_setup((await call).calls[0].http_status == 503, "a lost reply")
+        retry = asyncio.create_task(submit_once(cluster, request))
+        await asyncio.sleep(1)
+        assert sum(len(home.engines[0].outputs) for home in cluster.homes.values()) == 1
+        await retry
+
+    cluster.scheduler.run(retry_lost_forward())
 
 
 def test_attempts_never_overlap_if_a_home_is_cut_off():

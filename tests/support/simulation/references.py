@@ -17,6 +17,9 @@ class ServiceReader:
     def __init__(self, router):
         self._service, self._runtime = router.service, router.runtime
 
+    def check_budget(self):
+        pass
+
     def get_wall_time(self):
         return self._runtime.get_wall_time() + self.clock_skew_s
 
