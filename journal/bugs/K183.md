@@ -2,11 +2,13 @@
 
 **Severity:** availability
 
-**Issue:** One tenant's running requests, or its outcomes from before a router's restart, can fill a small journal. Other tenants then get 503
+**Rank:** 2
+
+**Issue:** One tenant's running requests can fill a small journal. Other tenants then get 503
 
 **Workaround:** Raise `quota_bytes`
 
-**Details:** The outputs of one tenant's running interactive requests, up to 4 MiB each, can fill a small journal, so that other tenants get 503. A restarted router also omits a tenant's earlier outcomes from its share.
+**Details:** The outputs of one tenant's running interactive requests, up to 4 MiB each, can fill a small journal, so that other tenants get 503.
 
 **Status:** partly fixed. The outputs of running interactive requests can still fill a small journal.
 That is an expected failure in `tests/simulator/test_journal_shares.py::test_running_requests_of_one_tenant_do_not_fill_the_journal`.

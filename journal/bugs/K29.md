@@ -2,6 +2,8 @@
 
 **Severity:** availability
 
+**Rank:** 3
+
 **Issue:** A rare garbage collection pauses a router for about 0.2 s for each 1,000 streams
 
 **Workaround:** Add routers

@@ -2,7 +2,9 @@
 
 **Severity:** limit
 
-**Issue:** If a router dies just after a reply, its `store: false` text stays until it is fetched or expires
+**Rank:** 2
+
+**Issue:** If a router dies just after a reply, its `store: false` text stays until it is fetched, for up to an hour
 
 **Workaround:** Delete the response
 
@@ -14,7 +16,7 @@
 
 **Cause:** The receipt starts the erasure, and is committed after the write to the client.
 
-**Fix:** None is known. The survivors see the same journal whether the router died just before or just after the write, and erasing in both cases would lose an unread completion, as in [K130](K130.md).
+**Fix:** The commit now fixes that hour, and each read checks it, whatever happens to the router or the archiver. A shorter time after a router's death would be an exception to P2, and nothing shorter is known. The survivors see the same journal whether the router died just before or just after the write, and erasing in both cases would lose an unread completion, as in [K130](K130.md).
 
 **Test:** The expected failure in `tests/simulator/test_pending_receipts.py::test_delivered_unstored_text_is_erased_without_its_receipt`
 

@@ -2,6 +2,8 @@
 
 **Severity:** availability
 
+**Rank:** 2
+
 **Issue:** A flood of connections, requests or long prompts can delay other tenants. So can an ambiguous recursive schema
 
 **Workaround:** Set rate limits, and limit connections

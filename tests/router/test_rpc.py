@@ -59,6 +59,18 @@ async def test_burst_of_large_messages_keeps_the_link_open(routers):
     assert set(results) == {PAYLOAD[::-1]}
 
 
+async def test_bulk_call_uses_a_connection_of_its_own(routers):
+    (caller, callee, address), bulk = routers, Method("bulk", bytes, bytes, is_bulk=True)
+    for method in (REVERSE, bulk):
+        callee.register_handler(method, reverse_payload)
+        assert await caller.call(address, method, b"ab") == b"ba"
+    assert len(callee._links) == 2
+    caller.close_links("the test has ended")
+    async with asyncio.timeout(20):
+        while any(each.is_open for each in callee._links):
+            await asyncio.sleep(0.01)
+
+
 async def test_items_precede_the_response(routers):
     (caller, callee, address), items = routers, []
 

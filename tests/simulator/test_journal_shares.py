@@ -13,7 +13,7 @@ from hearthline.store.interface import Transaction
 from hearthline.testbed.history import Call, RequestRecord
 from hearthline.testbed.load.transport import CallRecorder
 from hearthline.testbed.scenario import GpuClass, Journal, Metro
-from tests.support.expected_failures import check_setup, expect_failure, expect_failure_if
+from tests.support.expected_failures import check_setup, expect_failure
 from tests.support.journal_simulation import call_router, fetch_result, run_script
 from tests.support.simulation.blame import submit_labelled_request
 from tests.support.simulation.limits import QUOTA_BYTES, run_logprob_batch
@@ -286,7 +286,7 @@ def test_backlog_that_grows_after_each_rolling_restart_leaves_space_for_others(m
     run_script(cluster, submit_after_restarts)
 
 
-@expect_failure_if("is_restarted", "K392: the size of a tenant's outcomes is only in memory")
+@pytest.mark.parametrize("is_restarted", [False, True])
 def test_tenant_whose_outcomes_fill_its_share_stays_refused(monkeypatch, is_restarted):
     monkeypatch.setattr("hearthline.store.values._MIN_COMPRESSED_BYTES", 1 << 30)
     cluster = create_cluster(

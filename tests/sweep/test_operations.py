@@ -5,7 +5,7 @@ import os
 import pytest
 
 from tests.support.expected_failures import expect_failure
-from tests.support.sweep import batches, conversations, money
+from tests.support.sweep import archive, batches, conversations, money
 from tests.support.sweep.faults import Fault
 from tests.support.sweep.runner import list_faults, sweep_operation
 
@@ -28,6 +28,9 @@ OPERATIONS = [
     batches.UploadFile,
     batches.DeleteFile,
     batches.RunBatch,
+    archive.ArchiveResponses,
+    archive.EraseResponse,
+    archive.ExpireResponses,
 ]
 OPEN_BUGS: dict[type, tuple[Fault, str]] = {}
 """An operation in this table runs only with the fault that shows its bug, at every call."""

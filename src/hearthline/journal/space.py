@@ -15,6 +15,7 @@ from hearthline.budget import DynamicThreshold
 from hearthline.journal.records import RequestInfo
 from hearthline.journal.state import JournalState
 from hearthline.store.interface import StoreStatus
+from hearthline.store.values import Stored
 
 ADMISSION_QUOTA_FRACTION = 0.8
 """The free space of that rule ends at this fraction."""
@@ -36,6 +37,8 @@ _MAX_GROWTH_FRACTION = 1 / 16
 _DECAY_STEP_COUNT = 20
 """The counts decay this many times in one lifetime."""
 _MIN_COUNTED_BYTES = 256
+_MIN_SAVED_FRACTION = 1 / 20
+"""A count survives a restart from this fraction of the router's part of the quota."""
 _RECENT_LIFETIME_S = 150.0
 """The time from its archiving until an outcome has left the journal, or a delivered text is erased.
 """
@@ -55,6 +58,14 @@ class _CountedOutcome(msgspec.Struct, gc=False):
     journal_s: float
 
 
+class SavedCounts(Stored, frozen=True):
+    """The largest tenants' counts at one router, which its next process continues."""
+
+    journal_s: float
+    outcome_bytes: dict[str, float] = {}
+    undelivered_bytes: dict[str, float] = {}
+
+
 class _Ledger:
     """Bytes by tenant. Exponential decay over `lifetime_s` stands for their expiry."""
 
@@ -71,6 +82,14 @@ class _Ledger:
     def add_bytes(self, tenant: str, size_bytes: float) -> None:
         self.added_bytes += max(0.0, size_bytes)
         self._bytes_by_tenant[tenant] = max(0.0, self.get_bytes(tenant) + size_bytes)
+
+    def select_large_counts(self, min_bytes: float) -> dict[str, float]:
+        return {name: each for name, each in self._bytes_by_tenant.items() if each >= min_bytes}
+
+    def restore_counts(self, counts: dict[str, float], age_s: float) -> None:
+        decay = math.exp(-max(0.0, age_s) / self._lifetime_s)
+        for tenant, size_bytes in counts.items():
+            self._bytes_by_tenant[tenant] = self.get_bytes(tenant) + decay * size_bytes
 
     def compute_decay(self, since_journal_s: float) -> float:
         return math.exp(min(0.0, since_journal_s - self._decayed_journal_s) / self._lifetime_s)
@@ -227,6 +246,18 @@ class JournalSpace:
         self.outcomes.add_bytes(counted.tenant, -decay * counted.size_bytes)
         counted.size_bytes, counted.open_bytes = 0.0, min(counted.open_bytes, _BILL_BYTES)
         return True
+
+    def select_counts(self, quota_bytes: int) -> SavedCounts:
+        min_bytes = _MIN_SAVED_FRACTION * quota_bytes / self._router_count
+        outcome_bytes, undelivered_bytes = (
+            each.select_large_counts(min_bytes) for each in (self.outcomes, self._undelivered)
+        )
+        return SavedCounts(self._state.time_s, outcome_bytes, undelivered_bytes)
+
+    def restore_counts(self, saved: SavedCounts, archive_lag_s: float) -> None:
+        age_s = self._state.time_s - saved.journal_s
+        self.outcomes.restore_counts(saved.outcome_bytes, age_s - archive_lag_s)
+        self._undelivered.restore_counts(saved.undelivered_bytes, age_s)
 
     def update_limit(
         self, status: StoreStatus, router_count: int, archive_lag_s: float = 0.0

@@ -18,10 +18,14 @@ from hearthline.journal.metro_names import MetroNames
 from hearthline.journal.outcomes import OutcomeStore, finish_erasures
 from hearthline.journal.restored_texts import drop_restored_texts
 from hearthline.journal.sessions import Membership
+from hearthline.journal.space import SavedCounts
 from hearthline.objects.interface import ObjectStore, ObjectStoreUnavailableError
 from hearthline.runtime import Runtime
 from hearthline.storage_errors import DamagedDataError
-from hearthline.store.interface import BACKGROUND_DELAY_S, Store
+from hearthline.store import keys
+from hearthline.store.corruption import decode_entry
+from hearthline.store.interface import BACKGROUND_DELAY_S, Store, Transaction
+from hearthline.store.values import encode_value
 
 _INTERVAL_S = 1.0
 _ARCHIVE_INTERVAL_S = 2.0
@@ -59,6 +63,8 @@ class JournalMaintenance:
         self._archiver = Archiver(metro, runtime, store, objects, outcomes.retention)
         self._is_archive_due = True
         """Before the first pass, and after one that took longer than the interval."""
+        self._has_saved_counts: bool | None = None
+        """None until those of the previous process have been read."""
         self._totalled_number = 0
         """The log entries below it have their totals."""
         self._swept_cluster_id = 0
@@ -124,6 +130,29 @@ class JournalMaintenance:
         view = await read_journal_view(self._store)
         lag_s = view.archive_lag_s
         self._outcomes.space.update_limit(status, len(self._membership.members), lag_s)
+        if self._membership.session_id:
+            await self._save_space_counts(status.quota_bytes, lag_s)
+
+    async def _save_space_counts(self, quota_bytes: int, archive_lag_s: float) -> None:
+        """Continue the counts of this router's previous process, and keep them for its next."""
+        space, key = (
+            self._outcomes.space,
+            keys.SPACE_COUNTS + self._membership.member.router_id.encode(),
+        )
+        if self._has_saved_counts is None:
+            entries = (await self._store.transact(Transaction(reads=[key]))).entries
+            if entries and (saved := decode_entry(entries[0], SavedCounts)):
+                space.restore_counts(saved, archive_lag_s)
+            self._has_saved_counts = bool(entries)
+        counts = space.select_counts(quota_bytes)
+        if counts.outcome_bytes or counts.undelivered_bytes:
+            self._has_saved_counts = True
+            await self._store.transact(
+                Transaction(puts=[(key, encode_value(counts))], is_quota_exempt=True)
+            )
+        elif self._has_saved_counts:
+            await self._store.transact(Transaction(deletes=[key]))
+            self._has_saved_counts = False
 
     async def _archive_outcomes(self) -> None:
         started_at = self._runtime.get_time()

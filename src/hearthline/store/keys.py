@@ -13,6 +13,9 @@ EPOCH = PREFIX + b"epoch/"
 ROSTER = PREFIX + b"roster"
 """One key: the `RosterEntry` of each router that the metro should have, by its ID."""
 
+SPACE_COUNTS = PREFIX + b"space-counts/"
+"""The `SavedCounts` of a router with a large tenant, by router ID."""
+
 CLOCK = PREFIX + b"clock"
 """One key: the `ClockReading` that defines journal time."""
 

@@ -160,7 +160,12 @@ class BatchService:
         """
         router, name = self._router, f"batches.{operation.__name__}"
         method = StreamMethod[_RemoteCall[_A], None, _R](
-            name, _RemoteCall[argument_type], None, result_type, is_fleet_wide=True
+            name,
+            _RemoteCall[argument_type],
+            None,
+            result_type,
+            is_fleet_wide=True,
+            is_bulk=result_type is bytes,
         )
 
         async def serve_call(remote: _RemoteCall[_A], call: IncomingCall[None]) -> _R:

@@ -28,6 +28,7 @@ class Method(Generic[Request, Response]):
 
     A call that `is_urgent` fails as soon as the peer is silent, unless it has got an item.
     Only routers of the callee's metro may call a method, unless it `is_fleet_wide`.
+    One that `is_bulk` has a connection of its own, so that its megabytes delay no stream.
     """
 
     def __init__(
@@ -38,10 +39,12 @@ class Method(Generic[Request, Response]):
         *,
         is_urgent: bool = False,
         is_fleet_wide: bool = False,
+        is_bulk: bool = False,
     ) -> None:
         self.name = name
         self.is_urgent = is_urgent
         self.is_fleet_wide = is_fleet_wide
+        self.is_bulk = is_bulk
         self.request_decoder: msgspec.msgpack.Decoder[Request] = msgspec.msgpack.Decoder(
             request_type
         )
@@ -62,9 +65,15 @@ class StreamMethod(Method[Request, Response], Generic[Request, Item, Response]):
         *,
         is_urgent: bool = False,
         is_fleet_wide: bool = False,
+        is_bulk: bool = False,
     ) -> None:
         super().__init__(
-            name, request_type, response_type, is_urgent=is_urgent, is_fleet_wide=is_fleet_wide
+            name,
+            request_type,
+            response_type,
+            is_urgent=is_urgent,
+            is_fleet_wide=is_fleet_wide,
+            is_bulk=is_bulk,
         )
         self.item_decoder: msgspec.msgpack.Decoder[Item] = msgspec.msgpack.Decoder(item_type)
 

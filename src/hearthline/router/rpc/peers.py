@@ -63,6 +63,8 @@ class Peers:
         self._waiting_counters: dict[str, Counters] = {}
         """The counters for each address whose dial has not ended."""
         self._links: list[CallerLink | CalleeLink] = []
+        self._bulk_peers: Peers | None = None
+        """The links that this router has dialled for bulk calls."""
 
     def register_handler(
         self, method: Method[Request, Response], handler: Callable[[Request], Awaitable[Response]]
@@ -102,7 +104,7 @@ class Peers:
         The callee's certificate must name `metro`, which defaults to this router's, because an
         address can move to another metro. A cancellation also cancels the handler.
         """
-        return self._call_method(address, metro, method, request, None)
+        return self._select_peers(method)._call_method(address, metro, method, request, None)
 
     def call_stream(
         self,
@@ -115,7 +117,7 @@ class Peers:
     ) -> Awaitable[Response]:
         """Act as `call`. `handle_item` runs in the link's callback, so it must be quick."""
         decode_item = method.item_decoder.decode
-        return self._call_method(
+        return self._select_peers(method)._call_method(
             address, metro, method, request, lambda payload: handle_item(decode_item(payload))
         )
 
@@ -179,10 +181,20 @@ class Peers:
         self._links = [peer for peer in self._links if peer.is_open]
         for peer in self._links:
             peer.handle_tick()
+        if self._bulk_peers:
+            self._bulk_peers.handle_tick()
 
     def close_links(self, reason: str) -> None:
         for peer in self._links:
             peer.link.close(reason)
+        if self._bulk_peers:
+            self._bulk_peers.close_links(reason)
+
+    def _select_peers(self, method: Method[Any, Any]) -> "Peers":
+        if not method.is_bulk:
+            return self
+        self._bulk_peers = self._bulk_peers or Peers(self._metro, self._network, self._runtime)
+        return self._bulk_peers
 
     def _add_handler(self, method: Method[Any, Any], handler: CallHandler) -> None:
         self._handlers[method.name] = handler
