@@ -31,12 +31,10 @@ A response's text expires, and with it the name of its conversation. So its metr
 ## An SDK's automatic retry
 
 OpenAI's SDKs send no idempotency key, but mark a retry with `x-stainless-retry-count`. An equal body alone is no evidence: a user can say "yes" twice, and the second call can be refused once.
-A lost reply ends its connection and a refusal does not. So a marked retry on a new connection, within 30 s of an equal call's end, gets that call's result.
+So a marked retry gets the result of the conversation's last call only with more evidence: that turn still runs, or it has ended within 4 s and the connection is new. A lost reply ends its connection, and a refusal does not.
 
-Two cases remain wrong, and an idempotency key prevents both:
-
-- The second of two equal calls fails before it reaches a router, and its retry gets the first call's result.
-- A reply is lost, and the SDK retries on another open connection of its pool. That appends twice, as in 0.9.0.
+The first design matched any of 16 calls for 30 s. An SDK closes a connection that is idle for 4 s, so a long `retry-after` made a new turn get an old answer.
+Two cases remain wrong ([K1741](bugs/K1741.md), [K1740](bugs/K1740.md)). Each is equal to a case that is right, so only an idempotency key prevents both. In doubt, a duplicate is better than a lost turn.
 
 ## Long chains
 

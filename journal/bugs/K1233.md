@@ -1,6 +1,6 @@
 # K1233: An SDK's automatic retry appended a turn twice
 
-**Status:** fixed
+**Status:** fixed, except on a pooled connection after the call has finished ([K1741](K1741.md))
 
 **Rank:** 2
 
@@ -10,6 +10,6 @@
 
 **Cause:** Nothing tied a retry without a key to its first try.
 
-**Fix:** The document keeps the hashes of its last 16 bodies. A marked retry on a new connection, within 30 s of an equal call's end, gets that call's result. [Owed work](../owed-conversation-work.md) has the remaining ambiguity.
+**Fix:** The document keeps the hash of its last call's body. A marked retry with that body gets the call's result while its turn runs, or within 4 s on a new connection. [Owed work](../owed-conversation-work.md) has the remaining ambiguity.
 
 **Test:** `CreateTurn` in `tests/sweep/test_operations.py`, and `tests/api/test_conversation_store.py::test_retry_after_a_refusal_is_not_taken_for_an_equal_earlier_call`

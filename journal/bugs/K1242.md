@@ -1,8 +1,12 @@
 # K1242: 8,192 cancelled turns ended a conversation for good
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Rank:** 3
+
+**Issue:** A conversation refuses turns while it has 8,192 failed or cancelled responses that have not expired
+
+**Workaround:** Delete some of those responses
 
 **Found by:** an independent model-run test of release 0.9.0
 
@@ -12,4 +16,4 @@
 
 **Fix:** At the limit, a turn drops the oldest IDs whose responses have expired, and a delete of a response drops its ID. docs/api.md now lists the limit, which still applies to 8,192 unexpired failures.
 
-**Test:** `tests/simulator/test_conversation_jobs.py::test_expired_failures_do_not_end_a_conversation`
+**Test:** `tests/simulator/test_conversation_jobs.py::test_expired_failures_do_not_end_a_conversation`. The open part is in the test after it.

@@ -19,6 +19,7 @@ from hearthline.router.api.conversations import access
 from hearthline.router.api.conversations.document import MAX_RUNNING_TURNS, Document, Size
 from hearthline.runtime import Runtime
 from tests.support.api import MODEL
+from tests.support.expected_failures import expect_failure
 from tests.support.sdk import expect_error
 
 QUOTA_BYTES = 10 << 20
@@ -279,6 +280,13 @@ async def test_retry_after_a_refusal_is_not_taken_for_an_equal_earlier_call(sdk,
     await add_text(sdk, conversation_id, "yes")
     await add_text(sdk, conversation_id, "yes", extra_headers={"x-stainless-retry-count": "1"})
     assert await list_texts(sdk, conversation_id) == ["yes", "yes"]
+
+
+@expect_failure("K1741: on an open connection, a lost reply looks like a refusal")
+async def test_retry_on_a_pooled_connection_adds_nothing_twice(sdk, conversation_id):
+    lost = await add_text(sdk, conversation_id, "a")
+    headers = {"x-stainless-retry-count": "1"}
+    assert await add_text(sdk, conversation_id, "a", extra_headers=headers) == lost
 
 
 @pytest.mark.parametrize("order", ["asc", "desc"])

@@ -50,10 +50,21 @@ def list_new_names(stored_names, sent_names):
         ("user:yes assistant:1 user:2 call:1", "user:yes result:1", 0),
         ("user:1 call:1 result:1=80 assistant:1", "call:1 result:1=80", 0),
         ("call:1 call:2 result:1=a result:2=b call:1 call:2", "result:2=b result:1=a", 0),
+        ("user:1 call:1 user:note", "user:1 call:1#1 result:1", 2),
+        ("user:1 call:1 user:note", "user:1 result:1", 1),
+        ("system:1 user:1 system:2 call:1", "system:1 user:1 system:2 result:1", 3),
+        ("user:1 call:1 result:1", "user:1 call:1#1 result:1", 3),
+        ("user:1 assistant:1 user:yes assistant:2", "user:1 assistant:1#1 user:yes", 2),
     ],
 )
 def test_only_a_clients_resent_items_are_dropped(stored, sent, resent_count):
     assert list_new_names(stored.split(), sent.split()) == sent.split()[resent_count:]
+
+
+@pytest.mark.parametrize("output", [[], ["call:1"], ["call:1#2"]])
+def test_changed_system_message_is_new_and_the_resent_items_after_it_are_not(output):
+    sent = ["system:2", "user:1", *output, "result:1"]
+    assert list_new_names(["system:1", "user:1", "call:1"], sent) == ["system:2", "result:1"]
 
 
 @pytest.mark.parametrize("style", ["only_new_items", "whole_history", "input_of_the_loop"])

@@ -10,7 +10,7 @@ from hearthline.protocol.errors import RequestError
 from hearthline.registry.changes import DeleteTenant
 from hearthline.registry.key_proofs import NO_KEY
 from hearthline.registry.state import CURRENT
-from hearthline.router.api.conversations import document
+from hearthline.router.api.conversations import document, new_turn
 from hearthline.router.requests.interfaces import TurnCall, TurnStep
 from hearthline.store import keys
 from hearthline.testbed.fake_engine.config import MODEL
@@ -20,12 +20,13 @@ from tests.support.expected_failures import check_setup, expect_failure
 from tests.support.journal_simulation import call_router
 from tests.support.registry import apply_directly
 from tests.support.simulator import METRO
-from tests.support.sweep.conversations import SECRET, build_turn, describe_items
+from tests.support.sweep.conversations import SECRET, build_items, build_turn, describe_items
 from tests.support.sweep.fleet import ENTRY_ROUTER, METRO_ROUTERS, Fleet
 
 SHORT_RETENTION = Journal(retention_s=10, stored_retention_s=10)
 EXPIRY_S = 60
 TURN = [SECRET, "answer"]
+RETRY_HEADERS = {"x-stainless-retry-count": 1}
 
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
 
@@ -45,9 +46,10 @@ class Client:
 
         self.fleet.run(run_with_conversation)
 
-    async def create_turn(self, text=SECRET, key=None, **fields):
+    async def create_turn(self, text=SECRET, key=None, headers=None, **fields):
+        arguments = ENTRY_ROUTER, "POST", "responses"
         body = build_turn(self.conversation_id, text, **fields)
-        return await self.fleet.call(ENTRY_ROUTER, "POST", "responses", body, key=key)
+        return await self.fleet.call(*arguments, body, key=key, headers=headers)
 
     async def list_texts(self):
         path = f"{self.path}/items?order=asc&limit=100"
@@ -226,20 +228,31 @@ def test_delete_of_a_tenant_erases_the_responses_of_its_conversations():
     client.run(run_steps)
 
 
-def test_expired_failures_do_not_end_a_conversation(monkeypatch):
+def create_turn_after_failures(monkeypatch, pause_s):
+    """Return the statuses of a turn at the limit of failures, and of one after `pause_s`."""
     monkeypatch.setattr(document, "MAX_ITEM_COUNT", 3)
     monkeypatch.setattr("hearthline.router.api.conversations.access.MAX_ITEM_COUNT", 3)
-    client = Client(journal=SHORT_RETENTION)
+    client, statuses = Client(journal=SHORT_RETENTION), []
 
     async def run_steps():
         for _ in range(3):
             reply = await client.create_turn(background=True, max_output_tokens=900)
             await client.call("POST", f"responses/{reply.body['id']}/cancel")
-        assert (await client.create_turn()).status == 400
-        await asyncio.sleep(EXPIRY_S)
-        assert (await client.create_turn()).status == 200
+        statuses.append((await client.create_turn()).status)
+        await asyncio.sleep(pause_s)
+        statuses.append((await client.create_turn()).status)
 
     client.run(run_steps)
+    return statuses
+
+
+def test_expired_failures_do_not_end_a_conversation(monkeypatch):
+    assert create_turn_after_failures(monkeypatch, EXPIRY_S) == [400, 200]
+
+
+@expect_failure("K1242: the document lists each failed response until its text has expired")
+def test_unexpired_failures_do_not_end_a_conversation(monkeypatch):
+    assert create_turn_after_failures(monkeypatch, 0) == [200, 200]
 
 
 def test_document_of_release_0_9_0_opens_with_its_pending_turn():
@@ -289,6 +302,62 @@ def test_metro_without_an_api_key_reaches_only_the_turns_of_its_own_conversation
         for step in TurnStep.FIND, TurnStep.CONFIRM:
             assert await call_without_key(step, response_id, client.conversation_id) == 401
         assert await client.call("GET", f"responses/{response_id}") == 200
+
+    client.run(run_steps)
+
+
+@pytest.mark.parametrize("between", ["turn", "keyed turn", "delete", "pause"])
+def test_retry_of_a_later_equal_turn_is_a_new_turn(between):
+    """After a pause, an SDK has closed the connection on which its first try was refused."""
+    client = Client()
+
+    async def run_steps():
+        first = await client.create_turn()
+        if between == "pause":
+            await asyncio.sleep(5)
+        elif between == "delete":
+            await client.call("DELETE", f"responses/{first.body['id']}")
+        else:
+            await client.create_turn("other", "key" if between == "keyed turn" else None)
+        retry = await client.create_turn(headers=RETRY_HEADERS)
+        assert retry.body["id"] != first.body["id"]
+
+    client.run(run_steps)
+
+
+def test_retry_of_an_addition_is_new_after_the_delete_of_an_equal_one():
+    client = Client()
+
+    async def run_steps():
+        arguments = ENTRY_ROUTER, "POST", f"{client.path}/items", build_items(SECRET)
+        (item,) = (await client.fleet.call(*arguments)).body["data"]
+        assert await client.call("DELETE", f"{client.path}/items/{item['id']}") == 200
+        await client.fleet.call(*arguments, headers=RETRY_HEADERS)
+        assert await client.list_texts() == [SECRET]
+
+    client.run(run_steps)
+
+
+def test_retry_on_a_reused_connection_joins_its_running_turn(monkeypatch):
+    monkeypatch.setattr(new_turn, "follows_lost_reply", lambda request, age_s: False)
+    client = Client()
+
+    async def run_steps():
+        first = asyncio.ensure_future(client.create_turn(max_output_tokens=200))
+        await asyncio.sleep(1)
+        retry = await client.create_turn(max_output_tokens=200, headers=RETRY_HEADERS)
+        assert retry.body["id"] == (await first).body["id"]
+
+    client.run(run_steps)
+
+
+@expect_failure("K1740: a retry on a new connection may follow a first try that never arrived")
+def test_retry_of_a_lost_call_is_not_taken_for_the_equal_call_before_it():
+    client = Client()
+
+    async def run_steps():
+        first = await client.create_turn()
+        assert (await client.create_turn(headers=RETRY_HEADERS)).body["id"] != first.body["id"]
 
     client.run(run_steps)
 

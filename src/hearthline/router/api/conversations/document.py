@@ -21,7 +21,6 @@ A change returns the document itself if there is nothing to write.
 import enum
 import hashlib
 from collections.abc import Callable, Collection, Iterable, Sequence
-from typing import TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -46,7 +45,6 @@ MAX_KEY_COUNT = 1024
 _MAX_CHANGE_COUNT = 512
 """It exceeds the writes that one object can get within the timeout of a change."""
 _MAX_REMOVED_COUNT = 256
-_MAX_RECENT_CALL_COUNT = MAX_RUNNING_TURNS
 _ID_HASH_BYTES = 8
 _TOO_MANY_TURNS = Failure(
     429,
@@ -54,8 +52,6 @@ _TOO_MANY_TURNS = Failure(
     f"The conversation already has {MAX_RUNNING_TURNS} responses in progress.",
     "conversation",
 )
-
-_T = TypeVar("_T")
 
 
 class TurnState(enum.Enum):
@@ -83,8 +79,9 @@ class Size(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class RecentCall(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """A turn or an addition without an idempotency key, which an SDK may retry."""
 
+    body_hash: bytes
     result_id: str
-    """The response's ID, or the prefix of the items' IDs."""
+    """The response's ID, or the digest in the items' IDs."""
     wall_time: float
 
 
@@ -107,8 +104,8 @@ class Document(msgspec.Struct, frozen=True):
     """The latest changes that must not apply twice, and the hashes of the latest erased turns."""
     removed_indexes: dict[bytes, int] = {}
     """The index that each of the latest removed items would have, by the hash of its ID."""
-    recent_calls: dict[bytes, RecentCall] = {}
-    """By the hash of their bodies, oldest first."""
+    last_call: RecentCall | None = None
+    """Any later turn, addition or delete clears it."""
 
     @property
     def size_bytes(self) -> int:
@@ -138,16 +135,15 @@ class Document(msgspec.Struct, frozen=True):
         """Apply `change`, unless an earlier write has, whose reply was lost."""
         return self if change_id in self.change_ids else change(self)._record_changes([change_id])
 
-    def record_call(self, body_hash: bytes, call: RecentCall) -> "Document":
-        calls = _add_entry(self.recent_calls, body_hash, call, _MAX_RECENT_CALL_COUNT)
-        return replace(self, recent_calls=calls)
+    def record_call(self, call: RecentCall) -> "Document":
+        return replace(self, last_call=call)
 
     def append_items(self, items: Sequence[Item]) -> "Document":
         new_ids = {item.item_id for item in items}
         if not items or any(item.item_id in new_ids for item in self.items):
             return self
         self._check_capacity(measure_items(items))
-        return replace(self, items=(*self.items, *items))
+        return replace(self, items=(*self.items, *items), last_call=None)
 
     def append_keyed_items(
         self, items: Sequence[Item], key_hash: bytes, body_hash: bytes, id_digest: bytes
@@ -185,6 +181,7 @@ class Document(msgspec.Struct, frozen=True):
             document,
             pending_ids=(*self.pending_ids, response_id),
             reserved_sizes=self.reserved_sizes | {response_id: input_size},
+            last_call=None,
         )
 
     def begin_prewarm(self, response_id: str) -> "Document":
@@ -257,7 +254,7 @@ class Document(msgspec.Struct, frozen=True):
             for id_hash, index in self.removed_indexes.items()
         }
         indexes = dict(list((earlier | removed_indexes).items())[-_MAX_REMOVED_COUNT:])
-        return replace(self, items=tuple(kept_items), removed_indexes=indexes)
+        return replace(self, items=tuple(kept_items), removed_indexes=indexes, last_call=None)
 
     def _record_changes(self, change_ids: Iterable[bytes]) -> "Document":
         return replace(self, change_ids=(*self.change_ids, *change_ids)[-_MAX_CHANGE_COUNT:])
@@ -296,11 +293,6 @@ def compute_digest(*parts: bytes) -> bytes:
 
 def _hash_id(name: str) -> bytes:
     return compute_digest(name.encode(errors="replace"))[:_ID_HASH_BYTES]
-
-
-def _add_entry(entries: dict[bytes, _T], key: bytes, value: _T, limit: int) -> dict[bytes, _T]:
-    others = [each for each in entries.items() if each[0] != key]
-    return dict([*others, (key, value)][-limit:])
 
 
 def _remove_ids(response_ids: tuple[str, ...], removed_ids: Collection[str]) -> tuple[str, ...]:

@@ -14,7 +14,11 @@ from hearthline.router import failures
 from hearthline.router.api.connection import Request
 from hearthline.router.api.conversations.access import ConversationAccess, Conversations
 from hearthline.router.api.conversations.document import Document, Item, RecentCall, compute_digest
-from hearthline.router.api.conversations.sdk_retries import find_retried_call, hash_call, is_recent
+from hearthline.router.api.conversations.sdk_retries import (
+    find_equal_call,
+    follows_lost_reply,
+    hash_call,
+)
 from hearthline.router.api.handlers import (
     REQUEST_ID_PATTERN,
     Handler,
@@ -160,10 +164,12 @@ class ConversationEndpoints:
         try:
             if key:
                 id_digest = await _add_keyed_items(access, encoded, key, body_hash)
+            elif (call := find_equal_call(document, body_hash)) and follows_lost_reply(
+                request, self._runtime.get_wall_time() - call.wall_time
+            ):
+                id_digest = bytes.fromhex(call.result_id)
             else:
-                id_digest = await self._add_unkeyed_items(
-                    access, encoded, body_hash, find_retried_call(request, document, body_hash)
-                )
+                id_digest = await self._add_unkeyed_items(access, encoded, body_hash)
         except RequestError as error:
             may_retry = bool(key) or not access.store.has_uncertain_write
             return create_error_response(error.failure, may_retry=may_retry)
@@ -176,22 +182,15 @@ class ConversationEndpoints:
         return await self._encode_items(request, items), body_hash
 
     async def _add_unkeyed_items(
-        self,
-        access: ConversationAccess,
-        encoded: list[bytes],
-        body_hash: bytes,
-        retried: RecentCall | None,
+        self, access: ConversationAccess, encoded: list[bytes], body_hash: bytes
     ) -> bytes:
         """Return the digest from which the items' IDs are made."""
-        now = self._runtime.get_wall_time()
-        if retried and is_recent(retried.wall_time, now):
-            return bytes.fromhex(retried.result_id)
         change_id = self._runtime.generate_secret(_CHANGE_ID_BYTES)
         id_digest = compute_digest(change_id, *encoded)
-        items, call = _build_items(encoded, id_digest), RecentCall(id_digest.hex(), now)
+        call = RecentCall(body_hash, id_digest.hex(), self._runtime.get_wall_time())
 
         def append_items(document: Document) -> Document:
-            return document.append_items(items).record_call(body_hash, call)
+            return document.append_items(_build_items(encoded, id_digest)).record_call(call)
 
         await access.store.update_document(lambda each: each.apply_once(change_id, append_items))
         return id_digest

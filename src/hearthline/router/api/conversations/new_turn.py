@@ -1,13 +1,13 @@
 """The part of a response's creation that concerns its `conversation`."""
 
-from hearthline.journal.records import Outcome
+from hearthline.journal.records import Mode, Outcome
 from hearthline.protocol.errors import RequestError
 from hearthline.router import failures
 from hearthline.router.api.connection import Request
 from hearthline.router.api.conversations.access import ConversationAccess
 from hearthline.router.api.conversations.document import Document, RecentCall, Size, TurnState
 from hearthline.router.api.conversations.resent_items import find_new_indexes
-from hearthline.router.api.conversations.sdk_retries import find_retried_call, is_recent
+from hearthline.router.api.conversations.sdk_retries import find_equal_call, follows_lost_reply
 from hearthline.router.api.handlers import prove_key
 from hearthline.router.api.responses.conversations import Conversation, TurnReader
 from hearthline.router.requests.interfaces import RequestHandle, RequestService
@@ -41,9 +41,10 @@ class NewTurn:
     async def find_retried_request(self) -> RequestHandle | None:
         """Return the request of an SDK's earlier try, unless that has failed."""
         request, service, document = self._request, self._service, await self._read_document()
-        if self._is_keyed or not (call := find_retried_call(request, document, self._body_hash)):
+        if self._is_keyed or not (call := find_equal_call(document, self._body_hash)):
             return None
-        if document.get_turn_state(call.result_id) not in (TurnState.PENDING, TurnState.APPENDED):
+        is_live = document.get_turn_state(call.result_id) in (TurnState.PENDING, TurnState.APPENDED)
+        if not (is_live and request.call.head.is_retry):
             return None
         key = prove_key(service, request)
         try:
@@ -52,10 +53,12 @@ class NewTurn:
             if failures.is_absence(error):
                 return None
             raise
-        now = self._reader.get_wall_time()
-        if isinstance(state, Outcome) and (state.failure or not is_recent(state.finished_at, now)):
-            return None
-        return service.open_repeat(state, key)
+        if isinstance(state, Outcome):
+            age_s = self._reader.get_wall_time() - state.finished_at
+            is_retried = not state.failure and follows_lost_reply(request, age_s)
+        else:  # Only a background call has returned while its turn runs.
+            is_retried = state.mode is not Mode.BACKGROUND or follows_lost_reply(request, 0.0)
+        return service.open_repeat(state, key) if is_retried else None
 
     async def read_history(self, *, is_listed: bool) -> list[bytes]:
         """Return the stored items, and drop those that the input repeats."""
@@ -72,7 +75,7 @@ class NewTurn:
 
     async def begin_turn(self, handle: RequestHandle) -> None:
         response_id, size = handle.info.request_id, self._measure_input()
-        call = RecentCall(response_id, self._reader.get_wall_time())
+        call = RecentCall(self._body_hash, response_id, self._reader.get_wall_time())
 
         def list_turn(document: Document) -> Document:
             if self._is_prewarm:
@@ -80,7 +83,7 @@ class NewTurn:
             changed = document.begin_turn(response_id, size, self._service.is_in_lost_metro)
             if changed is document or self._is_keyed:
                 return changed
-            return changed.record_call(self._body_hash, call)
+            return changed.record_call(call)
 
         await self._access.begin_turn(handle, list_turn)
 

@@ -9,6 +9,7 @@ elsewhere proves nothing: a user repeats a word, and a client or an engine reuse
 """
 
 import functools
+import itertools
 from collections.abc import Callable, Sequence
 
 import msgspec
@@ -27,12 +28,26 @@ def find_new_indexes(
     messages = list(map(_translate, input_items))
     history = _History(get_stored, len(stored_items))
     stored_indexes = {item.item_id: index for index, item in enumerate(stored_items)}
-    return [
-        index
-        for index in range(history.count_resent_messages(messages), len(messages))
-        if (stored_index := stored_indexes.get(input_ids[index] or "")) is None
-        or get_stored(stored_index) != messages[index]
-    ]
+    id_matches = {
+        index: stored_index
+        for index, message in enumerate(messages)
+        if (stored_index := stored_indexes.get(input_ids[index] or "")) is not None
+        and get_stored(stored_index) == message
+    }
+
+    def find_end(start: int) -> int:
+        end = history.find_resent_end(messages, start)
+        if not id_matches:
+            return end
+        return max(end, history.find_end_around_match(messages, start, *max(id_matches.items())))
+
+    system_count = next((i for i, each in enumerate(messages) if each.get("role") != "system"), 0)
+    new_indexes = [*range(end := find_end(0), len(messages))]
+    if end < system_count:  # They may have changed, or have been sent only in an earlier turn.
+        is_known = history.has_latest_system_messages(messages[:system_count])
+        later_indexes = range(find_end(system_count), len(messages))
+        new_indexes = [*range(0 if is_known else system_count), *later_indexes]
+    return [index for index in new_indexes if index not in id_matches]
 
 
 class _History:
@@ -43,26 +58,46 @@ class _History:
         self._indexes = range(count - 1, -1, -1)
         """The newest first."""
 
-    def count_resent_messages(self, messages: list[JsonObject]) -> int:
-        """Return the length of the input's beginning that repeats the history's end.
+    def find_resent_end(self, messages: list[JsonObject], start: int) -> int:
+        """Return the index up to which `messages`, from `start`, repeat the history's end.
 
         Equal messages alone could be new. So the model's last output must be among them, or the
         result of its call must follow them.
         """
         if not self._indexes:
-            return 0
-        system_count = self._count_system_messages(messages)
+            return start
         result_indexes = {each.get("tool_call_id"): index for index, each in enumerate(messages)}
         end_indexes = [result_indexes[i] for i in self._list_open_calls() if i in result_indexes]
         result_index = min(end_indexes, default=None)
         last, earlier = self._get_message(self._indexes[0]), messages[:result_index]
-        candidates = [] if result_index is None else [result_index]
+        candidates = []
+        if result_index is not None:  # Another call may have added items after the model's output.
+            output_index = next(
+                i for i in self._indexes if self._get_message(i).get("role") == "assistant"
+            )
+            candidates += [(result_index, self._indexes[0]), (result_index, output_index)]
         if last.get("role") == "assistant" and last in earlier:
-            candidates.append(len(earlier) - earlier[::-1].index(last))
-        for count in candidates:
-            if self._ends_with(messages[system_count:count]):
-                return max(count, system_count)
-        return system_count
+            candidates.append((len(earlier) - earlier[::-1].index(last), self._indexes[0]))
+        ends = (end for end, index in candidates if self._ends_with(messages[start:end], index))
+        return max(start, next(ends, start))
+
+    def find_end_around_match(
+        self, messages: list[JsonObject], start: int, index: int, stored_index: int
+    ) -> int:
+        """Act as `find_resent_end`, given that the message at `index` has a stored item's ID.
+
+        Later messages are resent only if they are the whole rest of the history.
+        """
+        if not self._ends_with(messages[start : index + 1], stored_index):
+            return start
+        later_indexes = range(stored_index + 1, len(self._indexes))
+        later = messages[index + 1 :][: len(later_indexes)]
+        has_rest = len(later) == len(later_indexes) and self._ends_with(later, self._indexes[0])
+        return max(start, index + 1 + (len(later) if has_rest else 0))
+
+    def has_latest_system_messages(self, messages: list[JsonObject]) -> bool:
+        stored = (e for e in map(self._get_message, self._indexes) if e.get("role") == "system")
+        return list(itertools.islice(stored, len(messages)))[::-1] == messages
 
     def _list_open_calls(self) -> list[str]:
         """Return the IDs of the calls without a result in the model's last output."""
@@ -77,10 +112,10 @@ class _History:
                 answered_ids.add(message.get("tool_call_id"))
         return [each for each in call_ids if each not in answered_ids]
 
-    def _ends_with(self, messages: list[JsonObject]) -> bool:
+    def _ends_with(self, messages: list[JsonObject], last_index: int) -> bool:
         """A client may omit the model's output, and system messages that it has sent first."""
         remaining = list(messages)
-        for stored in map(self._get_message, self._indexes):
+        for stored in map(self._get_message, range(last_index, -1, -1)):
             if not remaining:
                 break
             if stored == remaining[-1]:
@@ -88,17 +123,6 @@ class _History:
             elif stored.get("role") not in ("assistant", "system"):
                 return False
         return not remaining
-
-    def _count_system_messages(self, messages: list[JsonObject]) -> int:
-        """Count the leading system messages, if they are the latest and precede other input."""
-        count = next((i for i, each in enumerate(messages) if each.get("role") != "system"), 0)
-        latest: list[JsonObject] = []
-        for stored in map(self._get_message, self._indexes):
-            if len(latest) == count:
-                break
-            if stored.get("role") == "system":
-                latest.insert(0, stored)
-        return count if latest == messages[:count] else 0
 
 
 def _translate(encoded: bytes) -> JsonObject:

@@ -1,7 +1,7 @@
 """Recognizes an SDK's automatic retry of a turn or an addition that has no idempotency key.
 
-Such a retry says only that an earlier try has failed. If the conversation has just accepted an
-equal body, that was either the earlier try, whose reply was lost, or the client's previous call.
+Such a retry says only that an earlier try has failed. If the conversation's last call has an equal
+body, that was either the earlier try, whose reply was lost, or the client's previous call.
 A lost reply ends its connection and a refusal does not, which tells the two apart.
 See journal/owed-conversation-work.md.
 """
@@ -12,8 +12,9 @@ from hearthline.router.api.body_hashes import hash_body
 from hearthline.router.api.connection import Request
 from hearthline.router.api.conversations.document import Document, RecentCall, compute_digest
 
-RETRY_WINDOW_S = 30.0
-"""The time after a call's end in which its retry can arrive. The SDKs wait at most 8 s."""
+_WINDOW_S_BY_RETRY_COUNT = {b"1": 4.0, b"2": 4.0, b"3": 8.0, b"4": 16.0}
+"""Each exceeds the sum of an SDK's delays. A connection that is idle for 4 s may be closed."""
+_MAX_WINDOW_S = 30.0
 
 
 def hash_call(fields: dict[str, Any], idempotency_key: str | None = None) -> bytes:
@@ -22,11 +23,15 @@ def hash_call(fields: dict[str, Any], idempotency_key: str | None = None) -> byt
     return compute_digest((idempotency_key or "").encode(), hashes.canonical or hashes.literal)
 
 
-def find_retried_call(request: Request, document: Document, body_hash: bytes) -> RecentCall | None:
-    """Return the call that `request` retries, provided that its end `is_recent`."""
-    has_lost_connection = request.call.head.is_retry and not request.connection.is_reused
-    return document.recent_calls.get(body_hash) if has_lost_connection else None
+def find_equal_call(document: Document, body_hash: bytes) -> RecentCall | None:
+    call = document.last_call
+    return call if call and call.body_hash == body_hash else None
 
 
-def is_recent(ended_at: float, wall_time: float) -> bool:
-    return wall_time - ended_at < RETRY_WINDOW_S
+def follows_lost_reply(request: Request, age_s: float) -> bool:
+    """Whether `request` retries an equal call that has ended `age_s` ago."""
+    head = request.call.head
+    if not head.is_retry or request.connection.is_reused:
+        return False
+    retry_count = head.headers[b"x-stainless-retry-count"]
+    return age_s < _WINDOW_S_BY_RETRY_COUNT.get(retry_count, _MAX_WINDOW_S)
