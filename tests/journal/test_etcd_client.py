@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import functools
 import gc
-import itertools
 import socket
 import time
 from types import SimpleNamespace
@@ -116,10 +115,8 @@ async def test_try_that_timed_out_can_still_answer(open_mock_store):
 async def test_large_write_is_repeated_only_after_a_change_of_leader(
     open_mock_store, monkeypatch, has_new_leader
 ):
-    terms = itertools.count(1, has_new_leader)
-
     async def fetch_status(store, endpoint):
-        return SimpleNamespace(raft_term=next(terms))
+        return SimpleNamespace(raft_term=int(has_new_leader))  # The store starts with term 0.
 
     async def answer_slowly(request):
         await asyncio.sleep(3)

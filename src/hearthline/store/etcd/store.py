@@ -106,7 +106,8 @@ class EtcdStore:
         self._latency_s = 0.0
         self._stalled_at = math.inf
         """When a try first timed out since the last answer."""
-        self._used_bytes = 0
+        self._used_bytes = self._raft_term = 0
+        """Both as of the latest status."""
         self._compactor = Compactor(self, quota_bytes)
         self._runtime.spawn_task(restart_on_error(self._poll_status))
         self._runtime.spawn_task(restart_on_error(lambda: witness.run(self, urls)))
@@ -262,13 +263,13 @@ class EtcdStore:
             while (now := self._loop.time()) < (
                 deadline := started_at + get_timeout_s(is_urgent=is_urgent) + transfer_s
             ):
-                endpoint = self._endpoints[0]
+                endpoint, raft_term = self._endpoints[0], self._raft_term
                 tries[endpoint.send(TRANSACT_PATH, body, is_bulk=batch[0].is_bulk)] = endpoint, now
                 done, _ = await asyncio.wait(
                     tries, timeout=min(timeout_s, deadline - now), return_when="FIRST_COMPLETED"
                 )
                 if not done and _has_large_value(batch):
-                    done = await self._wait_for_large_write(tries, endpoint)
+                    done = await self._wait_for_large_write(tries, endpoint, raft_term)
                 for response in done:
                     responder, sent_at = tries.pop(response)
                     try:
@@ -305,17 +306,17 @@ class EtcdStore:
                     response.exception()  # Marks a failure as retrieved.
 
     async def _wait_for_large_write(
-        self, tries: _Tries, endpoint: Endpoint
+        self, tries: _Tries, endpoint: Endpoint, raft_term: int
     ) -> set[asyncio.Future[bytes]]:
         """Return the answered `tries`, or none once `endpoint` may have dropped the write.
 
+        `raft_term` is from before the send, since a new leader drops the old one's proposals.
         On a slow link each further copy would be replicated too, ahead of every heartbeat.
         """
-        timeout_at, terms = self._loop.time() + _MAX_LARGE_WRITE_S, set()
+        timeout_at = self._loop.time() + _MAX_LARGE_WRITE_S
         while self._loop.time() < timeout_at and not any(each.done() for each in tries):
-            if status := await self._fetch_voter_status(endpoint):
-                terms.add(status.raft_term)
-            if not status or len(terms) > 1:
+            status = await self._fetch_voter_status(endpoint)
+            if not status or status.raft_term != raft_term:
                 break
             await asyncio.wait(tries, timeout=MAX_TRY_TIMEOUT_S, return_when="FIRST_COMPLETED")
         return {each for each in tries if each.done()}
@@ -389,7 +390,7 @@ class EtcdStore:
         status = await maintenance.fetch_status(endpoint)
         if not status or not status.leader or status.is_learner:
             return None
-        self._used_bytes = status.db_size_in_use
+        self._used_bytes, self._raft_term = status.db_size_in_use, status.raft_term
         return status
 
 
