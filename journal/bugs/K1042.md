@@ -2,7 +2,7 @@
 
 **Severity:** checks
 
-**Issue:** About eight simulations can fail after an unrelated change that shifts the simulator's random draws
+**Issue:** About six simulations can fail after an unrelated change that shifts the simulator's random draws
 
 **Status:** partly fixed
 
@@ -14,14 +14,12 @@
 |---|---|
 | `test_sustained_overload_keeps_92_percent_of_the_peak_goodput` | Its first seed had 92.3%, and seeds differ by about one point |
 | `test_overload_serves_99_percent_of_the_requests_within_a_share` | One run's onset had 98.96% |
-| `test_crashing_requests_fail_alone_and_their_tenant_is_stopped` | [K661](K661.md) |
 | `test_request_runs_once_if_its_refused_record_is_adopted` | For 2 of 8 suffixes the refused record never committed, so the fault was not injected |
-| `test_long_prompts_are_accepted_while_links_turn_gray` | 4 of 32 runs had one refusal, because holds on gray links outlast its search ([K86](K86.md)) |
 | `test_stalled_router_starts_no_request_late` | 1 of 12 seeds of 0.9.0 had a late start. That was not traced |
 | `test_retries_take_no_slots_from_first_attempts` | At one commit its shares differed by 2.1 and 2.6 points, against a limit of 2 |
 | `test_restored_journal_serves_no_older_outcome_while_the_object_store_is_down` | At one commit the deleted request got `request_deleted`, which is true, instead of `archive_unavailable` |
 
-**Fix:** Six tests no longer depend on their draws.
+**Fix:** Eight tests no longer depend on their draws.
 
 | Test | Change |
 |---|---|
@@ -30,3 +28,4 @@
 | `test_creation_that_was_never_sent_is_refused_and_stores_nothing` | It takes the earliest run, and not that of the first home |
 | `test_random_faults_expose_a_write_by_an_ended_session` | It delays the sweep, so that it needs no seeds from a search. Without that, 2 of 200 seeds find the planted bug |
 | The expected failures of [K51](K51.md) and [K1043](K1043.md) | They try seeds until one fails |
+| `test_crashing_requests_fail_alone_and_their_tenant_is_stopped`, `test_long_prompts_are_accepted_while_links_turn_gray` | Each demanded no refusal in one or two runs, which the open bugs [K661](K661.md) and [K86](K86.md) break in about one run of ten. That demand is now an expected failure. The tests bound the refusals of 8 and 12 runs, so one refusal no longer fails them |

@@ -20,7 +20,7 @@ In the other two it asked every usable GPU: two engines were restarting, and the
 **Fix:** Partial. While under 80% of the metro's slots are held, a full GPU's decline no longer outvotes that of a GPU with room, so the search goes on. Runs with a refusal fell from 17 of 300 to 3 of 150.
 In the two traced ones, no GPU was idle: each was restarting, isolating a suspect, behind with its prefills, or without an unreserved slot.
 
-**Test:** `tests/simulator/test_blame.py::test_request_waits_for_a_briefly_isolated_gpu_beside_full_small_ones` covers the fixed part. The test that found it still fails for some other seeds: 3 of 40 runs in the latest scan.
+**Test:** `tests/simulator/test_blame.py::test_request_waits_for_a_briefly_isolated_gpu_beside_full_small_ones` covers the fixed part. `test_no_other_request_is_refused_after_engine_crashes` shows the open part, which 3 of 40 runs had in the latest scan.
 In a traced one, three GPUs were full, three were isolating suspects, and two engines were restarting. [K1040](K1040.md) was a different cause of such refusals.
 
 **Failed attempts:** Reporting both kinds of isolation, and pricing such a GPU as full: 16 of 400 runs failed.

@@ -12,7 +12,7 @@ from hearthline.node.directory_file import load_directories, save_directories
 from hearthline.protocol.capabilities import Capability
 from hearthline.protocol.errors import ProtocolError
 from hearthline.protocol.link import Identity, Role
-from hearthline.protocol.messages import Directory, Hello, Welcome
+from hearthline.protocol.messages import Directory, Hello, Report, Welcome
 from hearthline.protocol.pki.authority import Authority
 from hearthline.protocol.pki.trust import TRUST_FILE
 from hearthline.runtime import Runtime
@@ -57,6 +57,17 @@ async def test_silent_link_is_closed_and_redialled(home, has_attempt, timeout_s)
     assert count_hellos(home.router) == 1
     await sleep(2)
     assert (count_hellos(home.router), count_hellos(home.other_router)) == (2, 1)
+
+
+@with_home()
+async def test_link_stays_open_at_both_ends_while_a_large_message_arrives(home):
+    home.router.is_silent = True
+    for _ in range(10):
+        home.router.received.clear()
+        home.router.received_byte_count += 50_000
+        await sleep(1.5)
+        assert {type(message) for message in home.router.received} == {Report}
+    assert home.router.handler
 
 
 @with_home()

@@ -178,7 +178,8 @@ def test_adopted_stream_is_relayed_if_the_link_opens_after_the_claim(monkeypatch
 
 
 @pytest.mark.parametrize("router_count", [1, 3])
-def test_reset_of_every_link_of_a_home_only_pauses_its_stream(router_count):
+@pytest.mark.parametrize("is_router_told", [False, True])
+def test_reset_of_every_link_of_a_home_only_pauses_its_stream(router_count, is_router_told):
     cluster = create_uniform_metro(2, router_count)
 
     async def reset_links():
@@ -187,8 +188,11 @@ def test_reset_of_every_link_of_a_home_only_pauses_its_stream(router_count):
         for _ in range(3):
             await asyncio.sleep(4)
             (record,) = read_records(cluster).values()
-            for link in list_links(cluster, record.node_id):
-                link.reset()
+            for link in list(cluster.agents[record.node_id].network.links):
+                if is_router_told:
+                    link.reset()
+                else:
+                    link.end_link("reset by the NAT")
         return await stream
 
     assert cluster.scheduler.run(reset_links()).calls[0].result == "completed"

@@ -10,6 +10,7 @@ from hearthline.node.scheduling.ledger import SlotLedger
 from hearthline.protocol.messages import StopReason
 from hearthline.testbed.outcomes import get_last_call, get_status
 from hearthline.testbed.scenario import GpuClass, Metro
+from tests.support.expected_failures import expect_failure
 from tests.support.simulation.blame import (
     create_bad_request,
     intercept_runs,
@@ -26,21 +27,37 @@ from tests.support.simulator import (
 )
 
 
-@pytest.mark.parametrize("crash_delay_s", [0, 0.25], ids=["in prefill", "in decoding"])
-def test_crashing_requests_fail_alone_and_their_tenant_is_stopped(monkeypatch, crash_delay_s):
-    cluster = create_cluster(metros=(Metro(METRO, nodes=8, routers=3),))
+def run_crashing_requests(monkeypatch, crash_delay_s, seed):
+    """Return the records of the crashing requests and of the others, and the runs by label."""
+    cluster = create_cluster(metros=(Metro(METRO, nodes=8, routers=3),), seed=seed)
 
     def crash_engine(engine, label, connection):
         if label.startswith("bad"):
             cluster.scheduler.main_process.call_later(crash_delay_s, report_crash, engine)
             cluster.scheduler.main_process.call_later(2, engine.start)
 
-    run_counts = intercept_runs(monkeypatch, crash_engine)
     requests = [create_request(index, 500 * index, 200, 100) for index in range(60)]
     requests += [create_bad_request(index, 4000 * (index + 1), "other") for index in range(7)]
     requests.sort(key=lambda request: request.row.arrival_ms)
-    bad, others = split_records(run_requests(cluster, requests))
-    assert {get_status(record) for record in others} == {"completed"}
+    with monkeypatch.context() as patch:
+        run_counts = intercept_runs(patch, crash_engine)
+        return *split_records(run_requests(cluster, requests)), run_counts
+
+
+@expect_failure("K661: a search can end before it has asked a restarted GPU")
+def test_no_other_request_is_refused_after_engine_crashes(monkeypatch):
+    for seed in range(100):  # About one run in 15 has a refusal.
+        _, others, _ = run_crashing_requests(monkeypatch, 0.25, seed)
+        assert {get_status(record) for record in others} == {"completed"}
+
+
+@pytest.mark.parametrize("crash_delay_s", [0, 0.25], ids=["in prefill", "in decoding"])
+def test_crashing_requests_fail_alone_and_their_tenant_is_stopped(monkeypatch, crash_delay_s):
+    runs = [run_crashing_requests(monkeypatch, crash_delay_s, seed) for seed in range(1, 9)]
+    statuses = [{get_status(record) for record in others} for _, others, _ in runs]
+    assert set.union(*statuses) <= {"completed", "busy"}
+    assert statuses.count({"completed"}) >= 5  # The others show K661.
+    bad, _, run_counts = runs[0]
     codes = [get_last_call(record).error_code for record in bad]
     # The third verdict needs a tick to reach the other routers.
     blocked_at = min(c.ended_at for c in bad[2].calls if c.error_code == "engine_crashed") + 0.3
@@ -217,3 +234,30 @@ def test_one_refusal_does_not_stand_while_another_home_is_merely_busy(monkeypatc
         assert (call.result, call.ended_at - call.started_at > 30) == ("completed", True)
 
     run_requests(cluster, [], run_script)
+
+
+@pytest.mark.parametrize("fault", ["restart", "reclaim"])
+def test_home_that_keeps_losing_a_request_does_not_get_its_last_attempt(fault):
+    cluster = create_cluster(metros=(Metro(METRO, nodes=2, routers=1),))
+    (router_id,), (faulty_id, other_id) = cluster.routers, cluster.homes
+    faulty, other = cluster.homes.values()
+
+    async def interrupt_attempts():
+        await cluster.wait_until_ready()
+        other.panel.set_budget(0)
+        await asyncio.sleep(4)
+        record = await submit_request(cluster, router_id, 600, is_background=True)
+        for _ in range(8):
+            await asyncio.sleep(4)
+            if fault == "restart":
+                await cluster.restart("agent", faulty_id, "intact")
+            else:
+                faulty.panel.set_budget(0)
+            await asyncio.sleep(4)
+            faulty.panel.set_budget(10_000)
+        other.panel.set_budget(10_000)
+        return await make_call(cluster, record, "fetch", router_id, 60)
+
+    assert cluster.scheduler.run(interrupt_attempts()).result == "completed"
+    runs = cluster.collect_history(0, [], []).engine_runs
+    assert max(runs, key=lambda run: run.started_at).node_id == other_id

@@ -6,6 +6,7 @@ import random
 import pytest
 
 from hearthline.testbed.scenario import Metro
+from tests.support.expected_failures import expect_failure
 from tests.support.simulator import METRO, create_cluster, make_call, run_requests, submit_request
 
 HOME_TIMEOUT_S = 5.0
@@ -60,3 +61,18 @@ def test_resume_without_an_attempt_never_joins_two_attempts(seed):
             cluster.routers[owner_id].start()
 
     assert run_requests(cluster, [], run_client).leaks == {}
+
+
+@expect_failure("K1526: a failed outcome is an HTTP error before the stream starts")
+def test_stream_of_a_cancelled_request_starts_and_ends_with_its_error():
+    cluster = create_cluster()
+    router_id = next(iter(cluster.routers))
+
+    async def stream_after_cancel():
+        await cluster.wait_until_ready()
+        record = await submit_request(cluster, router_id, 600, is_background=True)
+        await make_call(cluster, record, "cancel", router_id)
+        return await make_call(cluster, record, "resume", router_id, None, 0)
+
+    call = cluster.scheduler.run(stream_after_cancel())
+    assert (call.http_status, call.error_code) == (200, "request_cancelled")

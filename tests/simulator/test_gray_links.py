@@ -10,7 +10,7 @@ from hearthline.protocol.messages import Reserve
 from hearthline.testbed.outcomes import get_status, get_ttft_ms
 from hearthline.testbed.plan import LinkState
 from hearthline.testbed.scenario import Event, GpuClass, Links, Metro
-from tests.support.expected_failures import expect_failure
+from tests.support.expected_failures import check_setup, expect_failure
 from tests.support.simulation.bills import OWNER_ROUTER, submit
 from tests.support.simulator import METRO, create_cluster, create_request, run_requests
 
@@ -46,11 +46,21 @@ def test_99_percent_are_accepted_while_every_link_turns_gray():
         assert statuses.count("busy") <= 0.01 * len(statuses)
 
 
-@pytest.mark.parametrize("seed", [1, 2])
-def test_long_prompts_are_accepted_while_links_turn_gray(seed):
+def count_refused_long_prompts(seed):
     run = run_requests(create_lossless_cluster(seed), create_onset_requests(prompt_tokens=2000))
-    assert {get_status(record) for record in run.history.requests} == {"completed"}
-    assert all(get_ttft_ms(each) <= each.deadline_ms for each in run.history.requests)
+    accepted = [record for record in run.history.requests if get_status(record) != "busy"]
+    check_setup({get_status(record) for record in accepted} == {"completed"}, "no failure")
+    check_setup(all(get_ttft_ms(e) <= e.deadline_ms for e in accepted), "no late first token")
+    return len(run.history.requests) - len(accepted)
+
+
+def test_long_prompts_are_accepted_while_links_turn_gray():
+    assert sum(map(count_refused_long_prompts, range(1, 13))) <= 4  # Of 240. See K86.
+
+
+@expect_failure("K86: about one run in ten refuses one request")
+def test_no_long_prompt_is_refused_while_links_turn_gray():
+    assert not any(map(count_refused_long_prompts, range(100)))
 
 
 def test_no_request_fails_or_runs_twice_while_every_link_turns_gray():

@@ -131,6 +131,7 @@ class ScriptedRouter:
         self.handler: Any = None
         self.is_listening = True
         self.is_silent = False
+        self.received_byte_count = 0
         self._handles = itertools.count(1)
 
     def send(self, message) -> None:

@@ -396,6 +396,9 @@ class Agent:
         # The lease comes first: after a pause, its lapse is the cause and not a stalled engine.
         self._apply_lease(now)
         if is_sweep_due:
+            for connection in self.links.connections.values():
+                if connection.check_partial_input():  # The router's pings wait behind its message.
+                    connection.link.send(Report(0, self.ledger.get_states(now)))
             self.links.close_silent_links(now)
             self.ledger.remove_expired(now)
             self._attempts.enforce_timeouts(now)

@@ -59,9 +59,19 @@ class Connection:
         self.close_reason = ""
         self._manager = manager
         self._get_time = runtime.get_time
+        self._handled_byte_count = link.received_byte_count
+
+    def check_partial_input(self) -> bool:
+        """Return whether a message is arriving, which on a gray link can outlast a timeout."""
+        has_grown = self.link.received_byte_count > self._handled_byte_count
+        if has_grown:
+            self._handled_byte_count = self.link.received_byte_count
+            self.last_heard_at = self._get_time()
+        return has_grown
 
     def handle_message(self, message: Message) -> None:
         self.last_heard_at, self.is_accepted = self._get_time(), True
+        self._handled_byte_count = self.link.received_byte_count
         self._manager.dispatch_message(self.link, message)
 
     def handle_close(self, reason: str) -> None:

@@ -20,6 +20,7 @@ Message: TypeAlias = NodeMessage | PeerMessage | TrustUpdate
 
 CONNECTION_LOST = "connection lost"
 """Starts the reason of a close that neither end has chosen, so that the peer may still be alive."""
+REPLACED_LINK_REASON = f"{CONNECTION_LOST}: the node opened a newer link"
 SERIAL_RANDOM_BITS = 64
 """A certificate's serial number is its generation, followed by this many random bits."""
 GENERATIONS_PER_ENROLMENT = 1 << 12

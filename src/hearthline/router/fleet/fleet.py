@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from hearthline.journal.sessions import Membership
 from hearthline.protocol import parameters
-from hearthline.protocol.link import Link
+from hearthline.protocol.link import REPLACED_LINK_REASON, Link
 from hearthline.protocol.messages import (
     LINK_TIMEOUT_S,
     PROTOCOL_VERSION,
@@ -108,7 +108,7 @@ class Fleet:
         previous, self.nodes[node.node_id] = self.nodes.get(node.node_id), node
         self._unlinked_nodes.pop(node.node_id, None)
         if previous:
-            previous.link.close("the node opened a newer link")
+            previous.link.close(REPLACED_LINK_REASON)
             self.update_node(previous)
         self.add_claimed_models(gpu.info.model for gpu in node.gpus)
         self._send_directory(node)

@@ -4,7 +4,7 @@ import enum
 import logging
 from collections.abc import Callable, Collection
 
-from hearthline.protocol.link import Identity, Link
+from hearthline.protocol.link import REPLACED_LINK_REASON, Identity, Link
 from hearthline.registry.state import Registry, RegistryError
 from hearthline.router.fleet.fleet import Fleet
 from hearthline.router.fleet.node_link import NodeLink
@@ -121,7 +121,7 @@ class Homes:
     def admit_link(self, link: Link) -> None:
         if self._early_links is not None:
             if (earlier := self._early_links.get(link.peer.name, link)) is not link:
-                earlier.close("the node opened a newer link")
+                earlier.close(REPLACED_LINK_REASON)
             self._early_links[link.peer.name] = link
             self._fleet.set_withheld(link.peer.name, _UNVERIFIED_REASON, True)
         try:

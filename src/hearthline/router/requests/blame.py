@@ -211,11 +211,12 @@ class Blame:
 
     def _list_sole_faulty_node(self, demand: Demand, record: Record) -> tuple[str, ...]:
         """Keep the last attempt for another node, also for one that lacks power at present."""
-        attempts = record.abandoned_attempts
-        node_ids = [lost.node_id or "" for lost in attempts if lost.cause in _NODE_FAULTS]
-        is_sole = len(node_ids) > 1 and len(set(node_ids)) == 1
-        if is_sole and record.started_count >= MAX_STARTED_ATTEMPTS - 1:
-            return (node_ids[0],) * self.has_other_node(demand, node_ids, must_be_usable=False)
+        if record.started_count < MAX_STARTED_ATTEMPTS - 1:
+            return ()
+        for causes in (_NODE_FAULTS, _AVOIDED_CAUSES | {LossCause.RECLAIMED}):
+            node_ids = [e.node_id or "" for e in record.abandoned_attempts if e.cause in causes]
+            if len(node_ids) > 1 and len(set(node_ids)) == 1:
+                return (node_ids[0],) * self.has_other_node(demand, node_ids, must_be_usable=False)
         return ()
 
     def _list_reserved_nodes(self, model: str, restarting_id: str | None) -> list[str]:
