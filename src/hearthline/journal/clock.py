@@ -91,8 +91,10 @@ class JournalClock:
         return ExpiryTime(self.reading.time_s, self.unwritten_s, revision)
 
     async def _read_clock(self) -> None:
+        known = self._entry
         result = await self._store.transact(Transaction(reads=[keys.CLOCK]))
-        if (entry := result.find_entry(keys.CLOCK)) != self._entry:
+        # Otherwise a concurrent call has set a reading, which may be later than this one.
+        if self._entry is known and (entry := result.find_entry(keys.CLOCK)) != known:
             self._set_reading(entry, decode_reading(entry) or await self._recover_reading())
 
     def _set_reading(self, entry: Entry | None, reading: ClockReading) -> None:
