@@ -113,7 +113,6 @@ async def buffer_tool_call(home, duration_s):
         home.engine.calls[-1].listener.handle_progress()
 
 
-@expect_failure("K556: its token count stays 0")
 @with_home()
 async def test_buffered_call_without_text_survives_crashes_at_two_different_points(home):
     token_counts = []
@@ -128,7 +127,6 @@ async def test_buffered_call_without_text_survives_crashes_at_two_different_poin
     assert judge_crashes(token_counts) is not ENGINE_CRASHED
 
 
-@expect_failure("K556: its token count stays 0")
 @with_home()
 async def test_gpu_takes_new_work_while_a_suspect_buffers_a_long_call(home):
     home.router.start_attempt(is_suspect=True, crashes=CrashHistory(1, 0))

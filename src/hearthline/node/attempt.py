@@ -92,6 +92,7 @@ class Attempt:
         self._is_flush_scheduled = False
         self._get_time = runtime.get_time
         self._handle_change = handle_change
+        self._called_at = 0.0
         self._sent_count = self._sealed_token_count = 0
         self._usage = b""
         self._start_share_s, self._gpu_share = self.gpu.advance_share_clock(now), 1.0
@@ -109,6 +110,11 @@ class Attempt:
         """Return whether a client may have seen some of the output."""
         return self._is_streaming and self.job.token_count > 0
 
+    def count_stopped_tokens(self) -> int:
+        """Return the `token_count` of a `Stopped`. After a crash it includes buffered tokens."""
+        is_crash = self.stop_reason in (StopReason.ENGINE_CRASHED, StopReason.SHARED_CRASH)
+        return self.job.count_generated_tokens() if is_crash else self.job.token_count
+
     def is_stalled(self, now: float) -> bool:
         is_running = self.state is State.RUNNING
         return is_running and self.gpu.is_stalled(self._last_output_decode_time, now)
@@ -124,6 +130,7 @@ class Attempt:
             gpu.cache.clear_prefixes()  # Each call overwrites the prompt in its only slot.
         job.is_distorted = any(other.has_call and not other.first_output for other in gpu.jobs)
         gpu.scheduler.start_prefill(job, now)
+        self._called_at, job.buffered_token_count = now, 0
         self.state, job.has_call = State.RUNNING, True
         self._last_output_decode_time = gpu.get_decode_time(now)
         self._call = gpu.calls.start_call(self._body, self)
@@ -167,7 +174,7 @@ class Attempt:
             link, message = update
             link.send(message)
         elif self.route is not None and self.state is State.STOPPED:
-            send_stop(self.route, self.stop_reason, self.stop_message, self.job.token_count)
+            send_stop(self.route, self.stop_reason, self.stop_message, self.count_stopped_tokens())
 
     def replay_output(self) -> None:
         """Send a new holder all events, in messages of about `_REPLAY_MESSAGE_BYTES`."""
@@ -221,7 +228,11 @@ class Attempt:
 
     def handle_progress(self) -> None:
         now = self._get_time()
-        has_ended = self.gpu.scheduler.end_overdue_prefill(self.job, now)
+        job, scheduler = self.job, self.gpu.scheduler
+        # llama-server and Ollama report progress during a prefill too.
+        if not (job.first_output or self.gpu.calls.has_slot_caches()):
+            job.buffered_token_count = scheduler.estimate_buffered_tokens(job, self._called_at, now)
+        has_ended = scheduler.end_overdue_prefill(job, now)
         self._last_output_decode_time = self.gpu.get_decode_time(now)
         if has_ended:
             self._handle_change(self)

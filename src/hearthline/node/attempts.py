@@ -96,7 +96,7 @@ class AttemptTable:
             self._retained[attempt.key] = attempt
             self._retained_bytes += _estimate_memory_bytes(attempt)
         else:
-            stop = attempt.stop_reason, attempt.stop_message, attempt.job.token_count
+            stop = attempt.stop_reason, attempt.stop_message, attempt.count_stopped_tokens()
             self._add_tombstone(attempt.key, attempt.revision, stop, now)
 
     def claim_attempt(self, link: Link, message: Adopt | Cancel, now: float) -> None:

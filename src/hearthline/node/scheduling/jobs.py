@@ -47,8 +47,14 @@ class Job:
     """The estimated prompt tokens that its longest cancelled call computed."""
 
     token_count: int = 0
+    buffered_token_count: int = 0
+    """An estimate of the tokens that the engine has generated before its first output."""
     first_output: "Timestamp | None" = None
     last_output: "Timestamp | None" = None
+
+    def count_generated_tokens(self) -> int:
+        """Return how far the engine has got, which tells whether two crashes had one cause."""
+        return max(self.token_count, self.buffered_token_count)
 
     def is_long(self) -> bool:
         return self.due_at > self.target_at

@@ -153,6 +153,11 @@ class PrefillScheduler:
         self.remove_job(job, now)
         return True
 
+    def estimate_buffered_tokens(self, job: Job, started_at: float, now: float) -> int:
+        """Return the tokens of the time after the latest expected end of the call's prefill."""
+        decode_s = now - started_at - _CALL_LATENCY_S - parameters.SAFETY_FACTOR * job.prefill_s
+        return max(0, int(decode_s / self.decode_model.predict_step_s(len(self.streams) + 1)))
+
     def learn_cancel_time(self, duration_s: float) -> None:
         self._cancel_s += parameters.LEARNING_RATE * (duration_s - self._cancel_s)
 

@@ -17,7 +17,8 @@ def is_isolated(job: Job) -> bool:
     """Return whether a crash now would fail the job, so that no other prefill may start."""
     if not (crashes := job.crashes):
         return False
-    return crashes.count > 1 or max(crashes.token_count, job.token_count) <= CRASH_START_TOKENS
+    token_count = max(crashes.token_count, job.count_generated_tokens())
+    return crashes.count > 1 or token_count <= CRASH_START_TOKENS
 
 
 def is_suspected(job: Job) -> bool:
@@ -27,7 +28,7 @@ def is_suspected(job: Job) -> bool:
     """
     if not (crashes := job.crashes) or crashes.count > 1:
         return job.is_suspect
-    return job.token_count <= 2 * max(crashes.token_count, CRASH_START_TOKENS)
+    return job.count_generated_tokens() <= 2 * max(crashes.token_count, CRASH_START_TOKENS)
 
 
 def can_share_gpu(job: Job, others: Sequence[Job]) -> bool:
