@@ -145,11 +145,12 @@ class Blame:
             )
         node_ids = self._list_sole_faulty_node(demand, record)
         for group in filter(None, groups):
-            # A third crash would be final.
-            is_optional = group is not groups[0] or self._has_working_engine(
-                group[0], demand.model, record, wall_offset_s
-            )
-            if self.has_other_node(demand, (*node_ids, *group), must_be_usable=is_optional):
+            excluded_ids = (*node_ids, *group)
+            if self.has_other_node(demand, excluded_ids, must_be_usable=True) or (
+                group is groups[0]  # A third crash would be final.
+                and self.has_other_node(demand, excluded_ids, must_be_usable=False)
+                and not self._has_working_engine(group[0], demand.model, record, wall_offset_s)
+            ):
                 node_ids += tuple(group)
         return node_ids
 
