@@ -30,6 +30,8 @@ _READER_COUNT = 2
 _CHECKPOINT_TIMEOUT_MS = 200
 _MAX_RESERVED_BYTES = 16 << 20
 """The disk space kept free for the log of deletes and of writes to free pages."""
+_MAX_LOG_OVERHEAD_BYTES = 64 << 10
+"""The pages of the tree, the free list and the pointer map that a write adds to the log."""
 _MAX_SMALL_BYTES = 4 << 10
 """Such an object may use half of that space, because a delete needs a marker and an index."""
 _TENANT_DATA_PATH = re.compile(r"batches/[^/]+/data/|conversations/")
@@ -193,7 +195,8 @@ class SqliteObjectStore(ObjectStore):
 
         Without a checkpoint the log is never reused, and even deletes fail permanently.
         """
-        if not self._has_space(connection, path, size_bytes):
+        log_bytes = size_bytes + size_bytes // 50 + _MAX_LOG_OVERHEAD_BYTES
+        if not self._has_space(connection, path, log_bytes):
             _truncate_log(connection)
             if not self._has_space(connection, path, size_bytes):
                 raise OSError(errno.ENOSPC, f"the disk has no room for {size_bytes} more bytes")
