@@ -40,3 +40,11 @@ Two cases remain wrong ([K1741](bugs/K1741.md), [K1740](bugs/K1740.md)). Each is
 
 A chain's copy lasts ten minutes. Afterwards each 16 turns are a round of reads, and those outlasted the default deadline. Only an accepted request wrote the copy, so every retry was refused too.
 A request with over 16 reads now has their time added to its default deadline, and writes the copy before its submission. A permanent copy would have been a second place to erase for each delete.
+
+These are times until an answer of 16 tokens is complete, in one simulated run each, with store calls of 20 to 150 ms. The pause is 800 s, so its next turn also has a cold prefill. Long prompts are truncated.
+
+| Turns | Before the pause | The first turn after it | The second |
+|---|---|---|---|
+| 20 | 331 ms | 946 ms | 333 ms |
+| 200 | 366 ms | 1,946 ms | 341 ms |
+| 2,000 | 338 ms | 9,155 ms | 334 ms |
