@@ -9,6 +9,7 @@ import pytest
 from hearthline.objects.interface import StoredObject
 from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.registry.changes import AddKey
+from hearthline.registry.state import CURRENT
 from hearthline.router.batches import run, window
 from hearthline.router.batches.quota import StorageQuota
 from hearthline.router.requests.interfaces import Submission
@@ -243,6 +244,25 @@ def test_delete_erases_a_file_without_the_cleaner():
         file = await upload_file(fleet.call_until_success, build_input())
         await fleet.call_until_success(ROUTER, "DELETE", f"files/{file['id']}")
         assert fleet.find_text(SECRET) == []
+
+    fleet.run(run_steps)
+
+
+def test_line_that_refers_to_an_unlisted_metro_gets_its_error():
+    fleet = Fleet()
+
+    async def run_steps():
+        for simulated in fleet.cluster.routers.values():
+            simulated.router.registry.current.routings[CURRENT] = None
+        body = {"model": MODEL, "input": "a"}
+        response = await fleet.call_until_success(ROUTER, "POST", "responses", body)
+        body["previous_response_id"] = response["id"].replace(METRO, "gone")
+        line = {"custom_id": "a", "method": "POST", "url": "/v1/responses", "body": body}
+        file = await upload_file(fleet.call_until_success, encode_lines([line]))
+        creation = build_creation(file["id"]) | {"endpoint": line["url"]}
+        batch = await fleet.call_until_success(ROUTER, "POST", "batches", creation)
+        (row,) = await read_rows(fleet, (await wait_for_end(fleet, batch["id"]))["error_file_id"])
+        assert "the metro gone" in json.dumps(row)
 
     fleet.run(run_steps)
 

@@ -62,7 +62,8 @@ def get_chat_status(cluster: RunningCluster, router_index: int) -> int | None:
 def can_fetch(cluster: RunningCluster, router_index: int, request_id: str) -> bool:
     try:
         return bool(cluster.create_client(router_index).chat.completions.retrieve(request_id))
-    except openai.NotFoundError:
+    except openai.InternalServerError as error:
+        assert error.code == "metro_unavailable"
         return False
 
 

@@ -143,6 +143,20 @@ def test_router_that_lacks_a_metro_takes_no_turn_for_absent():
     client.run(run_steps)
 
 
+@expect_failure("K1743: only the forwarding table tells a removed metro from a new one")
+def test_conversation_outlasts_the_removal_of_a_metro_without_forwarding():
+    client = Client()
+
+    async def run_steps():
+        await client.create_turn()
+        router = client.cluster.routers[ENTRY_ROUTER].router
+        router.apply_config(replace(router.config, metros=()))
+        router.registry.current.routings[CURRENT] = None
+        assert await client.call("DELETE", client.path) == 200
+
+    client.run(run_steps)
+
+
 @pytest.mark.parametrize("is_deleted", [False, True])
 def test_metro_that_returns_after_it_was_declared_lost_gets_what_is_owed(is_deleted):
     client = Client()

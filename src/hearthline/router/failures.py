@@ -129,6 +129,9 @@ OUTPUT_TOO_LARGE = Failure(
 )
 INTERNAL_FAILURE = Failure(500, "internal_error", "The router failed to run the request.")
 TIMED_OUT = Failure(504, "request_timeout", "The request ran longer than the limit.")
+_UNLISTED_SUFFIX = (
+    ", which this router's `metros` lacks. If that metro was removed, run `forwarding set`."
+)
 
 
 def create_client_error(failure: Failure, add_jitter: Callable[[float], float]) -> RequestError:
@@ -174,10 +177,12 @@ def describe_unavailable_metro(metro: str) -> Failure:
 
 
 def describe_unlisted_metro(metro: str) -> Failure:
-    return replace(
-        METRO_UNAVAILABLE,
-        message=f"This ID belongs to the metro {metro}, which this router's `metros` lacks.",
-    )
+    return replace(METRO_UNAVAILABLE, message=f"This ID names the metro {metro}{_UNLISTED_SUFFIX}")
+
+
+def is_unlisted_metro(error: RequestError) -> bool:
+    """Return whether only an operator can end the failure, if the metro exists at all."""
+    return error.failure.message.endswith(_UNLISTED_SUFFIX)
 
 
 def describe_unknown_attempt(attempt: int, current_attempt: int) -> Failure:

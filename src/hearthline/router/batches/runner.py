@@ -171,7 +171,8 @@ class LineRunner:
             self._router.tenants.authenticate_hash(source.key.key_hash)
             submission = await self._codec.parse_body(source, body)
         except RequestError as error:
-            if not self._codec.is_transient(error.failure) or failures.is_damage(error):
+            is_lasting = failures.is_damage(error) or failures.is_unlisted_metro(error)
+            if is_lasting or not self._codec.is_transient(error.failure):
                 raise
             if key.is_unparsed:
                 slot.record_refusal(self._compute_pause_s(error.failure), concerns_metro=False)
