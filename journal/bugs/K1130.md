@@ -1,19 +1,13 @@
 # K1130: two delays that a review found by reading
 
-**Severity:** availability
+**Status:** removed with the code that caused them
 
 **Rank:** 3
 
-**Issue:** Until a new spend limit's costs are read, long requests can count up to four times, which causes temporary refusals
+**Found by:** a model-run review. Neither was reproduced, so neither has a test.
 
-**Workaround:** Retry
+**Symptom:** Until a new spend limit's costs were read, long requests could count up to four times. Stuck retries of one conversation delayed those of others.
 
-**Status:** partly fixed
+**Cause:** `MonthlySpend` recorded a running reservation at each report. All tenants shared the queue of `conversations/retries.py`, which slept 0.5 s after each failure.
 
-**Found by:** a model-run review. Neither was reproduced.
-
-**Cause:** `MonthlySpend` records a running reservation at each report, and adds their sum while no metro has answered.
-
-**Fixed:** One conversation's stuck retries delayed those of all tenants. Jobs that take tenants in turns have replaced their shared queue.
-
-**Failed attempts:** None.
+**Fix:** `router/limits/spend_ledger.py` counts each request in one sum. [Jobs](../owed-conversation-work.md) that take tenants in turns have replaced the queue.

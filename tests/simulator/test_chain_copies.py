@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from hearthline.store import keys
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.scenario import Journal
 from tests.support.expected_failures import expect_failure
@@ -81,5 +82,18 @@ def test_delete_of_a_conversation_erases_the_responses_that_were_sent_its_items(
         response = (await create_response(fleet, input=items)).body
         await fleet.call(ENTRY_ROUTER, "DELETE", path)
         assert (await fleet.call(ENTRY_ROUTER, "GET", f"responses/{response['id']}")).status == 410
+
+    fleet.run(run_steps)
+
+
+@expect_failure("K1013: a copy stays for ten minutes after its chain's last turn")
+def test_idle_chain_leaves_the_journal_with_its_outcomes():
+    fleet = Fleet()
+
+    async def run_steps():
+        await create_response(fleet, (await create_response(fleet)).body)
+        await asyncio.sleep(170)
+        entries = fleet.cluster.journals[METRO].database.entries
+        assert not any(key.startswith(keys.CONVERSATION_COPY) for key in entries)
 
     fleet.run(run_steps)
