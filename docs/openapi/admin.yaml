@@ -1338,7 +1338,7 @@ components:
           default: null
         public_key: {type: string, pattern: '^([0-9a-f]{64})?$', default: ''}
         is_admin: {type: boolean, default: false}
-        replaced_id: {type: string, pattern: '^[0-9a-f]{12}$', default: ''}
+        replaced_id: {type: string, pattern: '^([0-9a-f]{12})?$', default: ''}
       required: [type, tenant, key_hash]
       additionalProperties: false
     RequestHistory:

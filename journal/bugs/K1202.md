@@ -10,4 +10,6 @@
 
 **Fix:** Each call names its metro, by default the caller's own. A link to another metro counts as unreachable.
 
+The first version omitted the metro in the calls of the fleet's view, which then showed every other metro as silent.
+
 **Test:** `tests/simulator/test_peer_identity.py`

@@ -171,7 +171,7 @@ class ReplaceKey(AddKey, frozen=True):
     Release 0.9.0 cannot decode it, so a rotation with nothing to keep is a plain `AddKey`.
     """
 
-    replaced_id: Annotated[str, msgspec.Meta(pattern=rf"^[0-9a-f]{{{KEY_ID_LENGTH}}}\Z")] = ""
+    replaced_id: Annotated[str, msgspec.Meta(pattern=rf"^([0-9a-f]{{{KEY_ID_LENGTH}}})?\Z")] = ""
 
     def apply(self, registry: Registry, author: Author) -> None:
         key_id, is_repeat = self.key_hash[:KEY_ID_LENGTH], self.key_hash in registry.api_keys

@@ -364,7 +364,8 @@ class Views:
 
         async def ask_after_delay(index: int) -> _T | None:
             await asyncio.sleep(index * min(_HEDGE_DELAY_S, _ROUTER_TIMEOUT_S / len(addresses)))
-            return await _try_call(self._router.peers.call(addresses[index], method, query))
+            call = self._router.peers.call(addresses[index], method, query, metro=query.metro)
+            return await _try_call(call)
 
         tasks = [self._router.runtime.spawn_task(ask_after_delay(i)) for i in range(len(addresses))]
         try:
