@@ -10,6 +10,6 @@
 
 **Cause:** Nothing tied a retry without a key to its first try.
 
-**Fix:** The document keeps the hash of its last call's body. A marked retry with that body gets the call's result while its turn runs, or within 4 s on a new connection. [Owed work](../owed-conversation-work.md) has the remaining ambiguity.
+**Fix:** The document keeps the hash of its last call's body. A marked retry with that body gets the call's result until its turn is appended, or within 4 s on a new connection. [Owed work](../owed-conversation-work.md) has the remaining ambiguity.
 
 **Test:** `CreateTurn` in `tests/sweep/test_operations.py`, and `tests/api/test_conversation_store.py::test_retry_after_a_refusal_is_not_taken_for_an_equal_earlier_call`

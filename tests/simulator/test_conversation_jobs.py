@@ -352,15 +352,29 @@ def test_retry_of_an_addition_is_new_after_the_delete_of_an_equal_one():
     client.run(run_steps)
 
 
-def test_retry_on_a_reused_connection_joins_its_running_turn(monkeypatch):
+@pytest.mark.parametrize("has_completed", [False, True])
+def test_retry_on_a_reused_connection_gets_a_turn_that_no_call_has_delivered(
+    monkeypatch, has_completed
+):
     monkeypatch.setattr(new_turn, "follows_lost_reply", lambda request, age_s: False)
     client = Client()
 
     async def run_steps():
-        first = asyncio.ensure_future(client.create_turn(max_output_tokens=200))
+        call, router_id = client.fleet.call, METRO_ROUTERS[0]
+        conversation_id = (await call(router_id, "POST", "conversations")).body["id"]
+        arguments = "POST", "responses", build_turn(conversation_id, SECRET, max_output_tokens=100)
+        first = asyncio.ensure_future(call(ENTRY_ROUTER, *arguments))
         await asyncio.sleep(1)
-        retry = await client.create_turn(max_output_tokens=200, headers=RETRY_HEADERS)
-        assert retry.body["id"] == (await first).body["id"]
+        client.cluster.routers[ENTRY_ROUTER].kill()
+        await first
+        for _ in range(100):
+            if has_completed and not client.list_owed_keys():
+                await asyncio.sleep(0.1)
+        assert bool(client.list_owed_keys()) == has_completed
+        assert (await call(router_id, *arguments, headers=RETRY_HEADERS)).status == 200
+        await asyncio.sleep(10)
+        items = await call(router_id, "GET", f"conversations/{conversation_id}/items?order=asc")
+        assert describe_items(items.body["data"]) == TURN
 
     client.run(run_steps)
 

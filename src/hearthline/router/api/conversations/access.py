@@ -101,6 +101,8 @@ class ConversationAccess:
     ) -> None:
         self.conversation_id = store.conversation_id
         self.store = store
+        self.pending_ids: Sequence[str] = ()
+        """The turns that were pending when `read_document` began. No creation had returned them."""
         self._service = service
         self._runtime = runtime
         self._tenant = tenant
@@ -113,7 +115,7 @@ class ConversationAccess:
         A turn stays pending while its metro is lost or its outcome is damaged. Either may pass.
         """
         document = await self.store.load_document()
-        is_lost = self._service.is_in_lost_metro
+        self.pending_ids, is_lost = document.pending_ids, self._service.is_in_lost_metro
         response_ids = [each for each in document.pending_ids if not is_lost(each)]
         results = await map_concurrently(self._read_turn, response_ids)
         return await self._end_turns(dict(zip(response_ids, results, strict=True))) or document

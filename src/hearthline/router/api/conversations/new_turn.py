@@ -10,7 +10,7 @@ from hearthline.router.api.conversations.resent_items import find_new_indexes
 from hearthline.router.api.conversations.sdk_retries import find_equal_call, follows_lost_reply
 from hearthline.router.api.handlers import prove_key
 from hearthline.router.api.responses.conversations import Conversation, TurnReader
-from hearthline.router.requests.interfaces import RequestHandle, RequestService
+from hearthline.router.requests.interfaces import RequestHandle, RequestService, get_info
 
 _ITEM_OVERHEAD_BYTES = 256
 """An upper bound on an input item's ID and its response's."""
@@ -53,11 +53,14 @@ class NewTurn:
             if failures.is_absence(error):
                 return None
             raise
+        age_s = 0.0
         if isinstance(state, Outcome):
+            if state.failure:
+                return None
             age_s = self._reader.get_wall_time() - state.finished_at
-            is_retried = not state.failure and follows_lost_reply(request, age_s)
-        else:  # Only a background call has returned while its turn runs.
-            is_retried = state.mode is not Mode.BACKGROUND or follows_lost_reply(request, 0.0)
+        has_early_reply = get_info(state).mode is Mode.BACKGROUND
+        is_unanswered = call.result_id in self._access.pending_ids and not has_early_reply
+        is_retried = is_unanswered or follows_lost_reply(request, age_s)
         return service.open_repeat(state, key) if is_retried else None
 
     async def read_history(self, *, is_listed: bool) -> list[bytes]:
