@@ -26,7 +26,8 @@ from hearthline.store.interface import Result, Store, Transaction
 from hearthline.store.values import encode_value
 
 _CHECK_INTERVAL_S = 0.1
-_SYNC_INTERVAL_S = 2.0
+_SYNC_INTERVAL_S = 1.5
+"""With its jitter, a corrupt state is found within about 2 s."""
 _CONFLICT_DELAY_S = 2.0
 _CHANGE_DURATION_S = 5.0
 """How long after a change of the table or the homes a metro syncs at each check."""

@@ -115,5 +115,6 @@ class ForwardingThrottle:
 
 def _build_key(metro: str, submission: Submission) -> str:
     size_class = submission.prompt.token_count.bit_length()
-    kind = size_class, submission.is_flex, submission.is_retry
+    is_keyed = submission.idempotency_key is not None  # Slow voters refuse only those.
+    kind = size_class, submission.is_flex, submission.is_retry, is_keyed
     return f"{metro}/{submission.tenant}/{submission.model}/{kind}"
