@@ -4,12 +4,12 @@ import asyncio
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from hearthline.archive.log import Log
 from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.registry.routing import Routing
 from hearthline.testbed.simulator.usage import list_written_usage
-from tests.support.expected_failures import expect_failure
 from tests.support.simulation.forwarding import set_routing
 from tests.support.simulator import METRO
 from tests.support.sweep.fleet import ENTRY_ROUTER, METRO_ROUTERS, Fleet
@@ -19,7 +19,7 @@ pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
 
 
 def run_after_a_request(run_steps):
-    fleet = Fleet(set_price)
+    fleet = Fleet(lambda r: (*set_price(r), r.ingress.removed_metros.run(r.jobs)))
 
     async def run_all_steps():
         await add_admin_key(fleet.cluster)
@@ -57,15 +57,19 @@ def test_costs_are_refused_without_a_lost_metro():
     assert run_after_a_request(run_steps) == "status 503"
 
 
-@expect_failure("K1661: no router serves the totals of a removed metro")
-def test_costs_are_not_partial_without_a_removed_metro():
-    async def run_steps(fleet):
-        fleet.cluster.routers[
-            ENTRY_ROUTER
-        ].router.ingress.metering._first_routers._list_other_metros = list
-        return await read_cents(fleet)
+@pytest.mark.parametrize(
+    ("router_id", "expected"), [(ENTRY_ROUTER, "status 400"), (METRO_ROUTERS[0], 1)]
+)
+def test_costs_are_refused_without_a_removed_metro_that_had_usage(router_id, expected):
+    """K1661."""
 
-    assert run_after_a_request(run_steps) != 0
+    async def run_steps(fleet):
+        await asyncio.sleep(15)
+        router = fleet.cluster.routers[router_id].router
+        router.config = replace(router.config, metros=())
+        return await read_cents(fleet, router_id)
+
+    assert run_after_a_request(run_steps) == expected
 
 
 def test_closed_stream_is_dated_when_its_record_is_written():

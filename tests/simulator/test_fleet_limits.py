@@ -73,8 +73,8 @@ def test_each_side_of_a_partition_serves_and_stays_within_the_limit(kind):
             codes.extend(await asyncio.gather(*(fleet.send_load(20, 18, each) for each in sides)))
 
     assert measure_share(fleet, kind, send_load) <= 2 * 1.1
-    # The other side's leases count as spent, and can have up to 70% of a spend limit's remainder.
-    assert all((60 if kind == "cents" else 140) <= each[None] <= 220 for each in codes), codes
+    # The other side's leases count as spent, and can have half of a spend limit's remainder.
+    assert all((100 if kind == "cents" else 140) <= each[None] <= 220 for each in codes), codes
 
 
 @pytest.mark.parametrize("kind", ["tokens", "cents"])

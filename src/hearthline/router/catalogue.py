@@ -82,13 +82,8 @@ class Catalogue:
         return failures.describe_unknown_model(name, self.list_names())
 
     def get_context_tokens(self, name: str) -> int | None:
-        self.get_model(name)
-        return self.find_context_tokens(self.resolve_alias(name))
-
-    def find_context_tokens(self, name: str) -> int | None:
-        """Act as `get_context_tokens`, but return None for an unknown model."""
-        pool, model = self._fleet.get_pool(name), self.entries.get(name, _CLAIMED_MODEL)
-        return model.context_tokens or (pool.max_context_tokens if pool else None)
+        pool = self._fleet.get_pool(self.resolve_alias(name))
+        return self.get_model(name).context_tokens or (pool.max_context_tokens if pool else None)
 
     def get_truncation_tokens(self, name: str) -> int | None:
         """Return the context to truncate a prompt to, or None while that is unknown.

@@ -109,6 +109,7 @@ async def serve_router(
             *serve_batches(api_server, router),
             *serve_conversations(router),
             router.execution.dependencies.recounter.load_tokenizers(),
+            router.ingress.removed_metros.run(router.jobs),
             views.ledger.run(),
             views.ledger.availability.run(),
             driver.run(),

@@ -29,6 +29,7 @@ from hearthline.protocol.errors import Failure, RequestError
 from hearthline.registry.key_proofs import KeyProof
 from hearthline.router import failures
 from hearthline.router.admission.tenants import Tenants
+from hearthline.router.billing.removed_metros import RemovedMetros
 from hearthline.router.concurrency import run_concurrently
 from hearthline.router.metros.first_routers import FirstRouterMethod, FirstRouters
 from hearthline.router.rpc.methods import PeerUnavailableError
@@ -117,6 +118,7 @@ class Metering:
         journal: RequestJournal,
         tenants: Tenants,
         first_routers: FirstRouters,
+        removed_metros: RemovedMetros,
     ) -> None:
         self._runtime = runtime
         self._membership = membership
@@ -125,6 +127,7 @@ class Metering:
         self._journal = journal
         self._tenants = tenants
         self._first_routers = first_routers
+        self._removed_metros = removed_metros
         self._meter: UsageMeter | None = None
         self._task: asyncio.Task[None] | None = None
         self._used_at = self._refreshed_at = -math.inf
@@ -160,6 +163,11 @@ class Metering:
                 raise RequestError(_TOO_MANY_RESULTS) from None
 
         await run_concurrently(add_metro, self._first_routers.list_all_metros())
+        try:
+            start_at = await self._removed_metros.read_start_time()
+        except StorageError:
+            raise RequestError(failures.ARCHIVE_UNAVAILABLE) from None
+        first_minutes.append(math.ceil(start_at / MINUTE_S))
         if query.start_minute < (first_minute := max(first_minutes)):
             raise _create_incomplete_period_error(first_minute * MINUTE_S)
         return sums
@@ -281,6 +289,6 @@ class Metering:
 def _create_incomplete_period_error(start_time: int) -> RequestError:
     message = (
         f"`start_time` must be {start_time} or later. Earlier usage is incomplete here, "
-        "because it was exported before an upgrade. The operator has its records."
+        "because of an upgrade or of a metro's removal. The operator has its records."
     )
     return RequestError(Failure(400, "usage_incomplete", message, "start_time"))

@@ -46,13 +46,15 @@ class Charge(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_batch: bool
     max_output_tokens: int = 0
     """The longest possible output, which a spend limit reserves. Release 0.9.0 sends none."""
+    max_prompt_tokens: int = 0
 
     def compute_amount(self, unit: Unit, output_tokens: int) -> int:
         """Return what the request reserves of a rate limit."""
         return 1 if unit.is_requests else self.prompt_tokens + output_tokens
 
     def compute_cost(self, output_tokens: int) -> int:
-        return self.rates.compute_cost(self.prompt_tokens, 0, output_tokens) if self.rates else 0
+        prompt_tokens = self.max_prompt_tokens or self.prompt_tokens
+        return self.rates.compute_cost(prompt_tokens, 0, output_tokens) if self.rates else 0
 
 
 @functools.lru_cache(maxsize=1 << 16)

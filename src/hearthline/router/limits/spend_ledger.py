@@ -20,9 +20,10 @@ from hearthline.billing.spend import MetroCosts, get_period, sum_costs
 from hearthline.router.limits.leases import Lease, Report, Settlement, SpendReport
 from hearthline.router.limits.spend_holding import LEASE_DURATION_S, compute_first_allowances
 
-_LEASED_SHARE = 0.5
-"""The share of the remainder that is leased, so that a further holder gets a lease at once."""
-_KEPT_SHARE = 0.3
+_LEASED_SHARE = 1 / 3
+"""The share of the remainder that is leased. A failed holder's part is unusable for about 80 s."""
+_KEPT_SHARE = 0.5
+"""The share of the remainder that a growing lease leaves, or else of what is not leased."""
 _TOLERANCE = 0.25
 """A lease that is this close to its target stays, which saves a write to the journal."""
 _END_MARGIN_S = 10.0

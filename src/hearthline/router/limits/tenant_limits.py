@@ -24,6 +24,7 @@ from hearthline.router.limits.quotas import Charge, Quota, Quotas, Unit
 from hearthline.router.rendezvous import rank_by_hash
 from hearthline.router.requests.dependencies import Dependencies
 from hearthline.router.requests.interfaces import RequestHandle, Submission
+from hearthline.router.requests.recount import count_marker_tokens
 from hearthline.router.rpc.methods import Method, PeerUnavailableError
 from hearthline.router.rpc.peers import Peers
 from hearthline.router.submission.repeats import Repeats
@@ -33,6 +34,8 @@ _TIMEOUTS_S = (0.1, 0.04)
 _MAX_BLOCK_S = 0.2
 _MAX_STATUS_COUNT = 20_000
 _COST_TIMEOUT_S = 2.0
+_MAX_PROMPT_RATIO = 2
+"""A tokenizer's count over the estimate, which has at least a token for every four bytes."""
 _DEFAULT_CONTEXT_TOKENS = 1 << 17
 """For a model whose context neither the catalogue nor a linked home states."""
 _DECIDE = Method[tuple[Charge, int, int], Decision](
@@ -140,7 +143,12 @@ class TenantLimits:
     def _build_charge(self, submission: Submission) -> Charge:
         dependencies, key_hash = self._dependencies, submission.key.key_hash
         prompt, catalogue = submission.prompt, dependencies.catalogue
-        context_tokens = catalogue.find_context_tokens(submission.model) or _DEFAULT_CONTEXT_TOKENS
+        model, pool = (
+            catalogue.entries.get(submission.model),
+            dependencies.fleet.get_pool(submission.model),
+        )
+        sizes = (model and model.context_tokens) or 0, pool.max_context_tokens if pool else 0
+        context_tokens = max(sizes) or _DEFAULT_CONTEXT_TOKENS
         return Charge(
             submission.tenant,
             dependencies.tenants.get_project_id(key_hash),
@@ -151,6 +159,7 @@ class TenantLimits:
             submission.is_flex,
             bool(submission.batch_id),
             prompt.features.limit_tokens(context_tokens),
+            _MAX_PROMPT_RATIO * prompt.token_count + count_marker_tokens(prompt),
         )
 
     def _correct_request(self, work: Work, record: Record, summary: OutcomeSummary) -> None:

@@ -4,6 +4,7 @@ from collections.abc import Callable
 
 from hearthline.claims.table import ClaimTable
 from hearthline.router.billing.metering import Metering
+from hearthline.router.billing.removed_metros import RemovedMetros
 from hearthline.router.claims.arrivals import KeyArrivals
 from hearthline.router.claims.maintenance import ClaimMaintenance
 from hearthline.router.claims.voting import Voting
@@ -69,6 +70,9 @@ class Ingress:
             metro, storage.membership, peers, metros, list_metro_names, get_routing
         )
         self.account_writer = AccountWriter(storage.registry, first_routers, runtime)
+        self.removed_metros = RemovedMetros(
+            runtime, storage.store, storage.objects, first_routers, get_routing
+        )
         self.metering = Metering(
             runtime,
             storage.membership,
@@ -77,6 +81,7 @@ class Ingress:
             storage.journal,
             tenants,
             first_routers,
+            self.removed_metros,
         )
         reader = RequestReader(metro, dependencies, tenants, self.resolver)
         serve_queries(peers, reader.answer_peer)
