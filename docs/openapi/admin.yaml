@@ -1417,6 +1417,7 @@ components:
           - {type: integer}
           - {type: 'null'}
           default: null
+        can_replace_keys: {type: boolean, default: false}
       required: [router_id, state]
     Routing:
       type: object

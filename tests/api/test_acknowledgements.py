@@ -12,6 +12,7 @@ import pytest
 from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.pki.authority import CREDENTIAL_FILE, Authority
 from hearthline.router.api import channel, connection, server
+from hearthline.router.billing import resets
 from tests.support.api import API_KEY, REQUEST_ID, build_text_events
 from tests.support.api_calls import CHAT, REQUEST, UnbilledService, encode_head, wait_for_handlers
 from tests.support.waiting import wait_for_result
@@ -158,11 +159,13 @@ async def test_reply_that_is_read_and_closed_during_a_stall_is_a_delivery(
 
 
 @pytest.mark.parametrize("line", [FETCH, STREAM])
-@pytest.mark.parametrize("headers", [(), ("Connection: close",)])
+@pytest.mark.parametrize("headers", [(), ("Connection: close",), ("Via: 1.1 hearthline-haproxy",)])
 async def test_reply_that_is_read_and_reset_before_its_acknowledgement_is_a_delivery(
-    api_server, client, service, line, headers
+    api_server, client, service, line, headers, monkeypatch
 ):
     """K680 and K1520."""
+    if "haproxy" not in str(headers):
+        monkeypatch.setattr(resets, "MAX_FORGIVEN_COUNT", 0)
     await start_call(client, service, line, *headers)
     client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
     client.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 0)
@@ -175,6 +178,16 @@ async def test_reply_that_is_read_and_reset_before_its_acknowledgement_is_a_deli
     await asyncio.to_thread(read_and_reset)
     await wait_for_handlers(api_server)
     assert has_complete_receipt(service)
+
+
+def test_only_resets_of_consecutive_calls_are_deliveries():
+    """K1721: a failure of the network resets all the calls that are open."""
+    history = resets.ResetHistory()
+    assert not any(history.record_reset("acme", 0.0, now) for now in range(1, 100))
+    results = [history.record_reset("acme", now - 0.5, now) for now in range(100, 104)]
+    assert results == [False, False, True, True]
+    assert not history.record_reset("globex", 104, 105)
+    assert not history.record_reset("acme", 4000, 4001)
 
 
 @pytest.mark.parametrize("is_reset", [False, True])

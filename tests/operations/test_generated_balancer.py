@@ -49,3 +49,10 @@ def test_new_client_gets_a_new_connection_to_the_router(tmp_path):
             source_ports = {fetch_port() for _ in range(10)}
         router.shutdown()
     assert len(source_ports) == 10
+
+
+def test_frontend_closes_a_silent_client_and_identifies_itself():
+    """K1275 and K1721."""
+    frontend = format_haproxy_config("127.0.0.1:443", ["127.0.0.1:8443"]).split(b"frontend api")[1]
+    assert b"certificate.pem tcp-ut 30s" in frontend
+    assert b'set-header Via "1.1 hearthline-haproxy"' in frontend

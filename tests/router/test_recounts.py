@@ -7,7 +7,7 @@ from unittest.mock import Mock
 import pytest
 from tokenizers import Tokenizer, models, pre_tokenizers
 
-from hearthline.billing.bills import Bill, advance_bill
+from hearthline.billing.bills import Bill, advance_bill, compute_payment
 from hearthline.billing.prices import Price, Rates
 from hearthline.billing.usage import (
     BillingCondition,
@@ -83,7 +83,7 @@ async def test_late_count_corrects_the_estimate_of_a_price(
     count_tokens, monkeypatch, delay_s, record_count
 ):
     """K1276, K1279 and K1283."""
-    monkeypatch.setattr("hearthline.router.requests.recount.RECOUNT_TIMEOUT_S", 0)
+    monkeypatch.setattr("hearthline.router.requests.recount.PRICED_RECOUNT_TIMEOUT_S", 0)
     recounter, claimed = count_tokens.recounter, build_bill(count_tokens.path, Rates(1000, 0, 0))
     estimate = await recounter.wait_for_count(claimed, count := recounter.start_count(claimed))
     assert estimate.total.prompt_tokens < 1100
@@ -92,6 +92,12 @@ async def test_late_count_corrects_the_estimate_of_a_price(
     steps.append(advance_bill(steps[-1].bill, Delivery(summary=await count), delay_s))
     costs = [each.record.cost_nano_usd for each in steps if each.record]
     assert (sum(costs), len(costs), steps[-1].bill) == (2000, record_count, None)
+    payments = [
+        compute_payment(earlier.bill, step.record, summary)
+        for earlier, step, summary in zip(steps, steps[1:], (None, await count), strict=False)
+        if step.record
+    ]
+    assert sum(each.work.prompt_tokens for each in payments) == 2000  # K1727
 
 
 async def test_unreadable_tokenizer_of_a_priced_model_is_found_before_any_request():

@@ -73,8 +73,7 @@ def test_each_side_of_a_partition_serves_and_stays_within_the_limit(kind):
             codes.extend(await asyncio.gather(*(fleet.send_load(20, 18, each) for each in sides)))
 
     assert measure_share(fleet, kind, send_load) <= 2 * 1.1
-    # The other side's leases count as spent, and can have half of a spend limit's remainder.
-    assert all((100 if kind == "cents" else 140) <= each[None] <= 220 for each in codes), codes
+    assert all(140 <= each[None] <= 220 for each in codes)
 
 
 @pytest.mark.parametrize("kind", ["tokens", "cents"])
@@ -116,7 +115,7 @@ def test_spending_survives_a_restart_of_every_router():
         await fleet.send_load(20, 6)
         await restart_fleet()
         await asyncio.sleep(LEASE_RECOVERY_S)
-        await fleet.send_load(20, 20, fleet.metros[:2])
+        await fleet.send_load(20, 30, fleet.metros[:2])
         await restart_fleet()
         with fleet.partition_metros(fleet.metros[2:]):
             assert set(await fleet.send_load(10, 2)) == {SPEND_CODE}
@@ -135,11 +134,10 @@ def test_closed_streams_cause_no_final_refusal_below_the_spend_limit():
             codes.add(record.calls[0].error_code)
             await asyncio.sleep(0.3)
         await asyncio.sleep(70)
-        codes.add(await fleet.send_request(router_id))
-        return await fleet.sum_usage()
+        return await fleet.send_request(router_id), await fleet.sum_usage()
 
-    _, _, cents = fleet.run(send_closed_streams())
-    assert codes == {None, "rate_limit_exceeded"}
+    last_code, (_, _, cents) = fleet.run(send_closed_streams())
+    assert (codes, last_code) == ({None, "rate_limit_exceeded"}, None)
     assert cents < 2.5
 
 
@@ -157,7 +155,7 @@ def test_idle_tenants_costs_still_count_while_their_metro_is_unreachable():
 
 
 def test_requests_that_run_for_minutes_keep_their_share_of_the_spend_limit():
-    fleet = LimitedFleet(2, tokens_per_s=2.5, max_tokens=250)
+    fleet = LimitedFleet(2, tokens_per_s=2.5)
     router_ids, tasks = fleet.list_router_ids(fleet.metros), []
 
     async def send_load():

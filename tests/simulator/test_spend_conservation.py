@@ -13,6 +13,7 @@ from hearthline.router.catalogue import Catalogue
 from hearthline.testbed.fake_engine.config import MODEL
 from hearthline.testbed.scenario import GpuClass, Metro
 from hearthline.testbed.simulator.usage import list_written_usage
+from tests.support.expected_failures import expect_failure
 from tests.support.simulation.restores import commit_change
 from tests.support.sweep.fleet import Fleet
 from tests.support.sweep.money import close_stream
@@ -68,7 +69,8 @@ class SpendingTenant:
         body |= {"max_output_tokens": MAX_TOKENS} | fields
         body |= {"service_tier": "flex", "background": True} if kind == "flex" else {}
         router_id, key = router_id or self.select_router(), f"key-{self.rng.getrandbits(40)}"
-        if kind == "unread":
+        if kind.startswith("unread"):
+            key = key if kind == "unread" else None
             request_id = await close_stream(self.fleet, router_id, body, key)
             self._unread_ids += [request_id] if request_id else []
             return
@@ -76,10 +78,12 @@ class SpendingTenant:
         if reply.status:
             self.codes[reply.body["error"]["code"] if reply.status != 200 else None] += 1
 
-    async def send_requests(self, rate_per_s, duration_s, kinds=("blocking",), token_count=None):
+    async def send_requests(
+        self, rate_per_s, duration_s, kinds=("blocking",), token_count=None, **fields
+    ):
         for _ in range(round(rate_per_s * duration_s)):
             kind, count = self.rng.choice(kinds), token_count or self.rng.randint(1, MAX_TOKENS)
-            self._tasks.append(asyncio.create_task(self.send_request(count, kind=kind)))
+            self._tasks.append(asyncio.create_task(self.send_request(count, kind=kind, **fields)))
             await asyncio.sleep(self.rng.expovariate(rate_per_s))
 
     async def send_burst(self):
@@ -133,6 +137,38 @@ def test_tenant_below_nine_tenths_of_its_limit_is_refused_nothing(seed):
 
     assert tenant.run(send_traffic) == 444
     assert set(tenant.codes) == {None}
+
+
+@pytest.mark.parametrize(("kind", "count"), [("blocking", 30), ("flex", 150)])
+def test_burst_without_max_tokens_is_admitted_far_below_the_limit(kind, count):
+    """K1720 and K1723."""
+    tenant = SpendingTenant(1, limit_cents=5000)
+
+    async def send_traffic():
+        await tenant.send_requests(100, count / 100, [kind], 20, max_output_tokens=None)
+
+    assert tenant.run(send_traffic) == count / 5
+    assert tenant.codes == {None: count}
+
+
+@expect_failure("K1269: many unexpectedly long answers at once exceed a spend limit")
+def test_long_answers_without_max_tokens_stay_within_the_limit():
+    tenant = SpendingTenant(1, limit_cents=100)
+
+    async def send_traffic():
+        await tenant.send_requests(4, 5, token_count=1000, max_output_tokens=None)
+
+    assert tenant.run(send_traffic) <= 100 + len(METROS) * 10
+
+
+@expect_failure("K1014: late fetches of closed streams without a key exceed a spend limit")
+def test_late_fetches_without_keys_stay_within_the_limit():
+    tenant = SpendingTenant(1, limit_cents=30)
+
+    async def send_traffic():
+        await tenant.send_requests(0.2, 200, ["unread without key"], MAX_TOKENS)
+
+    assert tenant.run(send_traffic) <= 30 + len(METROS) * MAX_REQUEST_CENTS
 
 
 def test_consecutive_requests_without_max_tokens_use_a_limit_below_one_reservation():

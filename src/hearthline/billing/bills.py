@@ -118,28 +118,30 @@ def compute_spend_change(bill: Bill, step: BillStep, *, is_new: bool) -> SpendCh
     )
 
 
-def compute_payment(bill: Bill, record: UsageRecord) -> Payment | None:
+def compute_payment(
+    bill: Bill, record: UsageRecord, late_summary: OutcomeSummary | None = None
+) -> Payment | None:
     """Return the pay for `record`, which `advance_bill` has returned for `bill`.
 
     A home is paid only for billed tokens. Otherwise its owner could order an answer, leave it
     unread or have the home claim no tokens, and be paid for it.
     """
-    if not ((work := bill.summary.work) and record.node_id):
+    if not ((work := (late_summary or bill.summary).work) and record.node_id):
         return None
-    prompt_tokens, completion_tokens = work.prompt_tokens, work.completion_tokens
-    if first_record := bill.first_record:
-        prompt_tokens = max(0, prompt_tokens - first_record.prompt_tokens)
-        completion_tokens = max(0, completion_tokens - first_record.completion_tokens)
-    prompt_tokens = min(prompt_tokens, record.prompt_tokens)
-    completion_tokens = min(completion_tokens, record.completion_tokens)
-    if not (prompt_tokens or completion_tokens):
+    counts, paid_work = [], bill.summary.work or work
+    for name in "prompt_tokens", "completion_tokens":
+        billed_count = getattr(bill.first_record, name, 0)
+        due_count = min(getattr(work, name), billed_count + getattr(record, name))
+        counts.append(max(0, due_count - min(getattr(paid_work, name), billed_count)))
+    if not any(counts):
         return None
-    work = PayableWork(work.metro, work.gpu_index, prompt_tokens, completion_tokens)
+    work = PayableWork(work.metro, work.gpu_index, *counts)
     return Payment(record.node_id, record.model, record.finished_at, work)
 
 
 def _compute_open_cost(bill: Bill | None) -> int:
-    if not bill:
+    """Without a key, a stream that was not resumed counts as stopped by its user."""
+    if not bill or (bill.first_record and not bill.summary.is_keyed):
         return 0
     billed_cost = bill.first_record.cost_nano_usd if bill.first_record else 0
     return max(0, bill.summary.compute_max_cost() - billed_cost)

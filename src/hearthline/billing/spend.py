@@ -1,7 +1,7 @@
 """What a request holds of its spend limits, from its admission until its bill can no longer rise.
 
-It first holds a `Reservation` of its highest possible cost. Its outcome replaces that with billed
-costs and an open cost, which is what a later delivery can still add. See journal/spend-limits.md.
+It first holds a `Reservation`, which grows with a long output. Its outcome replaces that with
+billed costs and an open cost, which a later delivery can still add. See journal/spend-limits.md.
 """
 
 import collections

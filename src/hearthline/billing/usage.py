@@ -101,6 +101,8 @@ class OutcomeSummary(msgspec.Struct, frozen=True, omit_defaults=True):
     """None if no home is paid."""
     reserved_period: int = 0
     """`Reservation.period`, or 0 for a request without a spend limit."""
+    is_keyed: bool = False
+    """With `reserved_period`: whether the client may come back for an answer that it has left."""
     claimed_cost: int | None = None
     """Set while the tokenizer's count is pending, which can raise the cost up to this."""
 

@@ -2,6 +2,7 @@
 
 import math
 import time
+from collections.abc import Sequence
 
 import click
 import msgspec
@@ -14,7 +15,7 @@ from hearthline.protocol.pki.credentials import generate_admin_key, generate_api
 from hearthline.registry.changes import AddKey, ReplaceKey, RevokeKey
 from hearthline.registry.key_proofs import derive_public_key
 from hearthline.registry.state import KEY_ID_LENGTH, ApiKey, OwnLimits
-from hearthline.router.admin.schema import TablePage, TenantPage
+from hearthline.router.admin.schema import MetroView, TablePage, TenantPage
 
 _key_hash_option = click.option(
     "--key-hash", help="Register the existing key with this SHA-256, instead of a new one."
@@ -142,12 +143,26 @@ def _keep_settings(fleet: FleetClient, rotation: AddKey) -> AddKey:
         kept_id = min(
             key_ids, key=lambda each: (limits.get(each, math.inf), -keys[each].created_at)
         )
+    if kept_id in changed_ids and (names := _list_old_metros(fleet.metros)):
+        message = f"A router of {', '.join(names)} does not answer, or runs release 0.9.0."
+        click.echo(message, err=True)
+        kept_id = None
     for key_id in changed_ids:
         verb = "keeps" if key_id == kept_id else "does not keep"
         click.echo(f"The new key {verb} the project, expiry and spend limit of {key_id}.", err=True)
     if kept_id not in changed_ids:
         return rotation
     return ReplaceKey(**msgspec.structs.asdict(rotation), replaced_id=kept_id)
+
+
+def _list_old_metros(metros: Sequence[MetroClient]) -> list[str]:
+    """Return the metros with a router that may be unable to decode a `ReplaceKey`."""
+    results = _admin.call_concurrently(lambda e: e.call_any_router("/metro", MetroView), metros)
+    return [
+        metro.name
+        for metro, view in results
+        if not (isinstance(view, MetroView) and all(e.can_replace_keys for e in view.routers))
+    ]
 
 
 def _read_keys(fleet: FleetClient, tenant: str) -> dict[str, ApiKey]:

@@ -62,6 +62,8 @@ defaults
 frontend api
   # Without `tcp-ut`, HAProxy accepts a whole answer for a silent client, which is then billed.
   bind {address} ssl crt certificate.pem tcp-ut 30s
+  # A router then takes the reset with which HAProxy closes a connection as an acknowledgement.
+  http-request set-header Via "1.1 hearthline-haproxy"
   # An unready router still answers for stored requests, and names the cause of a refusal.
   use_backend running if {{ nbsrv(ready) eq 0 }}
   default_backend ready

@@ -10,8 +10,6 @@ import math
 from collections.abc import AsyncIterator, Awaitable, Iterable, Mapping, Sequence
 from typing import NamedTuple, Protocol, TypeAlias
 
-from msgspec.structs import replace
-
 from hearthline.archive.closed_bills import ClosedBills
 from hearthline.archive.concurrency import map_concurrently
 from hearthline.archive.log import KeyEvidence
@@ -254,11 +252,11 @@ def list_update_writes(update: BillUpdate, name: str) -> tuple[list[Put], list[b
 def _add_step(
     plan: BillPlan, request_id: str, bill: Bill, delivery: Delivery, step: BillStep, *, is_new: bool
 ) -> None:
-    record, summary = step.record, delivery.summary or bill.summary
+    record = step.record
     # A batch's line can take several requests, and no client has the ID of a refused one.
     if record and (record.has_counts or not (record.batch_id or record.status == REFUSED_STATUS)):
         plan.usage.append(record)
-        if payment := compute_payment(replace(bill, summary=summary), record):
+        if payment := compute_payment(bill, record, delivery.summary):
             plan.payments.append(payment)
     if change := compute_spend_change(bill, step, is_new=is_new):
         plan.spend_changes.append(change)

@@ -19,7 +19,6 @@ from hearthline.router.limits.quotas import select_coordinator
 from hearthline.testbed.scenario import GpuClass, Links, Metro
 from hearthline.testbed.simulator.network import cut_routes
 from hearthline.testbed.simulator.usage import list_written_usage
-from hearthline.testbed.workload import bodies
 from tests.support.journal_simulation import call_router
 from tests.support.simulation.forwarding import submit_once
 from tests.support.simulation.restores import commit_change
@@ -33,8 +32,7 @@ _GPU_CLASS = GpuClass("fast", 1, 64, 50_000, 100, 0.0, 50, 4)
 class LimitedFleet:
     """Run its coroutines with `run`. A request has 20 to 400 tokens of input, and 5 to 100 more."""
 
-    def __init__(self, metro_count=13, router_count=1, seed=1, tokens_per_s=100, max_tokens=100):
-        self._max_tokens = max_tokens
+    def __init__(self, metro_count=13, router_count=1, seed=1, tokens_per_s=100):
         self.metros = [f"metro{index}" for index in range(metro_count)]
         self.cluster = create_cluster(
             metros=tuple(Metro(name, nodes=1, routers=router_count) for name in self.metros),
@@ -51,10 +49,7 @@ class LimitedFleet:
             return await coroutine
 
         # No tokenizer's process can run in a simulation, so the model has only the rates.
-        with (
-            mock.patch.object(Catalogue, "get_rates", lambda *_: RATES),
-            mock.patch.object(bodies, "MAX_OUTPUT_TOKENS", self._max_tokens),
-        ):
+        with mock.patch.object(Catalogue, "get_rates", lambda *_: RATES):
             return self.cluster.scheduler.run(run_when_ready())
 
     def list_router_ids(self, metros):

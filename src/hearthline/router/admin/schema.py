@@ -193,6 +193,8 @@ class RouterView(msgspec.Struct):
     """`ready`, `draining`, `not ready` or `no answer`."""
     release: str = ""
     stream_count: int | None = None
+    can_replace_keys: bool = False
+    """Whether it can decode a `ReplaceKey`. A router that cannot stops following the registry."""
 
 
 class MetroView(msgspec.Struct):

@@ -272,7 +272,9 @@ class Views:
         unready_state = "draining" if router.readiness.is_withdrawn else "not ready"
         state = "ready" if router.service.is_ready else unready_state
         return RouterReport(
-            RouterView(self._router_id, state, get_release(), router.requests.count_streams()),
+            RouterView(
+                self._router_id, state, get_release(), router.requests.count_streams(), True
+            ),
             self._instance_id,
             self._get_time() - self._started_at,
             monitor.read_totals(),

@@ -1,7 +1,7 @@
 """A client's byte stream, with or without TLS, and how much of it the client's TCP has received.
 
-Bytes count as delivered once they are acknowledged, or if the client resets the connection within
-the delay of their acknowledgement. An offset counts the bytes on the wire from the start of the
+Bytes count as delivered once they are acknowledged, or if the client itself resets the connection
+before that. An offset counts the bytes on the wire from the start of the
 connection, as the kernel does. See journal/acknowledged-delivery.md.
 """
 
@@ -106,6 +106,10 @@ class Channel(asyncio.Protocol, abc.ABC):
     @abc.abstractmethod
     def handle_end(self) -> None:
         """Free the connection's resources. This is called exactly once."""
+
+    @abc.abstractmethod
+    def is_reset_by_client(self) -> bool:
+        """Return whether the client, and not its network, has sent the reset. It is called once."""
 
     @property
     def has_unacknowledged_reply(self) -> bool:
@@ -271,7 +275,9 @@ class Channel(asyncio.Protocol, abc.ABC):
             self.is_closing, self._tls = True, None
             self._final_offset = self._read_tcp_info().acknowledged_bytes
             if self._final_offset < self.written_bytes and (is_reset or self._take_reset_error()):
-                self._final_offset = max(self._final_offset, self._count_sent_bytes())
+                sent_bytes = self._count_sent_bytes()
+                if sent_bytes > self._final_offset and self.is_reset_by_client():
+                    self._final_offset = sent_bytes
             if self._poll_timer:
                 self._poll_timer.cancel()
                 self._poll_timer = None
@@ -279,7 +285,7 @@ class Channel(asyncio.Protocol, abc.ABC):
             self._finish_replies(self._final_offset, is_final=True)
 
     def _take_reset_error(self) -> bool:
-        """Return whether the client has reset the connection without having closed it first."""
+        """Return whether the connection was reset without having been closed first."""
         return self.socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) == errno.ECONNRESET
 
     def _count_sent_bytes(self) -> int:

@@ -42,6 +42,7 @@ KEEP_ALIVE_TIMEOUT_S = 650.0
 
 _DRAIN_IDLE_S = 6.0
 """The idle timeout in a drain. It exceeds the 4 to 5 s for which the SDKs reuse a connection."""
+_HAPROXY_VIA = b"1.1 hearthline-haproxy"
 _MAX_CHUNKED_BYTES = 2 * MAX_BODY_BYTES
 _TOO_MANY_CONNECTIONS = Failure(
     429, "fleet_busy", "This tenant's open calls hold all of its share of the router's connections."
@@ -81,6 +82,7 @@ class ClientConnection(Channel):
         "_has_served",
         "_is_anonymous",
         "_is_keep_alive",
+        "_last_call",
         "_limit",
         "_remaining_bytes",
         "_serve_request",
@@ -110,6 +112,8 @@ class ClientConnection(Channel):
         self._gate = gate
         self._limit = limit
         self._serve_request = serve_request
+        self._last_call: tuple[str, float, bool] | None = None
+        """Its tenant, its start, and whether it came through the generated HAProxy."""
         self._buffer = b""
         self._remaining_bytes = 0
         """The unread bytes of the latest body.
@@ -180,6 +184,15 @@ class ClientConnection(Channel):
         if self._gate.standby:
             self._gate.standby.release_channel(self)
 
+    def is_reset_by_client(self) -> bool:
+        """HAProxy closes each of its connections with a reset, and has no NAT before the router."""
+        if not self._last_call or self._is_anonymous:
+            return False
+        tenant, started_at, is_proxied = self._last_call
+        return is_proxied or self._gate.resets.record_reset(
+            tenant, started_at, self._gate.get_time()
+        )
+
     def handle_timeout(self) -> None:
         if not self.call or self.call.reply:
             self.abort()
@@ -228,7 +241,8 @@ class ClientConnection(Channel):
         """Check `head`, and refuse the call, admit it, or wait for its body."""
         call = self.call = self._gate.check_head(head)
         self._is_anonymous = call.tenant == ANONYMOUS
-        self.timeout_at = self._gate.get_time() + INPUT_TIMEOUT_S
+        self.timeout_at = (now := self._gate.get_time()) + INPUT_TIMEOUT_S
+        self._last_call = call.tenant, now, head.headers.get(b"via") == _HAPROXY_VIA
         self._is_keep_alive = head.is_keep_alive
         self._remaining_bytes = _MAX_CHUNKED_BYTES if head.body_bytes is None else head.body_bytes
         if head.body_bytes is None:

@@ -25,6 +25,7 @@ from hearthline.router.api.messages import RequestHead, parse_target
 from hearthline.router.api.standby import StandbyClient
 from hearthline.router.api.stream_results import StreamResults
 from hearthline.router.batches.uploads import UPLOAD_TIMEOUT_S
+from hearthline.router.billing.resets import ResetHistory
 from hearthline.router.requests.interfaces import RequestService
 from hearthline.runtime import Runtime
 from hearthline.standby.table import SECRET_HEADER
@@ -63,6 +64,7 @@ class Gate:
         self.standby: StandbyClient | None = None
         self.stream_results = StreamResults(collections.defaultdict(float))
         self.runtime = runtime
+        self.resets = ResetHistory()
         self.get_time = runtime.get_time
         self._add_jitter = runtime.add_jitter
 

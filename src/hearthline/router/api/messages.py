@@ -13,7 +13,7 @@ _find_used_headers = re.compile(
     rb"\r\n(?i:(authorization|content-length|content-encoding|transfer-encoding|expect|origin"
     rb"|content-type"
     rb"|connection|idempotency-key|hearthline-deadline-ms|x-stainless-retry-count"
-    rb"|x-stainless-helper-method|access-control-request-headers|traceparent|tracestate"
+    rb"|x-stainless-helper-method|access-control-request-headers|traceparent|tracestate|via"
     rb"|x-client-request-id|x-hearthline-standby)):[ \t]*+([^\r]*+)"
 ).findall
 """Finds the headers in a head that httptools has accepted.

@@ -32,6 +32,8 @@ MIN_RENEWAL_INTERVAL_S = 0.5
 
 _FIRST_RENEWAL_DELAY_S = 0.05
 _RENEWAL_TIMEOUT_S = 2.0
+_MAX_RESERVED_TOKENS = 4096
+"""A `max_tokens` up to this is always reserved in full. A higher one says little of the output."""
 _SPEND_FAILOVER_S = 5.0
 """Exceeds the time in which another router becomes a metro's first, and reads its spend ledgers."""
 _UNIT_NAMES = {
@@ -83,6 +85,7 @@ class LeaseHolder:
         """The holdings that are renewed at once."""
         self._low_balances: dict[Quota, tuple[float, float]] = {}
         """The limit and the balance of each idle spend limit that has less than an allowance."""
+        self._excess_quotas: dict[Quota, None] = {}
         self._month = get_month(runtime.get_wall_time())
         self._failed_metros: dict[str, float] = {}
         """The time of the first failure, by metro."""
@@ -104,7 +107,7 @@ class LeaseHolder:
         means = [e.lease.output_tokens for e in holdings if e.quota.unit is Unit.TOKENS_PER_MINUTE]
         mean_tokens = next(filter(None, reversed(means)), DEFAULT_OUTPUT_TOKENS)
         output_tokens = max(1, min(max_output_tokens, mean_tokens))
-        cost = charge.compute_cost(charge.max_output_tokens or output_tokens)
+        cost = self._compute_reserved_cost(charge, holdings, limits, max_output_tokens)
         amounts = [
             cost if unit is Unit.NANO_USD_PER_MONTH else charge.compute_amount(unit, output_tokens)
             for unit in (each.quota.unit for each in holdings)
@@ -151,12 +154,58 @@ class LeaseHolder:
                 report.finished_count += 1
                 report.output_tokens += usage.completion_tokens
 
-    def set_cost(self, reservation: Reservation, cost: int | None) -> None:
+    def set_cost(self, reservation: Reservation, cost: int | None, output_tokens: int) -> None:
         """Replace one of this holder's reservations with its request's cost. None is a refund."""
-        for scope in list_scopes(reservation.key_id, reservation.project_id):
-            holding = self._holdings.get(Quota(reservation.tenant, Unit.NANO_USD_PER_MONTH, scope))
-            if isinstance(holding, SpendHolding):
+        for quota in _list_quotas(reservation):
+            if isinstance(holding := self._holdings.get(quota), SpendHolding):
                 holding.set_cost(reservation.period, reservation.reservation_id, cost)
+                if cost:
+                    holding.add_output(output_tokens)
+
+    def set_excess_costs(self, costs: list[tuple[Reservation, int]]) -> None:
+        """Set what this router's running requests need beyond their reservations at any holder."""
+        sums = collections.Counter[Quota]()
+        for reservation, cost in costs:
+            sums.update(dict.fromkeys(_list_quotas(reservation), cost))
+        for quota in {**self._excess_quotas, **sums}:
+            if holding := self._open_spend_holding(quota):
+                holding.set_excess_cost(sums[quota], self._runtime.get_time())
+        self._excess_quotas = dict.fromkeys(sums)
+
+    def add_excess_cost(self, reservation: Reservation, cost: int) -> None:
+        """Hold a finished request's cost beyond its reservation, if the metros count only that."""
+        period = get_period(self._runtime.get_wall_time())
+        if cost > 0 and reservation.period <= period - get_period(SETTLEMENT_DELAY_S):
+            for holding in filter(None, map(self._open_spend_holding, _list_quotas(reservation))):
+                holding.add_finished_cost(period, cost, self._runtime.get_time())
+
+    def _open_spend_holding(self, quota: Quota) -> SpendHolding | None:
+        holding = self._open_holding(quota) if self._quotas.get_limit(quota) else None
+        return holding if isinstance(holding, SpendHolding) else None
+
+    def _compute_reserved_cost(
+        self,
+        charge: Charge,
+        holdings: list[Holding],
+        limits: list[tuple[Quota, float]],
+        max_tokens: int,
+    ) -> int:
+        """Return the request's highest cost, or an estimate if that is far above any usual cost.
+
+        A whole context for each request would refuse a tenant that is far below its limit.
+        """
+        spend = [
+            (e, n)
+            for e, (_, n) in zip(holdings, limits, strict=True)
+            if isinstance(e, SpendHolding)
+        ]
+        if not spend:
+            return 0
+        if charge.max_output_tokens and any(each.is_near_limit(limit) for each, limit in spend):
+            return charge.compute_cost(charge.max_output_tokens, is_bound=True)
+        if max_tokens > _MAX_RESERVED_TOKENS:
+            max_tokens = min(max_tokens, spend[-1][0].estimate_output_tokens())
+        return charge.compute_cost(max_tokens)
 
     def _create_reservation(
         self, charge: Charge, cost: int, holdings: list[Holding]
@@ -196,8 +245,8 @@ class LeaseHolder:
                 kind = "api_key" if scope == charge.key_id else "project"
                 return failures.SPEND_LIMITS_EXCEEDED[kind if scope else "organization"]
             message = (
-                "Running requests and unread answers have reserved this metro's share of a spend "
-                "limit. A request with a lower `max_tokens` reserves less."
+                "Unfinished requests, and unread answers with an idempotency key, have reserved "
+                "this metro's share of a spend limit."
             )
         else:
             owner = "project" if quota.scope else "organization"
@@ -325,6 +374,11 @@ class LeaseHolder:
         for holding, lease in zip(holdings, leases, strict=False):
             if lease:
                 holding.set_lease(lease, get_time())
+
+
+def _list_quotas(reservation: Reservation) -> list[Quota]:
+    scopes = list_scopes(reservation.key_id, reservation.project_id)
+    return [Quota(reservation.tenant, Unit.NANO_USD_PER_MONTH, each) for each in scopes]
 
 
 def _build_statuses(

@@ -49,6 +49,8 @@ class SpendReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
     balance: float = 0.0
     settlement: Settlement = Settlement()
     """From the last lease. A coordinator in another metro continues from it."""
+    excess_cost: int = 0
+    """What the router's running requests need beyond their reservations."""
 
 
 class Report(msgspec.Struct, array_like=True, gc=False):

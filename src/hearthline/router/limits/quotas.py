@@ -45,15 +45,16 @@ class Charge(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_flex: bool
     is_batch: bool
     max_output_tokens: int = 0
-    """The longest possible output, which a spend limit reserves. Release 0.9.0 sends none."""
+    """The longest possible output. Release 0.9.0 sends neither this nor `max_prompt_tokens`."""
     max_prompt_tokens: int = 0
 
     def compute_amount(self, unit: Unit, output_tokens: int) -> int:
         """Return what the request reserves of a rate limit."""
         return 1 if unit.is_requests else self.prompt_tokens + output_tokens
 
-    def compute_cost(self, output_tokens: int) -> int:
-        prompt_tokens = self.max_prompt_tokens or self.prompt_tokens
+    def compute_cost(self, output_tokens: int, *, is_bound: bool = False) -> int:
+        """With `is_bound`, the prompt counts as the most that a tokenizer would find."""
+        prompt_tokens = max(self.prompt_tokens, self.max_prompt_tokens * is_bound)
         return self.rates.compute_cost(prompt_tokens, 0, output_tokens) if self.rates else 0
 
 

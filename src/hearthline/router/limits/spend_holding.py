@@ -4,13 +4,23 @@ import math
 
 import msgspec
 
-from hearthline.router.limits.leases import Holding, Lease, Report, Settlement, SpendReport
+from hearthline.router.limits.leases import (
+    DEFAULT_OUTPUT_TOKENS,
+    Holding,
+    Lease,
+    Report,
+    Settlement,
+    SpendReport,
+)
 from hearthline.router.limits.quotas import Quota
 
 LEASE_DURATION_S = 20.0
 """The time after a report for which its lease is usable."""
 
 _FIRST_SHARE = 0.1
+_NEAR_LIMIT_SHARE = 0.9
+"""From this share of the limit on, every request reserves its highest cost."""
+_RISE_WEIGHT, _FALL_WEIGHT = 0.2, 0.05
 _MAX_PERIOD_COUNT = 64
 """While no period is settled, the oldest ones beyond this count are merged."""
 
@@ -31,10 +41,13 @@ class _Period(msgspec.Struct, gc=False):
 
 class SpendHolding(Holding):
     __slots__ = (
+        "_excess_cost",
         "_holding_id",
+        "_mean_tokens",
         "_periods",
         "_reported_at",
         "_reported_costs",
+        "_reported_excess",
         "_sequence",
         "_usable_until",
         "settlement",
@@ -48,17 +61,38 @@ class SpendHolding(Holding):
         self._holding_id = holding_id
         self._periods: dict[int, _Period] = {}
         self._reported_costs: dict[int, int] = {}
+        self._excess_cost, self._reported_excess, self._mean_tokens = 0, 0, 0.0
         self._sequence = 0
         self._reported_at = self._usable_until = -math.inf
 
     @property
     def is_running_out(self) -> bool:
-        return super().is_running_out or self.report.used < 0
+        return super().is_running_out or self.report.used < 0 or self._excess_cost > 0
 
     @property
     def needs_early_renewal(self) -> bool:
         amount = self.lease.amount
         return self.lease.is_provisional or (amount > 0 and self._balance < amount / 2)
+
+    def is_near_limit(self, limit: float) -> bool:
+        return self.lease.used + self.report.used >= _NEAR_LIMIT_SHARE * limit
+
+    def estimate_output_tokens(self) -> int:
+        return max(DEFAULT_OUTPUT_TOKENS, math.ceil(2 * self._mean_tokens))
+
+    def add_output(self, token_count: int) -> None:
+        """Update the mean output. It rises faster than it falls, as short outputs finish first."""
+        weight = _RISE_WEIGHT if token_count > self._mean_tokens else _FALL_WEIGHT
+        self._mean_tokens += weight * (token_count - self._mean_tokens)
+
+    def set_excess_cost(self, cost: int, now: float) -> None:
+        self.report.used += cost - self._excess_cost
+        self._balance -= cost - self._excess_cost
+        self._excess_cost, self.offered_at = cost, now
+
+    def add_finished_cost(self, period: int, cost: int, now: float) -> None:
+        self._add_cost(self._periods.setdefault(period, _Period()), cost)
+        self.offered_at = now
 
     def prepare_offer(self, limit: float, metro_count: int, billed: int, now: float) -> None:
         self.offered_at = now
@@ -69,12 +103,8 @@ class SpendHolding(Holding):
             allowance = compute_first_allowances(limit, billed) / metro_count
             self._balance = min(self._balance, allowance)
             billed = max(billed, self.lease.billed)
-            # Each new holder has an allowance, so only its first request may be larger than that.
-            threshold = float(
-                any(any(each.reservations.values()) for each in self._periods.values())
-            )
-            used = self.lease.used
-            self.lease = Lease(self._balance, 0, threshold, used, 0, (0, 0), 0, billed, True)
+            used = max(billed, self.lease.used)
+            self.lease = Lease(self._balance, 0, 0, used, 0, (0, 0), 0, billed, True)
 
     def start_month(self, month: int) -> None:
         """Return to a first allowance. Unfinished requests still count in the new month."""
@@ -111,10 +141,16 @@ class SpendHolding(Holding):
     def take_report(self, now: float) -> Report:
         report = super().take_report(now)
         self._sequence, self._reported_at = self._sequence + 1, now
+        self._reported_excess = self._excess_cost
         self._reported_costs = {period: each.cost for period, each in self._periods.items()}
         balance = self._balance if math.isfinite(self._balance) else 0.0
         report.spend = SpendReport(
-            self._holding_id, self._sequence, self._reported_costs, balance, self.settlement
+            self._holding_id,
+            self._sequence,
+            self._reported_costs,
+            balance,
+            self.settlement,
+            self._excess_cost,
         )
         return report
 
@@ -126,7 +162,7 @@ class SpendHolding(Holding):
         self._usable_until = self._reported_at + LEASE_DURATION_S
         reported = sum(cost for p, cost in self._reported_costs.items() if p >= settlement.period)
         held = sum(each.cost for p, each in self._periods.items() if p >= settlement.period)
-        self._balance = lease.amount + reported - held
+        self._balance = lease.amount + reported - held + self._reported_excess - self._excess_cost
         if settlement.period >= self.settlement.period:
             self.settlement = settlement
             self._periods = {p: each for p, each in self._periods.items() if p >= settlement.period}

@@ -22,6 +22,8 @@ from hearthline.router.limits.spend_holding import LEASE_DURATION_S, compute_fir
 
 _LEASED_SHARE = 1 / 3
 """The share of the remainder that is leased. A failed holder's part is unusable for about 80 s."""
+_IDLE_SHARE = 0.15
+"""The share of the remainder that is leased without any demand."""
 _KEPT_SHARE = 0.5
 """The share of the remainder that a growing lease leaves, or else of what is not leased."""
 _TOLERANCE = 0.25
@@ -85,7 +87,7 @@ class SpendLedger:
         self, name: str, report: Report, limit: float, hint: int, now: float, wall_time: float
     ) -> Lease | None:
         """Record `report`, and return the holder's new lease. `hint` is the registry's cost."""
-        state, spend = self.state, report.spend or SpendReport()
+        state, spend = self.state, report.spend or self._convert_report(name, report, wall_time)
         name, self.reported_at = f"{name} {spend.holding_id}", now
         is_new, earlier_used = name not in state.holders, self._sum_reported_costs()
         if not (holder := self._add_report(name, spend, wall_time)):
@@ -103,7 +105,8 @@ class SpendLedger:
         remainder -= self.sum_expired_leases(wall_time)
         share, demand = 1 / len(active), sum(each.demand for each in active)
         share = (share + holder.demand / demand) / 2 if demand > 1e-9 else share
-        target = max(0.0, _LEASED_SHARE * share * remainder)
+        needed = max(holder.demand, _IDLE_SHARE * remainder / len(active))
+        target = max(0.0, min(needed, _LEASED_SHARE * share * remainder))
         is_close = abs(spend.balance - target) <= _TOLERANCE * target
         if amount > max(0.0, spend.balance):
             # The others shrink only at their renewals, so further holders need some of the rest.
@@ -172,6 +175,13 @@ class SpendLedger:
             balance = sum(max(0.0, each.balance) for each in expired)
             holders[_EXPIRED_HOLDERS] = _Holder(costs, balance, end_period)
 
+    def _convert_report(self, name: str, report: Report, wall_time: float) -> SpendReport:
+        """Return the state of a holder of release 0.9.0, which reports only its new use."""
+        holder, period = self.state.holders.get(f"{name} 0"), get_period(wall_time)
+        costs = dict(holder.costs) if holder else {}
+        costs[period] = costs.get(period, 0) + round(report.used)
+        return SpendReport(costs=costs)
+
     def _add_report(self, name: str, report: SpendReport, wall_time: float) -> _Holder | None:
         """Return None for a report that a later one has overtaken."""
         state, known = self.state, report.settlement
@@ -182,6 +192,9 @@ class SpendLedger:
         if report.sequence < holder.sequence:
             return None
         holder.costs = {p: cost for p, cost in report.costs.items() if p >= state.settlement.period}
+        if report.excess_cost:
+            period = get_period(wall_time)
+            holder.costs[period] = holder.costs.get(period, 0) + report.excess_cost
         self.needs_write |= report.balance < min(0.0, holder.balance)
         holder.balance, holder.sequence = report.balance, report.sequence
         if holder.end_period <= get_period(wall_time + LEASE_DURATION_S):

@@ -19,12 +19,20 @@ from hearthline.protocol.errors import Failure, RequestError
 from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.registry.state import KEY_ID_LENGTH
 from hearthline.router import failures
-from hearthline.router.limits.holder import Decision, LeaseHolder, RateStatus, build_status
+from hearthline.router.limits.holder import (
+    MIN_RENEWAL_INTERVAL_S,
+    Decision,
+    LeaseHolder,
+    RateStatus,
+    build_status,
+)
 from hearthline.router.limits.quotas import Charge, Quota, Quotas, Unit
 from hearthline.router.rendezvous import rank_by_hash
 from hearthline.router.requests.dependencies import Dependencies
+from hearthline.router.requests.driver import OwnedRequest
 from hearthline.router.requests.interfaces import RequestHandle, Submission
 from hearthline.router.requests.recount import count_marker_tokens
+from hearthline.router.requests.table import RequestTable
 from hearthline.router.rpc.methods import Method, PeerUnavailableError
 from hearthline.router.rpc.peers import Peers
 from hearthline.router.submission.repeats import Repeats
@@ -34,6 +42,8 @@ _TIMEOUTS_S = (0.1, 0.04)
 _MAX_BLOCK_S = 0.2
 _MAX_STATUS_COUNT = 20_000
 _COST_TIMEOUT_S = 2.0
+_OUTPUT_GROWTH_FACTOR = 6
+"""A running request holds this multiple of its output so far."""
 _MAX_PROMPT_RATIO = 2
 """A tokenizer's count over the estimate, which has at least a token for every four bytes."""
 _DEFAULT_CONTEXT_TOKENS = 1 << 17
@@ -42,8 +52,8 @@ _DECIDE = Method[tuple[Charge, int, int], Decision](
     "decide_request", tuple[Charge, int, int], Decision
 )
 _REFUND = Method[tuple[Charge, int], None]("refund_request", tuple[Charge, int], None)
-_SET_COST = Method[tuple[Reservation, int | None], None](
-    "set_cost", tuple[Reservation, int | None], None, is_fleet_wide=True
+_SET_COST = Method[tuple[Reservation, int | None, int], None](
+    "set_cost", tuple[Reservation, int | None, int], None, is_fleet_wide=True
 )
 
 
@@ -140,6 +150,18 @@ class TenantLimits:
             self._start_refund(address, charge, decision)
         return handle
 
+    async def raise_reservations(self, requests: RequestTable) -> None:
+        """Keep the reservation of each of this router's requests ahead of its output."""
+        while True:
+            await asyncio.sleep(MIN_RENEWAL_INTERVAL_S)
+            costs = [
+                (reservation, cost)
+                for request in requests.by_id.values()
+                if (reservation := request.state.record.reservation)
+                and (cost := _predict_cost(request) - reservation.cost_nano_usd) > 0
+            ]
+            self._holder.set_excess_costs(costs)
+
     def _build_charge(self, submission: Submission) -> Charge:
         dependencies, key_hash = self._dependencies, submission.key.key_hash
         prompt, catalogue = submission.prompt, dependencies.catalogue
@@ -166,20 +188,30 @@ class TenantLimits:
         if reserved_tokens := work.info.reserved_tokens:
             self._holder.correct_request(_restore_charge(work), reserved_tokens, summary.total)
         if record.reservation:
-            self._report_cost(record.reservation, summary.compute_max_cost())
+            cost = summary.compute_max_cost()
+            self._holder.add_excess_cost(
+                record.reservation, cost - record.reservation.cost_nano_usd
+            )
+            self._report_cost(record.reservation, cost, summary.total.completion_tokens)
 
-    def _report_cost(self, reservation: Reservation, cost: int | None) -> None:
+    def _report_cost(
+        self, reservation: Reservation, cost: int | None, token_count: int = 0
+    ) -> None:
         """Tell the holder of `reservation`. If that fails, a settlement replaces it."""
         if reservation.holder_address == self._link_address:
-            self._holder.set_cost(reservation, cost)
+            self._holder.set_cost(reservation, cost, token_count)
         else:
-            self._runtime.spawn_task(self._send_cost(reservation, cost))
+            self._runtime.spawn_task(self._send_cost(reservation, cost, token_count))
 
-    async def _send_cost(self, reservation: Reservation, cost: int | None) -> None:
+    async def _send_cost(
+        self, reservation: Reservation, cost: int | None, token_count: int
+    ) -> None:
         with contextlib.suppress(PeerUnavailableError, RequestError, TimeoutError):
             async with asyncio.timeout(_COST_TIMEOUT_S):
                 address, metro = reservation.holder_address, reservation.holder_metro
-                await self._peers.call(address, _SET_COST, (reservation, cost), metro=metro)
+                await self._peers.call(
+                    address, _SET_COST, (reservation, cost, token_count), metro=metro
+                )
 
     def _remember_decision(self, submission: Submission, decision: Decision) -> None:
         now, key_hash = self._runtime.get_time(), submission.key.key_hash
@@ -238,7 +270,7 @@ class TenantLimits:
     async def _answer_refund(self, request: tuple[Charge, int]) -> None:
         self._holder.refund_request(*request)
 
-    async def _answer_cost(self, request: tuple[Reservation, int | None]) -> None:
+    async def _answer_cost(self, request: tuple[Reservation, int | None, int]) -> None:
         self._holder.set_cost(*request)
 
     def _rank_holders(self, tenant: str) -> list[str]:
@@ -249,6 +281,13 @@ class TenantLimits:
             if not self._peers.is_unreachable(member.link_address)
         }
         return rank_by_hash(tenant, addresses)
+
+
+def _predict_cost(request: OwnedRequest) -> int:
+    work = request.context.work
+    token_count = work.prompt.features.limit_tokens(_OUTPUT_GROWTH_FACTOR * request.count_tokens())
+    token_count = min(token_count, work.context_tokens or token_count)
+    return _restore_charge(work).compute_cost(token_count)
 
 
 def _restore_charge(work: Work) -> Charge:

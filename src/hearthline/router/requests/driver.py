@@ -81,6 +81,11 @@ class OwnedRequest:
     def info(self) -> RequestInfo:
         return self.context.work.info
 
+    def count_tokens(self) -> int:
+        """Return the output so far, or 0 once the outcome is committed."""
+        attempt = self._attempts.current
+        return attempt.token_count if attempt and not self._journal.outcome else 0
+
     def start(self) -> None:
         """Start a new request."""
         self.handle_event(events.Submitted())

@@ -191,7 +191,9 @@ class JournalEffects:
             outcome = replace(outcome, key_status=KeyStatus.UNKNOWN)
         summary, attempt, recounter = result.summary, attempts.current, dependencies.recounter
         if reservation := state.record.reservation:
-            summary = replace(summary, reserved_period=reservation.period)
+            summary = replace(
+                summary, reserved_period=reservation.period, is_keyed=state.policy.is_keyed
+            )
         if not (attempt and summary.total.has_counts) or (
             attempt.may_have_been_streamed and outcome.failure
         ):

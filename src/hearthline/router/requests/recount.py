@@ -25,7 +25,9 @@ from hearthline.router.requests.token_estimates import (
 from hearthline.runtime import Runtime
 
 RECOUNT_TIMEOUT_S = 0.25
-"""The longest that an outcome waits for the tokenizer. A later count still corrects a price."""
+"""The longest that an outcome waits for the tokenizer, before the estimate applies."""
+PRICED_RECOUNT_TIMEOUT_S = 3.0
+"""The timeout for a request with a price. A later count still corrects its bill."""
 MAX_PENDING_BYTES = 256 << 20
 """The limit on the prompts and outputs that wait for the tokenizer. Others keep their estimate."""
 
@@ -114,11 +116,12 @@ class Recounter:
     async def wait_for_count(
         self, bill: ClaimedBill, count: asyncio.Task[OutcomeSummary]
     ) -> OutcomeSummary:
-        """Return the result of `count`, or after `RECOUNT_TIMEOUT_S` an estimate.
+        """Return the result of `count`, or after a timeout an estimate.
 
         If that has a `claimed_cost`, `count` continues.
         """
-        await asyncio.wait([count], timeout=RECOUNT_TIMEOUT_S)
+        timeout_s = PRICED_RECOUNT_TIMEOUT_S if bill.summary.rates else RECOUNT_TIMEOUT_S
+        await asyncio.wait([count], timeout=timeout_s)
         if count.done():
             return count.result()
         if not bill.summary.rates:

@@ -134,6 +134,7 @@ class Ingress:
         holder = LeaseHolder(storage.link_address, runtime, quotas, first_routers, coordinator)
         limits = TenantLimits(storage.link_address, dependencies, peers, quotas, holder, repeats)
         self._jobs = storage.jobs
+        self._limits, self._requests = limits, requests
         submitter = Submitter(dependencies, limits, forwarder, local)
         self.service = RouterService(
             dependencies, tenants, limits, submitter, forwarder, reader, repeats
@@ -144,6 +145,7 @@ class Ingress:
             self._claim_maintenance.follow_homes(self._jobs),
             self._claim_maintenance.sweep_claims(self._jobs),
             self._voting.keep_links_open(),
+            self._limits.raise_reservations(self._requests),
             self.metros.run(),
             self.metros.discover_routers(),
         ]
