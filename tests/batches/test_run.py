@@ -58,7 +58,7 @@ class World:
         self.service = SimulatedObjectService(self.scheduler)
         self.store = ClockedStore(MemoryObjectStore(self.service.database), self)
         self.runtime = self.scheduler.main_process.runtime
-        self.operations = Operations(self.store, None, self.runtime, BatchLimits(100), print)
+        self.operations = Operations(self.store, None, self.runtime, BatchLimits(100), print, dict)
         self.skipped_s = 0
         self.is_key_revoked = False
         self.billed_ids = set()

@@ -110,6 +110,10 @@ class OutcomeSummary(msgspec.Struct, frozen=True, omit_defaults=True):
     def is_completion(self) -> bool:
         return self.total.status == COMPLETED_STATUS
 
+    @property
+    def is_priced(self) -> bool:
+        return self.rates is not None and not self.rates.is_free
+
     def compute_max_cost(self) -> int:
         """Return the cost in nano-USD of delivering all of `total`."""
         total, rates = self.total, self.rates

@@ -76,6 +76,9 @@ class Catalogue:
         price = self.entries.get(name, _CLAIMED_MODEL).price
         return compute_rates(price, is_flex) if price else None
 
+    def list_batch_rates(self) -> dict[str, Rates]:
+        return {name: self.get_rates(name, True) or Rates(0, 0, 0) for name in self.entries}
+
     def describe_unknown_model(self, name: str) -> Failure:
         if self.has_entries and not self.is_complete():
             return failures.REGISTRY_STALE

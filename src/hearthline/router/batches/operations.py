@@ -8,6 +8,7 @@ from collections.abc import Callable
 import msgspec
 from msgspec.structs import replace
 
+from hearthline.billing.prices import Rates
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.registry.key_proofs import KeyProof
 from hearthline.router import failures
@@ -94,6 +95,7 @@ class Operations:
         runtime: Runtime,
         limits: BatchLimits,
         announce_change: Callable[[str], None],
+        list_rates: Callable[[], dict[str, Rates]],
     ) -> None:
         self._store = store
         self._journal = journal
@@ -101,6 +103,7 @@ class Operations:
         self._limits = limits
         self.quota = StorageQuota(store, runtime, limits.stored_mib << 20)
         self._announce_change = announce_change
+        self._list_rates = list_rates
 
     async def read_file(self, tenant: str, key: str) -> FileRecord:
         """A file whose record is damaged can still be listed and deleted."""
@@ -171,6 +174,7 @@ class Operations:
         entry = await build_queue_entry(
             batch, file.parts, request.key, self._journal, self._runtime
         )
+        entry = replace(entry, rates=self._list_rates())
         await store.create_check(tenant, batch.key, batch.expires_archive_s + MAX_RETENTION_S)
         try:
             queued = QueuedBatch(tenant, batch.key, batch.input_file_key)

@@ -10,6 +10,7 @@ from typing import Annotated, Literal, NamedTuple, TypeAlias
 
 import msgspec
 
+from hearthline.billing.prices import Rates
 from hearthline.registry.key_proofs import KeyProof
 from hearthline.router.batches.ids import FileKind
 from hearthline.store.values import Stored
@@ -181,3 +182,5 @@ class QueueEntry(Stored, frozen=True):
     """Set only if `key` has no signature."""
     input_parts: Parts = Parts()
     """The input file's record may be deleted before its validation."""
+    rates: dict[str, Rates] = {}
+    """The batch rates of each model of the catalogue when the batch was created."""

@@ -151,7 +151,7 @@ class BatchRun:
             return False
         proof = await restore_key_proof(entry, context.journal, context.runtime)
         batch_id = ids.BATCH_IDS.format_id(key, context.metro)
-        self._source = LineSource(self._tenant, proof, batch_id, entry.batch.endpoint)
+        self._source = LineSource(self._tenant, proof, batch_id, entry.batch.endpoint, entry.rates)
         self._input_parts, wall_time = entry.input_parts, context.runtime.get_wall_time()
         await self._store.start_batch(self._tenant, entry.batch, wall_time)
         ending = Ending(Status.FAILED, wall_time, await self._store.read_time_s())

@@ -9,13 +9,14 @@ import functools
 import logging
 import math
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from http import HTTPStatus
 from typing import NamedTuple, Protocol
 
 import msgspec
 from msgspec.structs import replace
 
+from hearthline.billing.prices import Rates
 from hearthline.journal.records import Outcome, Receipt
 from hearthline.protocol.errors import Failure, RequestError
 from hearthline.registry.key_proofs import KeyProof
@@ -73,6 +74,8 @@ class LineSource(NamedTuple):
     key: KeyProof
     batch_id: str
     endpoint: Endpoint
+    rates: Mapping[str, Rates] = {}
+    """See `QueueEntry.rates`."""
 
     @property
     def has_proof(self) -> bool:
@@ -181,7 +184,8 @@ class LineRunner:
             return key._replace(required_metro=metro, is_unparsed=False)
         if not resize_line(size_bytes := len(body) + submission.byte_count):
             return key._replace(size_bytes=1 << (MIN_LINE_BYTES + size_bytes).bit_length())
-        return replace(submission, batch_id=source.batch_id, deadline_ms=_DEADLINE_MS)
+        rates = source.rates.get(submission.model)
+        return replace(submission, batch_id=source.batch_id, deadline_ms=_DEADLINE_MS, rates=rates)
 
     async def _run_submission(
         self, source: LineSource, submission: Submission, slot: Slot

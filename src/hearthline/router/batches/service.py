@@ -89,6 +89,7 @@ class BatchService:
             router.runtime,
             limits,
             self._feeder.announce_change,
+            router.catalogue.list_batch_rates,
         )
         route = self._route_operation
         self.read_file = route(local.read_file, FileKey, FileRecord, FILE_NOT_FOUND)

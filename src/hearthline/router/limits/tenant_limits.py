@@ -177,7 +177,7 @@ class TenantLimits:
             key_hash[:KEY_ID_LENGTH],
             submission.model,
             prompt.token_count,
-            catalogue.get_rates(submission.model, submission.is_flex),
+            submission.rates or catalogue.get_rates(submission.model, submission.is_flex),
             submission.is_flex,
             bool(submission.batch_id),
             prompt.features.limit_tokens(context_tokens),

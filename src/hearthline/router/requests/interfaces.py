@@ -11,6 +11,7 @@ from typing import Protocol
 import msgspec
 
 from hearthline.archive.conversation_objects import ObjectCall, ObjectReply
+from hearthline.billing.prices import Rates
 from hearthline.billing.spend import Reservation
 from hearthline.journal.conversations import ConversationCopy
 from hearthline.journal.records import AttemptOutput, Mode, Outcome, Prompt, Receipt, RequestInfo
@@ -80,6 +81,8 @@ class Submission(msgspec.Struct, frozen=True):
     """Whether this keyed call may have started a generation, so that another awaits the vote."""
     reservation: Reservation | None = None
     """Stored as `Record.reservation`."""
+    rates: Rates | None = None
+    """For a batch's line, the rates when the batch was created. None selects the current ones."""
 
     @property
     def policy(self) -> RequestPolicy:

@@ -120,17 +120,17 @@ class Recounter:
 
         If that has a `claimed_cost`, `count` continues.
         """
-        timeout_s = PRICED_RECOUNT_TIMEOUT_S if bill.summary.rates else RECOUNT_TIMEOUT_S
+        timeout_s = PRICED_RECOUNT_TIMEOUT_S if bill.summary.is_priced else RECOUNT_TIMEOUT_S
         await asyncio.wait([count], timeout=timeout_s)
         if count.done():
             return count.result()
-        if not bill.summary.rates:
+        if not bill.summary.is_priced:
             count.cancel()
             return self.estimate_bill(bill)
         return replace(self.estimate_bill(bill), claimed_cost=bill.summary.compute_max_cost())
 
     def estimate_bill(self, bill: ClaimedBill) -> OutcomeSummary:
-        is_priced = bill.summary.rates is not None
+        is_priced = bill.summary.is_priced
         return self._apply_recount(bill, estimate_tokens(bill.work.prompt, bill.events, is_priced))
 
     def limit_pay(self, texts: TokenCounts, work: Work) -> TokenCounts:

@@ -98,7 +98,8 @@ class RequestTable:
             is_flex=submission.is_flex,
             is_stored=submission.is_stored,
             is_streamed_background=submission.is_streamed_background,
-            rates=dependencies.catalogue.get_rates(submission.model, submission.is_flex),
+            rates=submission.rates
+            or dependencies.catalogue.get_rates(submission.model, submission.is_flex),
             project_id=dependencies.tenants.get_project_id(submission.key.key_hash),
             batch_id=submission.batch_id,
             reserved_tokens=submission.reserved_tokens,
