@@ -114,7 +114,13 @@ def test_busy_port_is_an_error(tmp_path):
 
 def test_dead_process_is_reported_and_not_restarted(tmp_path):
     with run_up(tmp_path / "state") as up:
-        router, process_count = up.description.routers[0], len(up.list_descendants())
+        router_pids = {each.pid for each in up.description.routers}
+
+        def count_processes():
+            """Omit the routers' own children, which count tokens."""
+            return sum(each.ppid() not in router_pids for each in up.list_descendants())
+
+        router, process_count = up.description.routers[0], count_processes()
         os.kill(router.pid, signal.SIGKILL)
         up.wait_for_output(f"{router.id} (PID {router.pid}) was killed by signal 9")
         with create_client(up, router_index=1) as client:
@@ -122,8 +128,7 @@ def test_dead_process_is_reported_and_not_restarted(tmp_path):
                 model=up.description.model, messages=MESSAGES
             )
         assert completion.choices[0].finish_reason == "stop"
-        other_pid = up.description.routers[1].pid  # Its first bill has started its tokenizer.
-        assert sum(each.ppid() != other_pid for each in up.list_descendants()) == process_count - 1
+        assert count_processes() == process_count - 1
 
 
 @pytest.mark.parametrize(

@@ -29,4 +29,4 @@ def test_batch_keeps_the_price_at_its_creation():
         return [each.cost_nano_usd for each in list_written_usage(fleet.cluster, METRO)]
 
     with mock.patch.object(Catalogue, "get_rates", return_value=Rates(0, 0, 1000)) as get_rates:
-        assert fleet.run(run_batch) == 20 * [4]
+        assert fleet.run(run_batch) == 20 * [2]

@@ -12,6 +12,7 @@ from hearthline.router.catalogue import Catalogue
 from hearthline.testbed.fake_engine.config import MODEL
 from tests.support.journal_simulation import call_router
 from tests.support.simulation.bills import submit
+from tests.support.expected_failures import expect_failure
 from tests.support.simulation.fleet_limits import LimitedFleet
 
 SPEND_CODE = "organization_spend_limit_exceeded"
@@ -103,7 +104,13 @@ def test_limit_per_minute_survives_a_restart_of_its_holder_and_coordinator():
     assert 0.9 <= measure_share(fleet, "tokens", send_load) <= 1.1
 
 
-def test_spending_survives_a_restart_of_every_router():
+_UNUSABLE_LEASES = expect_failure("K1663: a restarted router's lease is unusable for 80 s")
+
+
+@pytest.mark.parametrize(
+    ("wait_s", "load_s"), [pytest.param(0, 10, marks=_UNUSABLE_LEASES), (LEASE_RECOVERY_S, 45)]
+)
+def test_spending_survives_a_restart_of_every_router(wait_s, load_s):
     fleet = LimitedFleet(3)
 
     async def restart_fleet():
@@ -114,8 +121,8 @@ def test_spending_survives_a_restart_of_every_router():
     async def send_load():
         await fleet.send_load(20, 6)
         await restart_fleet()
-        await asyncio.sleep(LEASE_RECOVERY_S)
-        await fleet.send_load(20, 30, fleet.metros[:2])
+        await asyncio.sleep(wait_s)
+        await fleet.send_load(20, load_s, fleet.metros[:2])
         await restart_fleet()
         with fleet.partition_metros(fleet.metros[2:]):
             assert set(await fleet.send_load(10, 2)) == {SPEND_CODE}

@@ -5,7 +5,7 @@ import math
 from hearthline.archive.encoding import decode_object
 from hearthline.archive.log import LogEntry
 from hearthline.billing.bills import advance_bill
-from hearthline.billing.usage import Delivery, UsageRecord
+from hearthline.billing.usage import REFUSED_STATUS, Delivery, UsageRecord
 from hearthline.journal.archive_position import ArchivePosition
 from hearthline.journal.archiver import JournalUpdate
 from hearthline.journal.queue import BillUpdate, StoredBill
@@ -42,9 +42,9 @@ def predict_usage(cluster: SimulatedCluster) -> dict[str, list[UsageRecord]]:
         for request_id, stored in (bills | update.bills).items():
             if not stored:
                 continue
-            if record := advance_bill(
-                stored.bill, deliveries.get(request_id, Delivery()), math.inf
-            ).record:
+            delivery = deliveries.get(request_id, Delivery())
+            record = advance_bill(stored.bill, delivery, math.inf).record
+            if record and record.status != REFUSED_STATUS:
                 records.append(record)
         for record in records:
             usage.setdefault(record.request_id, []).append(record)
