@@ -17,7 +17,7 @@ One rule replaces the checks for a full send buffer, for a FIN before a write, f
 | `SO_TIMESTAMPING` with `TX_ACK` | It signals through `EPOLLERR`, which the event loop takes for a failed socket |
 | `SIOCOUTQ` | It is relative to the transport's buffer, which uvloop empties at an error |
 | Waiting in the handler | A pipelined call would wait for the 40 ms of a delayed acknowledgement |
-| Counting sent bytes after a reset | See [K680](bugs/K680.md) |
+| Counting sent bytes after every reset | It bills replies that a network has lost ([K1721](bugs/K1721.md)). Only repeated resets count ([K680](bugs/K680.md)) |
 
 The router cannot see whether the client's program has read its kernel's buffer, nor what a proxy has passed on.
 

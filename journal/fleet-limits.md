@@ -1,6 +1,7 @@
 # Limits for the whole fleet
 
 **Problem.** The only limit was requests per second, and each metro applied it alone, so 13 metros admitted 13 times as much. [docs/accounts.md](../docs/accounts.md#rate-and-spend-limits) has the result.
+Spend limits have since got [their own ledger](spend-limits.md). The figures for spending below are from before that.
 
 ## Design
 
@@ -18,7 +19,7 @@ One router in each metro, the holder, decides from a lease. It reports what was 
 - **Shares below one request** are rounded by a random threshold in each lease. Rounding up would admit one request for each metro at once.
 - **While the remainder is ample, leases overlap or are equal,** so traffic below the limit is not refused for being in the wrong metro.
 - **The owner corrects a reservation,** because only it sees every outcome. The request carries the reserved output, and the rest is recomputed.
-- **A coordinator keeps nothing on disk.** Holders tell a new one the last total, and it polls the month's costs from each metro's meter.
+- **A coordinator stores its windows in the journal** ([K1287](bugs/K1287.md)). Holders also tell a new one the last total, since it may be in another metro.
 - **A reached spend limit is a hint in the registry,** since a metro that has never seen the tenant must refuse without asking. Any router can write it, so the first lease overrides it.
 - **Only the logs make a spend refusal final** ([K985](bugs/K985.md)). The estimate refuses as early as before, but retryably, which lasts about 4 s.
 - **In a partition each side elects a coordinator.** Dividing the limit instead would refuse tenants below it whenever a metro is down.
@@ -50,9 +51,7 @@ A limit of requests per second allows a burst of one second's requests plus one.
 In each metro, one router decides for the tenant, from a **lease**: its share of what remains. So a request waits for one call within its metro, and never for another metro or the object store.
 That router renews the lease every 0.5 to 2 s with the tenant's **coordinator**, the first router of a metro that the tenant's name selects. If that metro does not answer, the next one takes over.
 
-The coordinator reads the month's costs from each metro's usage log. It records a reached spend limit in the registry, so a metro without a lease refuses at once.
-
-After two idle minutes, a metro starts without a lease. For about half a second it then has the limit divided by the number of metros, a tenth of that for spending, and at least one request.
+After two idle minutes, a metro starts without a lease. For about half a second it then has the limit divided by the number of metros, and at least one request.
 A larger first burst gets `rate_limit_exceeded`, which the SDKs retry.
 
 One tenant sent through 13 metros for a minute. Each range is the billed share of the limit, over the four kinds of limit and three runs.
@@ -69,7 +68,6 @@ One tenant sent through 13 metros for a minute. Each range is the billed share o
 |---|---|
 | Normal | The limit, one request for each metro, and what running requests produce beyond their reservations. A rate per second allows one burst in each metro, and the tenant repays it |
 | A partition | The limit on each side. For spending, each side has what remained at the cut |
-| A metro or the object store is down, and the tenant was idle for two minutes | Spending: after 30 s, the limit without the month's costs that cannot be read. A limit that was reached stays so |
-| Flex requests and batches | Those that are queued when a spend limit is reached still run |
+| A burst through idle metros | Almost twice a limit per minute ([K1662](bugs/K1662.md)) |
 
 If the deciding router does not answer within 0.1 s, a standby decides, and after another 0.04 s the entering router. Each can then admit a burst.

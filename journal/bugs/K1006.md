@@ -8,6 +8,8 @@
 
 **Status:** open
 
+**Rank:** 3
+
 **Found by:** an independent model-run review. The figure is computed from 5 µs for a row and half a core.
 
 **Cause:** A row is one key, model, tier and minute. A metro runs four queries at once, and a tenant's budget is not charged for their rows.

@@ -8,6 +8,8 @@
 
 **Status:** open
 
+**Rank:** 3
+
 **Found by:** an independent model-run review. No test shows it.
 
 **Cause:** `node earnings` is at most 30 s old, and the router that is asked merges by itself.

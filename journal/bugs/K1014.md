@@ -1,19 +1,25 @@
-# K1014: A spend limit does not count an unread answer for over a minute
+# K1014: Late fetches of closed streams exceed a spend limit
+
+**Status:** partly fixed
+
+**Rank:** 1
 
 **Severity:** wrong
 
-**Issue:** A tenant that closes streams, and fetches their answers over a minute later, can exceed a spend limit by their costs
+**Issue:** A tenant that closes streams without an `Idempotency-Key`, and fetches their answers later by ID, can exceed a spend limit by their costs
 
 **Workaround:** Also set `--tokens-per-minute`, which counts every generated token
 
-**Status:** partly fixed. Running and queued requests used to lose their reservations after a minute too.
+**Found by:** an independent model-run test
 
-**Found by:** an independent model-run test, in which streams of 133 s were billed 3.5 times the limit
+**Symptom:** Streams of 133 s were billed 3.5 times the limit. On release 0.9.0, late fetches were billed 20 cents under a limit of 10.
 
-**Cause:** A coordinator drops reservations that the logs do not have after 60 s, because refunds can be lost and closed streams are billed less.
+**Cause:** A coordinator dropped each reservation that the logs did not have after 60 s.
 
-**Fix:** Every 20 s, each router reports the reservations of its older requests, which keeps them for another minute.
+**Fix:** A request counts until its outcome is billed. An unread answer with an `Idempotency-Key` counts in full until it expires. See [spend-limits.md](../spend-limits.md).
 
-**Why it remains:** Most closed streams are never fetched. Reserving them until their bills close would refuse their tenant for a day ([K985](K985.md)).
+**Why it remains:** Most such streams are never fetched, and refusing the fetch would withhold an acknowledged outcome. The test is billed 99 cents under a limit of 30.
 
-**Test:** `test_requests_that_run_for_minutes_keep_their_share_of_the_spend_limit`, which was billed twice its limit before
+**Test:** `tests/simulator/test_spend_conservation.py::test_limit_is_exceeded_by_at_most_one_request_for_each_metro`, `tests/simulator/test_spend_conservation.py::test_late_fetches_without_keys_stay_within_the_limit`
+
+**Failed attempts:** Counting every unread answer blocked a tenant at 0.1% of its limit ([K1722](K1722.md)).

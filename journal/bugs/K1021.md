@@ -8,6 +8,8 @@
 
 **Status:** partly fixed
 
+**Rank:** 2
+
 **Found by:** `bench` of `realistic.toml` with 1,800 tenants and 18,000 more requests in 30 s, on 32 cores at b7387a6f
 
 **Symptom:** 127 on-time requests/s, against 664 in the simulator. 48% were refused and 5% cut, the first token's p99 was 15 s, and 308 streams started late (P4). With 20 tenants the same spike did not collapse.

@@ -6,6 +6,8 @@
 
 **Status:** open
 
+**Rank:** 3
+
 **Found by:** `tests/simulator/test_placement.py::test_burst_fills_the_unreserved_slots_although_a_lagging_router_keeps_its_holds`, after an unrelated change had shifted its random draws
 
 **Symptom:** A router that was paused for 0.2 s refused two requests after 0.416 s, against the test's limit of 0.4 s. The other 39 of 40 cases, over 20 seeds, took 0.25 to 0.395 s. All are within the promised 0.8 s.

@@ -8,6 +8,8 @@
 
 **Status:** open
 
+**Rank:** 3
+
 **Found by:** `scripts/metros-benchmark calls limit 1000 3600 7000`
 
 **Symptom:** 3,600 decisions a second took 0.42 of the holder's core, and 15 ms at p99. At 7,000 the median was 75 ms, near the callers' timeout of 100 ms. The benchmark's callers shared crowded cores with it.

@@ -8,6 +8,8 @@
 
 **Status:** open
 
+**Rank:** 3
+
 **Found by:** `scripts/soak scenarios/soak.toml --scale 0.5`
 
 **Symptom:** [target.md](../target.md#why-it-misses) has the figures. Every 30 s, commits took 0.3 to 1.5 s. While a returning replica copied the database, the journal was unavailable for 4 s.

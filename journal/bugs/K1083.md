@@ -8,6 +8,8 @@
 
 **Status:** open
 
+**Rank:** 2
+
 **Found by:** [the runs at full size](../fleet-faults.md), whose checker reported these as violations of P4. No test shows it.
 
 **Cause:** An entry gives up a call after 0.8 s, or 3 s later if its owner has reported a repeat. An owner that admits more than its core can handle misses both.

@@ -16,4 +16,4 @@
 
 **Cost:** One small object for each turn. A completion needs the object store in the turn's metro too.
 
-This account also had two other leads. The spend limit that reached 172% belongs to the bugs of the limits. That a renamed metro would orphan its conversations was only read in the code, and has not been tested.
+This account also had two other leads. The spend limit that reached 172% is [K1660](K1660.md). That a renamed metro would orphan its conversations was only read in the code, and has not been tested.

@@ -10,6 +10,8 @@
 
 **Status:** partly fixed
 
+**Rank:** 3
+
 **Found by:** an independent model-run test
 
 **Symptom:** A 503 for a conversation turn or a keyed repeat took up to 5.4 s on slow disks, a 429 up to 0.84 s, and a Responses `GET` exceeded `wait`

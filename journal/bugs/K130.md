@@ -8,6 +8,8 @@
 
 **Status:** partly fixed. A receipt is lost if every router that has it dies before its commit. That is an expected failure in `tests/simulator/test_pending_receipts.py::test_delivery_is_billed_if_its_router_dies_during_a_journal_outage`.
 
+**Rank:** 2
+
 **Found by:** an independent model-run test
 
 **Symptom:** A late cancel, or a refused reference, billed a closed stream in full and started the erasure of unread `store: false` text.

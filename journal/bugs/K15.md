@@ -10,6 +10,8 @@
 
 **Status:** partly fixed. With a tokenizer it is fixed, and a price requires one.
 
+**Rank:** 2
+
 **Found by:** the project's records
 
 **Symptom:** A count within the audit's tolerance, or of a request that was not sampled, was billed as the home claimed it.
@@ -23,4 +25,4 @@ With a price, a home can still claim the template's allowance, and can deny a ca
 
 **Failed attempts:** See [recounts.md](../recounts.md).
 
-**Test:** `tests/e2e/test_billing_rule.py::test_inflated_counts_are_billed_only_up_to_the_routers_own`, and `tests/router/test_recounts.py`
+**Test:** `tests/e2e/test_billing_rule.py::test_inflated_counts_are_billed_only_up_to_the_routers_own`, and `tests/router/test_recounts.py`, where `test_estimate_allows_no_more_than_the_tokenizer` has the open part

@@ -9,6 +9,8 @@
 **Status:** partly fixed. While neither the granting router nor its standby answers, each router still has the whole burst.
 That is an expected failure in `tests/simulator/test_rate_limits.py::test_burst_of_a_rate_limit_holds_just_after_any_two_routers_are_paused`.
 
+**Rank:** 3
+
 **Found by:** an independent model-run test
 
 **Symptom:** With a limit of 5 requests/s, six routers accepted 32 to 36 concurrent requests instead of 6, and then refused the tenant for 6 s.

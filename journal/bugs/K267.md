@@ -10,6 +10,8 @@
 
 **Status:** partly fixed. An answer that is streamed has an exact grammar, which a property test compares with the validator.
 
+**Rank:** 2
+
 **Found by:** an independent model-run test
 
 **Symptom:** A stream whose schema no answer can meet delivered its JSON text and then an error, and was billed no tokens.

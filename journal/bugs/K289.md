@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Rank:** 2
+
 **Found by:** a search for the mistake of [K274](K274.md) on the real llama-server b9222
 
 **Symptom:** With a `logit_bias` toward a byte token, a stream delivered sentences, then `invalid_request`, and was billed nothing.

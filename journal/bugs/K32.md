@@ -6,6 +6,8 @@
 
 **Status:** open, and not reproduced
 
+**Rank:** 3
+
 **Found by:** the project's records
 
 **Symptom:** One test run got a late 503, and one trial had no reply for 3.8 s on an undisturbed router.

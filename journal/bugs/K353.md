@@ -11,6 +11,8 @@
 **Status:** partly fixed. Each further tenant's first request, and one after each 25 s without a sample, is still accepted and late.
 That is an expected failure in `tests/node/test_learning.py::test_throttled_gpu_refuses_the_first_request_of_another_tenant`.
 
+**Rank:** 3
+
 **Found by:** an independent model-run test. The fix of [K179](K179.md) caused it.
 
 **Symptom:** At a quarter of its speed, a GPU accepted 6 of 20 requests of a second tenant and started them over 1 s late.

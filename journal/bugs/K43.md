@@ -8,6 +8,8 @@
 
 **Status:** partly fixed
 
+**Rank:** 3
+
 **Found by:** the project's records, and an independent model-run test
 
 **Symptom:** A request got 200 and started after 1.76 s, against a deadline of 0.8 s. An overload without a stall also had 10 to 32 late starts.

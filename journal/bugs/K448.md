@@ -8,6 +8,8 @@
 
 **Status:** partly fixed. A receipt is lost if every router that has it dies before its commit. That is an expected failure in `tests/simulator/test_pending_receipts.py::test_delivery_is_billed_if_its_router_dies_during_a_journal_outage`.
 
+**Rank:** 2
+
 **Found by:** the fault simulator at 88f712d, seeds 4009 and 9609
 
 **Symptom:** A client got another metro's completion, and no usage record billed it.

@@ -6,6 +6,8 @@
 
 **Status:** open, and not reproduced
 
+**Rank:** 3
+
 **Found by:** the project's records
 
 **Symptom:** Runs on contended machines had many late starts and refusals, and two late starts of `heavy-tenants` were outside any stall.

@@ -10,6 +10,8 @@
 
 **Status:** open
 
+**Rank:** 3
+
 **Found by:** the project's records
 
 **Symptom:** The 503 takes up to 1.8 s.

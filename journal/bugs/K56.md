@@ -6,6 +6,8 @@
 
 **Status:** open
 
+**Rank:** 3
+
 **Found by:** the project's records
 
 **Symptom:** At 9,000 requests/s with power losses, [at most 97.95% of the streams were clean](../../docs/fleet.md#results).

@@ -6,6 +6,8 @@
 
 **Status:** open
 
+**Rank:** 3
+
 **Found by:** the project's records
 
 **Symptom:** [67% of the streams in conversations](../earlier-results.md#conversations) are clean, and 60% [on llama-server](../earlier-results.md#cache-size-and-engine). Single requests on it meet the target: the earlier miss came from a host cache that homes have turned off.

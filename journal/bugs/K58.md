@@ -8,6 +8,8 @@
 
 **Status:** open
 
+**Rank:** 3
+
 **Found by:** the project's records
 
 **Symptom:** The first token of an accepted request comes after its deadline. A wrong prediction or a rejected grant does the same.

@@ -6,6 +6,8 @@
 
 **Status:** open
 
+**Rank:** 3
+
 **Found by:** the project's records
 
 **Symptom:** Their simulated p99 is 265 ms for one seed of eight, in which over 1% of them go to tenants within their share.

@@ -6,6 +6,8 @@
 
 **Status:** open
 
+**Rank:** 3
+
 **Found by:** the project's records
 
 **Symptom:** Under 99% were on time when every home's link dropped for 3 s, and when the journal leader's fsyncs took 300 ms.

@@ -1,18 +1,19 @@
-# K680: A client that resets its connection before it acknowledges a reply does not pay for it
+# K680: A client that reset its connection after a reply did not pay for it
 
-**Severity:** limit
+**Status:** fixed
 
-**Issue:** A client that resets its connection just after a reply does not pay for the unacknowledged part, whose `store: false` text stays
+**Rank:** 1
 
-**Workaround:** Use the generated load balancer
+**Found by:** reasoning, in the design of [acknowledged delivery](../acknowledged-delivery.md), and an independent model-run test of release 0.9.0
 
-**Details:** A client that reads the end of a reply and resets the connection before its TCP has acknowledged it, which takes up to 40 ms, does not pay for that part. For a short call without a stream that is the whole answer. Its `store: false` text is then kept until it expires.
+**Symptom:** 100 replies with 2,000 output tokens were received, and none was billed.
 
-**Status:** open
+**Cause:** Linux ignores the acknowledgement number of a reset, so the router could not tell this from a reply that never arrived.
 
-**Found by:** reasoning, in the design of [acknowledged delivery](../acknowledged-delivery.md)
+**Fix:** A failed network resets the calls that are open at one time, while such a client resets call after call. So a router forgives three separate resets of each tenant, until an hour passes without one, and bills the rest. TCP keepalives find a lost NAT mapping before a slow reply is sent.
 
-**Why it remains:** The router cannot tell this from a reply that never arrived. A NAT that has dropped an idle mapping also answers the reply with a reset and no acknowledgement.
-Counting that as a delivery would bill the lost answer and erase its `store: false` text. Whatever a protocol sends last can be lost, so one side must bear the doubt, and here the operator does.
+**Test:** `tests/api/test_acknowledgements.py::test_reply_that_is_read_and_reset_before_its_acknowledgement_is_a_delivery`
 
-**Test:** None. `tests/api/test_acknowledgements.py` shows that an ordinary close, which acknowledges, counts as a delivery.
+**Cost:** A tenant can still get the replies of three bursts free at each router, once an hour.
+
+**Failed attempts:** Counting every reset billed replies that never arrived ([K1721](K1721.md)).

@@ -6,6 +6,8 @@
 
 **Status:** open. The speed goal is still missed.
 
+**Rank:** 3
+
 **Found by:** the project's records
 
 **Symptom:** The p99 was 265 ms as an overload began.

@@ -6,6 +6,8 @@
 
 **Status:** open. The strict test is back as an expected failure, but the speed goal is still missed.
 
+**Rank:** 3
+
 **Found by:** the project's records
 
 **Symptom:** It gets no work after 2 s, but still pulls.

@@ -8,6 +8,8 @@
 
 **Status:** partly fixed. The fix of [K63](K63.md) lowered the refusals of its test from 25% to 1.3%, against a goal of 1% for each seed.
 
+**Rank:** 3
+
 **Found by:** the project's records
 
 **Cause:** A refusal is due after 800 ms, which is two round trips of 300 ms. A lost segment takes one of them, and a pull holds its GPU for another.

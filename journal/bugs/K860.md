@@ -6,6 +6,8 @@
 
 **Status:** open
 
+**Rank:** 3
+
 **Found by:** a simulator test with two quick conversations on otherwise idle GPUs.
 
 **Symptom:** A prompt of 12,000 tokens was offered in 0.5 to 1.1 s and took 1.2 to 2.2 s. Routers then prefer that GPU, and the prompt blocks its conversations.

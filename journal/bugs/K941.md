@@ -1,20 +1,26 @@
-# K941: A home that recognises probes is paid for availability without serving customers
+# K941: A home that pads its answers is paid for that
+
+**Status:** partly fixed
+
+**Rank:** 1
 
 **Severity:** limit
 
-**Issue:** A modified agent is paid if it answers only availability probes, or pads its answers
+**Issue:** A modified agent is paid for text with which it pads its answers
 
 **Workaround:** Turn audits on, and review `payout report`
 
-**Details:** A modified agent can answer only the availability probes, or pad its answers, and is paid for that.
+**Found by:** the design's review
 
-**Status:** open
+**Symptom:** A modified agent could answer only the availability probes, or pad its answers, and was paid.
 
-**Found by:** the design's review. No test shows it.
+**Cause:** A probe had its own tenant, and its answer was not checked. Pay counts the text that a home returns.
 
-**Cause:** A probe's reservation looks like a short stream's, but its prompt is random words and its answer is not checked. Such a home must still pull short streams, and each grant that it fails lowers its reputation, which suspends its availability.
+**Fix:** A probe has a customer's tenant, and includes one of the model's canaries, whose answer must be right. A GPU that loses three customers' attempts in a row earns no idle pay until it completes one.
 
-Padding is paid only up to `max_tokens`, the model's context and the request's total bill ([K1001](K1001.md)). Without `max_tokens` and a catalogue's `context_tokens`, the bound is the output's 4 MiB.
+**Why it remains:** Only another run of the model can tell padding from an answer, and audits repeat only a sample. Padding is paid up to `max_tokens`, the model's context and the request's total bill ([K1001](K1001.md)).
 A request whose client receives nothing is not billed, but its home has done the work and is paid. A homeowner can send such requests, though not choose their home.
+
+**Test:** `tests/ledger/test_observations.py::test_gpu_that_passes_probes_and_fails_customers_is_unpaid_until_it_serves_one`, `tests/router/test_recounts.py::test_padding_is_not_paid`
 
 **Failed attempts:** None. Replaying customers' prompts would disclose them to further homes.

@@ -5,6 +5,7 @@ import json
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 from tokenizers import Tokenizer, models, pre_tokenizers
 
 from hearthline.billing.bills import Bill, advance_bill, compute_payment
@@ -26,6 +27,7 @@ from hearthline.router.requests.recount import ClaimedBill, Recounter, estimate_
 from hearthline.runtime import Runtime
 from tests.support.api import build_chunk
 from tests.support.commands import find_children
+from tests.support.expected_failures import expect_failure
 from tests.support.waiting import wait_for_result
 
 REQUEST = {"model": "m", "messages": [{"role": "user", "content": "internationalization " * 1000}]}
@@ -110,6 +112,24 @@ async def test_unreadable_tokenizer_of_a_priced_model_is_found_before_any_reques
     task.cancel()
     counter.close()
     await asyncio.sleep(0.05)
+
+
+@expect_failure("K15: without a tokenizer, a home can raise its counts to the estimate")
+async def test_estimate_allows_no_more_than_the_tokenizer(count_tokens):
+    counted = await count_tokens(EVENTS)
+    assert (
+        estimate_tokens(PROMPT, EVENTS).limits.completion_tokens <= counted.limits.completion_tokens
+    )
+
+
+@expect_failure("K941: a home is paid for text with which it pads an answer")
+async def test_padding_is_not_paid(count_tokens):
+    bill, payments = build_bill(count_tokens.path), []
+    for events in (["Yes."], ["Yes.", *EVENTS[:90]]):
+        summary = await count_tokens.recounter.start_count(replace(bill, events=events))
+        step = advance_bill(opened := Bill(summary, 1000), Delivery({1: 100}, is_complete=True), 0)
+        payments.append(compute_payment(opened, step.record, None).work.completion_tokens)
+    assert payments[0] == payments[1]
 
 
 def test_padding_and_fragments_do_not_raise_the_estimate():

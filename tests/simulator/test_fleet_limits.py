@@ -10,9 +10,9 @@ from hearthline.billing.prices import Rates
 from hearthline.registry.account_changes import RecordReachedLimits, SetRateLimit
 from hearthline.router.catalogue import Catalogue
 from hearthline.testbed.fake_engine.config import MODEL
+from tests.support.expected_failures import expect_failure
 from tests.support.journal_simulation import call_router
 from tests.support.simulation.bills import submit
-from tests.support.expected_failures import expect_failure
 from tests.support.simulation.fleet_limits import LimitedFleet
 
 SPEND_CODE = "organization_spend_limit_exceeded"
@@ -246,3 +246,26 @@ def test_new_month_resets_the_spending():
 
     earlier_codes, codes = fleet.run(send_load())
     assert (set(earlier_codes), set(codes)) == ({SPEND_CODE}, {None})
+
+
+@expect_failure("K910: each side of a partition can use the remainder of a spend limit")
+def test_partition_keeps_a_spend_limit():
+    fleet = LimitedFleet(2)
+
+    async def send_load():
+        await fleet.send_load(8, 2)
+        with fleet.partition_metros(fleet.metros[:1]):
+            await fleet.send_load(20, 18)
+
+    assert measure_share(fleet, "cents", send_load) <= 1.1
+
+
+@expect_failure("K1662: first allowances overlap the leases of a limit per minute")
+def test_first_allowances_stay_within_a_limit_per_minute():
+    fleet = LimitedFleet(4)
+
+    async def send_load():
+        await fleet.send_load(40, 8, fleet.metros[:1])
+        await fleet.send_load(2000, 0.1, fleet.metros[1:])
+
+    assert measure_share(fleet, "requests_per_minute", send_load) <= 1.1

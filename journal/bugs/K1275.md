@@ -1,0 +1,23 @@
+# K1275: A client whose network failed behind HAProxy was billed for the whole answer
+
+**Status:** partly fixed
+
+**Rank:** 2
+
+**Severity:** wrong
+
+**Issue:** A client whose network fails behind the load balancer pays for up to 30 s of output that it has not received
+
+**Workaround:** Use an `Idempotency-Key`, and fetch the answer again
+
+**Found by:** an independent model-run test of release 0.9.0
+
+**Symptom:** A client received about 20 tokens, and was billed 3,000.
+
+**Cause:** HAProxy acknowledged and buffered the output for up to 65 minutes.
+
+**Fix:** The generated frontend has `tcp-ut 30s`. The same run is now billed 1,843 tokens for 25 received.
+
+**Why it remains:** A router sees only the acknowledgements of the load balancer. A shorter timeout would cut the streams of clients that recover. No test runs the remainder, which needs a network namespace.
+
+**Test:** `tests/operations/test_generated_balancer.py::test_frontend_closes_a_silent_client_and_identifies_itself`

@@ -1,0 +1,19 @@
+# K1663: A restarted router's lease of a spend limit is unusable for 80 s
+
+**Status:** open
+
+**Rank:** 2
+
+**Severity:** availability
+
+**Issue:** For about 80 s after a router's restart, up to a third of what remains of a spend limit gives retryable 429s
+
+**Found by:** a review of the fixes to spend limits
+
+**Symptom:** After a restart of every router, a tenant gets `rate_limit_exceeded` before it has reached its limit. Release 0.9.0 admitted it, and could bill twice the limit ([K1660](K1660.md)).
+
+**Cause:** A coordinator cannot know how much of its lease a failed holder has used, until the metros have counted those periods. All leases together are at most a third of the remainder.
+
+**Why it remains:** A router that stops in order could return its leases, which was not built.
+
+**Test:** `tests/simulator/test_fleet_limits.py::test_spending_survives_a_restart_of_every_router`
