@@ -17,6 +17,22 @@ In 0.9.0 each route estimated its own cost, and new routes forgot to. Independen
 
 A creation has 6 ms without a charge, which it keeps only if it reaches admission. Charging all of it would refuse a tenant with 300 ordinary requests a second.
 
+### Measurements
+
+`scripts/core-benchmark` ran the commits before and after this change side by side, at 150 requests/s on a shared machine. With seeds 1 to 4, a request's CPU time rose by 4.6%, 1.8%, 1.9% and 1.5%, where equal code agrees within 2%.
+
+`scripts/isolation-benchmark four --duration-s 10` runs four heavy tenants beside a light one. This is one run on that machine:
+
+| The heavy tenants send | Light requests on time | Their p99, ms | Router's memory, MiB | p99 of a heavy tenant's refusal, ms |
+|---|---|---|---|---|
+| Complex bodies | 99%, with one 429 | 203 | 159 | 692 |
+| Images | 100% | 242 | 167 | 792 |
+| Token counts | 100% | 212 | 151 | 9,434 |
+| Conversations | 100% | 68 | 152 | None refused |
+| Nested items | 99% | 828 | 183 | 895 |
+
+One step still has no bound of 50 ms: a nested body of 1 MiB is parsed in one.
+
 ## Memory
 
 Every reply passes `Application.serve_request`, and every wait for a client passes `Channel.wait_until_writable`, so those two charge the bytes. The second runs only while a client is behind.
@@ -24,7 +40,7 @@ Every reply passes `Application.serve_request`, and every wait for a client pass
 `memory_budget.py` has the router's one limit. Fixed parts for calls, streams, flex work and batches would have left each under 200 MiB, so they share it, and each tenant may hold of each kind as much as remains free.
 A tenant can still queue 500 MiB of flex prompts, because beyond 32 MiB they are read from the journal again before the write that assigns a GPU.
 
-Plain output is charged as it arrives. Reserving its largest size would count 1 MiB for each stream without `max_tokens`, and refuse a router's ordinary load. Output with `logprobs` reserves its first 1,024 tokens, because it can grow by 75 KB a second for each stream.
+Plain output is charged as it arrives. Reserving its largest size would count 1 MiB for each stream without `max_tokens`, and refuse a router's ordinary load. Output with `logprobs` reserves the mean length of recent answers ([K1780](bugs/K1780.md)), because it can grow by 75 KB a second for each stream.
 
 ## Garbage
 

@@ -8,7 +8,7 @@
 
 **Cause:** The library repeats neither a stalled call nor an interrupted conditional write, and gave up on 503 after 0.15 s.
 
-**Fix:** The client repeats a call until its timeout, and gives up a small try after 2 s, or a write after 3.5 s. Once a call has used up its time, calls fail at their first error until one succeeds.
+**Fix:** The client repeats a call until its timeout, and starts a second try of a small call after 2 s, or of a write after 3.5 s. Once a call has used up its time, calls fail at their first error until one succeeds.
 
 **Test:** `tests/objects/test_s3_faults.py::test_brief_fault_fails_no_call`
 

@@ -31,6 +31,8 @@ class Bucket:
                 return web.Response()
             case "stall":
                 await asyncio.sleep(60)
+            case float(delay_s):
+                await asyncio.sleep(delay_s)
             case (status, code):
                 return web.Response(status=status, text=f"<Error><Code>{code}</Code></Error>")
         if request.method == "PUT":
@@ -83,6 +85,18 @@ async def test_brief_fault_fails_no_call(bucket, faults, monkeypatch):
     assert await store.create_object("a", b"data")
     bucket.faults = [each for each in faults if each != (409, "Conflict")]
     assert (await store.get_object("a")).data == b"data"
+
+
+async def test_slow_try_continues_and_later_calls_are_not_repeated(bucket, monkeypatch):
+    monkeypatch.setattr("hearthline.objects.s3._TRY_TIMEOUT_S", 0.2)
+    monkeypatch.setattr(limits, "CALL_TIMEOUT_S", 30.0)
+    store, bucket.objects["a"] = open_object_store(bucket.config), b"data"
+    bucket.faults = [0.5] + ["stall"] * 200
+    assert (await store.get_object("a")).data == b"data"
+    await asyncio.sleep(0.2)
+    bucket.faults = [0.5, "stall"]
+    assert (await store.get_object("a")).data == b"data"
+    assert bucket.faults == ["stall"]
 
 
 async def test_refusal_is_not_repeated_and_nor_is_a_call_in_an_outage(bucket, monkeypatch):

@@ -10,6 +10,7 @@ import pytest
 from hearthline.budget import SharedBudget
 from hearthline.journal.records import Prompt
 from hearthline.protocol import parameters
+from hearthline.protocol.capabilities import Capability, PromptFeatures
 from hearthline.protocol.messages import Priority
 from hearthline.router.admission.flex import MAX_CONCURRENT_COMMITS, CommitTurns
 from hearthline.router.admission.permits import AdmissionPermit, TenantAllocations
@@ -279,6 +280,18 @@ def test_only_declines_lower_the_slot_limit_and_it_recovers(deadline_s, failed_a
         permit.release()
     assert shares.is_above_share("large", 100, lambda _: 1, 1.0) == is_lowered
     assert not shares.is_above_share("large", 100, lambda _: 1, 15.0)
+
+
+@pytest.mark.parametrize(("mean_tokens", "is_refused"), [(40, False), (2000, True)])
+def test_logprobs_reserve_memory_for_the_usual_answer(mean_tokens, is_refused):
+    allocations, pool = TenantAllocations(lambda: 0.0, MemoryBudget(256 << 20)), Pool()
+    pool.record_output(10, mean_tokens)
+    features = PromptFeatures(capabilities=(Capability.LOGPROBS,), top_logprobs=20)
+    prompt = Prompt(body=b"", token_count=10, prefixes=[], features=features)
+    demand = Demand("tenant", "model", prompt, 0.0, 0.8, Priority.NEW, True)
+    for _ in range(200):
+        AdmissionPermit(allocations, SlotShares(), pool, demand, 100).record_offer(Mock(), 0.0)
+    assert allocations.has_memory("tenant", 100, is_flex=False) != is_refused
 
 
 @pytest.mark.parametrize(

@@ -10,7 +10,7 @@ import random
 import re
 import secrets
 import ssl
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from datetime import timedelta
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
@@ -79,6 +79,8 @@ class S3ObjectStore(ObjectStore):
         self._limiter = CallLimiter(_MAX_RUNNING_CALLS)
         self._is_down = False
         """Whether the last call to end has used up its retries. Calls then fail at their first."""
+        self._is_slow = False
+        """Whether the last answer took beyond a try's timeout. Slow tries are then not repeated."""
         self._is_versioned: bool | None = None
         self._versioning_checked_at = -math.inf
 
@@ -180,35 +182,53 @@ class S3ObjectStore(ObjectStore):
         """
         loop, delay_s = asyncio.get_running_loop(), _FIRST_RETRY_DELAY_S
         try_timeout_s = _WRITE_TRY_TIMEOUT_S if is_write else _TRY_TIMEOUT_S
+        tries: dict[asyncio.Future[_T], float] = {}
+        """The start time of each running try. A slow one continues beside its repetition."""
+        is_transfer = False
 
         def handle_size(size_bytes: int) -> None:
-            if size_bytes >= MIN_TRANSFER_BYTES:
-                try_timeout.reschedule(None)
-                self._limiter.transfers.add_transfer(timeout, size_bytes)
+            nonlocal is_transfer
+            is_transfer |= size_bytes >= MIN_TRANSFER_BYTES
+            self._limiter.transfers.add_transfer(timeout, size_bytes)
+
+        def has_time() -> bool:
+            return loop.time() + _MIN_TRY_S <= (timeout.when() or 0)
 
         async with self._limiter.limit_call(path, size_bytes) as timeout:
-            while True:
-                try:
-                    async with asyncio.timeout(try_timeout_s) as try_timeout:
-                        if loop.time() + try_timeout_s + _MIN_TRY_S > (timeout.when() or 0):
-                            try_timeout.reschedule(None)
-                        handle_size(size_bytes)
-                        result = await try_call(handle_size)
-                    self._is_down = False
-                    return result
-                except TimeoutError:
-                    continue
-                except (exceptions.BaseError, OSError) as error:
+            handle_size(size_bytes)
+            try:
+                while True:
+                    tries[asyncio.ensure_future(try_call(handle_size))] = loop.time()
+                    ended = await _wait_for_first(tries, try_timeout_s)
+                    if not ended and (is_transfer or self._is_slow or not has_time()):
+                        ended = await _wait_for_first(tries, None)
+                    if not ended:
+                        continue
+                    duration_s, error = loop.time() - tries.pop(ended), ended.exception()
+                    is_failure = isinstance(error, (exceptions.BaseError, OSError))
                     # A missing bucket and a proxy without a route also give 404.
-                    if may_be_absent and "<Code>NoSuchKey</Code>" in str(error):
+                    is_absent = may_be_absent and "<Code>NoSuchKey</Code>" in str(error)
+                    if is_absent or not is_failure:
                         self._is_down = False
-                        return None
+                        self._is_slow = duration_s > try_timeout_s and not is_transfer
+                        return None if is_absent else ended.result()
                     cause = str(error).partition("\n\nDebug source")[0][:_MAX_ERROR_LENGTH]
-                self._is_down |= loop.time() + _MIN_TRY_S > (timeout.when() or 0)
-                if self._is_down or _FINAL_ERROR.search(cause):
-                    raise ObjectStoreUnavailableError(cause)
-                await asyncio.sleep(delay_s * random.uniform(0.5, 1.5))
-                delay_s = min(2 * delay_s, _MAX_RETRY_DELAY_S)
+                    self._is_down |= not has_time()
+                    if self._is_down or _FINAL_ERROR.search(cause):
+                        raise ObjectStoreUnavailableError(cause)
+                    await asyncio.sleep(delay_s * random.uniform(0.5, 1.5))
+                    delay_s = min(2 * delay_s, _MAX_RETRY_DELAY_S)
+            finally:
+                for each in tries:
+                    if not each.cancel() and not each.cancelled():
+                        each.exception()  # Otherwise asyncio would log it.
+
+
+async def _wait_for_first(
+    futures: Iterable[asyncio.Future[_T]], timeout_s: float | None
+) -> asyncio.Future[_T] | None:
+    done, _ = await asyncio.wait(futures, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED)
+    return next(iter(done), None)
 
 
 @contextlib.contextmanager

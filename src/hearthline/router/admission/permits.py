@@ -29,7 +29,7 @@ _MEMORY_PER_PROMPT_BYTE = 1.4
 _MEMORY_PER_OUTPUT_BYTE = 2
 _OUTPUT_STEP_BYTES = 8 << 10
 """Output is charged ahead in such steps."""
-_RESERVED_LOGPROB_TOKENS = 1024
+_MAX_RESERVED_LOGPROB_TOKENS = 1024
 _MAX_QUEUED_PROMPT_BYTES = 32 << 20
 """Beyond this, a tenant's waiting flex requests keep their prompts only in the journal."""
 _OUTPUT_BYTES_PER_TOKEN = 16
@@ -193,7 +193,12 @@ class AdmissionPermit:
         is_flex, features = self.demand.priority is Priority.FLEX, self.demand.prompt.features
         if offer and Capability.LOGPROBS in features.capabilities:
             # Such output grows by megabytes faster than refusals could make room for it.
-            self.record_output(_estimate_max_output_bytes(features, _RESERVED_LOGPROB_TOKENS))
+            mean_tokens = round(self._pool.estimate_output_tokens(self.demand.prompt.token_count))
+            token_count = min(mean_tokens, _MAX_RESERVED_LOGPROB_TOKENS)
+            self.record_output(
+                features.limit_tokens(token_count)
+                * estimate_logprob_token_bytes(features.top_logprobs)
+            )
         if offer and is_flex:
             self._reserve_output(
                 _estimate_max_output_bytes(features, offer.gpu.info.context_tokens)
