@@ -12,4 +12,4 @@
 
 **Fix:** A ledger keeps the last costs of a metro that does not answer, whether it is down, lost or removed.
 
-**Test:** Its reproduction with real routers. No test in the repository declares a metro lost under a spend limit.
+**Test:** `tests/simulator/test_fleet_limits.py::test_reached_limit_stays_after_its_metro_is_declared_lost`

@@ -12,4 +12,4 @@
 
 **Fix:** Both do.
 
-**Test:** Its reproduction with real routers.
+**Test:** `tests/e2e/test_organization.py::test_catalogue_has_prices_and_aliases`

@@ -12,4 +12,4 @@
 
 **Fix:** Null gets 400.
 
-**Test:** Its reproduction with real routers.
+**Test:** `tests/e2e/test_organization.py::test_bad_input_is_refused_with_its_field`

@@ -12,4 +12,4 @@
 
 **Fix:** It checks 1,000 in each poll. The slowest chat now takes 0.3 s.
 
-**Test:** Its reproduction with real routers.
+**Test:** `tests/router/test_spend_coordinator.py::test_one_step_opens_the_ledgers_of_only_one_poll`

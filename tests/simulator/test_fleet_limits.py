@@ -8,12 +8,15 @@ import pytest
 from hearthline.archive.months import get_month
 from hearthline.billing.prices import Rates
 from hearthline.registry.account_changes import RecordReachedLimits, SetRateLimit
+from hearthline.registry.changes import SetRouting
+from hearthline.registry.routing import Routing
 from hearthline.router.catalogue import Catalogue
 from hearthline.testbed.fake_engine.config import MODEL
 from tests.support.expected_failures import expect_failure
 from tests.support.journal_simulation import call_router
 from tests.support.simulation.bills import submit
 from tests.support.simulation.fleet_limits import LimitedFleet
+from tests.support.simulation.restores import commit_change
 
 SPEND_CODE = "organization_spend_limit_exceeded"
 LIMITS = {"requests_per_s": 200, "requests_per_minute": 200, "tokens": 50_000, "cents": 16}
@@ -146,6 +149,24 @@ def test_closed_streams_cause_no_final_refusal_below_the_spend_limit():
     last_code, (_, _, cents) = fleet.run(send_closed_streams())
     assert (codes, last_code) == ({None, "rate_limit_exceeded"}, None)
     assert cents < 2.5
+
+
+def test_reached_limit_stays_after_its_metro_is_declared_lost():
+    """K1282."""
+    fleet = LimitedFleet(2)
+    (lost_metro,) = set(fleet.metros) - {fleet.coordinator_metro}
+
+    async def send_load():
+        await fleet.set_operator_limits(spend_limit_cents=1)
+        await fleet.send_load(5, 30, [lost_metro])
+        for router_id in fleet.list_router_ids([lost_metro]):
+            fleet.cluster.routers[router_id].kill()
+        routing = Routing(1, {fleet.coordinator_metro: 1, lost_metro: 0}, lost_metros=(lost_metro,))
+        (router_id,) = fleet.list_router_ids([fleet.coordinator_metro])
+        await commit_change(fleet.cluster, router_id, SetRouting(routing))
+        return await fleet.send_load(0.5, 150, [fleet.coordinator_metro])
+
+    assert set(fleet.run(send_load())) == {SPEND_CODE}
 
 
 def test_idle_tenants_costs_still_count_while_their_metro_is_unreachable():

@@ -190,3 +190,16 @@ def test_consecutive_requests_without_max_tokens_use_a_limit_below_one_reservati
 def test_burst_of_half_the_limit_is_admitted():
     tenant = SpendingTenant(1, limit_cents=180)
     assert tenant.run(tenant.send_burst) == 90
+
+
+@expect_failure("K1665: closed streams with keys hold a spend limit until their answers expire")
+def test_abandoned_streams_with_keys_do_not_block_their_tenant():
+    tenant = SpendingTenant(1, limit_cents=30)
+
+    async def send_traffic():
+        await tenant.send_requests(0.2, 100, ["unread"], MAX_TOKENS)
+        await asyncio.sleep(200)
+        await tenant.send_request(1)
+
+    tenant.run(send_traffic)
+    assert tenant.codes == {None: 1}

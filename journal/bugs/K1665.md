@@ -1,0 +1,21 @@
+# K1665: Closed streams with keys hold a spend limit until their answers expire
+
+**Status:** open
+
+**Rank:** 2
+
+**Severity:** availability
+
+**Issue:** The unread answers of closed streams with an `Idempotency-Key` count against a spend limit until they expire
+
+**Workaround:** Cancel a request whose stream you close
+
+**Found by:** a review of the fixes to spend limits
+
+**Symptom:** A tenant whose unread answers would together cost its whole limit gets `rate_limit_exceeded`, although little is billed. Release 0.9.0 admitted it, and billed late fetches beyond the limit ([K1014](K1014.md)).
+
+**Cause:** The unread part of a keyed answer can be fetched and billed until it expires, so it counts against the limit.
+
+**Why it remains:** A router cannot know whether such an answer will be fetched.
+
+**Test:** `tests/simulator/test_spend_conservation.py::test_abandoned_streams_with_keys_do_not_block_their_tenant`
