@@ -68,15 +68,31 @@ async def test_store_that_is_emptied_is_refused_until_it_returns(journal):
 async def test_copy_from_before_a_routers_stop_is_refused(journal):
     """K1385."""
     objects, copy = MemoryObjectStore(), MemoryObjectStore()
+    for each in (objects, copy):
+        await each.create_object("log/east/0", b"")
     for _ in range(2):
         stores = [VerifiedObjectStore(objects, journal, Runtime()) for _ in range(3)]
         await asyncio.gather(*(each.get_object("a") for each in stores))
         copy.database.objects = dict(objects.database.objects)
         await asyncio.gather(*(each.record_stop("east") for each in stores))
         with pytest.raises(ObjectStoreUnavailableError, match="copy every object again"):
-            await VerifiedObjectStore(copy, journal, Runtime()).get_object("a")
+            await (refusing := VerifiedObjectStore(copy, journal, Runtime())).get_object("a")
+        assert "stop-count" in refusing.problem
         copy.database.objects = dict(objects.database.objects)
         assert await VerifiedObjectStore(copy, journal, Runtime()).get_object("a") is None
+
+
+async def test_emptied_store_is_used_once_its_identity_is_created_again(journal):
+    """K1800."""
+    store, emptied = (
+        VerifiedObjectStore(MemoryObjectStore(), journal, Runtime()),
+        MemoryObjectStore(),
+    )
+    identity = (await store.get_object(IDENTITY_PATH)).data
+    await store.record_stop("east")
+    await emptied.create_object(IDENTITY_PATH, identity)
+    for path in ("log/east/1", "log/east/2"):
+        assert await VerifiedObjectStore(emptied, journal, Runtime()).create_object(path, b"")
 
 
 async def test_store_without_atomic_writes_is_never_used(journal):

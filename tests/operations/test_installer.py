@@ -206,6 +206,15 @@ def test_no_router_restarts_with_a_store_that_it_could_not_use(directory, monkey
     assert not machine.unrouted_counts
 
 
+def test_store_does_not_move_under_running_routers(directory, monkeypatch):
+    """K1803."""
+    machine = MachineModel(directory, "denver/r1", monkeypatch)
+    regenerate_files(directory, 'bucket = "', 'bucket = "copy-')
+    with pytest.raises(ConfigError, match="stop every router"):
+        machine.install_bundle(should_restart=True)
+    assert not machine.unrouted_counts
+
+
 @expect_failure("K1397: a replacement joins only after one of the two voters has restarted")
 def test_replica_keeps_running_until_a_replacement_votes(directory, monkeypatch):
     machine = MachineModel(directory, "denver/j1", monkeypatch)

@@ -1,5 +1,7 @@
 """`hearthline registry`."""
 
+import contextlib
+
 import click
 import msgspec
 
@@ -22,6 +24,28 @@ def restore_entries(metros: list[MetroClient]) -> None:
     Routers that have applied other entries then follow that log, and add their revocations to it.
     """
     routers = [(metro, url) for metro in metros for url in metro.admin_urls]
+    errors: dict[str, None] = {}
+    try:
+        entry_count, metro, url = _find_longest_mirror(routers)
+    except AdminError:  # Every mirror may be of an earlier log than the one that routers follow.
+        metro, url = routers[0]
+        with contextlib.suppress(AdminError):
+            errors = _leave_forks(
+                routers, metro.call_router(url, "/registry/head", LogHead).position
+            )
+        entry_count, metro, url = _find_longest_mirror(routers)
+    remaining, restored_count = MirrorRange(entry_count), 0
+    while remaining.end_number:
+        remaining = metro.call_router(url, "/log-mirror", MirrorRange, remaining)
+        restored_count += remaining.restored_count
+    click.echo(f"Restored {restored_count:,} of {entry_count:,} entries from {url}")
+    position = metro.call_router(url, "/registry/head", LogHead).position
+    if errors := errors | _leave_forks(routers, position):
+        raise AdminError("\n".join(errors))
+
+
+def _find_longest_mirror(routers: list[tuple[MetroClient, str]]) -> tuple[int, MetroClient, str]:
+    """Return the entry count, the metro and the URL of the router with the most entries."""
     results = _admin.call_concurrently(
         lambda router: router[0].call_router(router[1], "/log-mirror", MirrorRange), routers
     )
@@ -35,15 +59,7 @@ def restore_entries(metros: list[MetroClient]) -> None:
         raise AdminError(
             "\n".join([*errors, "no router has a complete mirror of the registry log"])
         )
-    entry_count, metro, url = max(candidates, key=lambda each: each[0])
-    remaining, restored_count = MirrorRange(entry_count), 0
-    while remaining.end_number:
-        remaining = metro.call_router(url, "/log-mirror", MirrorRange, remaining)
-        restored_count += remaining.restored_count
-    click.echo(f"Restored {restored_count:,} of {entry_count:,} entries from {url}")
-    position = metro.call_router(url, "/registry/head", LogHead).position
-    if errors := _leave_forks(routers, position):
-        raise AdminError("\n".join(errors))
+    return max(candidates, key=lambda each: each[0])
 
 
 def _leave_forks(routers: list[tuple[MetroClient, str]], position: Position) -> dict[str, None]:

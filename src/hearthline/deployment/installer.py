@@ -7,6 +7,7 @@ import os
 import subprocess
 import sys
 import time
+import tomllib
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
@@ -68,6 +69,7 @@ class Installer:
         running = [
             u for u in units if self._is_live and _has_succeeded("systemctl", "is-active", u)
         ]
+        self._check_store_move(files, running)
         old_addresses = self._list_moving_routers(files, running)
         if old_addresses and not should_restart:
             raise ConfigError("a new `ports.router_api` needs --restart")
@@ -100,6 +102,20 @@ class Installer:
                     _run_command("systemctl", "reload", bundle.HAPROXY_UNIT)
             elif unit == bundle.HAPROXY_UNIT or unit.startswith(bundle.ROUTER_UNIT_PREFIX):
                 _run_command("systemctl", "reload", unit)
+
+    def _check_store_move(self, files: bundle.Bundle, running: list[str]) -> None:
+        """Refuse another bucket or prefix while a router still writes to the present one."""
+        for name in (f"router-{i}.toml" for i in map(_parse_router_index, running) if i >= 0):
+            if (path := self.config_directory / name).exists():
+                old, new = (
+                    tomllib.loads(each.decode()).get("object_store", {})
+                    for each in (path.read_bytes(), files[name])
+                )
+                if old and any(old.get(key) != new.get(key) for key in ("bucket", "prefix")):
+                    raise ConfigError(
+                        "nothing was changed, because `[object_store]` has another bucket or "
+                        "prefix; stop every router, copy every object, and then push"
+                    )
 
     def _list_moving_routers(self, files: bundle.Bundle, running: list[str]) -> dict[int, bytes]:
         """Return the present address of each running router that `files` give another, by index."""

@@ -62,6 +62,8 @@ class VerifiedObjectStore(ObjectStore):
         """Returns whether a store has the log entry that the journal has applied last."""
         self.found_identity = b""
         """What the store had at the last comparison, also if the journal has not recorded it."""
+        self.problem = ""
+        """Set while the store answers, but is not the journal's."""
         self.failure_count = 0
         self._objects = objects
         self._journal = journal
@@ -120,7 +122,10 @@ class VerifiedObjectStore(ObjectStore):
         try:
             await self._verify_identity()
             self._refusal = self._logged_error_type = None
+            self.problem = ""
         except StorageError as error:
+            if isinstance(error, WrongStoreError):
+                self.problem = f"the object store is refused: {error}"
             # An outage does not undo an earlier verification.
             if self._refusal or isinstance(error, WrongStoreError):
                 self._refusal = f"the object store cannot be used: {error}"
@@ -139,8 +144,6 @@ class VerifiedObjectStore(ObjectStore):
         if self._identity:
             _compare_identity(stored, self._identity)
         read = await self._journal.transact(Transaction(reads=[keys.OBJECT_STORE, keys.STOP_COUNT]))
-        if stored:
-            await self._compare_stop_count(decode_stop_count(read))
         if not (entry := read.find_entry(keys.OBJECT_STORE)):
             stored = stored or await self._create_identity()
             self.found_identity = stored.data.strip()
@@ -158,6 +161,7 @@ class VerifiedObjectStore(ObjectStore):
         if (identity := decode_entry(entry, bytes)) is None:
             identity = await self._replace_corrupt_record(entry, stored)
         _compare_identity(stored, identity)
+        await self._compare_stop_count(decode_stop_count(read))
         self._identity, self.found_identity = identity, identity.strip()
 
     async def _replace_corrupt_record(self, entry: Entry, stored: StoredObject | None) -> bytes:
@@ -183,10 +187,11 @@ class VerifiedObjectStore(ObjectStore):
     async def _compare_stop_count(self, expected: StopCount) -> None:
         if not expected.count or expected == self._stop_count:
             return
-        if (count := await read_stop_count(self._objects, expected.path)) < expected.count:
+        if (count := await read_stop_count(self._objects, expected)) < expected.count:
             raise WrongStoreError(
                 f"its object `{expected.path}` holds {count}, and the journal expects "
-                f"{expected.count}; if it is a copy, stop the routers and copy every object again"
+                f"{expected.count}; if it is a copy, stop the routers and copy every object again, "
+                "or write the expected count there to accept the loss of later changes"
             )
         self._stop_count = expected
 

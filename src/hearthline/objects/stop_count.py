@@ -22,8 +22,20 @@ def decode_stop_count(result: Result) -> StopCount:
     return (decode_entry(entry, StopCount) if entry else None) or StopCount()
 
 
-async def read_stop_count(objects: ObjectStore, path: str) -> int:
-    return _parse_count(await objects.get_object(path))
+async def read_stop_count(objects: ObjectStore, expected: StopCount) -> int:
+    """Return the store's count.
+
+    A store without the metro's ledger and log is no copy. It has lost everything, and an operator
+    has created its identity again, so it gets the journal's count.
+    """
+    if stored := await objects.get_object(expected.path):
+        return _parse_count(stored)
+    metro = expected.path.split("/")[1]
+    for directory in ("ledger", "log"):
+        if await objects.list_objects(f"{directory}/{metro}", limit=1):
+            return 0
+    await objects.create_object(expected.path, b"%d" % expected.count)
+    return expected.count
 
 
 async def record_stop(objects: ObjectStore, journal: Store, metro: str) -> None:

@@ -284,7 +284,9 @@ class Views:
             router.membership.is_journal_available,
             self._witness.replica_count,
             sum(status.phase is Phase.VOTER for status in self._witness.statuses.values()),
-            registry_problem=router.registry.find_problem() or _find_other_store(router),
+            registry_problem=router.objects.problem
+            or router.registry.find_problem()
+            or _find_other_store(router),
             uncounted_models=router.execution.dependencies.recounter.list_failed_models(),
             flex_request_count=monitor.count_flex_requests() if has_homes else 0,
             batch_line_count=monitor.count_batch_lines(),
