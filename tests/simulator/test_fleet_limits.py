@@ -154,17 +154,18 @@ def test_closed_streams_cause_no_final_refusal_below_the_spend_limit():
 def test_reached_limit_stays_after_its_metro_is_declared_lost():
     """K1282."""
     fleet = LimitedFleet(2)
-    (lost_metro,) = set(fleet.metros) - {fleet.coordinator_metro}
+    lost_metro = fleet.coordinator_metro
+    (other_metro,) = set(fleet.metros) - {lost_metro}
 
     async def send_load():
         await fleet.set_operator_limits(spend_limit_cents=1)
         await fleet.send_load(5, 30, [lost_metro])
         for router_id in fleet.list_router_ids([lost_metro]):
             fleet.cluster.routers[router_id].kill()
-        routing = Routing(1, {fleet.coordinator_metro: 1, lost_metro: 0}, lost_metros=(lost_metro,))
-        (router_id,) = fleet.list_router_ids([fleet.coordinator_metro])
+        routing = Routing(1, {other_metro: 1, lost_metro: 0}, lost_metros=(lost_metro,))
+        (router_id,) = fleet.list_router_ids([other_metro])
         await commit_change(fleet.cluster, router_id, SetRouting(routing))
-        return await fleet.send_load(0.5, 150, [fleet.coordinator_metro])
+        return await fleet.send_load(0.5, 150, [other_metro])
 
     assert set(fleet.run(send_load())) == {SPEND_CODE}
 
