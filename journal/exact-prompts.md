@@ -21,7 +21,7 @@ An earlier answer keeps the markers of calls and reasoning, unless the template 
 
 ## Histories
 
-`structured/history.py` lists eight shapes, each with samples and rewrites. A shape is missing if a sample's prompt lacks one of its texts. The first rewrite whose prompts are complete then applies to each request with that shape.
+`protocol/history.py` lists eight shapes, each with samples and rewrites. A shape is missing if a sample's prompt lacks one of its texts. The first rewrite whose prompts are complete then applies to each request with that shape.
 With Jinja and 118 published templates, random histories were complete after the rewrites, and no shape was refused. The exceptions were four templates that take only lists of parts, which the engines supply.
 Checking every request's own prompt would be exact, but would add a rendering to each plain chat.
 

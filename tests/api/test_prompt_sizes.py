@@ -8,6 +8,7 @@ import random
 import pytest
 from tokenizers import Tokenizer, models, pre_tokenizers
 
+from hearthline.protocol.control_tokens import ESCAPE
 from hearthline.registry.models import Model
 from hearthline.router.api.responses.prompt_sizes import list_start_indexes, select_messages
 from hearthline.router.requests.token_counter import TokenCounter
@@ -209,3 +210,20 @@ def test_truncation_does_not_start_between_a_call_and_its_result():
     question, result = {"role": "user", "content": "a"}, {"role": "tool", "tool_call_id": "a"}
     messages = [question, call, question, result, question]
     assert set(list_start_indexes(messages, 1)) == {1, 4}
+
+
+async def test_count_is_that_of_the_prompt_which_a_home_builds(sdk, model_directory):
+    """It spells out control tokens, and joins the system messages that a template would drop."""
+    tokenizer = Tokenizer(models.WordLevel({"word": 0}, unk_token="word"))
+    tokenizer.pre_tokenizer = pre_tokenizers.Sequence(
+        [pre_tokenizers.Split(ESCAPE, "isolated"), pre_tokenizers.BertPreTokenizer()]
+    )
+    tokenizer.add_special_tokens(["<end>"])
+    tokenizer.save(str(model_directory / "tokenizer.json"))
+    loop = "{% for each in messages if each.role != 'system' or each == messages[0] %}"
+    (model_directory / "chat_template.jinja").write_text(
+        loop + "{{ each.content }}<end>{% endfor %}"
+    )
+    assert await count_tokens(sdk, "cat <end>") == 5
+    roles = "system", "user", "system", "user"
+    assert await count_tokens(sdk, [{"role": role, "content": role} for role in roles]) == 7

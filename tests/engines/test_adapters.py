@@ -574,15 +574,13 @@ async def test_reasoning_after_a_prefill_is_separated_and_counted(open_engine):
 async def test_penalty_counts_only_the_answer_or_is_refused(open_engine, kind):
     request = build_repetition("Approved", max_tokens=1)
     async with open_engine() as engine:
-        expected, presence, repetition = [
-            await run_call(engine, request | fields)
-            for fields in ({}, {"presence_penalty": 2}, {"repetition_penalty": 10})
-        ]
+        expected = await run_call(engine, request)
+        assert (Capability.PENALTIES in engine.health.adapter.capabilities) == (kind == "vllm")
+        if kind == "vllm":
+            presence = await run_call(engine, request | {"presence_penalty": 2})
+            assert presence.answer == expected.answer
+        repetition = await run_call(engine, request | {"repetition_penalty": 10})
     assert repetition.answer != expected.answer  # It counts the prompt too.
-    if kind == "vllm":
-        assert presence.answer == expected.answer
-    else:
-        assert "`presence_penalty`" in presence.failure[1]
 
 
 @on_each_engine

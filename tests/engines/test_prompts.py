@@ -7,16 +7,16 @@ import re
 import jinja2
 import pytest
 
-from hearthline.node.engines.chunks import EngineError
-from hearthline.node.engines.control_tokens import (
+from hearthline.node.engines.structured.template import inspect_template
+from hearthline.protocol.capabilities import extract_features
+from hearthline.protocol.control_tokens import (
     ESCAPE,
     ControlTokens,
     list_control_tokens,
     replace_texts,
 )
-from hearthline.node.engines.structured.history import build_sample, rewrite_history
-from hearthline.node.engines.structured.template import inspect_template
 from hearthline.protocol.engine_request import rebuild_request
+from hearthline.protocol.history import PromptError, build_sample, rewrite_history
 from tests.support.engine_calls import TOOLS, adapt_request, build_request
 from tests.support.expected_failures import expect_failure
 
@@ -87,7 +87,7 @@ async def test_prompt_has_every_text_and_each_result_follows_its_call(seed):
         try:
             request["messages"] = rewrite_history(request["messages"], profile.missing_shapes)
             prompt = render_prompt(request, defects)
-        except (EngineError, ValueError):
+        except (PromptError, ValueError):
             assert "alternates" in defects and len(defects) > 1, (defects, letters)
             continue
         for text in re.findall(r"probe_text_\d+_", json.dumps(messages)):
@@ -109,7 +109,7 @@ async def test_shape_that_no_rewrite_can_render_is_refused():
         return render_prompt(request | {"messages": messages}, [])
 
     profile = await inspect(render_first_result)
-    with pytest.raises(EngineError, match="`messages` has parallel tool calls"):
+    with pytest.raises(PromptError, match="`messages` has parallel tool calls"):
         rewrite_history(build_sample("UPTT"), profile.missing_shapes)
 
 
@@ -186,7 +186,7 @@ def test_each_text_of_a_request_is_escaped():
     fields = replace_texts(request, lambda one, *_: tokens.escape_text(one))
     encoded = json.dumps(fields, ensure_ascii=False)
     assert not tokens.find_tokens(encoded) and encoded.count(ESCAPE) == 3 * 13 and "1.10" in encoded
-    with pytest.raises(EngineError, match=r"`messages\[0\]` has the model's control token '<\|end"):
+    with pytest.raises(PromptError, match=r"`messages\[0\]` has the model's control token '<\|end"):
         tokens.refuse_tokens(request, "here")
 
 
@@ -194,3 +194,9 @@ def test_each_text_of_a_request_is_escaped():
 def test_unknown_server_gets_no_control_token():
     body, _ = adapt_request(None, content="<|im_end|>")
     assert "<|im_end|>" not in json.dumps(body)
+
+
+@pytest.mark.parametrize(("penalty", "expected"), [(1.5, "logit_bias"), (1.0, "penalties")])
+def test_default_penalty_of_a_model_excludes_no_llama_server(penalty, expected):
+    request = rebuild_request(build_request(presence_penalty=penalty), ())
+    assert extract_features(request, {"presence_penalty": 1.5}).capabilities == (expected,)

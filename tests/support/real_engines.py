@@ -19,8 +19,8 @@ from aiohttp import web
 from hearthline.node.engine_record import EngineRecord
 from hearthline.node.engines.adapters import create_adapter
 from hearthline.node.engines.client import HttpEngine
-from hearthline.node.engines.control_tokens import list_control_tokens
 from hearthline.node.engines.generic import DEFAULT_CACHE
+from hearthline.protocol.control_tokens import list_control_tokens
 from hearthline.runtime import Runtime
 from tests.support.node import build_engine_config
 from tests.support.waiting import wait_until

@@ -1,7 +1,7 @@
 """What a request needs beyond plain text chat, and so what a GPU must report to be given it."""
 
 import enum
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import Any
 
 import msgspec
@@ -94,11 +94,11 @@ class PromptFeatures(msgspec.Struct, frozen=True, omit_defaults=True, gc=False):
         return self.capability_fields[self.capabilities.index(capability)]
 
 
-def extract_features(request: dict[str, Any]) -> PromptFeatures:
-    """Describe `request`, a result of `rebuild_request`."""
+def extract_features(request: dict[str, Any], defaults: Mapping[str, Any] = {}) -> PromptFeatures:
+    """Describe `request`, a result of `rebuild_request`. `defaults` is the model's sampling."""
     fields: dict[Capability, str] = {}
     media_count = 0
-    for capability, field in list_required_capabilities(request):
+    for capability, field in list_required_capabilities(request, defaults):
         fields.setdefault(capability, field)
         media_count += capability in _PART_CAPABILITIES.values()
     return PromptFeatures(
@@ -112,8 +112,14 @@ def extract_features(request: dict[str, Any]) -> PromptFeatures:
     )
 
 
-def list_required_capabilities(request: dict[str, Any]) -> Iterator[tuple[Capability, str]]:
-    """Yield each capability that a rebuilt `request` needs, with each field that needs it."""
+def list_required_capabilities(
+    request: dict[str, Any], defaults: Mapping[str, Any]
+) -> Iterator[tuple[Capability, str]]:
+    """Yield each capability that a rebuilt `request` needs, with each field that needs it.
+
+    A penalty in `defaults` is the operator's choice for the fleet's engines, each of which applies
+    it by its own definition. Otherwise it would take all of llama-server's homes from a model.
+    """
     if may_call_tools := request.get("tools") and request.get("tool_choice") != "none":
         yield Capability.TOOLS, "tools"
     if "response_format" in request and request["response_format"]["type"] != "text":
@@ -122,7 +128,8 @@ def list_required_capabilities(request: dict[str, Any]) -> Iterator[tuple[Capabi
             yield Capability.TOOLS_WITH_FORMAT, "response_format"
     for name, value in request.items():
         if (entry := _FIELD_CAPABILITIES.get(name)) and value not in entry[1]:
-            yield entry[0], name
+            is_default = entry[0] is Capability.PENALTIES and value == defaults.get(name)
+            yield Capability.LOGIT_BIAS if is_default else entry[0], name
     for value in request.get("chat_template_kwargs", {}).values():
         if value not in (False, "none"):
             yield Capability.REASONING, "chat_template_kwargs"

@@ -21,6 +21,7 @@ from hearthline.node.time_budget import HIDDEN_WORK_TIMEOUT_S, STOP_TIMEOUT_S
 from hearthline.protocol.capabilities import Capability, list_required_capabilities
 from hearthline.protocol.engine_request import compute_logprob_token_limit, decode_granted_request
 from hearthline.protocol.errors import RequestError
+from hearthline.protocol.history import PromptError
 from hearthline.protocol.messages import MAX_TOOL_SILENCE_S, StopReason
 from hearthline.runtime import Runtime
 
@@ -352,7 +353,7 @@ class HttpEngine:
                 call.prepare_request(lambda: self._prepare_call(request, call))
                 return
             body, decoder = adapter.adapt_request(request)
-        except (EngineError, RecursionError) as error:
+        except (EngineError, PromptError, RecursionError) as error:
             self._refuse_call(call, str(error))
             return
         owns_cache = cache_salt and cache_salt == self._cache_salt
@@ -375,9 +376,9 @@ class HttpEngine:
     def _check_request(self, request: JsonObject) -> None:
         """Refuse a request that the engine cannot serve.
 
-        A router's view of the capabilities may be outdated.
+        A router's view of the capabilities may be outdated. Only it knows the model's defaults.
         """
-        for capability, param in list_required_capabilities(request):
+        for capability, param in list_required_capabilities(request, defaults=request):
             if capability not in self.health.adapter.capabilities:
                 raise create_refusal(f"`{param}` needs `{capability}`, which the engine lacks")
         check_image_sizes(request)
@@ -385,7 +386,7 @@ class HttpEngine:
     async def _prepare_call(self, request: JsonObject, call: _Call) -> None:
         try:
             prepared = await self.health.adapter.prepare_call(request)
-        except RecursionError as error:
+        except (PromptError, RecursionError) as error:
             raise create_refusal(str(error)) from error
         except OSError as error:
             self.health.report_error(error)

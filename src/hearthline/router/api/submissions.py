@@ -133,7 +133,8 @@ class SubmissionBuilder:
         engine_request["model"] = name
         if is_prewarm := parsed.options.is_prewarm:
             limit_to_prefill(engine_request)
-        prompt = build_prompt(tenant, engine_request, msgspec.json.encode(engine_request))
+        body, defaults = msgspec.json.encode(engine_request), msgspec.structs.asdict(model.sampling)
+        prompt = build_prompt(tenant, engine_request, body, defaults)
         if is_prewarm:
             prompt = replace(prompt, features=replace(prompt.features, is_prewarm=True))
         stored_bytes = len(parsed.conversation_state) + len(parsed.api_context)

@@ -7,6 +7,7 @@ import hashlib
 import itertools
 import string
 import zlib
+from collections.abc import Mapping
 from typing import Any
 
 import msgspec
@@ -52,7 +53,9 @@ _WEIGHT_TABLE = bytes(
 _WEIGHTS = sorted(set(_WEIGHT_TABLE) - {0})
 
 
-def build_prompt(tenant: str, request: dict[str, Any], body: bytes) -> Prompt:
+def build_prompt(
+    tenant: str, request: dict[str, Any], body: bytes, defaults: Mapping[str, Any] = {}
+) -> Prompt:
     """Describe `request`, a validated Chat Completions request that `body` encodes.
 
     There are at most eight prefixes, shortest first, and the last is the whole prompt. Fingerprints
@@ -73,7 +76,9 @@ def build_prompt(tenant: str, request: dict[str, Any], body: bytes) -> Prompt:
         fingerprint = int.from_bytes(digest.digest()[:8]) >> 1
         prefixes.append(Prefix(fingerprint, text_tokens + MEDIA_TOKENS * media_count))
     salted_body = _add_cache_salt(tenant, request, body)
-    return Prompt(salted_body, prefixes[-1].token_count, prefixes, extract_features(request))
+    return Prompt(
+        salted_body, prefixes[-1].token_count, prefixes, extract_features(request, defaults)
+    )
 
 
 def extract_system_prompt(prompt: Prompt, prefix_count: int) -> Prompt | None:

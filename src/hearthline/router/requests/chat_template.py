@@ -1,6 +1,8 @@
 """A model's chat template, as Hugging Face stores it beside `tokenizer.json`."""
 
+import asyncio
 import contextlib
+import copy
 import io
 import json
 from collections.abc import Iterable
@@ -12,10 +14,23 @@ import jinja2
 import jinja2.ext
 import jinja2.sandbox
 
+from hearthline.protocol.control_tokens import ControlTokens
+from hearthline.protocol.history import (
+    FUNCTION_NAME,
+    Messages,
+    PromptError,
+    build_sample,
+    find_missing_shapes,
+    rewrite_history,
+)
+
 _JsonObject = dict[str, Any]
 _PREFILL_END = "\ue000end of prefill\ue000"
 _FUNCTION_DEFAULTS: _JsonObject = {"name": "", "description": "", "parameters": {}}
 _PROBE_VALUE = "probe_value"
+_PROBE_FIELDS: _JsonObject = {
+    "tools": [{"function": {"name": FUNCTION_NAME, "parameters": {"properties": {}}}}]
+}
 _MAX_PROBE_LENGTH = 1 << 20
 _OMITTED_CALLS = "the chat template omits tool calls, which each home then writes in its own form"
 
@@ -25,7 +40,7 @@ class ChatTemplateError(Exception):
 
 
 class ChatTemplate:
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, control_tokens: ControlTokens) -> None:
         environment = jinja2.sandbox.ImmutableSandboxedEnvironment(
             trim_blocks=True, lstrip_blocks=True, extensions=[jinja2.ext.loopcontrols]
         )
@@ -48,11 +63,42 @@ class ChatTemplate:
         }
         self._omits_calls = False
         with contextlib.suppress(ChatTemplateError):
-            text = self.render_prompt(_build_call_probe(), _MAX_PROBE_LENGTH)
+            text = self._render_request(_build_call_probe(), _MAX_PROBE_LENGTH)
             self._omits_calls = _PROBE_VALUE not in text
+        self._missing_shapes = asyncio.run(
+            find_missing_shapes(self._render_variants, renders_results=not self._omits_calls)
+        )
+        (turns, *_), tokens = (
+            asyncio.run(self._render_variants(build_sample("SUAU"))),
+            control_tokens,
+        )
+        self.answer_tokens = tokens.find_tokens(sources["default"]) - tokens.find_tokens(turns)
+        """The markers of calls and reasoning, which an earlier answer keeps."""
 
     def render_prompt(self, request: _JsonObject, max_length: int) -> str:
-        """Return the prompt of a normalized request without media. It changes `request`."""
+        """Return the prompt of a normalized request without media, as a home rewrites it.
+
+        It changes `request`.
+        """
+        try:
+            request["messages"] = rewrite_history(request["messages"], self._missing_shapes)
+        except PromptError as error:
+            raise ChatTemplateError(str(error)) from error
+        return self._render_request(request, max_length)
+
+    async def _render_variants(self, messages: Messages) -> list[str]:
+        """Return a sample's prompts without and with a tool. One that is refused is empty."""
+        variants: list[_JsonObject] = [{}] * all("tool_calls" not in each for each in messages) + [
+            _PROBE_FIELDS
+        ]
+        prompts = [""] * len(variants)
+        for index, fields in enumerate(variants):
+            with contextlib.suppress(ChatTemplateError):
+                request = {"messages": copy.deepcopy(messages), **fields}
+                prompts[index] = self._render_request(request, _MAX_PROBE_LENGTH)
+        return prompts
+
+    def _render_request(self, request: _JsonObject, max_length: int) -> str:
         self._max_length = max_length
         messages, is_prefill = request["messages"], request.get("continue_final_message", False)
         for message in messages:

@@ -244,7 +244,8 @@ class LlamaServerAdapter(TemplateAdapter):
         body |= STREAM_FIELDS
         body.setdefault("samplers", _SAMPLERS)
         body.setdefault("repeat_penalty", body.pop("repetition_penalty", 1))
-        if body["repeat_penalty"] != 1:
+        has_other_penalty = body.get("frequency_penalty") or body.get("presence_penalty")
+        if body["repeat_penalty"] != 1 and not has_other_penalty:  # They share one window.
             body.setdefault("repeat_last_n", -1)  # The whole text, as on vLLM. Its default is 64.
         normalize_seed(body)
         decoder: StreamDecoder = _Decoder(slot)

@@ -15,7 +15,6 @@ import msgspec
 import psutil
 
 from hearthline.node.config import EngineConfig
-from hearthline.node.engines.control_tokens import ControlTokens
 from hearthline.node.engines.generic import (
     DEFAULT_CACHE,
     CacheSettings,
@@ -29,6 +28,7 @@ from hearthline.node.engines.reasoning_check import ReasoningCheck
 from hearthline.node.http import fetch_body, parse_endpoint
 from hearthline.node.interfaces import JsonObject
 from hearthline.protocol.capabilities import Capability
+from hearthline.protocol.control_tokens import ControlTokens
 
 MISSING_TEMPLATE_ERROR = "Ollama has no chat template"
 UNLOADED_MODEL_ERROR = "is not loaded"

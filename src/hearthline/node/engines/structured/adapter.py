@@ -9,13 +9,6 @@ from msgspec.structs import replace
 
 from hearthline.node.config import EngineConfig
 from hearthline.node.engines.chunks import EngineError, classify_error
-from hearthline.node.engines.control_tokens import (
-    ESCAPE,
-    ControlTokens,
-    list_control_tokens,
-    remove_escapes,
-    replace_texts,
-)
 from hearthline.node.engines.generic import (
     EngineAdapter,
     PreparedCall,
@@ -26,7 +19,6 @@ from hearthline.node.engines.generic import (
 from hearthline.node.engines.reasoning_check import ReasoningCheck
 from hearthline.node.engines.stop_sequences import StopFilter
 from hearthline.node.engines.structured.filters import AnswerRecorder, ParsingFilter
-from hearthline.node.engines.structured.history import rewrite_history
 from hearthline.node.engines.structured.jobs import run_job
 from hearthline.node.engines.structured.numbers import quote_changed_number, replace_numbers
 from hearthline.node.engines.structured.plan import (
@@ -48,6 +40,14 @@ from hearthline.node.engines.structured.template import TemplateProfile, inspect
 from hearthline.node.http import StatusError, fetch_body, parse_endpoint
 from hearthline.node.interfaces import JsonObject
 from hearthline.protocol.capabilities import Capability
+from hearthline.protocol.control_tokens import (
+    ESCAPE,
+    ControlTokens,
+    list_control_tokens,
+    remove_escapes,
+    replace_texts,
+)
+from hearthline.protocol.history import rewrite_history
 
 PROMPT_FIELDS = (
     *("messages", "tools", "tool_choice", "parallel_tool_calls", "response_format"),

@@ -17,8 +17,8 @@ from hearthline.node.engines.structured.syntaxes import (
     ReasoningTags,
     list_markers,
 )
+from hearthline.protocol.history import FUNCTION_NAME
 
-FUNCTION_NAME = "probe_function"
 ARGUMENTS = {"probe_argument": "probe_value", "probe_option": "probe_setting"}
 CHECK_ARGUMENTS = {
     "probe_argument": ' "a" <b> & \\\n c ',

@@ -8,8 +8,8 @@ from collections.abc import Callable
 
 import msgspec
 
-from hearthline.node.engines.control_tokens import JSON_STRING
 from hearthline.node.interfaces import JsonObject
+from hearthline.protocol.control_tokens import JSON_STRING
 
 _STRING_OR_NUMBER = re.compile(rf"{JSON_STRING}|(-?\d[\d.eE+-]*)")
 _LONG_OR_FRACTIONAL = re.compile(r"\d[.eE]|\d{19}")

@@ -5,15 +5,8 @@ from collections.abc import Awaitable, Callable
 
 import msgspec
 
-from hearthline.node.engines.control_tokens import ControlTokens
 from hearthline.node.engines.structured import derivation
-from hearthline.node.engines.structured.derivation import FUNCTION_NAME, remove_prefix
-from hearthline.node.engines.structured.history import (
-    Messages,
-    MissingShape,
-    build_sample,
-    find_missing_shapes,
-)
+from hearthline.node.engines.structured.derivation import remove_prefix
 from hearthline.node.engines.structured.syntaxes import (
     CALL_SYNTAXES,
     FUNCTOOLS,
@@ -29,6 +22,14 @@ from hearthline.node.engines.structured.syntaxes import (
     list_markers,
 )
 from hearthline.node.interfaces import JsonObject
+from hearthline.protocol.control_tokens import ControlTokens
+from hearthline.protocol.history import (
+    FUNCTION_NAME,
+    Messages,
+    MissingShape,
+    build_sample,
+    find_missing_shapes,
+)
 
 _QUESTION = {"role": "user", "content": "probe_question"}
 _FOLLOW_UP = {"role": "user", "content": "probe_follow_up"}

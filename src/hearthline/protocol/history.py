@@ -1,25 +1,29 @@
 """The shapes of a conversation that a chat template may drop or refuse, and their rewrites.
 
 Each shape is probed once. A request with a shape that the template lacks gets the first rewrite
-that it renders completely, or a refusal (journal/exact-prompts.md).
+that it renders completely, or a refusal (journal/exact-prompts.md). The agent applies them to
+the engine's prompt, and the router to the one that it counts.
 """
 
 import itertools
 import json
 import re
 from collections.abc import Awaitable, Callable
-from typing import NamedTuple, TypeAlias
+from typing import Any, NamedTuple, TypeAlias
 
-from hearthline.node.engines.generic import create_refusal
-from hearthline.node.engines.structured.derivation import FUNCTION_NAME
-from hearthline.node.engines.structured.syntaxes import HERMES
-from hearthline.node.interfaces import JsonObject
-
+JsonObject: TypeAlias = dict[str, Any]
 Messages: TypeAlias = list[JsonObject]
 Rewrite: TypeAlias = Callable[[Messages], Messages]
 
+FUNCTION_NAME = "probe_function"
+"""The tool that samples call."""
+
 _SAMPLE_TEXT = re.compile(r"probe_text_\d+_")
 _EMPTY_QUESTION = {"role": "user", "content": ""}
+
+
+class PromptError(Exception):
+    """The model cannot be given the request's text unchanged."""
 
 
 class Shape(NamedTuple):
@@ -36,11 +40,11 @@ class MissingShape(NamedTuple):
 
 
 def rewrite_history(messages: Messages, missing_shapes: tuple[MissingShape, ...]) -> Messages:
-    """Return the messages in a form that the template renders, or raise a refusal."""
+    """Return the messages in a form that the template renders, or raise `PromptError`."""
     for shape, rewrite in missing_shapes:
         if shape.is_present(messages):
             if not rewrite:
-                raise create_refusal(
+                raise PromptError(
                     f"`messages` has {shape.description}, which the model's chat template "
                     "does not render"
                 )
@@ -172,8 +176,9 @@ def _move_calls_to_content(messages: Messages) -> Messages:
         if "tool_calls" in message and not isinstance(message["content"], list):
             texts = [message["content"]] if message["content"] else []
             for function in (call["function"] for call in message.pop("tool_calls")):
-                head = HERMES.openers[0] + HERMES.format_name(function["name"])
-                texts.append(f"{head} {function['arguments']}{HERMES.closers[0]}")
+                name = json.dumps(function["name"], ensure_ascii=False)
+                call = f'{{"name": {name}, "arguments": {function["arguments"]}}}'
+                texts.append(f"<tool_call>\n{call}\n</tool_call>")
             message["content"] = "\n".join(texts)
         result.append(message)
     return result

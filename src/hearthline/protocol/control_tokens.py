@@ -13,8 +13,7 @@ from typing import Any, TypeAlias
 
 import msgspec
 
-from hearthline.node.engines.generic import create_refusal
-from hearthline.node.interfaces import JsonObject
+from hearthline.protocol.history import JsonObject, PromptError
 
 ESCAPE = "\U0010ffff"
 """A noncharacter, which Unicode reserves for internal use. No tokenizer merges its bytes."""
@@ -56,11 +55,11 @@ class ControlTokens:
         return text
 
     def refuse_tokens(self, request: JsonObject, condition: str) -> None:
-        """Raise a refusal if `request` has one of the tokens. `condition` ends its message."""
+        """Raise `PromptError` if `request` has one of the tokens. `condition` ends its message."""
 
         def check_text(text: str, field: str, is_answer: bool) -> str:
             if tokens := self.find_tokens(text):
-                raise create_refusal(
+                raise PromptError(
                     f"`{field}` has the model's control token {min(tokens)!r}, "
                     f"which cannot be sent as text {condition}"
                 )
