@@ -12,4 +12,4 @@
 
 **Test:** `tests/engines/test_adapters.py::test_penalty_counts_only_the_answer_or_is_refused`, on llama-server and vLLM
 
-**Cost:** This breaks programs that send those two fields to a fleet with only llama-server. A catalogue's default keeps the engine's definition ([K1684](K1684.md)). A logit bias for the prompt's tokens would make only `frequency_penalty` exact, and only without media and `repetition_penalty`. It was not built.
+**Cost:** This breaks programs that send those two fields to a fleet with only llama-server. A catalogue's default keeps the engine's definition ([K1761](K1761.md)). A logit bias for the prompt's tokens would make only `frequency_penalty` exact, and only without media and `repetition_penalty`. It was not built.

@@ -12,4 +12,4 @@
 
 **Test:** `tests/rollouts/test_phases.py::test_faulty_profile_stops_in_the_first_phase_and_reverts`; `tests/rollouts/test_trial.py::test_each_gpu_that_served_must_complete_a_request_if_it_has_power`
 
-**Cost:** A home whose GPU loses its power during the switch keeps its permit for `--trial-s`.
+**Cost:** A home keeps its permit for up to 60 s for a GPU without power, which then stays untested ([K1762](K1762.md)).

@@ -12,6 +12,7 @@ from hearthline.release.plan import HomeTraits, Plan, Profile, Rollout
 from hearthline.router.rollouts.gate import find_excess_misses
 from hearthline.router.rollouts.phases import Coordinator, HomeView
 from hearthline.router.rollouts.records import Counts, FleetState, Progress, Speed
+from tests.support.expected_failures import expect_failure
 
 HOME_COUNT, MAX_UNAVAILABLE = 60, 3
 ROLLOUT = Rollout("p", {}, (0.05, 0.25, 1.0), 0.05, 5, 100, 1.3)
@@ -94,6 +95,8 @@ class ModelMetro:
             token_s = 0.015 if homes[node_id].has_defect("slow") else 0.01
             indexes = [0] if homes[node_id].has_defect("second GPU") else [0, 1]
             measurement.probed_indexes = {0, 1}
+            if homes[node_id].has_defect("no power for the second GPU"):
+                indexes = measurement.probed_indexes = {0}
             measurement.add_round(dict.fromkeys(indexes, Speed(0.1, token_s, 0)))
         counts = {i: Counts(200, 1 + 10 * h.has_defect("late")) for i, h in homes.items()}
         refusals = {i: Counts(200, 1 + 50 * h.has_defect("refusals")) for i, h in homes.items()}
@@ -181,3 +184,16 @@ def test_pause_lets_only_the_switching_homes_finish():
 )
 def test_gate_blames_the_profile_only_for_misses_that_it_brought(updated, earlier, is_worse):
     assert bool(find_excess_misses(updated, earlier, [Counts(50_000, 100)])) == is_worse
+
+
+def test_gpu_without_power_holds_no_permit_for_the_whole_trial():
+    metro = ModelMetro(1, "no power for the second GPU")
+    metro.run_steps(int(ROLLOUT.trial_s))
+    assert (metro.state.stop_reason, metro.coordinator.progress.phase_index) == ("", 1)
+
+
+@expect_failure("K1762: the busy GPU keeps the power")
+def test_phase_needs_a_probe_of_each_gpu():
+    metro = ModelMetro(1, "no power for the second GPU")
+    metro.run_steps(200)
+    assert metro.coordinator.progress.phase_index == 0

@@ -29,6 +29,8 @@ One failure stops a phase of under 20.
 """
 
 _MAX_BASELINE_ROUND_COUNT = 5
+_POWER_TIMEOUT_S = 60.0
+"""How long a home keeps its permit for a GPU that has had no power for a probe."""
 _MIN_PASSED_SHARE = 0.5
 """The share of a phase's homes that must pass.
 
@@ -224,7 +226,8 @@ class Coordinator:
             slowdown = gate.find_slowdown(result.baseline, measurement.speeds, rollout.max_slowdown)
             is_unexamined = home.is_unexamined and not home.is_quarantined
             untested = result.baseline.keys() - measurement.speeds.keys()
-            if is_overdue := self._now > measurement.started_at + rollout.trial_s:
+            elapsed_s = self._now - measurement.started_at
+            if (is_overdue := elapsed_s > rollout.trial_s) or elapsed_s > _POWER_TIMEOUT_S:
                 untested &= measurement.probed_indexes  # The others have had no power.
             if slowdown and measurement.answered_count >= gate.SLOW_PROBE_COUNT:
                 result.reason = slowdown

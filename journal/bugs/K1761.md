@@ -1,4 +1,4 @@
-# K1684: A model's default penalty excluded every llama-server
+# K1761: A model's default penalty excluded every llama-server
 
 **Status:** fixed
 
