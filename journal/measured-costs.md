@@ -15,7 +15,7 @@ In 0.9.0 each route estimated its own cost, and new routes forgot to. Independen
 | Refuse before each large read and each parser | Alone, a request that exceeds the budget by itself would refuse its own next step for ever |
 | The same, with one exempt call for each tenant | Chosen. A burst costs the budget's 250 ms and one call |
 
-A creation has 6 ms without a charge, which it keeps only if it reaches admission. Charging all of it would refuse a tenant with 300 ordinary requests a second.
+A query pays 0.2 ms for its first 0.5 ms ([K1782](bugs/K1782.md)). A creation has 6 ms without a charge, which it keeps only if it reaches admission. Charging all of it would refuse a tenant with 300 ordinary requests a second.
 
 ### Measurements
 
@@ -27,7 +27,7 @@ A creation has 6 ms without a charge, which it keeps only if it reaches admissio
 |---|---|---|---|---|
 | Complex bodies | 99%, with one 429 | 203 | 159 | 692 |
 | Images | 100% | 242 | 167 | 792 |
-| Token counts | 100% | 212 | 151 | 9,434 |
+| Token counts, which end in 400 because the fake model has no tokenizer | 100% | 212 | 151 | 9,434 |
 | Conversations | 100% | 68 | 152 | None refused |
 | Nested items | 99% | 828 | 183 | 895 |
 

@@ -55,8 +55,15 @@ async def test_query_is_charged_for_its_own_tasks_and_not_for_its_waits(clocks):
         asyncio.create_task(MeteredCoroutine(handle_call(), call)), clocks.use_cpu(5)
     )
     call.release()
-    assert call.account.queries.available_at == pytest.approx(0.3 / CPU_FRACTION - 1)
+    assert call.account.queries.available_at == pytest.approx(0.2997 / CPU_FRACTION - 1)
     assert not call.is_over_body_budget
+
+
+async def test_small_queries_keep_their_documented_rate(clocks):
+    for _ in range(1250):
+        (call := clocks.create_call(is_query=True)).charge_time(0.0004)
+        call.release()
+    assert call.account.queries.available_at == pytest.approx(0)
 
 
 async def test_burst_stops_at_the_budget_but_one_call_finishes(clocks):

@@ -38,6 +38,8 @@ _MAX_FLEX_READ_WAIT_S = 10.0
 _MAX_CHEAP_BODY_BYTES = 16 << 10
 _FREE_CREATION_COST_S = 0.006
 """Admission accounts for this much of the CPU time of each request that reaches it."""
+_SMALL_QUERY_COST_S = 500e-6
+"""`CALL_COST_S` covers this much of a query's CPU time, so that small ones have a fixed rate."""
 _MAX_QUERY_DEBT_S = 1.0
 """Queries wait for their budget before they start, so only a debt of this length stops one."""
 BODIES_OVER_BUDGET = Failure(
@@ -200,8 +202,8 @@ class Call:
             account.call_counts[self.subject] = count + 1
             self._is_reader = True
         if self.is_query:
-            self._prepaid_s = 0.0
-            self._prepay_time(CALL_COST_S)
+            self._charge_budget(CALL_COST_S)
+            self._prepaid_s = _SMALL_QUERY_COST_S
             account.queries.free_slots -= 1
             loop = asyncio.get_running_loop()
             self._query_slot_timer = loop.call_later(_QUERY_SLOT_TIMEOUT_S, self.release_query_slot)
