@@ -224,6 +224,13 @@ def test_next_rollout_does_not_give_a_home_the_profile_that_it_has_failed():
     assert metro.progress.is_complete and late_home.state.running.id == ""
     assert "it has failed rollout 1: GPU 0 is slow" in metro.progress.notes["home-2"]
 
+    late_home.slow_numbers = set()
+    metro.start_rollout(pattern="home-2")
+    metro.plan.profiles["p3"] = metro.plan.profiles["p1"]  # The same profile again.
+    metro.run_steps(60)
+    assert metro.progress.is_complete and metro.progress.stage_counts == {"updated": 1}
+    assert late_home.state.running.rollout_numbers == (1, 3)
+
 
 def test_stop_outlasts_the_loss_of_its_record_and_status_shows_an_offline_home():
     metro = Metro(0, ["first"] * 3)

@@ -7,7 +7,9 @@ import collections
 import math
 import zlib
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+
+import msgspec
 
 from hearthline.release.messages import MAX_RESTART_COUNT, Directive, HomeReport
 from hearthline.release.plan import Choice, Plan, parse_newest_number
@@ -99,6 +101,11 @@ class Coordinator:
         self._plan, self._rollout, self._homes, self._now = plan, plan.rollouts[-1], homes, now
         self._apply_commands(state)
         progress = self.progress
+        # A home that lacks a failed rollout gets it with this one, so it must be tested.
+        self._homes = homes = {
+            node_id: _mark_affected(home) if node_id in progress.earlier_failures else home
+            for node_id, home in homes.items()
+        }
         progress.plan_version, progress.withdrawn_count = plan.version, plan.count_withdrawals()
         selected = {node_id: home for node_id, home in homes.items() if home.is_selected}
         self._count_homes()
@@ -125,11 +132,10 @@ class Coordinator:
         has_failed = result is not None and result.state in ("failed", "skipped")
         is_reached = is_in_cohort or result is not None or home.newest_number == progress.number
         if (is_reached or home.report.is_unaffected) and not (has_failed or progress.is_reverting):
-            is_held = home.report.is_unaffected and node_id in progress.earlier_failures
-            target_id = home.choice.new.id
-        else:
-            is_held, target_id = node_id in progress.earlier_failures, home.choice.old.id
-        return home.report.installation_id if is_held else target_id
+            return home.choice.new.id
+        failure = progress.earlier_failures.get(node_id)
+        is_held = failure is not None and home.newest_number < failure.number
+        return home.report.installation_id if is_held else home.choice.old.id
 
     def _count_homes(self) -> None:
         """Count the homes that have the plan. The others cannot tell whether it affects them."""
@@ -169,9 +175,8 @@ class Coordinator:
             is_withdrawn = any(
                 r.is_withdrawn for r in rollouts[failure.number - 1 : failure.number]
             )
-            has_passed = (
-                home and home.newest_number >= failure.number and not home.report.is_on_trial
-            )
+            # A retry keeps its entry until the next rollout.
+            has_passed = home and failure.number <= home.newest_number < progress.number
             if is_withdrawn or has_passed or (home and home.runs_withdrawn_rollout):
                 del progress.earlier_failures[node_id]
         for node_id, result in list(progress.results.items()):
@@ -444,3 +449,7 @@ def _needs_no_restart(home: HomeView) -> bool:
     """Return whether the home's switch would only change its installation's ID."""
     report, ids = home.report, (home.choice.old.id, home.choice.new.id)
     return report.is_unaffected and report.installation_id in ids and not report.is_on_trial
+
+
+def _mark_affected(home: HomeView) -> HomeView:
+    return replace(home, report=msgspec.structs.replace(home.report, is_unaffected=False))
