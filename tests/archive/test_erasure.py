@@ -74,6 +74,20 @@ async def test_erasures_in_any_order_keep_the_other_records_and_free_the_space(s
     assert len(objects.database.objects[f"outcomes/denver/{segment.name}"].data) < 32
 
 
+async def test_segment_keeps_its_length_for_older_routers():
+    segments = Archive(objects := MemoryObjectStore(), "denver").segments
+    (segment,) = plan_segments([("a", 300, 100), ("b", 300, 100)], 0)
+    await segments.create_segment(segment, {"a": b"a" * 300})
+    path, locations = f"outcomes/denver/{segment.name}", dict(segment.iterate_locations())
+    segments.should_trim = False
+    await segments.erase_records(segment.name, [locations["a"]])
+    assert objects.database.objects[path].data == bytes(608)
+    for segments.should_trim in (True, False):
+        await segments.erase_records(segment.name, [locations["b"]])
+        assert len(objects.database.objects[path].data) < 32
+        assert await segments.read_record("b", locations["b"], 0) is None
+
+
 @pytest.mark.parametrize("is_missing", [False, True])
 @pytest.mark.parametrize("name", ["manifest", "run"])
 async def test_damaged_index_is_rebuilt_and_never_reads_as_an_expiry(name, is_missing):

@@ -87,6 +87,8 @@ class Segments:
     """One metro's segments."""
 
     def __init__(self, objects: ObjectStore, archive_name: str) -> None:
+        self.should_trim = True
+        """Whether an erasure shortens a segment, which release 0.9.0 cannot read to its end."""
         self._objects = objects
         self._directory = f"outcomes/{archive_name}"
 
@@ -100,7 +102,7 @@ class Segments:
             else:
                 records.append(bytes(size_bytes + _CHECKSUM_BYTES))
         path = f"{self._directory}/{segment.name}"
-        await self._objects.create_object(path, _trim_zeros(b"".join(records)))
+        await self._objects.create_object(path, b"".join(records))
 
     async def has_segment(self, segment: Segment) -> bool:
         return await self._objects.get_range(f"{self._directory}/{segment.name}", 0, 1) is not None
@@ -131,7 +133,11 @@ class Segments:
         for each in locations:
             end = min(each.end_offset, len(data))
             data[each.offset : end] = bytes(max(0, end - each.offset))
-        if (erased := _trim_zeros(bytes(data))) == stored.data:
+        if self.should_trim or stored.data.endswith(_TRAILER):
+            erased = _trim_zeros(bytes(data))
+        else:
+            erased = bytes(data)
+        if erased == stored.data:
             return
         if not await self._objects.replace_object(path, erased, stored.version):
             raise ObjectStoreUnavailableError(f"{path} was changed during its erasure")

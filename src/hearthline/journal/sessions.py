@@ -56,7 +56,7 @@ class Member(Stored, frozen=True):
     router_id: str
     link_address: str
     has_objects: bool | None = None
-    """Whether the router can use the object store, if it has said so."""
+    """Whether the router can use the object store. None for a router of release 0.9.0."""
     has_yielded: bool = False
     """Whether it leaves the first member's work to a router that has the object store."""
 

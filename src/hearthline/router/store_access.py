@@ -1,6 +1,5 @@
 """Moves the metro's jobs away from a first member that alone cannot use the object store."""
 
-import asyncio
 import logging
 
 from msgspec.structs import replace
@@ -19,8 +18,9 @@ moves nothing.
 """
 
 _INTERVAL_S = 1.0
-_PROBE_TIMEOUT_S = 2.0
 _FAILED_PROBE_COUNT = 2
+_MAX_BRIEF_FAILURE_S = 3.0
+"""A probe that takes longer to fail is not repeated before this router reports the failure."""
 
 _logger = logging.getLogger(__name__)
 
@@ -53,8 +53,13 @@ class StoreAccessMonitor:
         others = [e for e in membership.members.values() if e.router_id != member.router_id]
         has_failed = self._objects.failure_count != self._seen_failure_count
         if has_failed or self._failed_probe_count or any(e.has_objects is False for e in others):
-            is_usable = await self._probe_store()
-            self._failed_probe_count = 0 if is_usable else self._failed_probe_count + 1
+            started_at = self._runtime.get_time()
+            if await self._probe_store():
+                self._failed_probe_count = 0
+            elif self._runtime.get_time() > started_at + _MAX_BRIEF_FAILURE_S:
+                self._failed_probe_count = _FAILED_PROBE_COUNT
+            else:
+                self._failed_probe_count += 1
             self._seen_failure_count = self._objects.failure_count
         has_objects, now = self._failed_probe_count < _FAILED_PROBE_COUNT, self._runtime.get_time()
         if has_objects or not any(each.has_objects for each in others):
@@ -70,10 +75,9 @@ class StoreAccessMonitor:
     async def _probe_store(self) -> bool:
         path = f"checks/access-{self._probe_name}"
         try:
-            async with asyncio.timeout(_PROBE_TIMEOUT_S):
-                await self._objects.create_object(path, b"probe")
-                await self._objects.get_object(path)
-                await self._objects.delete_object(path)
-        except (OutageError, TimeoutError):
+            await self._objects.create_object(path, b"probe")
+            await self._objects.get_object(path)
+            await self._objects.delete_object(path)
+        except OutageError:
             return False
         return True
