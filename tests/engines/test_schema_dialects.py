@@ -224,3 +224,19 @@ def test_gpt_oss_may_reason_in_any_message(has_special_tokens):
     assert Matcher(plan, has_special_tokens).allows_text(text)
     delta = AnswerParser(plan, {}, "reasoning").parse_text(text, is_last=True)
     assert assemble_answer([delta]) == Answer("c\n\ne", [], "a\n\nb\n\nd")
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"required": ["paid", "paid", 1]},
+        {"properties": {"paid": {"type": "boolean"}, "required": ["paid"]}},
+        {"properties": {"paid": {"type": ["boolean", "null", "null", "text"]}}},
+        {"patternProperties": {"^*(": {}, "^x": {}}, "dependencies": {"paid": ["paid"]}},
+    ],
+)
+def test_malformed_member_leaves_the_rest_of_its_keyword_enforced(changes):
+    schema = build_object(paid={"type": "boolean"}) | changes
+    matcher = match_schema(schema, strict=None)
+    for text, is_valid in (('{"paid": true}', True), ('{"paid": "maybe"}', False), ("{}", False)):
+        assert matcher.allows_text(text) == (find_violation(schema, text) is None) == is_valid

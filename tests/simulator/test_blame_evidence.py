@@ -245,3 +245,29 @@ def test_valid_request_completes_although_its_first_homes_refuse(monkeypatch, ha
     intercept_runs(monkeypatch, refuse_run)
     (call,) = cluster.scheduler.run(submit_valid_request()).calls
     assert (call.error_code, call.result) == (None, "completed")
+
+
+def test_refusal_of_a_text_only_engine_is_checked_on_another_kind(monkeypatch):
+    cluster = create_cluster()
+    capable_id = min(
+        cluster.homes, key=lambda k: cluster.homes[k].engines[0].config.prefill_tokens_per_s
+    )
+
+    def refuse_run(engine, label, connection):
+        if is_refused := engine not in cluster.homes[capable_id].engines:
+            connection.refuse(StopReason.INVALID_REQUEST, "it has a control token")
+        return is_refused
+
+    async def submit_requests():
+        await cluster.wait_until_ready()
+        await asyncio.sleep(5)
+        fleet = cluster.routers[ROUTER_ID].router.fleet
+        for node in (node for node in fleet.nodes.values() if node.node_id != capable_id):
+            for gpu in node.gpus:
+                gpu.kind = gpu.kind._replace(capabilities=frozenset())
+            fleet.update_node(node)
+        return [await submit_request(cluster, ROUTER_ID) for _ in range(3)]
+
+    intercept_runs(monkeypatch, refuse_run)
+    records = cluster.scheduler.run(submit_requests())
+    assert [record.calls[0].result for record in records] == ["completed"] * 3

@@ -6,6 +6,7 @@ from collections.abc import Callable, Sequence
 from msgspec.structs import replace
 
 from hearthline.journal.records import Record, Work
+from hearthline.protocol.capabilities import Capability
 from hearthline.protocol.messages import CRASH_START_TOKENS, Priority
 from hearthline.router.admission.control import AdmissionControl
 from hearthline.router.fleet.fleet import Fleet
@@ -143,6 +144,7 @@ class Blame:
             groups.append(
                 [lost.node_id or "" for lost in attempts if lost.cause in _AVOIDED_CAUSES]
             )
+        groups.append(self._list_text_only_nodes(demand.model, record))
         node_ids = self._list_sole_faulty_node(demand, record)
         for group in filter(None, groups):
             excluded_ids = (*node_ids, *group)
@@ -209,6 +211,20 @@ class Blame:
         for gpu in unproven_gpus:
             self.start_control(gpu)
         return False
+
+    def _list_text_only_nodes(self, model: str, record: Record) -> list[str]:
+        """Return the nodes whose engines serve only text, if one of them has refused the request.
+
+        Ollama refuses control tokens that other engines encode, so a second one proves nothing.
+        """
+        attempts, pool = record.abandoned_attempts, self._fleet.get_pool(model)
+        refusing_ids = {one.node_id for one in attempts if one.cause == LossCause.INVALID_REQUEST}
+        gpus = list(pool.iterate_gpus()) if pool and refusing_ids else []
+        node_ids = dict.fromkeys(gpu.node.node_id for gpu in gpus)
+        for gpu in gpus:
+            if gpu.kind.may_serve((Capability.STRUCTURED_OUTPUT,)):
+                node_ids.pop(gpu.node.node_id, None)
+        return [] if refusing_ids.isdisjoint(node_ids) else list(node_ids)
 
     def _list_sole_faulty_node(self, demand: Demand, record: Record) -> tuple[str, ...]:
         """Keep the last attempt for another node, also for one that lacks power at present."""

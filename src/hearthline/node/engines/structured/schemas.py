@@ -122,7 +122,7 @@ def _iterate_anchors(value: Any) -> Iterator[tuple[str, JsonSchema]]:
 
 
 def remove_invalid_keywords(root: JsonSchema) -> JsonSchema:
-    """Return the normalized `root` without the keywords that the validator cannot load."""
+    """Return the normalized `root` without the keywords and members that the validator refuses."""
     with contextlib.suppress(SchemaError):
         create_validator(root)
         return root
@@ -137,15 +137,28 @@ def remove_invalid_keywords(root: JsonSchema) -> JsonSchema:
         if keyword == "$ref":
             return isinstance(value, str) and _follow_pointer(value, root) is not None
         shallow = _map_subschemas(
-            {keyword: value}, lambda one: one if isinstance(one, list) else {}
+            {keyword: value}, lambda one: {} if isinstance(one, dict) else one
         )
         return is_loadable(json.dumps(shallow))
 
+    def remove_members(keyword: str, value: Any) -> Any:
+        """Return the valid and distinct members of a list or a map."""
+        if isinstance(value, dict):
+            return {key: one for key, one in value.items() if is_valid(keyword, {key: one})}
+        members = value if isinstance(value, list) else []
+        return list({json.dumps(one): one for one in members if is_valid(keyword, [one])}.values())
+
     def remove_keywords(schema: Any) -> Any:
         if not isinstance(schema, dict):
-            return schema if isinstance(schema, bool | list) else True
-        keywords = {key: value for key, value in schema.items() if is_valid(key, value)}
-        return _map_subschemas(keywords, remove_keywords)
+            return schema if isinstance(schema, bool) else True
+        result = _map_subschemas(schema, remove_keywords)
+        if isinstance(dependencies := schema.get("dependencies"), dict):  # A list has names.
+            result["dependencies"] |= {k: v for k, v in dependencies.items() if isinstance(v, list)}
+        for keyword in [keyword for keyword in result if not is_valid(keyword, result[keyword])]:
+            result[keyword] = remove_members(keyword, result[keyword])
+            if not result[keyword]:
+                del result[keyword]
+        return result
 
     result: JsonSchema = remove_keywords(root)
     return result
