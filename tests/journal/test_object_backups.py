@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import signal
 import sqlite3
 
 import pytest
@@ -124,3 +125,20 @@ def test_restore_holds_the_objects_once(tmp_path, monkeypatch):
     monkeypatch.setattr("hearthline.replica.object_backups.invalidate_cursors", measure_disk)
     invoke_command("journal", "restore", *arguments, "--accept-data-loss")
     assert 8 * 2**20 < sum(sizes) < 9 * 2**20
+
+
+def test_backup_keeps_ignoring_sighup(tmp_path, monkeypatch):
+    """K1807."""
+    arguments, handlers = write_journal(tmp_path / "journal.db"), []
+
+    def record_handler(_, output_path, *__):
+        handlers.append(signal.getsignal(signal.SIGHUP))
+        output_path.touch()
+
+    monkeypatch.setattr("hearthline.replica.backups.back_up_sqlite", record_handler)
+    previous = signal.signal(signal.SIGHUP, signal.SIG_IGN)
+    try:
+        invoke_command("journal", "backup", *arguments, "--s3")
+    finally:
+        signal.signal(signal.SIGHUP, previous)
+    assert handlers == [signal.SIG_IGN]

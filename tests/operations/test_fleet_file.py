@@ -294,6 +294,23 @@ def test_backup_of_both_directories_revives_no_replaced_token(directory, tmp_pat
     assert token_path.read_text() != leaked_token
 
 
+@pytest.mark.parametrize("is_preview", [False, True])
+def test_only_a_run_for_their_own_directory_revokes_tokens(directory, tmp_path, is_preview):
+    """K1806."""
+    token_path = directory / "generated/operators/support/admin-token"
+    token, fleet_text = token_path.read_text(), (directory / "fleet.toml").read_text()
+    if is_preview:
+        regenerate_files(directory, "", 'output_directory = "preview"\n')
+        (directory / "fleet.toml").write_text(fleet_text)
+    else:
+        shutil.move(directory / "generated", tmp_path / "backup")
+        regenerate_files(directory)
+        shutil.rmtree(directory / "generated")
+        shutil.move(tmp_path / "backup", directory / "generated")
+    regenerate_files(directory)
+    assert (token_path.read_text() == token) == is_preview
+
+
 def test_exporter_and_readers_send_each_metro_a_token_that_opens_no_other(example_directory):
     """K1382."""
     paths = list(example_directory.glob("generated/*/**/admin.toml"))

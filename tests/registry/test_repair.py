@@ -6,12 +6,13 @@ import logging
 import pytest
 
 from hearthline.protocol.link import Identity, Role
-from hearthline.registry.changes import AddKey, CreateTenant, DrainHome, RevokeKey
+from hearthline.registry.changes import AddKey, Author, CreateTenant, DrainHome, RevokeKey
 from hearthline.registry.entries import Position, RelayRevocations, encode_entry
+from hearthline.registry.home_changes import RedeemToken
 from hearthline.registry.log import LogFailedError
 from hearthline.registry.mirror import LogMirror
 from hearthline.registry.segments import get_entry_path
-from hearthline.registry.state import EnrolledHome, Registry, RegistryError
+from hearthline.registry.state import EnrolledHome, EnrolmentToken, Registry, RegistryError
 from hearthline.testbed.scenario import Metro
 from hearthline.testbed.simulator.credentials import ROOT_SIGNING_KEY
 from hearthline.testbed.simulator.objects import MemoryObjectStore
@@ -85,7 +86,11 @@ async def test_router_relays_nothing_but_an_operators_revocations(is_forged):
 def test_home_that_has_enrolled_in_another_metro_loses_its_certificates():
     """K1541."""
     registry, peer = Registry(), Identity(Role.NODE, "garage", "east")
-    registry.homes["garage"] = EnrolledHome("west")
+    registry.homes["garage"] = EnrolledHome("west")  # As an import leaves it (K1804).
+    registry.check_certificate(peer)
+    registry.homes["garage"] = EnrolledHome("east")
+    registry.tokens[KEY_HASH] = EnrolmentToken("garage", "west", 1.0)
+    RedeemToken(KEY_HASH, b"key").apply(registry, Author("router", ("router",), "west", 0.0))
     assert registry.is_replaced(peer)
     with pytest.raises(RegistryError, match="enrolled in west"):
         registry.check_certificate(peer)
@@ -190,5 +195,33 @@ def test_router_without_journal_and_store_accepts_no_key():
         cluster.routers[cut_off_id].host.is_partitioned = True
         await commit_change(cluster, first_id, RevokeKey(KEY_HASH))
         assert check_key(cluster, cut_off_id) == 503
+
+    run_script(cluster, run_steps)
+
+
+def test_pending_revocation_precedes_new_lists_and_its_refusal_is_reported(monkeypatch):
+    """K1805."""
+    cluster, router_id = create_cluster(metros=(Metro("east", 1, routers=1),)), "east-router-0"
+    entry = encode_entry([RevokeKey(KEY_HASH)], Position(), ROOT_SIGNING_KEY, b"", 0)
+    steps = []
+
+    def refuse_relay(*_):
+        steps.append("relay")
+        raise RegistryError("the signer is revoked")
+
+    async def publish_files():
+        steps.append("publish")
+
+    async def run_steps():
+        await commit_change(cluster, router_id, AddKey("tenant", KEY_HASH))
+        registry = cluster.routers[router_id].router.registry
+        cluster.object_service.state = ProcessState.DEAD
+        await call_router(cluster, router_id, lambda _: registry.revocations.revoke_key(entry))
+        monkeypatch.setattr(RelayRevocations, "apply", refuse_relay)
+        monkeypatch.setattr(registry.files, "publish_files", publish_files)
+        cluster.object_service.state = ProcessState.RUNNING
+        await asyncio.sleep(20)
+        assert steps[0] == "relay" and "publish" in steps
+        assert f"key revoke {KEY_HASH[:12]}" in registry.find_problem()
 
     run_script(cluster, run_steps)

@@ -61,6 +61,17 @@ def test_earlier_ids_can_be_read_and_erased(is_journal_lost):
     fleet.run(run_steps)
 
 
+@expect_failure("K1808: a home's certificate and configuration name its metro")
+def test_homes_serve_their_renamed_metro():
+    fleet = Fleet(metros=(Metro(METRO, nodes=1, routers=2),), tenants=(Tenant("tenant"),))
+
+    async def run_steps():
+        await rename_metro(fleet, "aurora")
+        await store_text(fleet)
+
+    fleet.run(run_steps)
+
+
 @expect_failure("K1608: only the renamed metro knows its earlier names")
 def test_another_metro_forwards_an_earlier_id():
     fleet = Fleet()

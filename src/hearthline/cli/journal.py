@@ -61,6 +61,8 @@ def command(context: click.Context, /, config_path: Path | None, **overrides: ob
     elif threading.current_thread() is threading.main_thread():
         # An exception removes the temporary copies of the journal.
         for stop_signal in (signal.SIGTERM, signal.SIGHUP):
+            if signal.getsignal(stop_signal) is signal.SIG_IGN:  # As under nohup.
+                continue
             previous = signal.signal(stop_signal, signal.default_int_handler)
             context.call_on_close(functools.partial(signal.signal, stop_signal, previous))
 

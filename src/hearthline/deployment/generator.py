@@ -9,6 +9,7 @@ manifest.json             what the last run wrote
 import codecs
 import contextlib
 import datetime
+import os
 import ssl
 import time
 import tomllib
@@ -58,6 +59,7 @@ from hearthline.replica.credentials import (
 from hearthline.router.config import AdminToken
 
 _MANIFEST_FILE = "manifest.json"
+_OUTPUT_RECORD_FILE = "last-output-directory"
 _RENEWAL_MARGIN = CREDENTIAL_LIFETIME / 3
 _RELOADED_ROUTER_KEYS = frozenset(
     ("admin_tokens", "cors_origins", "forwarding_weights", "metros", "models", "tenants")
@@ -229,10 +231,14 @@ class Generator:
         """Revoke each token that a signer list has, and that the fleet no longer has.
 
         The trust list keeps them, so that no backup of the output directory makes one valid again.
+        The authority's list counts only if the last run had the same output directory.
         """
         paths = (self.output_directory / name for name in self._previous.paths)
         directories = [path.parent for path in paths if path.name == SIGNERS_FILE]
-        lists = filter(None, map(read_signer_list, [self._authority_directory, *directories]))
+        record_path = self._authority_directory / _OUTPUT_RECORD_FILE
+        if record_path.exists() and record_path.read_bytes() == self._format_location():
+            directories.append(self._authority_directory)
+        lists = filter(None, map(read_signer_list, directories))
         listed_hashes = {signer.token_hash for each in lists for signer in each.signers}
         if removed_hashes := listed_hashes.difference(map(hash_secret, self._tokens)):
             root = Authority.load(self._authority_directory)
@@ -322,6 +328,12 @@ class Generator:
         for directory in directories:
             write_signer_list(self.output_directory / directory, signer_list)
             self._credential_paths.append(f"{directory}/{SIGNERS_FILE}")
+        update_private_file(
+            self._authority_directory / _OUTPUT_RECORD_FILE, self._format_location()
+        )
+
+    def _format_location(self) -> bytes:
+        return os.fsencode(os.path.relpath(self.output_directory, self._authority_directory))
 
     def _ensure_credential(
         self,

@@ -56,7 +56,8 @@ class RedeemToken(_RouterChange, frozen=True):
         )
         registry.tokens[self.token_hash] = replace(token, public_key=self.public_key)
         if not registry.find_home(Identity(Role.NODE, token.node_id, author.metro)):
-            registry.homes[token.node_id] = EnrolledHome(author.metro)
+            has_moved = token.node_id in registry.homes
+            registry.homes[token.node_id] = EnrolledHome(author.metro, has_moved=has_moved)
 
 
 class DeleteTokens(_RouterChange, frozen=True):

@@ -125,6 +125,7 @@ def _merge_homes(known: EnrolledHome, imported: EnrolledHome) -> EnrolledHome:
         known.fingerprints
         if known.issued_serial_number != "0"
         else imported.fingerprints or known.fingerprints,
+        known.has_moved,
     )
 
 

@@ -146,6 +146,11 @@ class EnrolledHome(Stored, frozen=True):
     """Wall time, or 0 before the first use. A renewal raises it before its certificate is used."""
     fingerprints: tuple[str, ...] = ()
     """The fingerprints of the latest certificates, which stay valid if their issuer is revoked."""
+    has_moved: bool = False
+    """Whether the ID has enrolled here after another metro, whose certificates are then refused.
+
+    An import from 0.8.0 cannot tell which of two metros enrolled an ID last.
+    """
 
 
 class Signer(Stored, frozen=True):
@@ -383,7 +388,8 @@ class Registry:
         return self.imports.get(metro, MetroImport()).import_version < self.import_version
 
     def _has_moved(self, peer: Identity) -> bool:
-        return peer.name in self.homes and not self.find_home(peer)
+        home = self.homes.get(peer.name)
+        return home is not None and home.has_moved and home.metro != peer.metro
 
     def _get_used_serial_number(self, peer: Identity) -> int:
         return int(home.used_serial_number, 16) if (home := self.find_home(peer)) else 0

@@ -117,7 +117,13 @@ class RegistryFollower:
             return "an operator's entry was signed for another log"
         mirror_problem = self.mirror.problem if self.mirror else ""
         lost_entry = self.repair.problem if self._membership.is_first_member else ""
-        return self.log.failure or lost_entry or self._publication_error or mirror_problem
+        return (
+            self.log.failure
+            or lost_entry
+            or self._publication_error
+            or mirror_problem
+            or self.revocations.problem
+        )
 
     def add_listener(self, listener: Callable[[ChangedNames], None]) -> None:
         """Call `listener` after changes, and first when `is_loaded` becomes True."""
@@ -167,7 +173,7 @@ class RegistryFollower:
             group.create_task(self._writer.repeat_snapshots(jobs))
             group.create_task(self._write_segments(jobs))
             group.create_task(self.repair.check_entries(jobs))
-            group.create_task(self.revocations.relay_entries(jobs))
+            group.create_task(self.revocations.remove_entries(jobs))
             if self.mirror:
                 group.create_task(self.mirror.run())
             group.create_task(self._rebuild_after_revocations())
@@ -189,6 +195,7 @@ class RegistryFollower:
             if self.mirror and not self.files.has_published():
                 await self.mirror.restore_last_entries()
             await self.log.refresh()
+            await self.revocations.append_entries()
             if await self.files.publish_files():
                 self._reader.needs_read.set()
             self._publication_error = ""

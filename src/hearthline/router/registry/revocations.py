@@ -4,14 +4,14 @@ import asyncio
 import contextlib
 from collections.abc import Mapping
 
-from hearthline.jobs import JobRunner, process_items
+from hearthline.jobs import JobRunner
 from hearthline.journal.sessions import SESSION_TIMEOUT_S, Membership, read_members
 from hearthline.objects.interface import ObjectStoreUnavailableError
 from hearthline.registry.cache import RegistryCache
 from hearthline.registry.changes import RevokeKey
 from hearthline.registry.entries import RelayRevocations, SigningKey, verify_entry
 from hearthline.registry.log import RegistryLog
-from hearthline.registry.state import RegistryError
+from hearthline.registry.state import KEY_ID_LENGTH, RegistryError
 from hearthline.router.registry.cache_reader import CacheReader
 from hearthline.router.rpc.methods import Method, PeerUnavailableError
 from hearthline.router.rpc.peers import Peers
@@ -45,12 +45,25 @@ class PendingRevocations:
         self._membership = membership
         self._peers = peers
         self._key = key
+        self._refused_hashes: set[str] = set()
         peers.register_handler(_CHECK_REVOCATION, self._check_revocation)
 
     @property
     def entries(self) -> Mapping[str, bytes]:
         """The signed entries, by key hash."""
         return self._reader.state.head.pending_revocations if self._reader.state else {}
+
+    @property
+    def problem(self) -> str:
+        revoked_keys = self._log.current.revoked_keys
+        hashes = [e for e in self.entries if e in self._refused_hashes and e not in revoked_keys]
+        command = f"key revoke {hashes[0][:KEY_ID_LENGTH]}" if hashes else ""
+        return command and f"the log refuses a revocation from an outage; repeat `{command}`"
+
+    async def append_entries(self) -> None:
+        """Append the entries to the log. Call it before a list that may revoke their signers."""
+        for key_hash in [each for each in self.entries if each not in self._refused_hashes]:
+            await self._relay_entry(key_hash)
 
     async def revoke_key(self, data: bytes) -> None:
         """Return once every router of this metro refuses the key that the entry `data` revokes.
@@ -73,16 +86,11 @@ class PendingRevocations:
             if not await self._ask_routers(key_hash):
                 raise StoreUnavailableError("a router that has a session does not confirm it")
 
-    async def relay_entries(self, jobs: JobRunner) -> None:
-        """Append the entries to the log, and then remove them from the cache, until cancelled."""
-
-        async def run_pass() -> None:
-            await process_items([*self.entries], self._relay_entry, concurrency=1)
-            await self._remove_cached_entries()
-
+    async def remove_entries(self, jobs: JobRunner) -> None:
+        """Remove from the cache the entries that the log has, until cancelled."""
         await jobs.run_job(
             "pending_revocations",
-            run_pass,
+            self._remove_cached_entries,
             _RELAY_INTERVAL_S,
             is_assigned=lambda: self.entries and self._membership.is_first_member,
         )
@@ -90,7 +98,10 @@ class PendingRevocations:
     async def _relay_entry(self, key_hash: str) -> None:
         """An entry that the log refuses, as after its signer's revocation, stays enforced here."""
         if key_hash not in self._log.current.revoked_keys and (data := self.entries.get(key_hash)):
-            await self._log.append_changes(self._key, lambda _: [RelayRevocations(data)])
+            try:
+                await self._log.append_changes(self._key, lambda _: [RelayRevocations(data)])
+            except RegistryError:
+                self._refused_hashes.add(key_hash)
 
     async def _remove_cached_entries(self) -> None:
         state, log = await self._cache.read_state(), self._log

@@ -1,0 +1,19 @@
+# K1808: a renamed metro refuses its homes
+
+**Status:** open
+
+**Rank:** 3
+
+**Severity:** availability
+
+**Issue:** After a metro's renaming, its homes do not serve until they enrol again
+
+**Workaround:** [Enrol them again](../../docs/storage.md#the-object-store)
+
+**Found by:** an independent model-run test
+
+**Cause:** A home's certificate and configuration name its metro, and routers accept only their own metro's and its neighbours' homes ([K1373](K1373.md)).
+
+**Test:** `tests/simulator/test_renamed_metro.py::test_homes_serve_their_renamed_metro`
+
+**Failed attempts:** None.
