@@ -70,7 +70,7 @@ and never with `tools`, whose calls an engine may buffer. A visible stream is ne
 | Time without a reader, for a foreground request that has no key and has not moved, unless it is flex work that was adopted while queued | 30 s | `request_cancelled` |
 
 A request avoids a home that has lost one of its attempts, for 10 s. If that home then reports a second crash, the request waits for another
-home, whose word decides. It waits for one without power only if that crash came within 32 tokens, and only until each of the home's GPUs of that model has completed a request since the first.
+home, whose word decides. It waits for one without power only if that crash came within 32 tokens, and only until each of the home's crashed GPUs has completed a request since the first. The router sends a control request for that.
 It never returns to that home while another is usable.
 The last attempt of a request that one home alone has failed or lost repeatedly also waits for another, even one without power. A refusal that cannot fail the request excludes its home for 10 s, and a repeat of it is no started attempt.
 A refusal is final at once only if the router has had no link to another suitable home in the last 30 s. In a router's first 30 s, any enrolled home counts.

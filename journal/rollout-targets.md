@@ -24,3 +24,5 @@ The options below were compared by reasoning. Only the chosen ones were built.
 ## Cost
 
 A metro whose driver never sees a rollout, although it has a progress record, keeps the rollout from becoming final. A stolen router could then take homes back to the previous signed installation.
+
+On real processes, three homes of 0.9.0 updated to this code, took a model, and were rolled back rollout by rollout, under three streaming clients. All 332 streams completed (one run).
