@@ -1,8 +1,7 @@
 """The entering router's end of a forwarded request."""
 
 import asyncio
-from collections.abc import Coroutine
-from typing import Any
+import contextlib
 
 from hearthline.journal.records import Outcome, Receipt, RequestInfo
 from hearthline.protocol.errors import Failure, RequestError
@@ -14,7 +13,7 @@ from hearthline.router.metros.metros import RemoteMetros, RemoteRouter
 from hearthline.router.requests.interfaces import Cursor, Sink, Submission
 from hearthline.router.requests.outcomes import was_refused
 from hearthline.router.rpc.methods import PeerReplyLostError, PeerUnavailableError
-from hearthline.router.rpc.queries import Answer, Operation, RelayedEvents, build_continuation
+from hearthline.router.rpc.queries import Operation, RelayedEvents, build_continuation
 from hearthline.runtime import Runtime
 
 _REPEAT_TIMEOUT_S = 5.0
@@ -146,7 +145,7 @@ class RemoteHandle:
 
     def abandon(self) -> None:
         self._call.cancel()
-        self._runtime.spawn_task(self._query_owner(Operation.ABANDON))
+        self._runtime.spawn_task(self._report_abandonment())
 
     async def stream_events(self, cursor: Cursor, sink: Sink) -> Outcome:
         if outcome := await self._call.read_outcome((cursor, sink)):
@@ -165,8 +164,7 @@ class RemoteHandle:
             raise
         return await self._reader.fetch_for_submitter(self.info, self._key)
 
-    def _query_owner(self, operation: Operation) -> Coroutine[Any, Any, Answer | None]:
-        query = build_continuation(operation, self.info, self._key)
-        return self._reader.query_accepting_router(
-            self._call.metro, self._call.address, query, None
-        )
+    async def _report_abandonment(self) -> None:
+        query, call = build_continuation(Operation.ABANDON, self.info, self._key), self._call
+        with contextlib.suppress(RequestError):  # The request may never have been committed.
+            await self._reader.query_accepting_router(call.metro, call.address, query, None)
