@@ -344,7 +344,7 @@ def test_owner_refuses_a_new_request_and_attaches_a_repeat(
 ):
     """A metro's catalogue applies to the requests that an entry with an older one forwards."""
     required = [(capabilities.Capability.TOOLS, "tools")]
-    monkeypatch.setattr(capabilities, "list_required_capabilities", lambda _: required)
+    monkeypatch.setattr(capabilities, "list_required_capabilities", lambda *_: required)
     monkeypatch.setattr(LookupBudget, "take_budget", lambda _: has_lookup_budget)
     cluster, requests = create_fleet(), create_requests(2, output_tokens=2)
 
