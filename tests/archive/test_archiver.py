@@ -334,6 +334,23 @@ async def test_restore_between_two_writes_of_one_entry_bills_nothing_twice(write
     assert sorted(each.request_id for each in await metro.read_usage()) == request_ids
 
 
+async def test_new_outcome_is_archived_at_once_after_the_restore_of_an_old_backup():
+    metro = Metro()
+    await metro.run_maintenance(100)
+    backup = metro.back_up_journal()
+    metro.advance_time(45)
+    await metro.add_outcome()
+    await metro.run_maintenance(0)
+    metro.recover_journal(backup)
+    archiver = metro.create_archiver()
+    for _ in range(4):
+        await archiver.archive_outcomes()
+        metro.advance_time(2)
+    await metro.deliver_tokens(request_id := await metro.add_outcome(), TOKEN_COUNT)
+    await archiver.archive_outcomes()
+    assert request_id in [each.request_id for each in await metro.read_usage()]
+
+
 async def test_first_pass_of_a_journal_pays_for_its_own_entries_and_for_no_replayed_one():
     metro = Metro()
     await metro.deliver_tokens(await metro.add_outcome(), TOKEN_COUNT)

@@ -118,6 +118,12 @@ async def test_versioned_bucket_gets_no_text(bucket):
     assert await open_object_store(bucket.config).create_object("a", b"text")
 
 
+async def test_first_writes_share_one_check_of_versioning(bucket):
+    store = open_object_store(bucket.config)
+    assert all(await asyncio.gather(*(store.create_object(f"a{i}", b"a") for i in range(20))))
+    assert bucket.call_count == 22
+
+
 async def test_environment_changes_no_endpoint(bucket, monkeypatch):
     async with RawTestServer((other := Bucket()).handle_request) as server:
         monkeypatch.setenv("AWS_ENDPOINT_URL_S3", f"http://127.0.0.1:{server.port}")

@@ -257,6 +257,8 @@ class _Pass:
         self._view = await read_journal_view(self)
         await self._save_position(
             cluster_id=view.cluster_id,
+            # The replayed entries have the lost journal's times, which are ahead of this clock.
+            archived_journal_s=min(self._position.archived_journal_s, view.time_s),
             index_due_s=0.0,
             time_offset_s=fence.time_s - self._view.time_s,
             stale_revision=min(self._position.stale_revision, self._revision),

@@ -45,6 +45,7 @@ _RETRY_CONFIG: "RetryConfig" = {"max_retries": 0}
 """The library repeats neither a stalled call nor an interrupted conditional write."""
 _FINAL_ERROR = re.compile(r"status code: 4(?!08|09|29)\d\d(?!.*<Code>RequestTimeout<)", re.DOTALL)
 _VERSIONING_CHECK_INTERVAL_S = 10.0
+_MAX_PROBE_COUNT = 3
 
 _T = TypeVar("_T")
 _logger = logging.getLogger(__name__)
@@ -83,6 +84,7 @@ class S3ObjectStore(ObjectStore):
         """Whether the last answer took beyond a try's timeout. Slow tries are then not repeated."""
         self._is_versioned: bool | None = None
         self._versioning_checked_at = -math.inf
+        self._versioning_probe: asyncio.Task[None] | None = None
 
     async def write_object(self, path: str, data: bytes, version: str | None) -> bool:
         if self._is_versioned is not False:
@@ -151,16 +153,26 @@ class S3ObjectStore(ObjectStore):
 
         return bool(await self._run_call(path, put, len(data), is_write=True))
 
-    async def _check_versioning(self) -> None:
-        """Write an object without text, and raise if that has a version."""
-        now = asyncio.get_running_loop().time()
-        if (
-            not self._is_versioned
-            or now > self._versioning_checked_at + _VERSIONING_CHECK_INTERVAL_S
-        ):
-            self._versioning_checked_at = now
-            await self._put_object(path := f"checks/versioning-{secrets.token_hex(8)}", b"?", None)
+    async def _write_versioning_probe(self) -> None:
+        """Set `_is_versioned` by writing an object without text."""
+        for _ in range(_MAX_PROBE_COUNT):  # A try whose reply was lost has hidden the version.
+            path = f"checks/versioning-{secrets.token_hex(8)}"
+            is_written = await self._put_object(path, b"?", None)
             await self.delete_object(path)
+            if is_written:
+                return
+        raise ObjectStoreUnavailableError("the store has confirmed no write to `checks/`")
+
+    async def _check_versioning(self) -> None:
+        """Raise if the bucket has versioning. Concurrent calls share one probe."""
+        now, probe = asyncio.get_running_loop().time(), self._versioning_probe
+        is_due = now > self._versioning_checked_at + _VERSIONING_CHECK_INTERVAL_S
+        if (not probe or probe.done()) and (is_due or not self._is_versioned):
+            self._versioning_checked_at = now
+            probe = self._versioning_probe = asyncio.create_task(self._write_versioning_probe())
+            probe.add_done_callback(lambda task: task.cancelled() or task.exception())
+        if probe and not probe.done():
+            await asyncio.shield(probe)
         if self._is_versioned:
             raise VersionedBucketError(
                 "the bucket has versioning, which would keep erased text; suspend it, and delete "
