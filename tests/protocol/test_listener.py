@@ -6,8 +6,10 @@ import gc
 import socket
 import ssl
 import time
+from unittest import mock
 
 import pytest
+import uvloop
 
 from hearthline.protocol.link import Identity, Role
 from hearthline.protocol.listener import Listener
@@ -154,3 +156,21 @@ async def test_ipv6_wildcard_accepts_ipv4_clients(address):
         assert transport.get_extra_info("peername")[0] == "::ffff:127.0.0.1"
         transport.abort()
         await asyncio.sleep(0)
+
+
+@pytest.mark.parametrize("iteration_count", range(6))
+def test_connection_that_opens_while_its_listener_closes_is_told_of_its_end(iteration_count):
+    """K1667."""
+    protocol = mock.Mock(asyncio.Protocol)
+
+    async def open_and_close():
+        listener = Listener("127.0.0.1:0", lambda: protocol, None)
+        with socket.create_connection(listener._socket.getsockname()):
+            for _ in range(iteration_count):
+                await asyncio.sleep(0)
+            listener.close()
+            protocol.eof_received.return_value = False
+        await listener.abort_connections()
+
+    uvloop.run(open_and_close())
+    assert protocol.connection_lost.called == protocol.connection_made.called

@@ -57,6 +57,21 @@ def test_costs_are_refused_without_a_lost_metro():
     assert run_after_a_request(run_steps) == "status 503"
 
 
+def test_costs_are_refused_by_a_router_that_stops_during_the_query():
+    """K1666."""
+
+    async def run_steps(fleet):
+        for router_id in METRO_ROUTERS:
+            fleet.cluster.routers[router_id].pause()
+        query = asyncio.create_task(read_cents(fleet, ENTRY_ROUTER))
+        await asyncio.sleep(0.2)
+        entry = fleet.cluster.routers[ENTRY_ROUTER]
+        entry.process.start_task(entry.router.stop())
+        return await query
+
+    assert run_after_a_request(run_steps) == "status 503"
+
+
 @pytest.mark.parametrize(
     ("router_id", "expected"), [(ENTRY_ROUTER, "status 400"), (METRO_ROUTERS[0], 1)]
 )

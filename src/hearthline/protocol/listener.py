@@ -80,7 +80,9 @@ class Listener:
         if self._socket.fileno() >= 0:
             self._loop.remove_reader(self._socket.fileno())
         self._socket.close()
-        for task in self._tasks:
+        # Without a handshake, a task ends at once. If it were cancelled, uvloop would close the
+        # socket without calling `connection_lost`.
+        for task in self._tasks if self.ssl_context else ():
             task.cancel()
 
     async def abort_connections(self) -> None:

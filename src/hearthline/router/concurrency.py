@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable, Iterable
 from typing import TypeVar
 
 from hearthline.protocol.errors import Failure, RequestError
+from hearthline.router.failures import DRAINING
 
 _T = TypeVar("_T")
 
@@ -21,6 +22,10 @@ async def run_concurrently(call: Callable[[_T], Awaitable[object]], items: Itera
     async def run_call(item: _T) -> None:
         try:
             await call(item)
+        except asyncio.CancelledError:
+            # A stopping router cancels tasks that `call` awaits. `TaskGroup` would ignore that.
+            failures.append(DRAINING)
+            raise
         except RequestError as error:
             failures.append(error.failure)
             while tasks:
