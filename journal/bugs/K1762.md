@@ -16,7 +16,7 @@
 
 **Cause:** The busy GPU keeps the power, and a probe preempts no request.
 
-**Fix:** The wait ends after 60 s. Such a GPU is still untested; that needs the other GPU to be drained on every router.
+**Fix:** The wait ends after 60 s, and a probe that found no power no longer fails the GPU, which had stopped 1 of 8 harmless rollouts. Such a GPU is still untested; that needs the other GPU to be drained on every router.
 
 **Test:** `tests/rollouts/test_phases.py::test_gpu_without_power_holds_no_permit_for_the_whole_trial`, and the expected failure `test_phase_needs_a_probe_of_each_gpu`
 

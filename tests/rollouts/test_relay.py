@@ -1,13 +1,16 @@
 """The driver on simulated routers, with homes whose updaters are played by the test."""
 
 import asyncio
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
+import pytest
 
 from hearthline.release.messages import CheckIn, HomeReport
 from hearthline.release.plan import Plan, Profile, Rollout, SignedPlan
+from hearthline.router.audit.examiner import InconclusiveError, ProbeFailedError
 from hearthline.router.rollouts import driver, records
+from hearthline.router.rollouts.gate import Measurement
 from tests.support.simulator import create_cluster
 
 PLAN = Plan(1, 0, {"p": Profile()}, (Rollout("p", {}, (1.0,), 1.0, 0, 5, 2),))
@@ -48,3 +51,14 @@ def test_directive_reaches_a_home_of_another_router_unless_the_state_is_damaged(
         assert list(directives.values()) == [None] * 2
 
     cluster.scheduler.run(run_steps())
+
+
+@pytest.mark.parametrize(
+    ("error", "expected"), [(InconclusiveError, set()), (ProbeFailedError, {1})]
+)
+async def test_probe_that_finds_no_power_counts_against_no_gpu(error, expected):
+    router, measurement = Mock(), Measurement("1-a", 0)
+    router.fleet.nodes = {"home": Mock(gpus=[Mock(index=1)])}
+    router.auditor.examiner.time_request = AsyncMock(side_effect=error)
+    await driver.RolloutDriver(router, None, AsyncMock())._probe_home("home", measurement, {})
+    assert measurement.probed_indexes == expected

@@ -46,6 +46,12 @@ _REFUSALS = (
     LossCause.OUTPUT_TOO_LARGE,
     LossCause.INVALID_OUTPUT,
 )
+_ENGINE_FAILURES = (
+    *_REFUSALS,
+    LossCause.ENGINE_FAILED,
+    LossCause.ENGINE_CRASHED,
+    LossCause.STALLED,
+)
 _QUOTE_LENGTH = 80
 _TIMED_CANARY = Canary("Continue the list: " + ", ".join(map(str, range(1, 101))), pattern="^")
 _MIN_TIMED_TOKENS = 8
@@ -53,6 +59,10 @@ _MIN_TIMED_TOKENS = 8
 
 class InconclusiveError(Exception):
     """The GPU was busy, or lost its power, engine or link. That shows nothing about its answers."""
+
+
+class ProbeFailedError(InconclusiveError):
+    """The engine got the probe, and refused or failed it."""
 
 
 @dataclasses.dataclass(frozen=True, slots=True)
@@ -199,7 +209,7 @@ class Examiner:
         stream_count = gpu.state.used_slots + gpu.state.flex_slots
         result, _ = await self._run_attempt(offer, tenant, prompt, _TIMED_CANARY, listener)
         if isinstance(result, AttemptLost):
-            raise InconclusiveError
+            raise ProbeFailedError if result.cause in _ENGINE_FAILURES else InconclusiveError
         ended_at, token_count = self._runtime.get_time(), result.counts.completion_tokens
         first_at = listener.first_event_at or ended_at
         is_timed = token_count >= _MIN_TIMED_TOKENS

@@ -25,7 +25,7 @@ from hearthline.release.messages import (
     HomeReport,
 )
 from hearthline.release.plan import Choice, HomeTraits, Plan, SignedPlan
-from hearthline.router.audit.examiner import InconclusiveError
+from hearthline.router.audit.examiner import InconclusiveError, ProbeFailedError
 from hearthline.router.core import Router
 from hearthline.router.fleet.node_link import Gpu
 from hearthline.router.ledger.recent import HomeStatistics
@@ -375,9 +375,13 @@ class RolloutDriver:
         speeds = {}
 
         async def probe_gpu(gpu: Gpu) -> None:
-            measurement.probed_indexes.add(gpu.index)
-            with contextlib.suppress(InconclusiveError):
+            try:
                 timing = await self._router.auditor.examiner.time_request(gpu)
+            except ProbeFailedError:
+                measurement.probed_indexes.add(gpu.index)
+            except InconclusiveError:
+                pass  # It has found no slot, or lost its power or link.
+            else:
                 earlier = baseline.get(gpu.index)  # A new agent has not learned the slowdown yet.
                 slowdown = earlier.decode_slowdown if earlier else gpu.state.decode_slowdown
                 token_s = timing.token_s / (1 + slowdown * timing.other_stream_count)

@@ -29,7 +29,7 @@ class Measurement:
     speeds: dict[int, Speed] = field(default_factory=dict)
     """The best of each time, by GPU index."""
     probed_indexes: set[int] = field(default_factory=set)
-    """The GPUs that have had the power for a probe."""
+    """The GPUs whose engine has refused or failed a probe."""
 
     def add_round(self, speeds: Mapping[int, Speed]) -> None:
         self.round_count += 1
