@@ -11,3 +11,5 @@
 **Fix:** Each migration's log has a random ID, and accepts the old journal's only with a cursor of the old format.
 
 **Test:** `tests/journal/test_usage_export.py`
+
+**Failed attempts:** The first version also refused the cursor 0, which has no checksum, so the export of a metro without earlier usage failed once after its upgrade.

@@ -182,9 +182,10 @@ async def test_migrated_journals_id_is_valid_only_with_its_own_cursors():
     """K1388."""
     archive = Archive(MemoryObjectStore(), "denver")
     await create_export_state(archive, ExportState("new", migrated_journal_id="old"))
-    assert (await UsageExport(archive, "").open_reader(10**15, "old")).journal_id == "new"
-    with pytest.raises(CursorMismatchError):
-        await UsageExport(archive, "").open_reader(0, "old")
+    for cursor in (0, 10**15):
+        assert (await UsageExport(archive, "").open_reader(cursor, "old")).journal_id == "new"
+    with pytest.raises(CursorMismatchError, match="journal_id is old"):
+        await UsageExport(archive, "").open_reader(1, "old")
 
 
 async def test_exporter_that_knows_no_costs_cannot_read_a_page_with_them(store, operator, tmp_path):

@@ -88,7 +88,8 @@ class UsageExport:
         while not (stored := await objects.get_object(path)):
             await create_export_state(self._archive, self._new_state)
         state = decode_object(path, stored.data, ExportState)
-        is_migrated = (cursor or 0) >= _CHECKSUM_CURSOR_OFFSET
+        # That journal's cursor has no checksum before its first batch.
+        is_migrated = not state.migrated_end_number < (cursor or 0) < _CHECKSUM_CURSOR_OFFSET
         if journal_id not in (
             "",
             state.journal_id,
