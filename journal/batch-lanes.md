@@ -31,3 +31,14 @@ A delete erases the parts before it returns, so deleted files need no count. The
 
 A part's write can apply after its file was erased, so the cleaner checks erased data again after 30 s, and then at intervals that grow fourfold.
 Checksums are in the file's record instead of in the parts, so routers of 0.9.0 read new parts, and their parts stay readable without a check.
+
+## Throughput
+
+`scripts/batch-benchmark --no-faults --documents 10000`, with 40 homes on four shared cores, two alternating runs each:
+
+| | Time | Idle GPU time used | Routers' CPU time | Largest router |
+|---|---|---|---|---|
+| Release 0.9.0 | 74 and 76 s | 91.7 and 91.3% | 72 and 74 s | 124 and 132 MiB |
+| With lanes | 80 and 74 s | 90.8 and 91.7% | 78 and 77 s | 144 and 143 MiB |
+
+A test suite started on the same machine during the run of 80 s. The second row also has the release's other changes. The full scenario was not run again.
