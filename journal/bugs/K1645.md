@@ -8,6 +8,6 @@
 
 **Cause:** The first use of a store makes 96 writes at once, and each ran its own check before any had an answer.
 
-**Fix:** Concurrent writes share one check. That run was not repeated, so the load may have had a part too.
+**Fix:** Concurrent writes share one check. That seed then passed at half the request rate on a calmer machine, so the load may have had a part too.
 
 **Test:** `tests/objects/test_s3_faults.py::test_first_writes_share_one_check_of_versioning`
