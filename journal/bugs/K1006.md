@@ -15,3 +15,5 @@
 **Cause:** A row is one key, model, tier and minute. A metro runs four queries at once, and a tenant's budget is not charged for their rows.
 
 **Failed attempts:** None.
+
+**Test:** None: it needs millions of rows and a real core.

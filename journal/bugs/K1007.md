@@ -15,3 +15,5 @@
 **Cause:** `node earnings` is at most 30 s old, and the router that is asked merges by itself.
 
 **Failed attempts:** None.
+
+**Test:** None: the block is CPU time, which the simulator does not charge.

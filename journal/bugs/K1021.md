@@ -50,7 +50,7 @@ After the fix, the same scenario ran on real processes at a fifth of its size, w
 
 So the collapse needs agents that lack CPU time. [One run at full size](../benchmark.md#three-repeats) since the fix had 574/s of 900.
 
-**Test:** `tests/simulator/test_overload.py::test_failing_searches_of_many_small_tenants_end_after_one_round`, and `tests/router/test_admission.py::test_only_frequent_failures_of_many_tenants_congest_a_model`
+**Test:** `tests/simulator/test_overload.py::test_failing_searches_of_many_small_tenants_end_after_one_round`, and `tests/router/test_admission.py::test_only_frequent_failures_of_many_tenants_congest_a_model`. The open part has none, because the simulator charges agents no CPU time.
 
 **Failed attempts:** Without the limit on one tenant's part, the rows for seed 1 had 109 and 84 requests/s. But one tenant could then shorten all others' searches.
 Lowering the router's limit on starting work while a model is congested changed nothing: 84/s on the 7 cores.

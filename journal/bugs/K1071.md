@@ -16,6 +16,6 @@
 
 **Cause:** A single holder in each metro is what limits a burst ([K248](K248.md)). It also serves its own share of the entry's streams. What happens after the timeout is read from `tenant_limits.py`, and was not run at that rate.
 
-**Test:** None.
+**Test:** `tests/simulator/test_fleet_limits.py::test_decisions_of_a_tenant_are_spread_over_its_metro` shows the single holder. Its rate needs the benchmark.
 
 **Failed attempts:** None. A tenant whose limit is far above one request for each router could have several holders.

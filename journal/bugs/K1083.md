@@ -16,3 +16,5 @@
 The first call may still run, so its retry in another metro can start a prefill, which loses the vote. P2 allows that, but the testbed's checker counts it as a duplicate generation.
 
 **Failed attempts:** [Admission now counts the votes](../slow-voters.md). That cut the keyed timeouts of a simulated overload from 35% to 12%.
+
+**Test:** None: it needs saturated routers, and the simulator charges no CPU time.

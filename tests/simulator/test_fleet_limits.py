@@ -11,8 +11,9 @@ from hearthline.registry.account_changes import RecordReachedLimits, SetRateLimi
 from hearthline.registry.changes import SetRouting
 from hearthline.registry.routing import Routing
 from hearthline.router.catalogue import Catalogue
+from hearthline.router.limits.holder import LeaseHolder
 from hearthline.testbed.fake_engine.config import MODEL
-from tests.support.expected_failures import expect_failure
+from tests.support.expected_failures import check_setup, expect_failure
 from tests.support.journal_simulation import call_router
 from tests.support.simulation.bills import submit
 from tests.support.simulation.fleet_limits import LimitedFleet
@@ -291,3 +292,19 @@ def test_first_allowances_stay_within_a_limit_per_minute():
         await fleet.send_load(2000, 0.1, fleet.metros[1:])
 
     assert measure_share(fleet, "requests_per_minute", send_load) <= 1.1
+
+
+@expect_failure("K1071: one router decides every request of a tenant with a limit")
+def test_decisions_of_a_tenant_are_spread_over_its_metro():
+    fleet, decide_request = LimitedFleet(1, router_count=3), LeaseHolder.decide_request
+
+    async def send_load():
+        await fleet.set_operator_limits(requests_per_s=100_000)
+        await fleet.send_load(20, 2)
+
+    with mock.patch.object(
+        LeaseHolder, "decide_request", autospec=True, side_effect=decide_request
+    ) as decisions:
+        fleet.run(send_load())
+    check_setup(decisions.call_count > 20, "over 20 decisions")
+    assert len({call.args[0] for call in decisions.call_args_list}) > 1
