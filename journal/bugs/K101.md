@@ -18,7 +18,7 @@
 
 **Fix:** A disk that a later one has superseded does not rejoin if the serving replica's file lists its name at another address. Its reports no longer stand for the successor's.
 
-**Test:** `tests/journal/replicas/test_membership.py`.
+**Test:** `tests/journal/replicas/test_membership.py`. The remainder has no expected failure yet. It needs four real replicas, of which two race for one name.
 
 **Cost:** None. Until the other replicas have the new address, the old machine can still displace the new one once.
 

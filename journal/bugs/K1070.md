@@ -15,6 +15,6 @@
 **Cause:** Not confirmed. etcd answers only once it has applied a proposal that it made after starting, and repeats a lost one after about 5 s.
 The first two replicas compare their data and then restart etcd within 0.1 s of each other, so a proposal can go to a leader that is just stopping.
 
-**Test:** None.
+**Test:** None. It is a race between real etcd processes with large databases.
 
 **Failed attempts:** None. Restarting one replica at a time would add 1.5 s to every such start.

@@ -17,6 +17,6 @@ Every router also reads the whole last entry every 10 s, so one of 1 MiB costs 6
 
 **Cause:** Entries are appended one at a time, and every router follows the store itself. See [target.md](../target.md#the-shared-parts).
 
-**Test:** None.
+**Test:** None. It is a rate at 600 routers, which a short test cannot show.
 
 **Failed attempts:** None. One reader for each metro would cut the reads, but its routers would then depend on it to tell an unknown key from a new one.

@@ -12,6 +12,6 @@
 
 **Cause:** Unknown. `ApiServer.stop` read the TCP state of a socket that had been closed without `connection_lost`. 56 directed stops did not repeat it.
 
-**Test:** None.
+**Test:** None. It has not been reproduced.
 
 **Failed attempts:** None.

@@ -12,6 +12,6 @@
 
 **Cause:** A keyed call is granted before its vote has ended, to keep the vote out of its time to first token. Only the router withdraws that grant: a home has no timeout for an early grant that is not confirmed.
 
-**Test:** None.
+**Test:** `tests/simulator/test_key_voters.py::test_concurrent_calls_with_one_key_get_one_grant`
 
 **Failed attempts:** None.

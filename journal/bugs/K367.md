@@ -21,7 +21,7 @@
 The older test's failure is a smaller loss, which is documented and remains. It killed the replicas under load, and recovered from `a`, which need not be in the last writes' majority. In 24 runs of that form, one left `a` with three writes fewer than the others, none of them acknowledged.
 With `a` paused for the last writes, the lost keys were exactly the acknowledged ones that its log lacked, in 2 of 2 runs. No index shows such a short difference, since etcd reports only what it knows to be committed. So that test rightly stops its load first.
 
-**Test:** `tests/journal/replicas/test_damaged_entries.py::test_forced_recovery_refuses_a_lagging_replica_if_all_are_damaged`.
+**Test:** `tests/journal/replicas/test_damaged_entries.py::test_forced_recovery_refuses_a_lagging_replica_if_all_are_damaged`. The remainder has no expected failure, because real replicas must be killed within one round of replication.
 
 **Cost:** To recover from a less advanced replica with less damage, stop the others first.
 

@@ -18,7 +18,7 @@
 
 **Fix:** A supervisor reports no `candidate_index` once its etcd has responded and then been silent for 5 s. That is also how long a start waits for a silent supervisor.
 
-**Test:** `tests/journal/replicas/test_paused_replica.py::test_start_does_not_await_an_election_that_needs_a_paused_etcd`.
+**Test:** `tests/journal/replicas/test_paused_replica.py::test_start_does_not_await_an_election_that_needs_a_paused_etcd`. No test can show the remainder while its cause is unknown.
 
 **Cost:** If the paused etcd has the only copy of commits that another disk has lost, it is left out of the election after 5 s instead of 15 s. The journal then stops for a forced recovery, as K3 describes.
 

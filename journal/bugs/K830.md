@@ -21,4 +21,4 @@
 **Why no fix exists:** After a recovery, the two histories in which one or the other was acknowledged leave the same data. Choosing either could give one key two IDs.
 Recording each win before the acknowledgement would add a commit to every keyed request, and that record could be lost too.
 
-**Test:** `tests/models/test_vote_claims_model.py` shows that every other state is resolved. It does not model a change of voters.
+**Test:** `tests/models/test_vote_claims_model.py` shows that every other state is resolved. It does not model a change of voters. No expected failure has been written: it needs two router failures and a recovery, each at one step of a vote.

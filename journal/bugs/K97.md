@@ -20,7 +20,7 @@
 that admission sees. After `SQLITE_FULL` the store checkpoints, and repeats each transaction alone. A file holds 8 MiB of that reserve, and is deleted
 when another program has filled the disk. One checkpoint then fits, after which deletes reuse the log.
 
-**Test:** `tests/journal/test_sqlite_faults.py`. It needs a mount namespace, and is skipped without one.
+**Test:** `tests/journal/test_sqlite_faults.py`. It needs a mount namespace, and is skipped without one. The remainder has no expected failure, because another program must write between two system calls.
 
 **Cost:** One `statvfs` and one `stat` for each batch with writes, and the reserve. A program that takes the 8 MiB between the file's deletion and the checkpoint still blocks expiry.
 

@@ -18,6 +18,7 @@ from hearthline.archive.usage import (
     ExportState,
     UsageExport,
     create_export_state,
+    invalidate_cursors,
 )
 from hearthline.cli._admin import AdminError, load_deployment
 from hearthline.cli.usage import command
@@ -155,6 +156,20 @@ async def test_export_repeats_no_record_of_a_moved_file_after_a_restore(store, o
     await write_batches(store, [2])
     await operator.export_usage("b")
     assert operator.sum_tokens("**/*.jsonl") == {build_id(index): 1 for index in range(3)}
+
+
+@expect_failure("K20: only the lost store had the acknowledgement")
+async def test_export_repeats_no_record_after_the_loss_of_the_object_store(store, operator):
+    await write_batches(store, [0])
+    await operator.export_usage("a", "--keep")
+    objects = get_objects(store)
+    backup = await objects.get_object("usage/denver")
+    await operator.export_usage("a")
+    await objects.delete_object("usage/denver")
+    await objects.create_object("usage/denver", backup.data)
+    await invalidate_cursors(objects, "restored")
+    await operator.export_usage("b")
+    assert operator.sum_tokens() == {build_id(0): 1}
 
 
 async def test_damaged_entry_is_reported_and_skipped(store, operator):

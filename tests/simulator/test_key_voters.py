@@ -131,6 +131,21 @@ def test_tie_with_one_voter_down_has_a_winner_and_one_generation_for_each_call(s
     fleet.run(run_steps)
 
 
+@expect_failure("K1607: a keyed call is granted before its vote has ended")
+def test_concurrent_calls_with_one_key_get_one_grant():
+    fleet, grants = Fleet(3), []
+
+    async def run_steps():
+        for metro in ("east", "north"):
+            keep_requests_in(fleet, metro)
+        for request in REQUESTS:
+            await asyncio.gather(*(fleet.submit_new([request], m) for m in ("east", "north")))
+        assert len(grants) == len(REQUESTS)
+
+    fleet.cluster.fabric.observers.append(lambda _, m: isinstance(m, Grant) and grants.append(m))
+    fleet.run(run_steps)
+
+
 def test_second_claim_of_a_call_is_granted_only_once_it_has_won():
     """K1105."""
     fleet, grants = Fleet(3), []
