@@ -10,10 +10,10 @@
 
 **Found by:** a review of the fixes to spend limits
 
-**Symptom:** After a restart of every router, a tenant gets `rate_limit_exceeded` before it has reached its limit. Release 0.9.0 admitted it, and could bill twice the limit ([K1660](K1660.md)).
+**Symptom:** After a restart of every router, a tenant gets `rate_limit_exceeded` before it has reached its limit. In the test, 78% of the limit is billed. This is a regression: release 0.9.0 admitted it, and could bill twice the limit ([K1660](K1660.md)).
 
 **Cause:** A coordinator cannot know how much of its lease a failed holder has used, until the metros have counted those periods. All leases together are at most a third of the remainder.
 
 **Why it remains:** A router that stops in order could return its leases, which was not built.
 
-**Test:** `tests/simulator/test_fleet_limits.py::test_spending_survives_a_restart_of_every_router`
+**Test:** `tests/simulator/test_fleet_limits.py::test_spending_survives_a_restart_of_every_router`, which passed on release 0.9.0. `test_spend_limit_is_not_exceeded_just_after_a_restart_of_every_router` bounds the spending with the same timing.

@@ -134,6 +134,22 @@ def test_spending_survives_a_restart_of_every_router(wait_s, load_s):
     assert 1.0 <= measure_share(fleet, "cents", send_load) <= 1.1
 
 
+def test_spend_limit_is_not_exceeded_just_after_a_restart_of_every_router():
+    """The bound for the timing with which the previous test is expected to fail."""
+    fleet = LimitedFleet(3)
+
+    async def send_load():
+        for duration_s, metros in ((6, fleet.metros), (10, fleet.metros[:2])):
+            await fleet.send_load(20, duration_s, metros)
+            await asyncio.sleep(6)
+            await fleet.restart_routers(fleet.metros)
+            await asyncio.sleep(8)
+        with fleet.partition_metros(fleet.metros[2:]):
+            await fleet.send_load(10, 2)
+
+    assert 0.6 <= measure_share(fleet, "cents", send_load) <= 1.1
+
+
 def test_closed_streams_cause_no_final_refusal_below_the_spend_limit():
     fleet = LimitedFleet(2)
     router_id, codes = fleet.list_router_ids(fleet.metros)[0], set()
