@@ -6,7 +6,7 @@
 
 **Severity:** security
 
-**Issue:** A stolen router can learn API keys that have no public key, make keyed requests fail, make one run twice if its metro votes on that key, and skew tenants' limits
+**Issue:** A stolen router can learn API keys that have no public key, make keyed requests fail, make one run twice if its metro votes on that key, skew tenants' limits, and enrol homes that get its neighbours' prompts
 
 **Workaround:** Rotate such keys, and [revoke the router](../../docs/credentials.md#revoke-a-machine)
 
@@ -23,6 +23,7 @@
 - *Keys with only a hash.* A metro that knows only a key's SHA-256 can verify nothing but the key itself, short of a zero-knowledge proof of that hash. If it believed the caller instead, a thief could act for every such key without ever seeing one. No router may register a public key, because a thief would register its own.
 - *Its own votes.* New keys must work while one of three voters is down, so two votes decide. Two such pairs can share only the thief, which votes for both. Excluding that needs four voters and three votes, which a fleet of three metros does not have. For the same reason, it can fail a key by voting against every claim while another voter is down.
 - *Limits.* Only a metro sees the work of its homes, so nobody can check its reports of use. The limits themselves stay as they were set.
+- *Its neighbours' prompts.* A metro enrols its own homes, and neighbours share their homes.
 
 Two more are not shown to be limits. It can add voters to `claims/homes`, so that keyed calls get 503. For 26 hours after a change of metros, it can remove the earlier voters there. Signing each change of that object with an operator's token would end both, but its changes follow each metro's progress, and no operator is present then.
 

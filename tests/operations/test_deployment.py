@@ -14,7 +14,7 @@ from hearthline.cli._admin import AdminConfig
 from hearthline.config import load_config
 from hearthline.node.config import NodeConfig
 from hearthline.protocol.link import Identity, Role
-from hearthline.protocol.pki.authority import Authority, read_certificate
+from hearthline.protocol.pki.authority import Authority, derive_next_serial_number, read_certificate
 from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.protocol.pki.trust import TrustStore
 from hearthline.replica.config import SupervisorConfig
@@ -125,7 +125,9 @@ def test_revoke_covers_the_issuer_and_unrecorded_credentials(tmp_path):
     for source, name, others in ((".", "link", [issuer]), ("journal-denver", "journal", [])):
         shutil.copy(directory / source / "trust.json", tmp_path / name)
         expected = {each.serial_number for each in (read_certificate(tmp_path / name), *others)}
-        assert TrustStore(tmp_path / name).revoked_serial_numbers >= expected
+        for _ in range(2 if name == "link" else 0):  # Renewals that the records may lack.
+            expected |= set(map(derive_next_serial_number, expected))
+        assert TrustStore(tmp_path / name).revoked_serial_numbers == expected
 
 
 def test_sighup_does_not_end_a_starting_router(tmp_path):
