@@ -1,8 +1,14 @@
 # K1721: A reply that a network had reset was billed
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Rank:** 1
+
+**Severity:** wrong
+
+**Issue:** A tenant whose network resets calls over three times, less than an hour apart, pays for the later lost replies, and their `store: false` text is erased
+
+**Workaround:** Leave `store` on and retry with an `Idempotency-Key`
 
 **Found by:** an independent model-run test of an unreleased fix
 
@@ -10,6 +16,8 @@
 
 **Cause:** The first fix of [K680](K680.md) counted every reset as an acknowledgement.
 
-**Fix:** A router forgives three separate resets of each tenant, until an hour passes without one. Calls that are open at the same time count as one. A tenant whose network resets more often at one router still pays for those replies.
+**Fix:** A router forgives three separate resets of each tenant, until an hour passes without one. Calls that are open at the same time count as one.
 
-**Test:** `tests/api/test_acknowledgements.py::test_only_resets_of_consecutive_calls_are_deliveries`
+**Why it remains:** A router cannot tell such a network from a client that reads each reply and then resets ([K680](K680.md)). This is a regression: release 0.9.0 billed neither.
+
+**Test:** `tests/api/test_acknowledgements.py::test_only_resets_of_consecutive_calls_are_deliveries`, and `test_replies_that_a_network_resets_every_ten_minutes_are_no_deliveries` for the open part

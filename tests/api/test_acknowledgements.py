@@ -15,6 +15,7 @@ from hearthline.router.api import channel, connection, server
 from hearthline.router.billing import resets
 from tests.support.api import API_KEY, REQUEST_ID, build_text_events
 from tests.support.api_calls import CHAT, REQUEST, UnbilledService, encode_head, wait_for_handlers
+from tests.support.expected_failures import expect_failure
 from tests.support.waiting import wait_for_result
 
 FETCH = f"GET {CHAT}/{REQUEST_ID}"
@@ -188,6 +189,12 @@ def test_only_resets_of_consecutive_calls_are_deliveries():
     assert results == [False, False, True, True]
     assert not history.record_reset("globex", 104, 105)
     assert not history.record_reset("acme", 4000, 4001)
+
+
+@expect_failure("K1721: a tenant whose network resets often pays for replies that it has lost")
+def test_replies_that_a_network_resets_every_ten_minutes_are_no_deliveries():
+    history = resets.ResetHistory()
+    assert not any(history.record_reset("acme", now - 5, now) for now in range(600, 3600, 600))
 
 
 @pytest.mark.parametrize("is_reset", [False, True])
