@@ -4,9 +4,9 @@
 
 **Rank:** 2
 
-**Issue:** If its metro is unreachable for over 15 s just after accepting it, a conversation's turn can get its ID, and then fail unbilled with `request_not_acknowledged`
+**Issue:** If its metro is unreachable for over 15 s just after accepting it, a conversation's turn without an idempotency key can get its ID, and then fail unbilled with `request_not_acknowledged`
 
-**Workaround:** Submit the turn again
+**Workaround:** Send an `Idempotency-Key`, or submit the turn again
 
 **Status:** partly fixed. An outage of 2.4 s used to suffice.
 

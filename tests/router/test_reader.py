@@ -32,7 +32,7 @@ def test_release_is_repeated_after_a_503_until_its_timeout(failure, outage_s, ex
 
         resolver = Mock(resolve_query=AsyncMock(side_effect=resolve_query))
         reader = RequestReader("east", Mock(runtime=Runtime(get_time, get_time)), Mock(), resolver)
-        await reader.release_request(Mock(), NO_KEY)
+        await reader.release_request(Mock(idempotency_hash=b""), NO_KEY)
         return get_time()
 
     with asyncio.Runner(loop_factory=VirtualLoop) as runner:

@@ -440,8 +440,14 @@ def test_delete_erases_the_archived_text_of_a_metro_that_never_returns():
     client.run(run_steps)
 
 
-@expect_failure("K1104: after 15 s a turn gets its ID, although its hold may not have ended")
-def test_turn_whose_release_is_unknown_gets_no_id_before_its_refusal():
+@pytest.mark.parametrize(
+    "key",
+    [
+        "key",
+        pytest.param(None, marks=expect_failure("K1104: after 15 s an unkeyed turn gets its ID")),
+    ],
+)
+def test_turn_whose_release_is_unknown_gets_no_id_before_its_refusal(key):
     client = Client()
 
     def pause_metro(process, operation, path):
@@ -452,7 +458,7 @@ def test_turn_whose_release_is_unknown_gets_no_id_before_its_refusal():
 
     async def run_steps():
         client.cluster.object_service.observers.append(pause_metro)
-        turn = asyncio.ensure_future(client.create_turn(background=True))
+        turn = asyncio.ensure_future(client.create_turn(key=key, background=True))
         await asyncio.sleep(40)
         for router_id in METRO_ROUTERS:
             client.cluster.routers[router_id].resume()
@@ -460,5 +466,12 @@ def test_turn_whose_release_is_unknown_gets_no_id_before_its_refusal():
             path = f"responses/{reply.body['id']}?wait=30"
             response = await client.fleet.call_until_success(ENTRY_ROUTER, "GET", path)
             assert response["status"] != "failed"
+        else:
+            assert reply.is_retryable
+            arguments = ENTRY_ROUTER, "POST", "responses"
+            body = build_turn(client.conversation_id, SECRET, background=True)
+            await client.fleet.call_until_success(*arguments, body, key=key)
+            await asyncio.sleep(10)
+            assert await client.list_texts() == TURN
 
     client.run(run_steps)

@@ -231,7 +231,8 @@ class RequestService(Protocol):
     async def release_request(self, info: RequestInfo, key: KeyProof) -> None:
         """Commit the end of the hold of `Submission.is_held`, or raise the request's refusal.
 
-        It also returns if the journal does not answer. The outcome then shows which has happened.
+        If the journal does not answer, a keyed request gets a 503, and its repeat shows which has
+        happened. For another request this returns, and the outcome shows it.
         """
 
     def report_delivery(self, info: RequestInfo, receipt: Receipt, key: KeyProof) -> None:
