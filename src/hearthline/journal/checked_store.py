@@ -8,13 +8,13 @@ from hearthline.store import keys
 from hearthline.store.interface import (
     Result,
     Store,
-    StoreStatus,
     StoreUnavailableError,
+    StoreWrapper,
     Transaction,
 )
 
 
-class CheckedStore:
+class CheckedStore(StoreWrapper):
     """A `Store` that raises `ForeignJournalError` for each result from another metro's journal.
 
     The transaction has run by then, so a caller's writes must follow from its reads.
@@ -51,12 +51,3 @@ class CheckedStore:
             await record_renaming(self._store, result, self._state.metro)
             self._checked_cluster_id = result.cluster_id
         return replace(result, entries=[e for e in result.entries if e.key != keys.GENERATION])
-
-    async def get_status(self) -> StoreStatus:
-        return await self._store.get_status()
-
-    async def reclaim_space(self) -> None:
-        await self._store.reclaim_space()
-
-    async def close(self) -> None:
-        await self._store.close()

@@ -22,8 +22,8 @@ from hearthline.store.interface import (
     Condition,
     Result,
     Store,
-    StoreStatus,
     StoreUnavailableError,
+    StoreWrapper,
     Transaction,
     select_prefix,
 )
@@ -78,7 +78,7 @@ class SessionEpochs:
         return result.revision if result.is_applied else result.get_revision(key)
 
 
-class EpochStore:
+class EpochStore(StoreWrapper):
     """A `Store` that makes each put require the router's latest epoch.
 
     It leaves out a transaction that names its own epoch, or that changes a key whose revision it
@@ -94,15 +94,6 @@ class EpochStore:
         if not transaction.puts or _is_fenced(transaction):
             return self._store.transact(transaction)
         return self._transact_in_epoch(transaction, self._state.epoch)
-
-    async def get_status(self) -> StoreStatus:
-        return await self._store.get_status()
-
-    async def reclaim_space(self) -> None:
-        await self._store.reclaim_space()
-
-    async def close(self) -> None:
-        await self._store.close()
 
     async def _transact_in_epoch(self, write: Transaction, epoch: Condition) -> Result:
         if epoch == NO_EPOCH:

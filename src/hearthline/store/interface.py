@@ -169,6 +169,21 @@ class Store(Protocol):
     async def close(self) -> None: ...
 
 
+class StoreWrapper:
+    """The base of a `Store` that adds to another's `transact`, and passes on all other calls."""
+
+    _store: Store
+
+    async def get_status(self) -> StoreStatus:
+        return await self._store.get_status()
+
+    async def reclaim_space(self) -> None:
+        await self._store.reclaim_space()
+
+    async def close(self) -> None:
+        await self._store.close()
+
+
 def check_condition(expected_revision: int, revision: int | None) -> bool:
     """Return whether a condition holds for a key at `revision`, which is None if it is absent."""
     return expected_revision in ((ABSENT,) if revision is None else (revision, PRESENT))
