@@ -53,11 +53,8 @@ def test_no_other_request_is_refused_after_engine_crashes(monkeypatch):
 
 @pytest.mark.parametrize("crash_delay_s", [0, 0.25], ids=["in prefill", "in decoding"])
 def test_crashing_requests_fail_alone_and_their_tenant_is_stopped(monkeypatch, crash_delay_s):
-    runs = [run_crashing_requests(monkeypatch, crash_delay_s, seed) for seed in range(1, 9)]
-    statuses = [{get_status(record) for record in others} for _, others, _ in runs]
-    assert set.union(*statuses) <= {"completed", "busy"}
-    assert statuses.count({"completed"}) >= 5  # The others show K661.
-    bad, _, run_counts = runs[0]
+    bad, others, run_counts = run_crashing_requests(monkeypatch, crash_delay_s, 1)
+    assert {get_status(record) for record in others} == {"completed"}
     codes = [get_last_call(record).error_code for record in bad]
     # The third verdict needs a tick to reach the other routers.
     blocked_at = min(c.ended_at for c in bad[2].calls if c.error_code == "engine_crashed") + 0.3

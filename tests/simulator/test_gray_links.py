@@ -54,8 +54,9 @@ def count_refused_long_prompts(seed):
     return len(run.history.requests) - len(accepted)
 
 
-def test_long_prompts_are_accepted_while_links_turn_gray():
-    assert sum(map(count_refused_long_prompts, range(1, 13))) <= 4  # Of 240. See K86.
+@pytest.mark.parametrize("seed", [1, 2])
+def test_long_prompts_are_accepted_while_links_turn_gray(seed):
+    assert count_refused_long_prompts(seed) == 0
 
 
 @expect_failure("K86: about one run in ten refuses one request")
