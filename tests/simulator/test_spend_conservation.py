@@ -203,3 +203,15 @@ def test_abandoned_streams_with_keys_do_not_block_their_tenant():
 
     tenant.run(send_traffic)
     assert tenant.codes == {None: 1}
+
+
+@expect_failure("K1823: long answers without max_tokens block their tenant far below its limit")
+def test_running_answers_that_cost_a_third_of_the_limit_block_no_call():
+    tenant = SpendingTenant(1, limit_cents=250)
+
+    async def send_traffic():
+        await tenant.send_requests(1, 8, token_count=1000, max_output_tokens=None)
+        await tenant.send_requests(1, 20, token_count=1, max_output_tokens=1)
+
+    tenant.run(send_traffic)
+    assert set(tenant.codes) == {None}

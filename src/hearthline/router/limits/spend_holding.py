@@ -102,8 +102,10 @@ class SpendHolding(Holding):
         if now >= self._usable_until:
             allowance = compute_first_allowances(limit, billed) / metro_count
             self._balance = min(self._balance, allowance)
-            billed = max(billed, self.lease.billed)
             used = max(billed, self.lease.used)
+            # The registry's cost includes reservations, which may exceed a limit that was lowered.
+            has_recent_lease = now < self._leased_at + LEASE_DURATION_S
+            billed = max(0 if has_recent_lease else billed, self.lease.billed)
             self.lease = Lease(self._balance, 0, 0, used, 0, (0, 0), 0, billed, True)
 
     def start_month(self, month: int) -> None:
