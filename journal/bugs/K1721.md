@@ -2,11 +2,11 @@
 
 **Status:** partly fixed
 
-**Rank:** 1
+**Rank:** 2
 
 **Severity:** wrong
 
-**Issue:** A tenant whose network resets calls over three times, less than an hour apart, pays for the later lost replies, and their `store: false` text is erased
+**Issue:** If a tenant's network resets over three calls in a row at one router, the tenant pays for the later lost replies, and their `store: false` text is erased
 
 **Workaround:** Leave `store` on and retry with an `Idempotency-Key`
 
@@ -16,7 +16,8 @@
 
 **Cause:** The first fix of [K680](K680.md) counted every reset as an acknowledgement.
 
-**Fix:** A router forgives three separate resets of each tenant, until an hour passes without one. Calls that are open at the same time count as one.
+**Fix:** A router forgives three separate resets of each tenant, until the tenant acknowledges a reply. Calls that are open at the same time count as one.
+The second version forgot resets only after an hour without one, so a busy tenant would have paid for nearly every lost reply.
 
 **Why it remains:** A router cannot tell such a network from a client that reads each reply and then resets ([K680](K680.md)). This is a regression: release 0.9.0 billed neither.
 

@@ -191,7 +191,39 @@ def test_only_resets_of_consecutive_calls_are_deliveries():
     assert not history.record_reset("acme", 4000, 4001)
 
 
-@expect_failure("K1721: a tenant whose network resets often pays for replies that it has lost")
+@pytest.mark.parametrize("headers", [(), ("Connection: close",)])
+async def test_acknowledged_reply_ends_a_series_of_resets(
+    api_server, client, service, headers, monkeypatch
+):
+    """K1721: the network of a busy tenant resets some calls in every hour."""
+    tenants = []
+    monkeypatch.setattr(
+        resets.ResetHistory, "record_acknowledgement", lambda _, t: tenants.append(t)
+    )
+    await start_call(client, service, FETCH, *headers)
+    service.is_finished.set()
+    await asyncio.to_thread(read_until, client, END_OF_BODY)
+    await wait_for_result(lambda: tenants)
+
+
+def count_billed_resets_between_acknowledgements():
+    history, billed_count = resets.ResetHistory(), 0
+    for now in range(10, 1000, 10):
+        billed_count += history.record_reset("acme", now - 5, now)
+        history.record_acknowledgement("acme")
+    return billed_count
+
+
+def test_resets_between_acknowledged_replies_are_no_deliveries():
+    assert count_billed_resets_between_acknowledgements() == 0
+
+
+@expect_failure("K680: a client that acknowledges some replies can reset the others for free")
+def test_client_that_resets_every_second_reply_pays_for_some_of_those():
+    assert count_billed_resets_between_acknowledgements() > 0
+
+
+@expect_failure("K1721: a tenant whose network resets every call pays from the fourth on")
 def test_replies_that_a_network_resets_every_ten_minutes_are_no_deliveries():
     history = resets.ResetHistory()
     assert not any(history.record_reset("acme", now - 5, now) for now in range(600, 3600, 600))

@@ -108,6 +108,10 @@ class Channel(asyncio.Protocol, abc.ABC):
         """Free the connection's resources. This is called exactly once."""
 
     @abc.abstractmethod
+    def record_acknowledgement(self) -> None:
+        """Note that the client's TCP has acknowledged a whole reply."""
+
+    @abc.abstractmethod
     def is_reset_by_client(self) -> bool:
         """Return whether the client, and not its network, has sent the reset. It is called once."""
 
@@ -261,6 +265,8 @@ class Channel(asyncio.Protocol, abc.ABC):
 
     def _finish_replies(self, offset: int, *, is_final: bool = False) -> None:
         while self._unacknowledged and (is_final or self._unacknowledged[0][0] <= offset):
+            if not is_final:
+                self.record_acknowledgement()
             if handler := self._unacknowledged.pop(0)[1]:
                 handler(offset)
             self._wake_writer()
@@ -274,6 +280,8 @@ class Channel(asyncio.Protocol, abc.ABC):
         if self._final_offset is None:
             self.is_closing, self._tls = True, None
             self._final_offset = self._read_tcp_info().acknowledged_bytes
+            if self._unacknowledged and self._final_offset >= self.written_bytes:
+                self.record_acknowledgement()
             if self._final_offset < self.written_bytes and (is_reset or self._take_reset_error()):
                 sent_bytes = self._count_sent_bytes()
                 if sent_bytes > self._final_offset and self.is_reset_by_client():

@@ -184,6 +184,10 @@ class ClientConnection(Channel):
         if self._gate.standby:
             self._gate.standby.release_channel(self)
 
+    def record_acknowledgement(self) -> None:
+        if self._last_call:
+            self._gate.resets.record_acknowledgement(self._last_call[0])
+
     def is_reset_by_client(self) -> bool:
         """HAProxy closes each of its connections with a reset, and has no NAT before the router."""
         if not self._last_call or self._is_anonymous:

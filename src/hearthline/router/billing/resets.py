@@ -7,7 +7,7 @@ failure ends only the calls that are open then, while a client that resets does 
 from collections import OrderedDict
 
 MAX_FORGIVEN_COUNT = 3
-"""The separate failures of one tenant's network, at one router, whose replies are free."""
+"""How many resets in a row of one tenant's calls, at one router, are taken for its network's."""
 
 _TIMEOUT_S = 3600.0
 """A tenant's resets are forgotten after this time without another."""
@@ -18,6 +18,10 @@ class ResetHistory:
     def __init__(self) -> None:
         self._resets = OrderedDict[str, tuple[int, float]]()
         """The count of each tenant's separate resets, and the time of the last that has counted."""
+
+    def record_acknowledgement(self, tenant: str) -> None:
+        """A busy tenant's network can reset many calls in an hour, but delivers most replies."""
+        self._resets.pop(tenant, None)
 
     def record_reset(self, tenant: str, call_started_at: float, now: float) -> bool:
         """Return whether the reply of the call counts as delivered."""
