@@ -34,7 +34,7 @@ OpenAI's SDKs send no idempotency key, but mark a retry with `x-stainless-retry-
 So a marked retry gets the result of the conversation's last call only with more evidence: that turn is still pending, or it has ended within 4 s and the connection is new. A lost reply ends its connection, and a refusal does not.
 
 The first design matched any of 16 calls for 30 s. An SDK closes a connection that is idle for 4 s, so a long `retry-after` made a new turn get an old answer.
-Two cases remain wrong ([K1741](bugs/K1741.md), [K1740](bugs/K1740.md)). Each is equal to a case that is right, so only an idempotency key prevents both. In doubt, a duplicate is better than a lost turn.
+Three cases remain wrong ([K1740](bugs/K1740.md), [K1741](bugs/K1741.md), [K1821](bugs/K1821.md)). To the router, each looks like a case that is right, so only an idempotency key prevents them all.
 
 ## Long chains
 

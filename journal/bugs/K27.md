@@ -24,3 +24,5 @@ has no such lock.
 **Cost:** None.
 
 **Failed attempts:** Nothing was built.
+
+**A weaker test:** `tests/batches/test_faults.py::test_feeder_is_paused_and_killed_and_drained` failed in three of six runs because of this bug. It now holds both SQLite write locks while it pauses the feeder, so no pause falls inside a commit.

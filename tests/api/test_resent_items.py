@@ -67,6 +67,12 @@ def test_changed_system_message_is_new_and_the_resent_items_after_it_are_not(out
     assert list_new_names(["system:1", "user:1", "call:1"], sent) == ["system:2", "result:1"]
 
 
+def test_system_message_that_returns_after_another_is_new():
+    stored = "system:a user:1 assistant:1 system:b user:2 assistant:2"
+    sent = "system:a user:1 assistant:1 user:2 assistant:2 user:3"
+    assert list_new_names(stored.split(), sent.split()) == ["system:a", "user:3"]
+
+
 @pytest.mark.parametrize("style", ["only_new_items", "whole_history", "input_of_the_loop"])
 def test_engine_gets_the_history_that_the_client_meant_despite_repeated_texts_and_ids(style):
     for seed in range(200):

@@ -390,6 +390,20 @@ def test_retry_of_a_lost_call_is_not_taken_for_the_equal_call_before_it():
     client.run(run_steps)
 
 
+@expect_failure("K1821: a running turn does not show whether its own call is still connected")
+def test_retry_of_a_refused_call_is_not_taken_for_an_equal_concurrent_turn(monkeypatch):
+    monkeypatch.setattr(new_turn, "follows_lost_reply", lambda request, age_s: False)
+    client = Client()
+
+    async def run_steps():
+        first = asyncio.ensure_future(client.create_turn(max_output_tokens=200))
+        await asyncio.sleep(1)
+        retry = await client.create_turn(max_output_tokens=200, headers=RETRY_HEADERS)
+        assert retry.body["id"] != (await first).body["id"]
+
+    client.run(run_steps)
+
+
 def test_long_chain_continues_after_its_copy_is_gone():
     fleet = Fleet()
 

@@ -42,11 +42,11 @@ def find_new_indexes(
         return max(end, history.find_end_around_match(messages, start, *max(id_matches.items())))
 
     system_count = next((i for i, each in enumerate(messages) if each.get("role") != "system"), 0)
-    new_indexes = [*range(end := find_end(0), len(messages))]
-    if end < system_count:  # They may have changed, or have been sent only in an earlier turn.
-        is_known = history.has_latest_system_messages(messages[:system_count])
-        later_indexes = range(find_end(system_count), len(messages))
-        new_indexes = [*range(0 if is_known else system_count), *later_indexes]
+    if (end := find_end(0)) < system_count:  # They have changed, or only an earlier turn has them.
+        end = find_end(system_count)
+    systems = [each for each in messages[:end] if each.get("role") == "system"]
+    is_known = any(map(history.has_latest_system_messages, (messages[:system_count], systems)))
+    new_indexes = [*range(0 if is_known else system_count), *range(end, len(messages))]
     return [index for index in new_indexes if index not in id_matches]
 
 
