@@ -14,7 +14,7 @@
 
 **Symptom:** 8 answers without `max_tokens` cost 32 cents of a limit of 100. For 20 s of their 47, every other call got 429. When the limit was halved meanwhile, one got the final `organization_spend_limit_exceeded`. This is a regression from release 0.9.0.
 
-**Cause:** Such an answer holds six times its output so far ([K1269](K1269.md)). The registry's cost includes that, and a holder took it as billed once it exceeded the lowered limit.
+**Cause:** Such an answer holds six times its output so far ([K1269](K1269.md)), and after its end it can count twice until the next settlement. The registry's cost includes that, and a holder took it as billed once it exceeded the lowered limit.
 
 **Fix:** A holder with a recent lease no longer takes the registry's cost as billed. One without a lease still does, for about half a second.
 

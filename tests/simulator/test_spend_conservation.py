@@ -215,3 +215,45 @@ def test_running_answers_that_cost_a_third_of_the_limit_block_no_call():
 
     tenant.run(send_traffic)
     assert set(tenant.codes) == {None}
+
+
+def test_prediction_is_not_taken_as_billed_while_a_metro_is_down():
+    """K1825."""
+    tenant = SpendingTenant(1, limit_cents=250)
+    cluster, router_id = tenant.fleet.cluster, "north-router-0"
+
+    async def send_traffic():
+        for index in range(2):
+            cluster.routers[f"south-router-{index}"].kill()
+        await tenant.send_request(1, router_id)
+        await asyncio.sleep(40)
+        options = {"router_id": router_id, "max_output_tokens": None}
+        await asyncio.gather(*(tenant.send_request(2000, **options) for _ in range(3)))
+        await asyncio.sleep(40)
+        await commit_change(cluster, router_id, UpdateTenant("tenant", spend_limit_cents=120))
+        await asyncio.sleep(10)
+        await tenant.send_request(1, router_id)
+        assert SPEND_CODE not in tenant.codes
+        await asyncio.sleep(40)  # Until a settlement, a long answer counts twice (K1823).
+        tenant.codes.clear()
+        await tenant.send_request(1, router_id)
+
+    assert 40 <= tenant.run(send_traffic) <= 61
+    assert tenant.codes == {None: 1}
+
+
+@expect_failure("K1826: deleted answers still hold a spend limit")
+def test_delete_of_unread_answers_frees_the_limit():
+    tenant = SpendingTenant(1, limit_cents=30)
+
+    async def send_traffic():
+        await tenant.send_requests(0.2, 100, ["unread"], MAX_TOKENS)
+        await asyncio.sleep(60)
+        for request_id in tenant._unread_ids:
+            path = f"responses/{request_id}"
+            await tenant.fleet.call_until_success(tenant.select_router(), "DELETE", path)
+        await asyncio.sleep(140)
+        await tenant.send_request(1)
+
+    tenant.run(send_traffic)
+    assert tenant.codes == {None: 1}

@@ -282,7 +282,8 @@ class SpendCoordinator:
             has_risen = hint < limit and limit - cost <= _HINT_STEP * (limit - hint)
             has_fallen = cost < limit and limit - hint < _HINT_STEP**2 * (limit - cost)
             may_fall = hint >= limit or now > ledger.hinted_at + _HINT_INTERVAL_S
-            if has_risen or (has_fallen and may_fall and has_all_answers):
+            may_fall &= has_all_answers or hint == ledger.state.own_hint
+            if has_risen or (has_fallen and may_fall):
                 hints[quota] = cost
                 is_urgent |= max(cost, hint) >= _NEAR_LIMIT_SHARE * limit
         if not (hints and (is_urgent or now > self._hinted_at + _HINT_INTERVAL_S)):
@@ -291,8 +292,10 @@ class SpendCoordinator:
         with contextlib.suppress(StorageError, RegistryError):
             await self._registry.append_changes(lambda _: [change])  # The next poll repeats it.
             self._hinted_at = now
-            for quota in hints:
-                ledgers[quota].hinted_at = now
+            for quota, cost in hints.items():
+                ledger = ledgers[quota]
+                ledger.hinted_at, ledger.needs_write = now, True
+                ledger.state.own_hint = cost if cost > ledger.state.settlement.billed else 0
 
     async def _read_spend(self, metro: str, query: SpendQuery) -> SpendAnswer | None:
         answer, started_at = None, self._runtime.get_time()

@@ -59,6 +59,8 @@ class SpendState(msgspec.Struct, omit_defaults=True):
     """Those that the last settlement did without."""
     absent_costs: MetroCosts = MetroCosts()
     """The sum of their costs."""
+    own_hint: int = 0
+    """The last cost that this ledger gave the registry, if that included reservations."""
 
 
 class SpendLedger:
@@ -132,7 +134,8 @@ class SpendLedger:
             if is_update or len(costs) > self._answer_count:
                 self._answer_count, cost = len(costs), polled.settled
             cost = max(cost, self._first_hint) if hint else cost
-        billed = max(state.settlement.billed, polled.billed, hint if hint >= limit else 0)
+        reached_cost = hint if limit <= hint != state.own_hint else 0
+        billed = max(state.settlement.billed, polled.billed, reached_cost)
         self._set_settlement(replace(state.settlement, cost=cost, billed=billed))
         self._polled_total = polled.total
 
@@ -151,6 +154,7 @@ class SpendLedger:
         if not absent_metros:
             state.absent_costs = MetroCosts()
         elif absent_metros != state.absent_metros:
+            hint = self._first_hint if hint == state.own_hint else hint
             cost = max(
                 state.settlement.cost + self._sum_held_costs(period),
                 0 if state.settlement.period else hint,
