@@ -10,7 +10,7 @@
 
 **Workaround:** Stop the engine too, or use a managed engine
 
-**Open:** The last process to exit must either leave the engine suspended, which is [K300](K300.md), or release it. No process is left to do so later. `tests/node/test_unseen_work.py::test_hidden_prefill_stays_suspended_in_a_cut_after_a_clean_exit` shows it.
+**Open:** The last process to exit must either leave the engine suspended, which is [K300](K300.md), or release it. No process is left to do so later. `tests/node/test_unseen_work.py::test_charged_prefill_stays_suspended_in_a_cut_after_a_clean_exit` shows it.
 
 **Found by:** an independent model-run test
 

@@ -33,3 +33,5 @@
 Each turns an explicit refusal into a silently changed answer, so none was kept. Only reasoned: removing the character from the output needs a filter across the tokens of content, reasoning, arguments and `logprobs`, and the model would still read another text than the customer's.
 
 **Argument:** Ollama has no escape for its marker, and a changed text would be another prompt.
+
+**Expected failure:** None. Only a real Ollama with a vision model refuses the text, and the tests' Ollama has no projector.

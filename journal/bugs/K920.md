@@ -19,3 +19,5 @@ A moved request runs to its end, so the next test counted two calls and left its
 **Fix:** The test always cancels its request. With the engine delayed by 0.3 s at the cancel, the old file failed exactly those five tests, and the new one fails only the first. That one needs idle cores.
 
 **Not changed:** A longer allowance would cut more streams in every reclaim, and no GPU's stop time has been measured.
+
+**Expected failure:** None. P3 requires the suspension once a cancel overruns the lease, so a test could only demand a longer allowance, for which no GPU's stop time is known.

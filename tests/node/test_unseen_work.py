@@ -483,7 +483,16 @@ async def test_partial_cut_spares_the_stream_of_an_unknown_server_that_fits(home
 
 
 @expect_failure("K194: no process would be left to continue it")
-def test_hidden_prefill_stays_suspended_in_a_cut_after_a_clean_exit(tmp_path):
+def test_abandoned_prefill_stays_suspended_in_a_cut_after_a_clean_exit(tmp_path):
+    assert is_suspended_after_exit(tmp_path, charged_count=0)
+
+
+@expect_failure("K278: no process would be left to continue it")
+def test_charged_prefill_stays_suspended_in_a_cut_after_a_clean_exit(tmp_path):
+    assert is_suspended_after_exit(tmp_path, charged_count=1)
+
+
+def is_suspended_after_exit(tmp_path, charged_count):
     engine = build_engine_config(pid_path=tmp_path / "engine.pid")
     config = build_node_config(state_directory=tmp_path, engines=(engine,))
     watched = ExternalEngine(config, engine, Runtime(read_lease_clock))
@@ -493,7 +502,8 @@ def test_hidden_prefill_stays_suspended_in_a_cut_after_a_clean_exit(tmp_path):
         engine.pid_path.write_text(f"{process.pid}\n")
         record.process_id, record.hidden_work_until = watched.find_process_id(), math.inf
         record.phase, record.lease_watts, record.has_agent_exited = Phase.SUSPENDED, 0, True
+        record.charged_count = charged_count
         process.suspend()
         wait_until(watched.is_stopped)
         watched.close(is_record_current=True)
-        assert watched.is_stopped()
+        return watched.is_stopped()
