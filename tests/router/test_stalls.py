@@ -1,11 +1,13 @@
 """What slow and lost attempts do to their node's rank."""
 
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
 from hearthline.router.fleet.reputation import Reputation
 from hearthline.router.requests.stalls import ProgressStatus, StallDetector
+from tests.support.expected_failures import check_setup, expect_failure
 
 
 @pytest.fixture
@@ -52,3 +54,12 @@ def test_router_outwaits_the_node_for_a_buffered_tool_call(node, has_tools, expe
     detector.check_progress(1, 0)
     statuses = [detector.check_progress(1, now, has_tools) for now in range(400)]
     assert statuses.index(ProgressStatus.STALLED) == expected_timeout_s + 1
+
+
+@expect_failure("K1827: the transfer of a large grant counts as the engine's delay")
+def test_attempt_is_not_suspect_just_after_its_grant_has_arrived():
+    node = Mock()
+    detector, node.health.is_unresponsive = StallDetector(node, 0.0, predicted_at=1.0), True
+    check_setup(detector.check_progress(0, 16.0) is ProgressStatus.HEALTHY, "no suspect yet")
+    node.health.is_unresponsive = False  # The ping behind the grant has been answered.
+    assert detector.check_progress(0, 16.3) is ProgressStatus.HEALTHY
