@@ -1,7 +1,5 @@
 # K1006: Large usage queries time out, and delay other tenants' queries
 
-**Severity:** minor
-
 **Issue:** A usage query that reads over about 3 million rows in one metro gets 503 after 30 s. Four tenants with such queries can make those of others wait as long
 
 **Workaround:** Query a shorter period. Whole hours and days read fewer rows

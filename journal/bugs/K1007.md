@@ -1,7 +1,5 @@
 # K1007: One home's calls for its earnings make every router of its metro merge the ledger
 
-**Severity:** minor
-
 **Issue:** A home that keeps asking for its earnings can block each router for 80 ms every 30 s
 
 **Details:** A home that keeps asking for its earnings makes each router of its metro merge the ledger every 30 s, instead of one router every 5 minutes. With 1,200 busy GPUs, a merge blocks a router for up to 80 ms.

@@ -4,8 +4,6 @@
 
 **Rank:** 3
 
-**Severity:** availability
-
 **Issue:** A replaced replica that boots again can evict its successor once
 
 **Workaround:** Update every replica's configuration first

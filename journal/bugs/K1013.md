@@ -1,7 +1,5 @@
 # K1013: Chains of stored responses can double the journal's size
 
-**Severity:** limit
-
 **Rank:** 3
 
 **Issue:** If all of 300 requests/s continue stored responses, the journal has about 600 MB instead of under 300 MB

@@ -4,8 +4,6 @@
 
 **Rank:** 1
 
-**Severity:** wrong
-
 **Issue:** A tenant that closes streams without an `Idempotency-Key`, and fetches their answers later by ID, can exceed a spend limit by their costs
 
 **Workaround:** Also set `--tokens-per-minute`, which counts every generated token

@@ -1,7 +1,5 @@
 # K1021: Slow agents turn a spike into a collapse, sooner with many tenants
 
-**Severity:** availability
-
 **Issue:** If agents lack CPU time during a spike, goodput falls below capacity and some streams start late
 
 **Workaround:** Leave each agent spare CPU time. In `bench`, lower `--homes-per-process`

@@ -1,7 +1,5 @@
 # K1032: A batch ends with the API key that created it
 
-**Severity:** limit
-
 **Rank:** 2
 
 **Issue:** Revoking or rotating a key, or its expiry, fails its unfinished batches

@@ -1,10 +1,10 @@
 # K1042: Some simulations pass only with their present random draws
 
-**Severity:** checks
-
 **Issue:** About ten simulations can fail after an unrelated change that shifts the simulator's random draws
 
 **Status:** partly fixed
+
+**Rank:** check
 
 **Found by:** two runs of the simulations with a suffix on every purpose in `Scheduler.create_rng`, and scans of single tests. See [test-suite.md](../test-suite.md#other-random-draws).
 

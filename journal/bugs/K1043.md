@@ -1,7 +1,5 @@
 # K1043: A search can start another round although every GPU is full
 
-**Severity:** availability
-
 **Issue:** On a full fleet of two homes, a 429 can take one round of about 70 ms longer than necessary
 
 **Status:** open

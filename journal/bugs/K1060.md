@@ -1,7 +1,5 @@
 # K1060: Goodput collapses in a long spike from many tenants
 
-**Severity:** availability
-
 **Issue:** With 1,800 tenants, three times the peak load for 30 s saturated five routers in two of three runs. Few streams were then clean, and some started after their deadline
 
 **Workaround:** Provide a router core for every 120 requests/s of a spike (not tested)

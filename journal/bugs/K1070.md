@@ -2,8 +2,6 @@
 
 **Rank:** 3
 
-**Severity:** availability
-
 **Issue:** After a kill of all replicas, the metro can take up to 14 s to serve again, against a goal of 10 s
 
 **Status:** open

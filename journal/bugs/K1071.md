@@ -1,7 +1,5 @@
 # K1071: One router decides every request of a tenant with a limit
 
-**Severity:** limit
-
 **Issue:** A tenant with a rate or spend limit can send about 3,500 requests/s through one entry. Beyond that, its requests can wait up to 0.14 s longer, and exceed the limit by a burst for each router
 
 **Workaround:** Add entries, or give that tenant no limit

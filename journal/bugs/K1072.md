@@ -2,8 +2,6 @@
 
 **Rank:** 3
 
-**Severity:** limit
-
 **Issue:** The whole fleet applies about six registry changes a second. With 600 routers, their reads of the log then exceed the rate that S3 guarantees for one prefix
 
 **Workaround:** Send many changes as one array

@@ -1,7 +1,5 @@
 # K1073: A large batch makes chat late, and more so on a busy disk
 
-**Severity:** availability
-
 **Issue:** While a large batch ran at the peak load, 1.4% of chat streams were late, and 3% with all replicas on one disk, against 0.15% without it. Commits then stalled for up to 4 s
 
 **Workaround:** Give each replica a fast disk of its own, and submit large batches outside the peak

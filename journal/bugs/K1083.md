@@ -1,7 +1,5 @@
 # K1083: a fleet whose routers lack CPU time answers keyed calls late
 
-**Severity:** availability
-
 **Issue:** While a fleet's routers are saturated, many keyed calls get 503 after 0.8 s, a repeat can wait 3.8 s for its 503, and some refusals and starts are late
 
 **Workaround:** Give routers cores of their own. Retry with the same key

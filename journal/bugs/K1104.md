@@ -1,7 +1,5 @@
 # K1104: an acknowledged turn could fail as never acknowledged
 
-**Severity:** limit
-
 **Rank:** 2
 
 **Issue:** If its metro is unreachable for over 15 s just after accepting it, a conversation's turn without an idempotency key can get its ID, and then fail unbilled with `request_not_acknowledged`

@@ -2,8 +2,6 @@
 
 **Rank:** 2
 
-**Severity:** availability
-
 **Issue:** A dead router's generations restart if a slow journal or large prompts delay their adoption by 10 s
 
 **Workaround:** Resume after `attempt_abandoned`

@@ -4,8 +4,6 @@
 
 **Rank:** 1
 
-**Severity:** wrong
-
 **Issue:** Many answers that start within seconds, and are far longer than the tenant's recent ones, can exceed a spend limit
 
 **Workaround:** Set `max_tokens` to 4,096 or less

@@ -4,8 +4,6 @@
 
 **Rank:** 2
 
-**Severity:** wrong
-
 **Issue:** A client whose network fails behind the load balancer pays for up to 30 s of output that it has not received
 
 **Workaround:** Use an `Idempotency-Key`, and fetch the answer again

@@ -1,7 +1,5 @@
 # K129: Stated time limits are overrun
 
-**Severity:** availability
-
 **Issue:** A refusal or a fetch can be late, by up to 11 s while the journal or a metro fails
 
 **Workaround:** Allow for that in client timeouts

@@ -4,8 +4,6 @@
 
 **Rank:** 2
 
-**Severity:** minor
-
 **Issue:** A rate for availability that is first set during a month pays no idle time from before
 
 **Workaround:** Set the rates before homes join

@@ -1,7 +1,5 @@
 # K130: A call that delivered no text counted as the delivery
 
-**Severity:** limit
-
 **Issue:** A delivered answer is not billed if every router with its receipt dies before the commit
 
 **Workaround:** Watch for `never_fetched` in the usage

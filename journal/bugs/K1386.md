@@ -4,8 +4,6 @@
 
 **Rank:** 2
 
-**Severity:** wrong
-
 **Issue:** After the embedded object store is lost and restored, text that was deleted since the backup is readable again
 
 **Workaround:** Repeat the deletes, or use S3

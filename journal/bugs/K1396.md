@@ -4,8 +4,6 @@
 
 **Rank:** 3
 
-**Severity:** availability
-
 **Issue:** `push --restart` after `rotate-authority retire` of a journal authority stops the journal's writes for 1 to 6 s at each replica
 
 **Workaround:** Do it at a quiet time

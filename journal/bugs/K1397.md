@@ -4,8 +4,6 @@
 
 **Rank:** 3
 
-**Severity:** availability
-
 **Issue:** `push --restart` for a replica with a new name stops the journal's writes while the first other replica restarts
 
 **Workaround:** Do it at a quiet time

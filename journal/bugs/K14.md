@@ -1,10 +1,10 @@
 # K14: Audits miss some cheating
 
-**Severity:** limit
-
 **Issue:** Audits miss some cheating
 
 **Status:** open, as a [limit](../../README.md#limits) of the design
+
+**Rank:** limit
 
 **Found by:** the project's records
 

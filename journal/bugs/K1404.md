@@ -4,8 +4,6 @@
 
 **Rank:** 2
 
-**Severity:** availability
-
 **Issue:** After a pause of a router or its journal during a spike from many tenants, that router completes almost nothing until the spike ends
 
 **Workaround:** Provide enough routers for the spike

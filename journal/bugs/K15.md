@@ -1,7 +1,5 @@
 # K15: A home can inflate its token counts
 
-**Severity:** limit
-
 **Issue:** Without a tokenizer, a home can raise its token counts to the router's estimate. Such a model has no price
 
 **Workaround:** Give each model a tokenizer

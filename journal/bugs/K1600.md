@@ -4,8 +4,6 @@
 
 **Rank:** 2
 
-**Severity:** wrong
-
 **Issue:** In a fleet of two metros, a key can run again if one metro was down at its first call, and the other is declared lost within a day
 
 **Workaround:** Add an entry as a third metro

@@ -4,8 +4,6 @@
 
 **Rank:** 2
 
-**Severity:** availability
-
 **Issue:** While its journal is down, a router with an unwritten receipt exits only after `drain_timeout_s`
 
 **Workaround:** Send a second signal, which forgoes those bills

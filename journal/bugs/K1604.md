@@ -4,8 +4,6 @@
 
 **Rank:** 2
 
-**Severity:** limit
-
 **Issue:** A forced recovery fails every running request and drops `store: false` text, also if it has lost no write
 
 **Workaround:** Send the request again after `request_lost`

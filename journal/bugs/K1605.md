@@ -4,8 +4,6 @@
 
 **Rank:** 3
 
-**Severity:** minor
-
 **Issue:** A router that was cut off from its journal once logged `Bad file descriptor` as it exited
 
 **Found by:** an independent model-run test of release 0.9.0

@@ -4,8 +4,6 @@
 
 **Rank:** 2
 
-**Severity:** wrong
-
 **Issue:** In a few overloaded runs a call had two overlapping generations, which may exceed the exception of P2
 
 **Found by:** an independent model-run test of release 0.9.0

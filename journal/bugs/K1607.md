@@ -4,8 +4,6 @@
 
 **Rank:** 3
 
-**Severity:** limit
-
 **Issue:** Of concurrent calls with one `Idempotency-Key`, one that loses the key can compute for 3 s, and longer if its router or home fails
 
 **Found by:** an independent model-run test of release 0.9.0

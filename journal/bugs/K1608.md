@@ -4,8 +4,6 @@
 
 **Rank:** 2
 
-**Severity:** availability
-
 **Issue:** After a metro's renaming, its earlier IDs work only at its own routers
 
 **Workaround:** Call that metro's routers

@@ -4,8 +4,6 @@
 
 **Rank:** 2
 
-**Severity:** availability
-
 **Issue:** Hundreds of answers of several MiB that start together can take a router beyond its 1 GiB
 
 **Workaround:** Set a token limit for the model

@@ -4,8 +4,6 @@
 
 **Rank:** 2
 
-**Severity:** limit
-
 **Issue:** A burst through metros in which a tenant was idle can use almost twice a limit per minute
 
 **Found by:** a review of the fixes to spend limits

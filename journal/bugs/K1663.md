@@ -4,8 +4,6 @@
 
 **Rank:** 2
 
-**Severity:** availability
-
 **Issue:** For about 80 s after a router's restart, up to a third of what remains of a spend limit gives retryable 429s
 
 **Found by:** a review of the fixes to spend limits

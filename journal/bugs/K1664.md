@@ -4,8 +4,6 @@
 
 **Rank:** 2
 
-**Severity:** availability
-
 **Issue:** A burst that reserves over a tenth of what remains of a spend limit, or any burst in the last tenth, can get retryable 429s
 
 **Workaround:** Let the SDK retry, and set `max_tokens`

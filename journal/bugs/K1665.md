@@ -4,8 +4,6 @@
 
 **Rank:** 2
 
-**Severity:** availability
-
 **Issue:** The unread answers of closed streams with an `Idempotency-Key` count against a spend limit until they expire
 
 **Workaround:** Cancel a request whose stream you close

@@ -4,8 +4,6 @@
 
 **Rank:** 3
 
-**Severity:** minor
-
 **Issue:** A background request with an image of an unknown format is acknowledged, and then fails
 
 **Found by:** an independent model-run test on real processes

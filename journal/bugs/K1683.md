@@ -4,8 +4,6 @@
 
 **Rank:** 2
 
-**Severity:** security
-
 **Issue:** On SGLang or an unknown server, a message's text can forge turns with the model's control tokens
 
 **Workaround:** Use vLLM, llama-server or Ollama

@@ -4,8 +4,6 @@
 
 **Rank:** 2
 
-**Severity:** wrong
-
 **Issue:** If a tenant's network resets over three calls in a row at one router, the tenant pays for the later lost replies, and their `store: false` text is erased
 
 **Workaround:** Leave `store` on and retry with an `Idempotency-Key`

@@ -4,8 +4,6 @@
 
 **Rank:** 3
 
-**Severity:** availability
-
 **Issue:** A rollout does not test a home's GPU whose power another GPU uses throughout
 
 **Workaround:** Start with homes that have power for all GPUs

@@ -4,8 +4,6 @@
 
 **Rank:** 3
 
-**Severity:** availability
-
 **Issue:** After a metro's renaming, its homes do not serve until they enrol again
 
 **Workaround:** [Enrol them again](../../docs/storage.md#the-object-store)

@@ -4,8 +4,6 @@
 
 **Rank:** 2
 
-**Severity:** availability
-
 **Issue:** A router of release 0.9.0 that is stopped while a key with a project, expiry or spend limit is rotated stays unready until it is upgraded
 
 **Workaround:** Upgrade that router. During an upgrade, use `key create` and `key revoke`

@@ -4,8 +4,6 @@
 
 **Rank:** 2
 
-**Severity:** availability
-
 **Issue:** Once running answers without a low `max_tokens` have cost about 15% of what remains of a spend limit, the tenant's other calls get retryable 429s until they end
 
 **Workaround:** Set `max_tokens` to 4,096 or less

@@ -4,8 +4,6 @@
 
 **Rank:** 2
 
-**Severity:** availability
-
 **Issue:** The delete of an unread answer with an `Idempotency-Key` does not free its share of a spend limit
 
 **Workaround:** Cancel a request whose stream you close, or raise the limit

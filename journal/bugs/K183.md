@@ -1,7 +1,5 @@
 # K183: One flex batch filled the journal for every tenant
 
-**Severity:** availability
-
 **Rank:** 2
 
 **Issue:** One tenant's running requests can fill a small journal. Other tenants then get 503

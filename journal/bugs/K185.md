@@ -1,7 +1,5 @@
 # K185: An ordinary schema crashed Ollama's runner
 
-**Severity:** availability
-
 **Rank:** 2
 
 **Issue:** A flood of connections, requests or long prompts can delay other tenants. So can an ambiguous recursive schema

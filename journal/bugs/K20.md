@@ -4,8 +4,6 @@
 
 **Rank:** 2
 
-**Severity:** limit
-
 **Issue:** After the restore of a lost embedded object store, the usage export can repeat records of files that were moved away
 
 **Workaround:** Drop records with the same `request_id` and `is_adjustment`

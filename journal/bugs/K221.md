@@ -1,7 +1,5 @@
 # K221: Two tenants' samples quarantined every honest home
 
-**Severity:** availability
-
 **Issue:** Chance failures of an audit's recount can quarantine an honest home
 
 **Workaround:** Check each quarantine's reason

@@ -1,7 +1,5 @@
 # K226: Tool calls without `index` and `id` merged
 
-**Severity:** limit
-
 **Issue:** Two calls of one function can merge if the engine sends neither `index` nor `id`
 
 **Workaround:** Use another engine

@@ -4,8 +4,6 @@
 
 **Rank:** 3
 
-**Severity:** availability
-
 **Issue:** `journal restore` accepts another metro's backup, and the routers then refuse the journal
 
 **Workaround:** Restore the metro's own backup

@@ -1,7 +1,5 @@
 # K248: Each router admitted a whole burst of a rate limit
 
-**Severity:** minor
-
 **Issue:** While a metro's deciding router is slow, a tenant can get several bursts of its rate limit
 
 **Workaround:** Leave a margin

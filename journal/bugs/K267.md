@@ -1,7 +1,5 @@
 # K267: a streamed answer that failed its schema check is free
 
-**Severity:** minor
-
 **Issue:** A streamed answer that fails its validation is not billed
 
 **Workaround:** Run vLLM without `--reasoning-parser`

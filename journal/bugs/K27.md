@@ -2,8 +2,6 @@
 
 **Rank:** 2
 
-**Severity:** availability
-
 **Issue:** With SQLite, a router that is paused inside a commit blocks the others
 
 **Workaround:** Resume or kill it

@@ -4,8 +4,6 @@
 
 **Rank:** 2
 
-**Severity:** wrong
-
 **Issue:** After the agent and the watchdog have exited cleanly, your own engine can finish a cancelled prefill during a power cut
 
 **Workaround:** Stop the engine too, or use a managed engine

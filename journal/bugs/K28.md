@@ -2,8 +2,6 @@
 
 **Rank:** 3
 
-**Severity:** availability
-
 **Issue:** A silent replica or router delays a replica's start by 5 s, or by 60 s if most routers are down
 
 **Workaround:** Start every machine that you can

@@ -1,7 +1,5 @@
 # K281: After two engine crashes, a small fleet refuses work beside idle slots
 
-**Severity:** availability
-
 **Issue:** Requests that two engine crashes have hit can wait beside idle slots. With one usable home, other requests get 429
 
 **Workaround:** Cancel and resubmit them

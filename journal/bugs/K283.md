@@ -1,7 +1,5 @@
 # K283: A partial cut stops all streams of an engine without a gauge
 
-**Severity:** availability
-
 **Issue:** With `watts_per_slot`, a partial power cut can suspend a whole engine that has no gauge
 
 **Workaround:** Configure a gauge

@@ -1,7 +1,5 @@
 # K286: A flex request that two crashes have hit is preempted by every interactive request
 
-**Severity:** availability
-
 **Issue:** A flex request that two engine crashes have hit can restart three times beside free slots
 
 **Workaround:** Allow for that in its deadline

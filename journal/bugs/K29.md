@@ -1,7 +1,5 @@
 # K29: A garbage collection pauses a router without a bound
 
-**Severity:** availability
-
 **Rank:** 3
 
 **Issue:** A rare garbage collection pauses a router for about 0.2 s for each 1,000 streams

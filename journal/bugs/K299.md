@@ -1,12 +1,12 @@
 # K299: for multibyte text, `logprobs` lacks tokens on llama-server and has wrong `bytes` on Ollama
 
-**Severity:** limit
-
 **Issue:** On llama-server, `logprob` is -9999 for a character of several tokens
 
 **Workaround:** Use vLLM to score such text
 
 **Status:** partly fixed. Ollama serves no `logprobs`.
+
+**Rank:** limit
 
 **Found by:** an independent model-run test on real engines
 

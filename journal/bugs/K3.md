@@ -2,8 +2,6 @@
 
 **Rank:** 2
 
-**Severity:** limit
-
 **Issue:** A disk that has lost synced writes can vote without them, if no witness of those writes answers, or if the routers lost power too and the other holder stays down for 30 s
 
 **Workaround:** Use disks that honour fsync. If `JournalRegressed` fires, run `force-recovery` on the absent replica

@@ -1,7 +1,5 @@
 # K30: Long silences
 
-**Severity:** availability
-
 **Issue:** A request with tools waits 300 s on a hung engine other than llama-server or vLLM. A call without a stream can wait silently for an hour
 
 **Workaround:** Set a client timeout

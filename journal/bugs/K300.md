@@ -1,7 +1,5 @@
 # K300: A clean exit during a power cut leaves the owner's llama-server stopped
 
-**Severity:** availability
-
 **Issue:** Your own engine can stay suspended if the agent and the watchdog exit during a power cut
 
 **Workaround:** Send it SIGCONT

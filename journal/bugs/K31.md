@@ -1,7 +1,5 @@
 # K31: The watchdog withholds capacity that the lease allows
 
-**Severity:** availability
-
 **Issue:** After a partial power cut, your own engine stays suspended until the budget covers its old work
 
 **Workaround:** Restart it, and configure a gauge

@@ -1,7 +1,5 @@
 # K32: Two late replies that were never traced
 
-**Severity:** availability
-
 **Issue:** Two late replies and two late starts were each seen once, and never reproduced
 
 **Status:** open, and not reproduced

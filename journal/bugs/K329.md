@@ -4,8 +4,6 @@
 
 **Rank:** 2
 
-**Severity:** availability
-
 **Issue:** If a home is silent for 5 s after a router's crash, a cancel loses text that the user has seen, and a reference to it gets 404
 
 **Found by:** an independent model-run test

@@ -4,8 +4,6 @@
 
 **Rank:** 2
 
-**Severity:** security
-
 **Issue:** On an unknown server that ignores `cache_salt`, or your own Ollama with several slots, the time to the first token can reveal another tenant's prompt
 
 **Workaround:** Use vLLM or llama-server, or set `OLLAMA_NUM_PARALLEL=1`

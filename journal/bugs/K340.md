@@ -1,7 +1,5 @@
 # K340: Ollama takes `[img-0]` in a message's text for an image
 
-**Severity:** limit
-
 **Issue:** With a vision model on Ollama, the text `[img-0]` gets 400
 
 **Workaround:** Use llama-server or vLLM

@@ -1,7 +1,5 @@
 # K35: Erased text stays in backups
 
-**Severity:** limit
-
 **Rank:** 1
 
 **Issue:** Erased text stays in the backups that were taken before its erasure, or with etcd up to 12 hours after it

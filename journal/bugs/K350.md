@@ -1,7 +1,5 @@
 # K350: In an overload, a home that had failed its examination kept serving
 
-**Severity:** availability
-
 **Issue:** A GPU whose slots all stay taken gets no canaries, so its wrong answers are found late
 
 **Workaround:** Keep spare capacity

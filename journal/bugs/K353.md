@@ -1,7 +1,5 @@
 # K353: A throttled GPU accepted other tenants' requests at its former speed
 
-**Severity:** availability
-
 **Issue:** A throttled GPU starts a new tenant's request late, about once in 25 s
 
 **Workaround:** Keep a first-token timeout

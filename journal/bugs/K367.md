@@ -4,8 +4,6 @@
 
 **Rank:** 2
 
-**Severity:** limit
-
 **Issue:** `force-recovery` cannot tell that another replica has a few more writes
 
 **Workaround:** Recover from the last leader, if its disk survives

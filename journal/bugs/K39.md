@@ -1,10 +1,10 @@
 # K39: A home reads the prompts that it is granted
 
-**Severity:** limit
-
 **Issue:** A home reads the prompts that it is granted
 
 **Status:** open, as a [limit](../../README.md#limits) of the design
+
+**Rank:** limit
 
 **Found by:** the project's records
 

@@ -2,8 +2,6 @@
 
 **Rank:** 2
 
-**Severity:** limit
-
 **Issue:** Two attempts compute at once if a home and all running routers lose the journal, and another router starts
 
 **Workaround:** Stop the isolated routers first

@@ -1,7 +1,5 @@
 # K391: The flex reservation ignored `max_tokens`
 
-**Severity:** availability
-
 **Rank:** 2
 
 **Issue:** On a small journal, flex requests without token limits run a few at a time, and some fail with `no_capacity`

@@ -1,7 +1,5 @@
 # K40: One or two homes could fail a valid request by refusing it
 
-**Severity:** limit
-
 **Issue:** One or two homes could fail a valid request by refusing it
 
 **Status:** partly fixed. That two homes can agree is a [limit](../../README.md#limits) of the design.

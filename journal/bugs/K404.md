@@ -1,7 +1,5 @@
 # K404: A continued engine computes calls whose requests have moved
 
-**Severity:** availability
-
 **Issue:** Your own engine, once continued, briefly computes requests that have already moved
 
 **Workaround:** Use a managed engine

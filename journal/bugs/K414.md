@@ -2,8 +2,6 @@
 
 **Rank:** 3
 
-**Severity:** checks
-
 **Issue:** On busy cores, two rounds of `scripts/journal-faults` took over 40 s to recover, without a lost write
 
 **Workaround:** Give replicas their own cores

@@ -1,7 +1,5 @@
 # K439: On slow disks, etcd never elected a new leader
 
-**Severity:** availability
-
 **Rank:** 1
 
 **Issue:** If the leader is lost while a majority's fsyncs take over 0.3 s, the journal stops for about 50 times an fsync's duration

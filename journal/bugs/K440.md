@@ -1,7 +1,5 @@
 # K440: Delivered `store: false` text stays if its receipt dies with the router
 
-**Severity:** limit
-
 **Rank:** 2
 
 **Issue:** If a router dies just after a reply, its `store: false` text stays until it is fetched, for up to an hour

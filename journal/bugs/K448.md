@@ -1,7 +1,5 @@
 # K448: A forwarded completion was not billed
 
-**Severity:** limit
-
 **Issue:** A delivered answer is not billed if every router with its receipt dies before the commit
 
 **Workaround:** Watch for `never_fetched` in the usage

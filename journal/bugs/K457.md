@@ -2,8 +2,6 @@
 
 **Rank:** 2
 
-**Severity:** availability
-
 **Issue:** Long generations keep restarting while homes cannot reach one router and commits take over 4.8 s
 
 **Workaround:** Repair either fault

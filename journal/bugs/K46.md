@@ -4,8 +4,6 @@
 
 **Rank:** 2
 
-**Severity:** limit
-
 **Issue:** After a forwarded call without an `Idempotency-Key` gets 503, its generation can go on unseen beside the client's retry
 
 **Workaround:** Send an `Idempotency-Key`

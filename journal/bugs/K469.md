@@ -1,7 +1,5 @@
 # K469: A burst of turns got 429 on an idle fleet
 
-**Severity:** availability
-
 **Rank:** 3
 
 **Issue:** A tenant that continues over 30 stored conversations at once through one router can get 429

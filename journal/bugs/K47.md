@@ -1,10 +1,10 @@
 # K47: A router that does not run refuses late
 
-**Severity:** limit
-
 **Issue:** A router that does not run refuses late
 
 **Status:** open, as a [limit](../../README.md#limits) of the design
+
+**Rank:** limit
 
 **Found by:** the project's records
 

@@ -2,8 +2,6 @@
 
 **Rank:** 2
 
-**Severity:** availability
-
 **Issue:** A polled flex request is cancelled if the polled router cannot reach its owner and has no memory left
 
 **Workaround:** Send an `Idempotency-Key`

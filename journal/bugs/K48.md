@@ -1,7 +1,5 @@
 # K48: Late starts in benchmark runs that were never explained
 
-**Severity:** availability
-
 **Issue:** Two late replies and two late starts were each seen once, and never reproduced
 
 **Status:** open, and not reproduced

@@ -1,7 +1,5 @@
 # K481: One faulty engine's crashes were blamed on valid requests
 
-**Severity:** availability
-
 **Issue:** Three crashes of the only usable engine fail a valid request with `engine_crashed`
 
 **Workaround:** Drain that home, and resubmit

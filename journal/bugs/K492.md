@@ -2,8 +2,6 @@
 
 **Rank:** 2
 
-**Severity:** availability
-
 **Issue:** An answer is generated again if its router is cut off in its last second
 
 **Workaround:** Resume after `attempt_abandoned`

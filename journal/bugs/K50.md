@@ -1,7 +1,5 @@
 # K50: A flood delays or refuses some requests of another tenant
 
-**Severity:** availability
-
 **Rank:** 2
 
 **Issue:** A flood of connections, requests or long prompts can delay other tenants. So can an ambiguous recursive schema

@@ -2,8 +2,6 @@
 
 **Rank:** 3
 
-**Severity:** availability
-
 **Issue:** Concurrent calls with one `Idempotency-Key` can wait over 800 ms for their 429
 
 **Workaround:** Send one at a time

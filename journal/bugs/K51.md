@@ -1,7 +1,5 @@
 # K51: A flood of long prompts takes the fast GPUs of a small fleet
 
-**Severity:** availability
-
 **Rank:** 3
 
 **Issue:** A flood of connections, requests or long prompts can delay other tenants. So can an ambiguous recursive schema

@@ -2,8 +2,6 @@
 
 **Rank:** 3
 
-**Severity:** availability
-
 **Issue:** A stream by ID can get `attempt_abandoned` before any token, if its router and its home both fail
 
 **Workaround:** Resume with `next_attempt`

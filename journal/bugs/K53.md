@@ -1,7 +1,5 @@
 # K53: A home can exceed its budget without a watchdog, after a freeze, or with wrong watts
 
-**Severity:** limit
-
 **Issue:** A home can exceed its budget for 0.5 s after a freeze, or if its configured watts are too low
 
 **Workaround:** Limit the GPU's power

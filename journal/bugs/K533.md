@@ -2,8 +2,6 @@
 
 **Rank:** 2
 
-**Severity:** availability
-
 **Issue:** With fsyncs of 0.5 to 0.8 s, a start of all replicas takes 60 to 100 s
 
 **Workaround:** Use faster disks

@@ -1,7 +1,5 @@
 # K534: `model add` refused a valid canary file above 512 KiB
 
-**Severity:** availability
-
 **Issue:** `model add` refuses a model whose canaries and settings exceed 1 MiB
 
 **Workaround:** Use fewer or shorter canaries

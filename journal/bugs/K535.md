@@ -1,7 +1,5 @@
 # K535: A long prefill on a slow engine counts as a stall
 
-**Severity:** availability
-
 **Issue:** A long prompt can restart twice on each GPU whose engine is over four times slower than configured
 
 **Workaround:** Set `prefill_tokens_per_s`

@@ -1,10 +1,10 @@
 # K55: A moved generation restarts
 
-**Severity:** limit
-
 **Issue:** A moved generation restarts
 
 **Status:** open, as a [limit](../../README.md#limits) of the design
+
+**Rank:** limit
 
 **Found by:** the project's records
 

@@ -1,7 +1,5 @@
 # K56: The fleet's first tokens miss 800 ms at p99
 
-**Severity:** availability
-
 **Issue:** First tokens miss 800 ms at p99 in conversations, and during some faults
 
 **Status:** open

@@ -1,7 +1,5 @@
 # K58: An accepted request starts late on a lossy link
 
-**Severity:** availability
-
 **Issue:** An accepted request can start late: behind a stalled home, on a lossy link, or in an overload
 
 **Workaround:** Keep a first-token timeout

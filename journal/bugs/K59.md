@@ -1,7 +1,5 @@
 # K59: Busy replies miss 150 ms as an overload begins
 
-**Severity:** availability
-
 **Issue:** Busy replies miss their goal of 150 ms as an overload begins
 
 **Status:** open

@@ -1,7 +1,5 @@
 # K6: A restore loses the writes after its backup
 
-**Severity:** limit
-
 **Issue:** The loss of all of a journal's disks loses its running requests and unarchived outcomes, normally those of 2 s
 
 **Workaround:** Use `force-recovery` while one disk is left
@@ -9,6 +7,8 @@
 **Details:** The loss of every disk of a journal loses its running requests, and the outcomes that were not archived: those of about 2 s, or of a whole outage of the object store.
 
 **Status:** open, as a [limit](../../README.md#limits) of the design
+
+**Rank:** limit
 
 **Found by:** the project's records
 

@@ -2,8 +2,6 @@
 
 **Rank:** 3
 
-**Severity:** limit
-
 **Issue:** A repeat of an accepted `Idempotency-Key` can get 429 or 503 although its request runs
 
 **Workaround:** Keep retrying with that key

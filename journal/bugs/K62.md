@@ -1,7 +1,5 @@
 # K62: First tokens miss 800 ms at p99 during some faults
 
-**Severity:** availability
-
 **Issue:** First tokens miss 800 ms at p99 in conversations, and during some faults
 
 **Status:** open

@@ -2,8 +2,6 @@
 
 **Rank:** 2
 
-**Severity:** limit
-
 **Issue:** An `Idempotency-Key` runs again if its request and every copy of its claim are lost
 
 **Workaround:** Run three or more metros

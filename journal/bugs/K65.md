@@ -1,12 +1,12 @@
 # K65: Claims about vLLM and GPUs had no run
 
-**Severity:** checks
-
 **Issue:** Nothing has run on a GPU or etcd 3.6, or through real SSH, systemd and `install-server`
 
 **Workaround:** Try your setup on spare machines
 
 **Status:** partly fixed. The claim is qualified, but the run is still missing.
+
+**Rank:** check
 
 **Found by:** the project's records
 

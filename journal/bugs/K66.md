@@ -1,7 +1,5 @@
 # K66: No test has run on etcd 3.6
 
-**Severity:** checks
-
 **Issue:** Nothing has run on a GPU or etcd 3.6, or through real SSH, systemd and `install-server`
 
 **Workaround:** Try your setup on spare machines
@@ -9,6 +7,8 @@
 **Details:** Of etcd 3.5, only Debian's 3.5.16 has run.
 
 **Status:** open
+
+**Rank:** check
 
 **Found by:** the project's records
 

@@ -1,7 +1,5 @@
 # K661: A search can fail beside an idle GPU whose engine has just crashed
 
-**Severity:** availability
-
 **Issue:** Just after engine crashes, a small fleet can answer 429 beside free slots
 
 **Workaround:** Retry

@@ -1,12 +1,12 @@
 # K67: An hour of retention at full load is unverified
 
-**Severity:** checks
-
 **Issue:** An hour of retention at full load is unverified
 
 **Workaround:** Run `scripts/soak`
 
 **Status:** partly fixed; the manual claims no such run
+
+**Rank:** check
 
 **Found by:** the project's records
 

@@ -1,12 +1,12 @@
 # K68: No deployment has run on real servers
 
-**Severity:** checks
-
 **Issue:** Nothing has run on a GPU or etcd 3.6, or through real SSH, systemd and `install-server`
 
 **Workaround:** Try your setup on spare machines
 
 **Status:** open
+
+**Rank:** check
 
 **Found by:** the project's records
 

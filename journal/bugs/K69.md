@@ -1,10 +1,10 @@
 # K69: The black-box check has gaps, and its last run did not pass
 
-**Severity:** checks
-
 **Issue:** The black-box check [has gaps](../../docs/promises.md#the-black-box-check), and its latest full run failed on K50, K404, K440 and K1105
 
 **Status:** partly fixed
+
+**Rank:** check
 
 **Found by:** the project's records
 

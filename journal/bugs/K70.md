@@ -1,10 +1,10 @@
 # K70: The models and the random faults omit some faults
 
-**Severity:** checks
-
 **Issue:** The simulator and the Raft model omit some faults
 
 **Status:** open
+
+**Rank:** check
 
 **Found by:** the project's records
 

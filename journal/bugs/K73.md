@@ -1,10 +1,10 @@
 # K73: The published runs did not use netem
 
-**Severity:** checks
-
 **Issue:** Most published figures are of one run, shortly before the release, and used neither a stock SDK at full load nor netem
 
 **Status:** partly fixed. The claim is corrected, but no run was repeated.
+
+**Rank:** check
 
 **Found by:** the project's records
 

@@ -1,12 +1,12 @@
 # K75: Tests were skipped without a word
 
-**Severity:** checks
-
 **Issue:** The test suite only replays recordings of real engines
 
 **Workaround:** Run `scripts/test-engines`
 
 **Status:** partly fixed
+
+**Rank:** check
 
 **Found by:** the project's records
 

@@ -1,10 +1,10 @@
 # K76: The black-box rules allowed more than the promises
 
-**Severity:** checks
-
 **Issue:** The black-box check excuses some late starts, silent calls and repeated prefills, and some fairness thresholds are observed values
 
 **Status:** partly fixed
+
+**Rank:** check
 
 **Found by:** the project's records
 

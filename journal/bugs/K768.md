@@ -2,8 +2,6 @@
 
 **Rank:** 3
 
-**Severity:** checks
-
 **Issue:** Three tests each got one unexplained 503 on busy cores
 
 **Details:** Each was seen once on busy cores: a 503 in `test_deploy.py`, in `test_fleet_upgrade.py` and in `test_generated_fleet.py`.

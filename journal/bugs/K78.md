@@ -1,10 +1,10 @@
 # K78: The testbed's checker allowed more than the promises
 
-**Severity:** checks
-
 **Issue:** On real processes, the testbed's checker allows a refusal 0.25 s more than P4 does
 
 **Status:** partly fixed. The simulator is strict, but real processes keep a tolerance.
+
+**Rank:** check
 
 **Found by:** the project's records
 

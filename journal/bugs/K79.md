@@ -1,7 +1,5 @@
 # K79: The limit for busy replies rose from 150 to 300 ms
 
-**Severity:** availability
-
 **Issue:** Busy replies miss their goal of 150 ms as an overload begins
 
 **Status:** open. The speed goal is still missed.

@@ -1,12 +1,12 @@
 # K8: SQLite has one disk
 
-**Severity:** limit
-
 **Issue:** The embedded SQLite journal is lost with its disk
 
 **Workaround:** Use etcd
 
 **Status:** open, as a [limit](../../README.md#limits) of the design
+
+**Rank:** limit
 
 **Found by:** the project's records
 

@@ -4,8 +4,6 @@
 
 **Rank:** 1
 
-**Severity:** security
-
 **Issue:** A stolen router can learn API keys that have no public key, make keyed requests fail, make one run twice if its metro votes on that key, skew tenants' limits, and enrol homes that get its neighbours' prompts
 
 **Workaround:** Rotate such keys, and [revoke the router](../../docs/credentials.md#revoke-a-machine)

@@ -1,7 +1,5 @@
 # K82: A gray home could pull for 7 s instead of 2 s
 
-**Severity:** availability
-
 **Issue:** A home on a gray link keeps offering slots for up to 7 s
 
 **Status:** open. The strict test is back as an expected failure, but the speed goal is still missed.

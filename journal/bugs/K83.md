@@ -2,8 +2,6 @@
 
 **Rank:** 3
 
-**Severity:** availability
-
 **Issue:** Load does not pass beyond neighbouring metros without forwarding
 
 **Workaround:** Turn forwarding on

@@ -2,8 +2,6 @@
 
 **Rank:** 2
 
-**Severity:** limit
-
 **Issue:** After router failures in two metros and a journal's recovery or a change of voters, an `Idempotency-Key` can get 503 until it expires
 
 **Workaround:** Use a new key

@@ -1,10 +1,10 @@
 # K85: Smaller relaxations of tests
 
-**Severity:** checks
-
 **Issue:** The black-box check excuses some late starts, silent calls and repeated prefills, and some fairness thresholds are observed values
 
 **Status:** partly fixed
+
+**Rank:** check
 
 **Found by:** the project's records
 

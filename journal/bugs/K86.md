@@ -1,7 +1,5 @@
 # K86: About 1% of requests are refused while every link is gray
 
-**Severity:** availability
-
 **Issue:** While every home's link is slow and lossy, about 1% of requests get 429 although slots are free
 
 **Workaround:** Retry

@@ -1,7 +1,5 @@
 # K860: A GPU that serves only cached turns underestimates whole prompts
 
-**Severity:** availability
-
 **Issue:** After many long conversations, a home can underestimate a long prefill, and start it late
 
 **Status:** open

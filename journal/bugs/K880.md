@@ -2,8 +2,6 @@
 
 **Rank:** 2
 
-**Severity:** availability
-
 **Issue:** A journal can stall for seconds while other work saturates its disks or cores
 
 **Workaround:** Give replicas their own

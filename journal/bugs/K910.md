@@ -4,8 +4,6 @@
 
 **Rank:** 2
 
-**Severity:** limit
-
 **Issue:** In a partition between metros, each side can use a whole rate limit, and what remained of a spend limit
 
 **Workaround:** Leave a margin

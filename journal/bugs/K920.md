@@ -1,7 +1,5 @@
 # K920: One slow cancel restarts a healthy engine, and failed five tests
 
-**Severity:** availability
-
 **Issue:** An engine that is unusually slow to cancel in a power cut is suspended, and must load its model again
 
 **Details:** If an engine takes much longer than usual to drop a stream during a power cut, the watchdog suspends it, and it loads its model again when the power returns.

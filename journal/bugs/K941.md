@@ -4,8 +4,6 @@
 
 **Rank:** 1
 
-**Severity:** limit
-
 **Issue:** A modified agent is paid for text with which it pads its answers
 
 **Workaround:** Turn audits on, and review `payout report`

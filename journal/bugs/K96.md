@@ -4,8 +4,6 @@
 
 **Rank:** 2
 
-**Severity:** availability
-
 **Issue:** An SQLite journal stays down if both its table and its index are damaged
 
 **Workaround:** Restore a backup

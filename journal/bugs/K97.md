@@ -4,8 +4,6 @@
 
 **Rank:** 2
 
-**Severity:** availability
-
 **Issue:** A full SQLite journal stays down if another program takes the disk space that it has just freed
 
 **Workaround:** Free some space

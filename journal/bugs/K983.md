@@ -1,7 +1,5 @@
 # K983: A conversation cannot be deleted whole while the metro of one of its turns is down
 
-**Severity:** limit
-
 **Rank:** 2
 
 **Issue:** Deleting a conversation gives 503 while a metro that ran one of its turns is down, and so does reading it while such a turn is not yet appended. The first delete erases its items
