@@ -53,4 +53,4 @@ Deleting every older epoch at once, without waiting, would be simpler. One tenan
 
 ## Checks
 
-`simulate-faults` holds a copy of each write for 20, 180 or 700 s in an eighth of its seeds. With the product code of 0.9.0, seed 23 reports `revived_request`.
+`simulate-faults` holds a copy of each write for 20, 180 or 700 s in an eighth of its seeds. With the product code of 0.9.0, seed 23 reported `revived_request`, and seed 163 the `spliced_text` of [K1200](bugs/K1200.md).

@@ -1,8 +1,12 @@
 # K1224: Concurrent turns were completed but did not fit
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Rank:** 2
+
+**Issue:** If concurrent answers take a full conversation over 5.25 MiB, a turn is not appended, although a later GET calls it `completed`
+
+**Workaround:** Send one turn at a time
 
 **Found by:** an independent model-run test of release 0.9.0
 
