@@ -1,22 +1,37 @@
-"""A benchmark's run is invalid while the cores of any role are saturated."""
+"""A benchmark's run is invalid while a group of its cores is saturated."""
 
 import time
 from unittest import mock
 
-from hearthline.testbed.bench import resources
-from tests.support.expected_failures import expect_failure_if
+import pytest
+
+from hearthline.testbed.bench.resources import measure_resources
+
+CORE_GROUPS = {"homes": [0, 1], "others": [2, 3, 4]}
+ROUTER_CORE = 5
 
 
-@expect_failure_if("has_idle_cores", "K1060: idle cores hide the saturated ones of the homes")
-async def test_saturated_cores_of_the_homes_are_reported(has_idle_cores):
+@pytest.mark.parametrize(
+    ("busy_cores", "expected_subject"),
+    [
+        ({0, 1}, "the 2 cores of the homes"),
+        ({2, 3, 4}, "the 3 cores of the others"),
+        (set(range(6)), "the machine's CPUs"),
+        ({0, 2, ROUTER_CORE}, None),
+    ],
+)
+async def test_saturated_group_of_cores_invalidates_the_run(busy_cores, expected_subject):
     def read_cpu_times(percpu):
-        """The homes have the first two of six cores."""
-        idle_s = time.monotonic() * has_idle_cores
-        return [mock.Mock(idle=each, iowait=0) for each in [0] * 2 + [idle_s] * 4]
+        states = dict.fromkeys(["user", "nice", "system", "softirq", "iowait", "steal"], 0)
+        return [
+            mock.Mock(idle=time.monotonic() * (i not in busy_cores), **states) for i in range(6)
+        ]
 
+    table = mock.Mock(find_process=lambda pid: None)
     with (
         mock.patch("os.sched_getaffinity", return_value=set(range(6))),
         mock.patch("psutil.cpu_times", read_cpu_times),
     ):
-        loads = await resources._sample_machine_loads(time.time() + 0.1)
-    assert max(loads) >= resources.SATURATED_LOAD
+        usage = await measure_resources(table, time.time(), time.time() + 0.5, (), CORE_GROUPS)
+    expected_reason = f"{expected_subject} were saturated for 100% of the run, the limit is 2%"
+    assert usage.invalid_reason == (expected_subject and expected_reason)

@@ -59,7 +59,7 @@ async def replay_scenario(
         LoadGenerator(requests, target, fetch_every=fetch_every) as load,
         asyncio.TaskGroup() as group,
     ):
-        home_core_count = isolate_cores(cluster, load.list_worker_pids())
+        core_groups = isolate_cores(cluster, load.list_worker_pids())
         links.reset_statistics()
         started_at = time.time() + _START_DELAY_S
         background_tasks = [
@@ -73,6 +73,7 @@ async def replay_scenario(
                 started_at + plan.scenario.warmup_s,
                 started_at + plan.scenario.duration_s,
                 [each for m in plan.metros.values() if not m.homes for each in m.router_ids],
+                core_groups,
             )
             await replay
         link_statistics = links.get_statistics()
@@ -92,6 +93,7 @@ async def replay_scenario(
         stalls=read_stalls(cluster.state),
         server_cpu_s=resources.server_cpu_s,
     )
+    home_core_count = len(core_groups.get("homes", ()))
     return Observations(history, resources, home_core_count, link_statistics, unexpected_exits)
 
 

@@ -6,9 +6,10 @@ import itertools
 import os
 import statistics
 import time
-from collections.abc import Callable, Container, Iterable
+from collections.abc import Callable, Collection, Container, Iterable, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import TypeAlias
 
 import psutil
 
@@ -17,6 +18,8 @@ from hearthline.testbed.cluster import slow_disk
 from hearthline.testbed.cluster.processes import ProcessTable
 from hearthline.testbed.grouping import group_by, sum_by_key
 from hearthline.testbed.load import worker
+
+CoreGroups: TypeAlias = Mapping[str, Collection[int]]
 
 _SERVER_SAMPLE_INTERVAL_S = 0.25
 """Bounds the CPU time that goes uncounted when a server is killed."""
@@ -41,6 +44,16 @@ class RoleUsage:
 
 
 @dataclass(frozen=True, slots=True)
+class CoreGroupUsage:
+    core_count: int
+    busy_cores: float
+    peak_busy_cores: float
+    """Over one second."""
+    saturated_share: float
+    """The share of seconds in which the group was at least `SATURATED_LOAD` busy."""
+
+
+@dataclass(frozen=True, slots=True)
 class ResourceUsage:
     """Usage over the scored part of a run. The role `harness` includes the link emulator."""
 
@@ -57,13 +70,20 @@ class ResourceUsage:
     """
     machine_state_cores: dict[str, float] = field(default_factory=dict)
     """The machine's cores by the kernel's state. `softirq` is mostly the network."""
+    core_groups: dict[str, CoreGroupUsage] = field(default_factory=dict)
+    """The cores to which processes were pinned. One group's idle cores do not help another."""
 
     @property
     def invalid_reason(self) -> str | None:
-        if self.machine_saturated_share <= _MAX_SATURATED_SHARE:
+        shares = {"the machine's CPUs": self.machine_saturated_share} | {
+            f"the {usage.core_count} cores of the {name}": usage.saturated_share
+            for name, usage in self.core_groups.items()
+        }
+        subject, share = max(shares.items(), key=lambda item: item[1])
+        if share <= _MAX_SATURATED_SHARE:
             return None
         return (
-            f"the machine's CPUs were saturated for {self.machine_saturated_share:.0%} of the run, "
+            f"{subject} were saturated for {share:.0%} of the run, "
             f"the limit is {_MAX_SATURATED_SHARE:.0%}"
         )
 
@@ -89,7 +109,11 @@ class _ProcessUsage:
 
 
 async def measure_resources(
-    table: ProcessTable, start_at: float, end_at: float, entry_ids: Container[str] = ()
+    table: ProcessTable,
+    start_at: float,
+    end_at: float,
+    entry_ids: Container[str] = (),
+    core_groups: CoreGroups | None = None,
 ) -> ResourceUsage:
     """Sample this process and its descendants between two wall times."""
     await asyncio.sleep(start_at - time.time())
@@ -97,23 +121,26 @@ async def measure_resources(
     await asyncio.to_thread(sampler.sample_all, is_baseline=True)
     initial_times_s = _read_state_times()
     loads, *_ = await asyncio.gather(
-        _sample_machine_loads(end_at),
+        _sample_core_loads(end_at),
         _repeat_until(end_at, _SERVER_SAMPLE_INTERVAL_S, sampler.sample_servers),
         _repeat_until(end_at, _FULL_SAMPLE_INTERVAL_S, sampler.sample_all),
     )
-    core_count = len(os.sched_getaffinity(0))
+    machine = _summarize_loads(loads, os.sched_getaffinity(0))
     state_cores = {
         state: round((time_s - initial_times_s[state]) / (end_at - start_at), 2)
         for state, time_s in _read_state_times().items()
     }
     return ResourceUsage(
         roles=sampler.summarize_roles(end_at - start_at),
-        machine_core_count=core_count,
-        machine_busy_cores=round(statistics.fmean(loads) * core_count, 2),
-        machine_saturated_share=statistics.fmean(load >= SATURATED_LOAD for load in loads),
+        machine_core_count=machine.core_count,
+        machine_busy_cores=machine.busy_cores,
+        machine_saturated_share=machine.saturated_share,
         machine_stolen_cores=state_cores["steal"],
         machine_state_cores=state_cores,
         server_cpu_s=sampler.sum_server_cpu_s(),
+        core_groups={
+            name: _summarize_loads(loads, cores) for name, cores in (core_groups or {}).items()
+        },
     )
 
 
@@ -127,21 +154,30 @@ async def _repeat_until(end_at: float, interval_s: float, sample: Callable[[], N
         await asyncio.to_thread(sample)
 
 
-async def _sample_machine_loads(end_at: float) -> list[float]:
-    """Return the busy share of the cores that this process may use, for each interval."""
+async def _sample_core_loads(end_at: float) -> list[dict[int, float]]:
+    """Return the busy share of each core that this process may use, for each interval."""
     cores, idle_times = os.sched_getaffinity(0), []
 
-    def sample_idle_time() -> None:
-        core_times = psutil.cpu_times(percpu=True)
-        idle_s = statistics.fmean(core_times[core].idle + core_times[core].iowait for core in cores)
-        idle_times.append((time.monotonic(), idle_s))
+    def sample_idle_times() -> None:
+        times = psutil.cpu_times(percpu=True)
+        idle_times.append((time.monotonic(), {i: times[i].idle + times[i].iowait for i in cores}))
 
-    sample_idle_time()
-    await _repeat_until(end_at, _MACHINE_SAMPLE_INTERVAL_S, sample_idle_time)
+    sample_idle_times()
+    await _repeat_until(end_at, _MACHINE_SAMPLE_INTERVAL_S, sample_idle_times)
     return [
-        1 - (idle_s - earlier_idle_s) / (now - earlier)
+        {core: 1 - (idle_s[core] - earlier_idle_s[core]) / (now - earlier) for core in cores}
         for (earlier, earlier_idle_s), (now, idle_s) in itertools.pairwise(idle_times)
     ]
+
+
+def _summarize_loads(core_loads: list[dict[int, float]], cores: Collection[int]) -> CoreGroupUsage:
+    loads = [statistics.fmean(interval[core] for core in cores) for interval in core_loads]
+    return CoreGroupUsage(
+        core_count=len(cores),
+        busy_cores=round(statistics.fmean(loads) * len(cores), 2),
+        peak_busy_cores=round(max(loads) * len(cores), 2),
+        saturated_share=statistics.fmean(load >= SATURATED_LOAD for load in loads),
+    )
 
 
 class _Sampler:

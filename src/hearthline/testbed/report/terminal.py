@@ -45,6 +45,9 @@ def print_summary(report: Report) -> None:
         click.echo(
             f"  {'Server CPU per request, ' + part:<38}{format_figure('cpu_ms', cpu_ms):>12}"
         )
+    for name, group in report.get("resources", {}).get("core_groups", {}).items():
+        load = f"{group['peak_busy_cores']:.1f} of {group['core_count']}"
+        click.echo(f"  {'Peak busy cores, ' + name:<38}{load:>12}")
     for code, count in report["failure_codes"].items():
         click.echo(f"  {'Failed with ' + _escape_controls(code):<38}{count:>12,}")
     for name in report["configured_tenants"]:
