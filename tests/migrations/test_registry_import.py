@@ -3,6 +3,7 @@
 import contextlib
 import math
 import sqlite3
+from unittest import mock
 
 import msgspec
 import pytest
@@ -89,6 +90,28 @@ async def test_drain_of_another_metros_home_is_left_to_that_metro():
         drained_homes={"own", "other", "distant"}, used_serial_numbers=serial_numbers
     )
     assert step._convert_registry(old, "east").drained_homes == {"own": True}
+
+
+@pytest.mark.parametrize("is_still_drained", [False, True])
+async def test_drain_of_a_home_without_a_recorded_certificate_is_left_to_the_last_metro(
+    tmp_path, is_still_drained
+):
+    """K1402. Release 0.8.0 records a certificate about 2 s after the home's first link."""
+    objects = MemoryObjectStore()
+    for metro, other_metro, is_drained in (
+        ("east", "west", True),
+        ("west", "east", is_still_drained),
+    ):
+        migration, _ = load_release(tmp_path / metro, "0.8.0", objects, metro)
+        migration.other_metros = [other_metro]
+        value = msgspec.msgpack.encode(True) if is_drained else b""
+
+        async def read_entries(_, value=value):
+            yield [step._Entry("drained_homes", "new", 1, value)]
+
+        with mock.patch.object(step, "_read_format_2", read_entries):
+            await step.migrate_registry(migration)
+    assert (await read_log(objects)).current.drained_homes.get("new", False) == is_still_drained
 
 
 async def test_routers_log_revokes_keys_that_the_journal_lacks(tmp_path):

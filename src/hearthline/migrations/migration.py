@@ -67,6 +67,7 @@ class Migration:
     credentials: RouterCredentials
     has_default_retention: bool = False
     """Whether the router's file omits `retention_s`, whose default was shorter."""
+    other_metros: Sequence[str] = ()
     cluster_id: int = 0
     format_revision: int = ABSENT
     """The revision of this router's write of `FORMAT_KEY`, which fences each of its later writes.

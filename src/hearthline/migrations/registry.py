@@ -119,15 +119,19 @@ async def migrate_registry(migration: Migration) -> None:
     if not (log := await _open_log(migration)):
         return
     old = await _read_format_1(migration)
+    # The last metro has the latest drains of unknown homes. Format 1 may record no home at all.
+    owns_unknown_homes = bool(old and not old.homes)
+    owns_unknown_homes |= all(each in log.current.imports for each in migration.other_metros)
     if old is None:
         old = _Registry()
         async for entries in _read_format_2(migration):
             _add_entries(old, entries)
     _add_entries(old, _read_revocation_log(migration))
+    entries_to_import = _convert_registry(
+        old, migration.metro, owns_unknown_homes=owns_unknown_homes
+    )
     try:
-        await import_entries(
-            log, _get_import_key(migration), _convert_registry(old, migration.metro)
-        )
+        await import_entries(log, _get_import_key(migration), entries_to_import)
         await log.append_changes(
             migration.credentials.key, lambda _: [FinishImport(is_journal=True)]
         )
@@ -229,11 +233,15 @@ def _add_entries(old: _Registry, entries: Iterable[_Entry]) -> None:
         table[entry.name] = value
 
 
-def _convert_registry(old: _Registry, metro: str) -> ImportEntries:
+def _convert_registry(
+    old: _Registry, metro: str, *, owns_unknown_homes: bool = False
+) -> ImportEntries:
+    """A home is unknown if it has no token here, and no metro has recorded its certificate yet."""
     homes = _convert_homes(old, metro)
     # Their own metros import their drains and quarantines, which may have ended by then.
-    own_ids = {node_id for node_id, home in homes.items() if home.metro == metro}
-    foreign_ids = {*old.drained_homes, *old.quarantined_homes} - own_ids if homes else set()
+    foreign_ids = {node_id for node_id, home in homes.items() if home.metro != metro}
+    if not owns_unknown_homes:
+        foreign_ids |= {*old.drained_homes, *old.quarantined_homes} - homes.keys()
     foreign_ids -= {token.node_id for token in old.tokens.values()}
     routings = [table.routings[max(table.routings)] for table in old.forwarding.values()]
     return ImportEntries(

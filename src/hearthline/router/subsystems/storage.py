@@ -60,6 +60,7 @@ class Storage:
                 config.journal.state_directory or config.credentials_directory,
                 credentials,
                 has_default_retention=config.journal.retention_s is None,
+                other_metros=[each.name for each in config.metros],
             )
         )
         self.membership = membership = Membership(
