@@ -73,3 +73,7 @@ Streams use `--tokens 30 --keyed-share 0.5 --duration-s 10`. With `--role`, the 
 | Streams, `--role entry`, 410-440/s | 99-100; 111-118 | 99.8; 100 | 100; 99.5 | **175-180; 249-279** |
 | Streams, `--role owner`, 410-540/s | 92-99; 90-98 | 99.6; 100 | 100; 100 | 140-148; 147-**152** |
 | The journal, `--body-bytes 100000`, 170-190/s | 91-107; 90-103 | 97.7; 99.1 | 100; 100 | 10-13; 15-55 |
+
+## States that sustained themselves
+
+See [K1404](bugs/K1404.md).

@@ -1,10 +1,11 @@
 """Shedding by a router whose event loop is saturated."""
 
+import pytest
+
 from hearthline.router.admission.saturation import WorkLimiter
-from tests.support.expected_failures import expect_failure_if
 
 
-@expect_failure_if("is_journal_down", "K1404: shedding stops while no request is admitted")
+@pytest.mark.parametrize("is_journal_down", [False, True])
 def test_saturated_router_keeps_shedding_while_it_admits_nothing(is_journal_down):
     """Without its journal, a router refuses each request after parsing it, and records no work."""
     limiter, limited_count = WorkLimiter(lambda now: (10.0, 10.0)), 0

@@ -48,7 +48,12 @@ class Submitter:
         """Return the refusal of a submission whose body need not be read, if there is one."""
         now = self._get_time()
         failure = self._limits.check_headers(tenant, now) or self._admission.check_headers(
-            tenant, byte_count, now, is_retry=is_retry
+            tenant,
+            byte_count,
+            now,
+            is_retry=is_retry,
+            may_forward=self._forwarder.is_active,
+            outage=self._readiness.find_refusal(now),
         )
         if not failure:
             return None

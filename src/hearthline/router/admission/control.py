@@ -2,7 +2,9 @@
 
 import contextlib
 import functools
+import math
 import random
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 
 from msgspec.structs import replace
@@ -22,9 +24,12 @@ from hearthline.router.admission.permits import (
     compute_work,
     estimate_memory_bytes,
 )
+from hearthline.router.admission.rate_limits import TokenBucket
 from hearthline.router.admission.refusals import (
     MAX_FAILURE_COUNT,
     MAX_RETRY_AFTER_S,
+    Shedding,
+    compute_retry_after_s,
 )
 from hearthline.router.admission.saturation import CommitLag, WorkLimiter
 from hearthline.router.fleet.fleet import Fleet
@@ -36,6 +41,13 @@ from hearthline.router.policy import RequestPolicy
 
 _SUSPECTED_OVERFLOW_RATIO = 2
 """The estimated size, in contexts, above which a prompt is decoded again for its lower bound."""
+_DOUBTFUL_WORK_PER_S = 20
+_DOUBTFUL_WORK_BURST = 200
+"""The budget for parsing bodies whose headers predict a refusal, in small requests.
+
+A body can still show a long deadline, another model or an error, so a few are decided exactly.
+"""
+_OTHER_MODEL_MEMORY_S = 60.0
 
 
 def check_context(prompt: Prompt, context_tokens: int) -> Failure | None:
@@ -78,22 +90,47 @@ class AdmissionControl:
         self._paused_until: dict[str, float] = {}
         self._full_models: dict[str, str] = {}
         """The model for which each tenant was last above its share. Headers do not name one."""
+        self._other_work_times: dict[str, float] = {}
+        """When each of those tenants last sent flex work, or named another model."""
+        self._doubtful_budget = TokenBucket()
+        self._outage_shedding = Shedding()
+        self._work_shedding = Shedding()
+        self._slot_sheddings = defaultdict[str, Shedding](Shedding)
+        """By model."""
 
     def check_headers(
-        self, tenant: str, byte_count: int, now: float, *, is_retry: bool = False
+        self,
+        tenant: str,
+        byte_count: int,
+        now: float,
+        *,
+        is_retry: bool,
+        may_forward: bool,
+        outage: Failure | None,
     ) -> Failure | None:
-        """Return a refusal that needs no body."""
-        allocations = self._allocations
+        """Return a refusal that needs no body. `outage` is `Readiness.find_refusal`."""
+        allocations, work = self._allocations, compute_work(byte_count)
+        if outage and not may_forward and not self._take_doubtful_budget(work, now):
+            return self._refuse_for_outage(outage, now)
         if tenant in allocations.flex_memory.amounts and not (
             self._limiter.is_lagging and allocations.refusals.is_overloaded(tenant, now)
         ):
             return None  # Only the body shows whether this is more flex work, which waits instead.
-        if is_retry and not self._has_capacity_for_retry(tenant, now):
-            return self._add_retry_delay(failures.RETRY_REFUSED, tenant, now)
+        has_stalled = self._fleet.loop_lag.get_stall_s(now) > TARGET_FIRST_TOKEN_S
+        if has_stalled and not self._take_doubtful_budget(work, now):
+            return self._refuse_for_outage(failures.ROUTER_STALLED, now)
+        model = self._full_models.get(tenant, "")
+        if is_retry and (failure := self._check_retry(tenant, model, now)):
+            return failure
         # A lagging router does not parse what it would probably refuse as it did a moment ago.
-        is_paused = self._limiter.is_lagging and now < self._paused_until.get(tenant, 0.0)
-        if is_paused or not self._can_start_work(tenant, work := compute_work(byte_count), now):
+        if self._limiter.is_lagging and now < self._paused_until.get(tenant, 0.0):
             return self._refuse_request(failures.ROUTER_BUSY, tenant, now)
+        is_above_share = model and not may_forward and self._predict_share(tenant, model, now)
+        if is_above_share and not self._take_doubtful_budget(work, now):
+            self._counters.shares_by_model[model].record_refusal(tenant, now)
+            return self._refuse_for_share(tenant, model, now, is_retry=is_retry)
+        if failure := self._check_work(tenant, work, now, is_retry=is_retry):
+            return failure
         self._limiter.unparsed_work += work
         return None
 
@@ -113,8 +150,9 @@ class AdmissionControl:
         """Return what the request holds until its end, or its refusal."""
         # The bodies whose headers one iteration of the event loop has read are parsed together.
         self._limiter.unparsed_work = 0
-        may_spill = not self._has_fixed_metro(tenant)
-        if policy.is_flex and (own_pool := self._fleet.get_pool(model)):
+        may_spill, work = not self._has_fixed_metro(tenant), compute_work(byte_count)
+        now, is_flex = self._allocations.get_time(), policy.is_flex
+        if is_flex and (own_pool := self._fleet.get_pool(model)):
             # Neighbours' homes pull flex work only while the metro has none of its own.
             get_tokens = functools.partial(
                 own_pool.get_max_context_tokens, prompt.features.capabilities
@@ -131,8 +169,10 @@ class AdmissionControl:
         # Its TLS handshake may have waited for all of a stall, unseen by `waited_s`.
         stall_s = loop_lag.get_stall_s(received_at)
         if max(backlog_wait_s, stall_s) > max(deadline_s, TARGET_FIRST_TOKEN_S):
+            self._limiter.record_refused_work(work, now)
             return failures.ROUTER_STALLED
-        now, is_flex = self._allocations.get_time(), policy.is_flex
+        if is_flex or self._full_models.get(tenant, model) != model:
+            self._other_work_times[tenant] = now
         demand = Demand(
             tenant,
             model,
@@ -149,16 +189,17 @@ class AdmissionControl:
         if is_flex:
             if failure := self._check_flex_load(pool, demand, byte_count, now):
                 return replace(failure, retry_after_ms=self._draw_delay_ms(MAX_RETRY_AFTER_S))
-        elif is_retry and not self._has_capacity_for_retry(tenant, now):
+        elif is_retry and (failure := self._check_retry(tenant, model, now)):
             # A forwarded or a keyed retry has not been refused from its headers.
-            return self._add_retry_delay(failures.RETRY_REFUSED, tenant, now)
-        elif failure := self._check_interactive_load(pool, demand, byte_count, now):
+            self._limiter.record_refused_work(work, now)
+            self._full_models[tenant] = model
+            return failure
+        elif failure := self._check_interactive_load(pool, demand, byte_count, now, is_retry):
+            self._limiter.record_refused_work(work, now)
             self._paused_until[tenant] = now + parameters.TARGET_LOOP_LAG_S
-            return self._refuse_request(failure, tenant, now)
-        if not is_flex:
-            self._limiter.record_work(
-                tenant, compute_work(byte_count), self._get_weight(tenant), now
-            )
+            return failure
+        else:
+            self._limiter.record_work(tenant, work, self._get_weight(tenant), now)
         shares = self._counters.get_shares(model, is_flex)
         return AdmissionPermit(self._allocations, shares, pool, demand, byte_count)
 
@@ -261,25 +302,38 @@ class AdmissionControl:
             model, missing, features.get_field(missing[0])
         )
 
-    def _can_start_work(self, tenant: str, work: int, now: float) -> bool:
-        budget = self._allocations.starting_work
-        total_work = parameters.MAX_STARTING_WORK - budget.free_amount
-        is_limited = self._limiter.is_limited(tenant, self._get_weight(tenant), total_work, now)
-        return not is_limited and budget.has_capacity(tenant, work)
+    def _take_doubtful_budget(self, work: int, now: float) -> bool:
+        budget = self._doubtful_budget
+        return budget.take_token(_DOUBTFUL_WORK_PER_S, _DOUBTFUL_WORK_BURST, now, work)
+
+    def _check_work(self, tenant: str, work: int, now: float, *, is_retry: bool) -> Failure | None:
+        budget, weight = self._allocations.starting_work, self._get_weight(tenant)
+        total_work, shedding = (
+            parameters.MAX_STARTING_WORK - budget.free_amount,
+            self._work_shedding,
+        )
+        if self._limiter.is_limited(tenant, weight, total_work, now):
+            if not is_retry:
+                shedding.record_refusal(self._limiter.get_level(tenant, weight, now), now)
+            overload_s = shedding.get_duration_s(now)
+            return self._refuse_request(failures.ROUTER_BUSY, tenant, now, overload_s)
+        if not budget.has_capacity(tenant, work):
+            return self._refuse_request(failures.ROUTER_BUSY, tenant, now)
+        return None
 
     def _check_interactive_load(
-        self, pool: Pool, demand: Demand, byte_count: int, now: float
+        self, pool: Pool, demand: Demand, byte_count: int, now: float, is_retry: bool
     ) -> Failure | None:
         tenant, allocations = demand.tenant, self._allocations
         if not allocations.has_memory(tenant, byte_count, is_flex=False):
-            return failures.ROUTER_BUSY
+            return self._refuse_request(failures.ROUTER_BUSY, tenant, now)
         if not self._sheds_load:
             return None
-        if not self._can_start_work(tenant, compute_work(byte_count), now):
-            return failures.ROUTER_BUSY
+        if failure := self._check_work(tenant, compute_work(byte_count), now, is_retry=is_retry):
+            return failure
         failure_count = allocations.search_throttle.count_failures(demand, now)
         if failure_count > MAX_FAILURE_COUNT:
-            return failures.FLEET_BUSY
+            return self._refuse_request(failures.FLEET_BUSY, tenant, now)
         shares = self._counters.shares_by_model[demand.model]
         demand.is_tenant_overloaded |= failure_count > MAX_FAILURE_COUNT / 2
         demand.is_tenant_overloaded |= allocations.search_throttle.is_congested(demand.model, now)
@@ -289,8 +343,24 @@ class AdmissionControl:
             shares.record_refusal(tenant, now)
         if demand.is_above_share and not (demand.may_spill and _can_spill(pool, now)):
             self._full_models[tenant] = demand.model
-            return failures.FLEET_BUSY
+            return self._refuse_for_share(tenant, demand.model, now, is_retry=is_retry)
         return None
+
+    def _predict_share(self, tenant: str, model: str, now: float) -> bool:
+        """Return whether the tenant's request is probably for `model`, and above its share."""
+        if now < self._other_work_times.get(tenant, -math.inf) + _OTHER_MODEL_MEMORY_S:
+            return False
+        return self._lacks_slots(tenant, model, 1.0, now)
+
+    def _lacks_slots(self, tenant: str, model: str, factor: float, now: float) -> bool:
+        pool = self._fleet.get_pool(model)
+        if not pool or (_can_spill(pool, now) and not self._has_fixed_metro(tenant)):
+            return False
+        return self._is_above_share(tenant, model, pool, factor, now)
+
+    def _get_slot_level(self, tenant: str, model: str) -> float:
+        slot_count = self._counters.shares_by_model[model].get_count(tenant)
+        return (slot_count + 1) / self._get_weight(tenant)
 
     def _is_above_share(
         self, tenant: str, model: str, pool: Pool, factor: float, now: float
@@ -298,20 +368,24 @@ class AdmissionControl:
         shares = self._counters.shares_by_model[model]
         return shares.is_above_share(tenant, pool.local.slot_count, self._get_weight, now, factor)
 
-    def _has_capacity_for_retry(self, tenant: str, now: float) -> bool:
-        """Return whether the fleet has slots to spare for a retry.
+    def _check_retry(self, tenant: str, model: str, now: float) -> Failure | None:
+        """Refuse a retry unless the router and the fleet have capacity to spare.
 
-        A retry has missed the target, and must not take the slot of a request that has not.
+        A retry has missed the target, and must not take the place of a request that has not.
         """
-        if self._allocations.refusals.is_overloaded(tenant, now):
-            return False
-        pool = self._fleet.get_pool(model := self._full_models.get(tenant, ""))
-        factor = 1 - parameters.MAX_RESERVE_FRACTION
-        return (
-            not pool
-            or (_can_spill(pool, now) and not self._has_fixed_metro(tenant))
-            or not self._is_above_share(tenant, model, pool, factor, now)
-        )
+        work_level = self._limiter.get_level(tenant, self._get_weight(tenant), now)
+        slots, factor = self._slot_sheddings.get(model), 1 - parameters.MAX_RESERVE_FRACTION
+        if slots and slots.is_retry_displacing(self._get_slot_level(tenant, model), now):
+            overload_s = slots.get_duration_s(now)
+        elif self._work_shedding.is_retry_displacing(work_level, now):
+            overload_s = self._work_shedding.get_duration_s(now)
+        elif self._allocations.refusals.is_overloaded(tenant, now) or (
+            self._full_models.get(tenant) == model and self._lacks_slots(tenant, model, factor, now)
+        ):
+            overload_s = 0.0
+        else:
+            return None
+        return self._add_retry_delay(failures.RETRY_REFUSED, tenant, now, overload_s)
 
     def _check_flex_load(
         self, pool: Pool, demand: Demand, byte_count: int, now: float
@@ -335,12 +409,29 @@ class AdmissionControl:
             self._commit_lag.get_lag_s(now) / parameters.TARGET_COMMIT_LAG_S,
         )
 
-    def _refuse_request(self, failure: Failure, tenant: str, now: float) -> Failure:
-        self._allocations.refusals.record_refusal(tenant, now)
-        return self._add_retry_delay(failure, tenant, now)
+    def _refuse_for_outage(self, failure: Failure, now: float) -> Failure:
+        self._outage_shedding.record_refusal(0.0, now)
+        delay_s = compute_retry_after_s(self._outage_shedding.get_duration_s(now))
+        return replace(failure, retry_after_ms=self._draw_delay_ms(delay_s))
 
-    def _add_retry_delay(self, failure: Failure, tenant: str, now: float) -> Failure:
+    def _refuse_for_share(self, tenant: str, model: str, now: float, *, is_retry: bool) -> Failure:
+        shedding = self._slot_sheddings[model]
+        if not is_retry:
+            shedding.record_refusal(self._get_slot_level(tenant, model), now)
+        return self._refuse_request(failures.FLEET_BUSY, tenant, now, shedding.get_duration_s(now))
+
+    def _refuse_request(
+        self, failure: Failure, tenant: str, now: float, overload_s: float = 0.0
+    ) -> Failure:
+        self._allocations.refusals.record_refusal(tenant, now)
+        return self._add_retry_delay(failure, tenant, now, overload_s)
+
+    def _add_retry_delay(
+        self, failure: Failure, tenant: str, now: float, overload_s: float
+    ) -> Failure:
+        """`overload_s` is the duration of the `Shedding` that causes the refusal, if any does."""
         delay_s = self._allocations.refusals.get_retry_after_s(tenant, now)
+        delay_s = max(delay_s, compute_retry_after_s(overload_s))
         return replace(failure, retry_after_ms=self._draw_delay_ms(delay_s))
 
     def _draw_delay_ms(self, mean_s: float) -> int:

@@ -1,4 +1,4 @@
-"""What a tenant's recent busy replies say about its next requests."""
+"""What recent busy replies say about the next requests."""
 
 import math
 
@@ -18,6 +18,10 @@ _MAX_TENANT_CONTRIBUTION = 2.0
 """The limit on one tenant's part of that count, so that it cannot shorten the others' searches."""
 _RUN_GAP_S = 0.3
 """A run ends after this long without a refusal. It is less than any retry's delay."""
+_MIN_LASTING_RUN_S = 1.0
+"""A shorter run may be one burst or stall, whose retries will find room."""
+_RETRY_LEVEL_FACTOR = 4
+_LEVEL_GAIN = 0.05
 
 
 class SearchThrottle:
@@ -85,7 +89,40 @@ class RefusalHistory:
 
         An overload that has lasted long will probably go on, so its retries come later.
         """
-        return min(max((now - self._runs[tenant][0]) / 2, MIN_RETRY_AFTER_S), MAX_RETRY_AFTER_S)
+        first_at, last_at = self._runs.get(tenant, (0.0, -math.inf))
+        return compute_retry_after_s(now - first_at if now < last_at + MAX_RETRY_AFTER_S else 0.0)
+
+
+class Shedding:
+    """The latest run of refusals of first attempts for one resource, over all tenants.
+
+    A small tenant is refused too seldom for a run of its own. A level is a tenant's use of the
+    resource per unit of weight, including the new request.
+    """
+
+    def __init__(self) -> None:
+        self._first_at = self._last_at = -math.inf
+        self._fair_level = 0.0
+        """The mean level of the refused tenants."""
+
+    def record_refusal(self, level: float, now: float) -> None:
+        if now >= self._last_at + _RUN_GAP_S:
+            self._first_at, self._fair_level = now, level
+        self._last_at = now
+        self._fair_level += _LEVEL_GAIN * (level - self._fair_level)
+
+    def get_duration_s(self, now: float) -> float:
+        """Return 0 if the run has ended."""
+        return now - self._first_at if now < self._last_at + _RUN_GAP_S else 0.0
+
+    def is_retry_displacing(self, level: float, now: float) -> bool:
+        """Return whether a retry would take the place of a similar tenant's first attempt."""
+        is_lasting = self.get_duration_s(now) > _MIN_LASTING_RUN_S
+        return is_lasting and _RETRY_LEVEL_FACTOR * level > self._fair_level
+
+
+def compute_retry_after_s(overload_s: float) -> float:
+    return min(max(overload_s / 2, MIN_RETRY_AFTER_S), MAX_RETRY_AFTER_S)
 
 
 def _build_key(demand: Demand) -> str:

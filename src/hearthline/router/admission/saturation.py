@@ -90,6 +90,7 @@ class WorkLimiter:
         self._mean_level = 0.0
         """Weighted by recent work."""
         self._total_rate = DecayingSum(_RATE_TIME_CONSTANT_S)
+        self._refused_rate = DecayingSum(_RATE_TIME_CONSTANT_S)
         self._updated_at = -math.inf
 
     def is_limited(self, tenant: str, weight: float, starting_work: int, now: float) -> bool:
@@ -109,7 +110,15 @@ class WorkLimiter:
             limit = min(limit, parameters.MAX_STARTING_WORK / 2)
         elif limit == math.inf:
             return False
-        return work * (self._levels.get_value(tenant, now) + 1 / weight) >= limit * self._mean_level
+        return work * self.get_level(tenant, weight, now) >= limit * self._mean_level
+
+    def get_level(self, tenant: str, weight: float, now: float) -> float:
+        """Return the tenant's rate of work per unit of weight, with one more small request."""
+        return self._levels.get_value(tenant, now) + 1 / weight
+
+    def record_refused_work(self, work: float, now: float) -> None:
+        """Count a body that was parsed for a refusal. Such work alone can saturate the core."""
+        self._refused_rate.add_amount(work, now)
 
     def record_work(self, tenant: str, work: float, weight: float, now: float) -> None:
         level = self._levels.add_amount(tenant, work / weight, now)
@@ -133,6 +142,7 @@ class WorkLimiter:
         limit = max(limit, scale * parameters.MIN_STARTING_WORK)
         self._limit = limit if self.is_lagging else math.inf
         # Little work does not saturate a core, so refusing some would not reduce the lag.
-        is_busy = self._total_rate.get_value(now) > scale * parameters.MIN_WORK_RATE
-        self._is_active = self.is_lagging and is_busy
+        refused_rate = self._refused_rate.add_amount(self.unparsed_work, now)
+        work_rate = self._total_rate.get_value(now) + refused_rate
+        self._is_active = self.is_lagging and work_rate > scale * parameters.MIN_WORK_RATE
         self.unparsed_work = self._peak_work = 0
