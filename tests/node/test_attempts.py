@@ -17,7 +17,7 @@ from hearthline.protocol.messages import (
     Pull,
     StopReason,
 )
-from tests.support.node import with_home
+from tests.support.node import ScriptedCall, with_home
 
 
 def get_events(router, handle):
@@ -57,9 +57,10 @@ async def test_only_a_stream_ahead_of_its_reader_gets_larger_frames(
 
 @pytest.mark.parametrize("interval_ms", [250, 500])
 @pytest.mark.parametrize("tokens_per_s", [10, 25, 100])
+@pytest.mark.parametrize("send_token", [ScriptedCall.emit_text, ScriptedCall.write_token])
 @with_home()
 async def test_stream_follows_the_routers_period_without_delaying_a_reader(
-    home, tokens_per_s, interval_ms
+    home, tokens_per_s, interval_ms, send_token
 ):
     handle, get_time = home.router.reserve().handle, home.runtime.get_time
     home.router.grant(handle, flush_interval_ms=interval_ms, flush_offset_ms=133)
@@ -67,12 +68,26 @@ async def test_stream_follows_the_routers_period_without_delaying_a_reader(
     for time_ms in range(0, 8000, 10):
         await sleep(started_at + time_ms / 1000 - get_time())
         if time_ms % (1000 // tokens_per_s) == 0:
-            home.engine.calls[0].emit_text()
+            send_token(home.engine.calls[0])
         frames = home.router.get_messages(handle, Events)
         frame_times_ms += [time_ms] * (len(frames) - len(frame_times_ms))
         assert frames[-1].token_count >= min(tokens_per_s, 20) * (time_ms - interval_ms / 4) / 1000
     phases_ms = {time_ms % interval_ms for time_ms in frame_times_ms if time_ms > 6000}
     assert (phases_ms == {140}) == (tokens_per_s > 20)
+
+
+@with_home()
+async def test_tokens_wake_the_agent_only_after_a_flush_without_output(home):
+    handle = home.router.reserve().handle
+    home.router.grant(handle, flush_interval_ms=250)
+    (call,) = home.engine.calls
+    for burst_count in (1, 2):
+        for _ in range(200):
+            call.write_token()
+            await sleep(0.01)
+        await sleep(0.6)
+        assert home.router.get_messages(handle, Events)[-1].token_count == 200 * burst_count
+        assert call.wake_count == 1 + burst_count
 
 
 @with_home(coalesce_ms=0)

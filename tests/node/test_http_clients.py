@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import json
-from unittest.mock import Mock
+from unittest.mock import ANY, Mock, call
 
 import pytest
 
@@ -82,7 +82,7 @@ async def test_llama_server_stream_becomes_plain_text():
         {"choices": [], "usage": USAGE, "timings": {"cache_n": 0}},
     ]
     recorder = await call_engine(encode_stream(*(envelope | chunk for chunk in chunks)))
-    assert recorder.output == [{"system_fingerprint": "b1", **chunks[1]}, "b", "c"]
+    assert recorder.output == [{"system_fingerprint": "b1", **chunks[1]}, "bc"]
     last_chunk = {"system_fingerprint": "b1", **FINISH}
     assert recorder.finish == (last_chunk, USAGE)
 
@@ -254,6 +254,26 @@ async def test_paused_output_arrives_on_resume_and_the_end_without_one():
         is_done.set()
         await recorder.closed.wait()
     assert recorder.finish == (FINISH, None)
+
+
+@pytest.mark.parametrize("extra_fields", [{}, {"system_fingerprint": "b1"}])
+async def test_tokens_of_one_read_are_joined_and_precede_its_later_events(extra_fields):
+    """K1920: token by token, the scheduler took them for an engine without any token interval."""
+    deltas = [*({"content": text} for text in "abcd"), {"reasoning": "r"}, {"content": "e"}]
+    chunks = [build_chunk_fields(delta) | extra_fields for delta in deltas]
+    events = encode_stream(*chunks, end=b"data: {\n\n").removeprefix(STREAM_HEAD)
+    listener = Mock()
+    connection = EngineConnection(b"", OpenAiStreamDecoder(), listener)
+    connection.data_received(
+        b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n"
+        + b"".join(b"%x\r\n%b\r\n" % (len(line), line) for line in events.splitlines(True))
+    )
+    assert listener.mock_calls[1:] == [
+        call.handle_text("bcd", 3),
+        call.handle_chunk(chunks[4]),
+        call.handle_text("e", 1),
+        call.handle_failure(StopReason.ENGINE_FAILED, ANY),
+    ]
 
 
 async def test_cancelled_call_stays_charged_while_the_gauge_counts_it():

@@ -70,7 +70,9 @@ class ScriptedCall:
         self.listener = listener
         self.is_cancelled = False
         self.is_closed = False
+        self.wake_count = 0
         self._engine = engine
+        self._withheld_texts: list[str] | None = None
 
     def cancel(self) -> None:
         self.is_cancelled = True
@@ -78,10 +80,20 @@ class ScriptedCall:
             asyncio.get_running_loop().call_later(self._engine.cancel_delay_s, self.close)
 
     def pause_output(self) -> None:
-        pass
+        self._withheld_texts = self._withheld_texts or []
 
     def resume_output(self) -> None:
-        pass
+        texts, self._withheld_texts = self._withheld_texts, None
+        if texts:
+            self.listener.handle_text("".join(texts), len(texts))
+
+    def write_token(self, text: str = "token ") -> None:
+        """Act as `emit_text`, but obey `pause_output` as a socket does."""
+        if self._withheld_texts is None:
+            self.wake_count += 1
+            self.emit_text(text)
+        else:
+            self._withheld_texts.append(text)
 
     def emit_text(self, text: str = "token ", token_count: int = 1) -> None:
         self.listener.handle_text(text, token_count)

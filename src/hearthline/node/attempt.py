@@ -24,6 +24,8 @@ from hearthline.runtime import Runtime
 
 _MAX_MESSAGE_LENGTH = 500
 _MAX_TOKENS_PER_EVENT = 4
+_TIMER_TOLERANCE_S = 0.002
+"""A timer may fire this early, and the next flush must not be planned for the same step."""
 _REPLAY_MESSAGE_BYTES = 32 << 10
 """The size of a replay's messages. A router counts a link as silent until a whole one arrives."""
 
@@ -189,10 +191,17 @@ class Attempt:
         self.send_updates()
 
     def collect_output(self) -> None:
+        """Seal the output. If the call had withheld some, schedule the next flush at once.
+
+        More is then likely to follow, and need not wake the agent.
+        """
+        token_count = self.job.token_count
         if self._call:
             self._call.resume_output()
         self._is_flush_scheduled = False
         self._seal_text()
+        if self.job.token_count > token_count and self.state is State.RUNNING:
+            self._schedule_flush(self._get_time() + _TIMER_TOLERANCE_S)
 
     def stop(self, reason: StopReason, message: str = "") -> None:
         """Discard the output and cancel the engine call. `Stopped` follows once it has closed."""
@@ -302,19 +311,22 @@ class Attempt:
             self.send_updates()
             self._handle_change(self)
         elif self._call and not self._is_flush_scheduled:
-            due_at, is_exact = now + NON_STREAMING_DELAY_S, False
-            if self._is_streaming:
-                due_at, is_exact = self._coalescer.plan_stream_flush(
-                    self._sealed_token_count, first_output.at, self._flush_period, now
-                )
-            if due_at > now:
-                self._is_flush_scheduled = True
-                self._coalescer.schedule_flush(self, due_at, is_exact=is_exact)
-                if not is_suspected(self.job):  # Its token count decides which job may start.
-                    self._call.pause_output()
-            else:
-                self._seal_text()
-                self.send_updates()
+            self._schedule_flush(now)
+
+    def _schedule_flush(self, now: float) -> None:
+        due_at, is_exact = now + NON_STREAMING_DELAY_S, False
+        if self._is_streaming and (first_output := self.job.first_output):
+            due_at, is_exact = self._coalescer.plan_stream_flush(
+                self._sealed_token_count, first_output.at, self._flush_period, now
+            )
+        if due_at > now:
+            self._is_flush_scheduled = True
+            self._coalescer.schedule_flush(self, due_at, is_exact=is_exact)
+            if self._call and not is_suspected(self.job):  # Its token count decides what may start.
+                self._call.pause_output()
+        else:
+            self._seal_text()
+            self.send_updates()
 
     def _seal_text(self) -> None:
         self._sealed_token_count = self.job.token_count

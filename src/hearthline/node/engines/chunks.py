@@ -2,7 +2,7 @@
 
 import enum
 import re
-from typing import Any, NamedTuple
+from typing import Annotated, Any, Literal
 
 import msgspec
 
@@ -71,7 +71,7 @@ class EngineError(Exception):
         self.suspect = suspect
 
 
-class TextDelta(NamedTuple):
+class TextDelta(msgspec.Struct, frozen=True, gc=False):
     """A chunk with one token of text and nothing else, which needs no validation."""
 
     key: str
@@ -79,6 +79,43 @@ class TextDelta(NamedTuple):
 
     def build_chunk(self) -> JsonObject:
         return {"choices": [{"index": 0, "delta": {self.key: self.text}, "finish_reason": None}]}
+
+
+class _ContentDelta(msgspec.Struct, forbid_unknown_fields=True, gc=False):
+    content: Annotated[str, msgspec.Meta(min_length=1)]
+    role: str | None = None
+    reasoning_content: None = None
+    tool_calls: None = None
+
+
+class _ContentChoice(msgspec.Struct, forbid_unknown_fields=True, gc=False):
+    delta: _ContentDelta
+    index: Literal[0] = 0
+    finish_reason: None = None
+    logprobs: None = None
+    token_ids: None = None
+    matched_stop: None = None
+
+
+class _ContentChunk(msgspec.Struct, forbid_unknown_fields=True, gc=False):
+    """A chat's chunk that is a `TextDelta`, with the null fields of vLLM and SGLang."""
+
+    choices: tuple[_ContentChoice]
+    object: Literal["chat.completion.chunk"] | None = None
+    id: str = ""
+    created: int = 0
+    model: str = ""
+    usage: None = None
+
+
+_decode_content_chunk = msgspec.json.Decoder(_ContentChunk).decode
+
+
+def decode_chat_chunk(payload: bytes) -> JsonObject | TextDelta:
+    try:
+        return TextDelta("content", _decode_content_chunk(payload).choices[0].delta.content)
+    except (ValueError, RecursionError):
+        return decode_chunk(payload)
 
 
 def decode_chunk(payload: bytes) -> JsonObject:
@@ -120,7 +157,9 @@ def classify_error(status: int, body: bytes) -> EngineError:
 
 
 class ChunkTranslator:
-    """Passes on output at once, and the last chunk only with the usage that may follow it.
+    """Passes on output, and the last chunk only with the usage that may follow it.
+
+    Consecutive tokens of plain text are joined, until another chunk or `flush_text` follows.
 
     Top-level fields of a chunk without output join the next chunk that has some, so that a role
     or a progress report never counts as the first token. A top-level field that repeats its last
@@ -130,6 +169,7 @@ class ChunkTranslator:
     def __init__(self, listener: EngineListener) -> None:
         self._listener = listener
         self._has_output = False
+        self._texts: list[str] = []
         self._reasoning_count = 0
         """The deltas with reasoning. Each has one token, unless the engine has merged some."""
         self._pending_fields: JsonObject = {}
@@ -143,12 +183,13 @@ class ChunkTranslator:
             if self._pending_fields or self._last_choice or not self._has_output:
                 self.translate_chunk(fields.build_chunk())
             elif fields.key == "content":
-                self._listener.handle_text(fields.text, 1)
+                self._texts.append(fields.text)
             else:
                 self._reasoning_count += 1
-                self._listener.handle_chunk(fields.build_chunk())
+                self._send_chunk(fields.build_chunk())
             return
         if "prompt_progress" in fields:
+            self.flush_text()
             self._listener.handle_progress()
         choice = self._take_choice(fields)
         delta = choice["delta"]
@@ -167,7 +208,7 @@ class ChunkTranslator:
         elif reason := choice.get("finish_reason"):
             if not _REASONING_KEYS.isdisjoint(filled_keys):
                 # With reasoning in the last chunk, Node's SDK announces each call twice.
-                self._listener.handle_chunk({"choices": [choice | {"finish_reason": None}]})
+                self._send_chunk({"choices": [choice | {"finish_reason": None}]})
                 choice = {"index": 0, "delta": {}, "finish_reason": reason}
             self._last_choice = choice
             self._pending_fields |= fields
@@ -179,21 +220,33 @@ class ChunkTranslator:
             and type(delta["content"]) is str
             and not (has_extension or has_new_fields or self._pending_fields)
         ):
-            self._has_output = True
-            self._listener.handle_text(delta["content"], 1)
+            self._texts.append(delta["content"])
+            if not self._has_output:
+                self._has_output = True
+                self.flush_text()
         else:
             self._has_output = True
-            self._listener.handle_chunk(self._pending_fields | fields | {"choices": [choice]})
+            self._send_chunk(self._pending_fields | fields | {"choices": [choice]})
             self._pending_fields = {}
+
+    def flush_text(self) -> None:
+        if texts := self._texts:
+            self._texts = []
+            self._listener.handle_text("".join(texts), len(texts))
 
     def finish_stream(self) -> None:
         """Pass on the last chunk, or raise `EngineError` if the engine has not sent one."""
+        self.flush_text()
         if self._last_choice is None:
             raise EngineError("the stream ended without a finish reason", suspect=Suspect.CRASH)
         chunk = self._pending_fields | {"choices": [self._last_choice]}
         if self._reasoning_count:
             self._add_reasoning_count()
         self._listener.handle_finish(chunk, self._usage)
+
+    def _send_chunk(self, chunk: JsonObject) -> None:
+        self.flush_text()
+        self._listener.handle_chunk(chunk)
 
     def _add_reasoning_count(self) -> None:
         """Complete the usage of an engine that has not counted the reasoning."""

@@ -33,6 +33,9 @@ class EngineConnection(asyncio.Protocol):
         """The likely cause of the failure that the listener receives."""
         self._request = request
         self._listener = listener
+        self._body = bytearray()
+        """The body's part in the current read, which is decoded at once however it is chunked."""
+        self.on_body = self._body.extend
         self._parser = httptools.HttpResponseParser(self)
         self.decoder = decoder
         self._translator = ChunkTranslator(listener)
@@ -99,9 +102,12 @@ class EngineConnection(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         try:
-            self._parser.feed_data(data)
-        except PARSER_ERRORS as error:
-            if error.__context__:
+            try:
+                self._parser.feed_data(data)
+            finally:
+                self._decode_body()
+        except Exception as error:
+            if error.__context__ or not isinstance(error, PARSER_ERRORS):
                 _logger.exception("processing the engine's output failed")
             self._report_failure(EngineError(f"the engine sent invalid HTTP: {error}"))
 
@@ -120,8 +126,10 @@ class EngineConnection(asyncio.Protocol):
     def on_headers_complete(self) -> None:
         self._status = self._parser.get_status_code()
 
-    def on_body(self, data: bytes) -> None:
-        if self._has_ended:
+    def _decode_body(self) -> None:
+        data = bytes(self._body)
+        self._body.clear()
+        if self._has_ended or not data:
             return
         if self._status != 200:
             self._error_body += data[: _MAX_ERROR_BODY_BYTES - len(self._error_body)]
@@ -132,12 +140,14 @@ class EngineConnection(asyncio.Protocol):
                     self._end_response()
                 elif not self._has_ended:
                     self._translator.translate_chunk(chunk)
+            self._translator.flush_text()
         except EngineError as error:
             self._report_failure(error)
         except OutputTooLargeError as error:
             self._report_failure(EngineError(str(error), StopReason.OUTPUT_TOO_LARGE))
 
     def on_message_complete(self) -> None:
+        self._decode_body()
         if self._status == 200 and not self._has_ended:
             try:
                 self.decoder.check_end()
@@ -149,6 +159,8 @@ class EngineConnection(asyncio.Protocol):
 
     def _report_failure(self, error: EngineError) -> None:
         if not self._has_ended:
+            self._translator.flush_text()
+        if not self._has_ended:  # The listener may have cancelled the call for that text.
             self._has_ended, self.suspect = True, error.suspect
             self._listener.handle_failure(error.reason, str(error))
 

@@ -7,7 +7,7 @@ from typing import ClassVar, NamedTuple, TypeVar
 import msgspec
 
 from hearthline.node.config import DEFAULT_CONTEXT_TOKENS, DEFAULT_SLOTS, EngineConfig
-from hearthline.node.engines.chunks import EngineError, TextDelta, decode_chunk
+from hearthline.node.engines.chunks import EngineError, TextDelta, decode_chat_chunk
 from hearthline.node.engines.gauge import ActivityGauge, fetch_samples
 from hearthline.node.engines.sse import SseDecoder
 from hearthline.node.http import fetch_body, parse_endpoint
@@ -114,7 +114,7 @@ class OpenAiStreamDecoder(StreamDecoder):
                 yield None if payload == b"[DONE]" else self.decode_payload(payload)
 
     def decode_payload(self, payload: bytes) -> JsonObject | TextDelta:
-        return decode_chunk(payload)
+        return decode_chat_chunk(payload)
 
 
 class PreparedCall(NamedTuple):
