@@ -51,3 +51,17 @@ The standby holds a duplicate of each streaming socket, and relays nothing until
 
 A stream is still cut if its home fails too, if its client had stopped reading, if the standby is down, or if no router of the machine answers within 30 s.
 A call that has no reply yet fails at once, and the SDKs repeat it. The standby needs a proxy that terminates TLS, as the generated HAProxy does.
+
+## A machine with one router
+
+A standby knew only its own machine's routers, so the streams of a lone router waited for its restart ([K1561](bugs/K1561.md)). Now each router names up to three other machines of its metro,
+in the last slot of its shared table. An older standby ignores that slot, and SIGHUP rewrites it.
+
+| Option | Result |
+|---|---|
+| Refuse a fleet file with one router on a machine | Rejected. Such fleets exist, and a second router can be down too |
+| Call another router's link port | Rejected. The standby would need a router's credentials and its rendering of both APIs |
+| The other machine's public API, verified by name | Rejected. Its certificate may name only the fleet's shared URL, or come from a private authority |
+| **The same, with the certificate's hash from `generate`** | Chosen. Until a renewed certificate is pushed to all machines, the others skip that one |
+
+The other machine sees an ordinary call by ID with the client's key. So it refuses a key that was revoked during the stream, and that stream still waits for a router of its own machine.

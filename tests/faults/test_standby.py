@@ -44,14 +44,14 @@ def cluster(shared_cluster):
     return shared_cluster
 
 
-def wait_for_standby(cluster):
+def wait_for_standby(cluster, router_count=None):
     descriptors = Path(f"/proc/{cluster.find_standby_process(STANDBY_ID).pid}/fd")
 
     def count_tables():
         with contextlib.suppress(FileNotFoundError):
             return sum("standby-table" in str(each.readlink()) for each in descriptors.iterdir())
 
-    wait_until(lambda: count_tables() == len(cluster.description.routers))
+    wait_until(lambda: count_tables() == (router_count or len(cluster.description.routers)))
 
 
 def kill_router(cluster, index=0):
@@ -95,6 +95,17 @@ def test_every_kind_of_stream_continues_and_is_billed_once(cluster, tmp_path):
         assert [(row["status"], row["completion_tokens"]) for row in rows] == [
             ("completed", TOKEN_COUNT)
         ]
+
+
+def test_stream_of_a_machine_without_another_router_continues_from_another_machine(tmp_path):
+    """K1561."""
+    scenario = replace(SCENARIO, metros=(replace(SCENARIO.metros[0], routers=3, sites=3),))
+    with start_cluster(tmp_path / "state", node_count=1, scenario=scenario) as cluster:
+        wait_for_standby(cluster, router_count=1)
+        with cluster.create_client() as client:
+            chunks, stream = start_chat(client)
+            kill_router(cluster)
+            assert_single_run(join_text([*chunks, *stream]), TOKEN_COUNT)
 
 
 def test_stream_outlasts_a_stop_without_a_drain(cluster):

@@ -10,6 +10,8 @@ import sys
 from pathlib import Path
 
 import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes
 
 from hearthline.cli._admin import load_deployment
 from hearthline.config import ConfigError, load_config
@@ -17,7 +19,7 @@ from hearthline.deployment import installer
 from hearthline.deployment.bundle import build_systemd_files
 from hearthline.deployment.fleet_file import FleetFile
 from hearthline.protocol.pki.authority import Authority, read_certificate
-from hearthline.router.config import RouterConfig
+from hearthline.router.config import RouterConfig, StandbyPeer
 from tests.support.generated_fleet import write_api_certificate
 from tests.support.operations import invoke_command
 from tests.support.operator_commands import EXAMPLE_PATH, regenerate_files
@@ -58,6 +60,13 @@ def test_routers_know_neighbours_weights_and_entries(example_directory):
     entry = load_router(example_directory, "virginia/e1")
     assert entry.forwarding_weights == {"denver": 400, "boulder": 150, "virginia": 0}
     assert entry.enrolment is router.enrolment is None
+
+
+def test_standby_may_use_the_other_router_machines_of_its_metro(example_directory):
+    chain = (example_directory / "api/denver/r1/fullchain.pem").read_bytes()
+    digest = x509.load_pem_x509_certificate(chain).fingerprint(hashes.SHA256()).hex()
+    peers = load_router(example_directory, "denver/r2").standby_peers
+    assert peers == (StandbyPeer("r1.denver.example:443", digest),)
 
 
 def test_no_root_key_leaves_the_authority_directory(example_directory):

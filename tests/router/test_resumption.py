@@ -1,10 +1,12 @@
 """The standby's checkpoints, and its check of a replay, against a scripted router."""
 
 import asyncio
+import hashlib
 import itertools
 import mmap
 import random
 import socket
+import ssl
 
 import aiohttp
 import msgspec
@@ -13,7 +15,17 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer
 
 from hearthline.standby.resumption import Resumption
-from hearthline.standby.table import SLOT_BYTES, ResumeCall, SlotWriter, decode_slot
+from hearthline.standby.table import (
+    MAX_PEER_COUNT,
+    SLOT_BYTES,
+    Peer,
+    ResumeCall,
+    SlotWriter,
+    decode_peers,
+    decode_slot,
+    encode_peers,
+)
+from tests.support.deploys import issue_certificate
 
 CALL = ResumeCall("/v1/chat/completions/id", {b"authorization": b"Bearer key"}, -1, None, True)
 FRAMES = [b"data: %d\n\n" % index for index in range(30)]
@@ -31,16 +43,19 @@ def record_frames(frames, attempt=1, call=CALL):
     return table[:]
 
 
-async def resume_stream(sent_frames, respond, attempt=1):
-    """Return the body that the client gets from the standby, and whether it has its last chunk."""
+def create_server(respond):
     application = web.Application()
     application.router.add_get(CALL.path, respond)
+    return TestServer(application)
+
+
+async def resume_stream(sent_frames, respond, attempt=1, peers=()):
+    """Return the body that the client gets from the standby, and whether it has its last chunk."""
     stream = decode_slot(record_frames(sent_frames, attempt), 100 * (len(sent_frames) + 1))
     client, held = socket.socketpair()
-    async with TestServer(application) as server, aiohttp.ClientSession() as session:
-        await Resumption(session, lambda: [(f"127.0.0.1:{server.port}", b"secret")], *stream).run(
-            held
-        )
+    async with create_server(respond) as server, aiohttp.ClientSession() as session:
+        routers = [(f"127.0.0.1:{server.port}", b"secret")]
+        await Resumption(session, lambda: routers, *stream, peers).run(held)
     await asyncio.sleep(0)
     with client, client.makefile("rb") as file:
         body = b""
@@ -99,3 +114,48 @@ async def test_next_attempt_is_followed_only_if_the_client_has_no_output(attempt
         return web.json_response({"error": ERROR}, status=409)
 
     assert await resume_stream(FRAMES[:1], respond, attempt) == expected
+
+
+def test_slot_holds_the_peers_with_the_longest_addresses():
+    peers = [Peer(f"{'a' * 253}:65535", "f" * 64)] * MAX_PEER_COUNT
+    assert decode_peers(encode_peers(peers)) == peers
+    assert decode_peers(record_frames(FRAMES)) == decode_peers(bytes(SLOT_BYTES)) == []
+
+
+@pytest.mark.parametrize("is_pinned", [True, False])
+async def test_only_a_peer_with_the_pinned_certificate_gets_the_api_key(tmp_path, is_pinned):
+    certificate = ssl.PEM_cert_to_DER_cert(issue_certificate(tmp_path / "api.pem"))
+    (context := ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)).load_cert_chain(tmp_path / "api.pem")
+    peer_headers, local_errors = [], [web.Response(status=503, text="<html>") for _ in range(2)]
+
+    async def respond_as_peer(request):
+        peer_headers.append(request.headers)
+        return await create_replay(FRAMES)(request)
+
+    async def respond_locally(request):
+        return local_errors.pop() if local_errors else await create_replay(FRAMES)(request)
+
+    await (server := create_server(respond_as_peer)).start_server(ssl=context)
+    digest = hashlib.sha256(certificate if is_pinned else b"").hexdigest()
+    peers = [Peer(f"127.0.0.1:{server.port}", digest)]
+    result = await resume_stream(FRAMES[:5], respond_locally, peers=peers)
+    await server.close()
+    assert result == (b"".join(FRAMES[5:]), True)
+    credentials = [(h["authorization"], "x-hearthline-standby" in h) for h in peer_headers]
+    assert credentials == [("Bearer key", False)] * is_pinned
+
+
+async def test_stream_whose_key_a_peer_refuses_waits_for_a_router_of_the_machine():
+    local_errors = [web.Response(status=503)]
+
+    async def refuse_key(request):
+        error = {"code": "invalid_api_key", "is_transient": False}
+        return web.json_response({"error": error}, status=401)
+
+    async def respond_locally(request):
+        return local_errors.pop() if local_errors else await create_replay(FRAMES)(request)
+
+    async with create_server(refuse_key) as server:
+        peers = [Peer(f"127.0.0.1:{server.port}")]
+        result = await resume_stream(FRAMES[:5], respond_locally, peers=peers)
+    assert result == (b"".join(FRAMES[5:]), True)

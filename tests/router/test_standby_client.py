@@ -127,7 +127,9 @@ def test_stream_is_handed_only_to_a_standby_that_runs(tmp_path, heartbeat_age_s,
         with contextlib.closing(FakeStandby(listener)) as standby, channel.socket:
             channel.abort = Mock()
             client.protect_stream(channel, ResumeCall("/", {}, -1, None, True))
-            os.pwrite(standby.table, HEARTBEAT.pack(time.monotonic() - heartbeat_age_s), SLOT_BYTES)
+            os.pwrite(
+                standby.table, HEARTBEAT.pack(time.monotonic() - heartbeat_age_s), 2 * SLOT_BYTES
+            )
             client.announce_exit()
             assert client.hand_over(channel, DRAINING) == is_handed_over
         client.maintain_connection()

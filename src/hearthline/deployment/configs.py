@@ -18,7 +18,7 @@ from hearthline.deployment.fleet_file import (
 )
 from hearthline.node.config import NodeConfig
 from hearthline.replica.config import ReplicaConfig, SupervisorConfig
-from hearthline.router.config import AdminToken, RouterConfig, list_other_metros
+from hearthline.router.config import AdminToken, RouterConfig, StandbyPeer, list_other_metros
 
 ADMIN_TOKEN_FILE = "admin-token"
 OBJECT_STORE_FILES = {
@@ -79,7 +79,12 @@ backend running
 
 
 def format_router_config(
-    fleet: FleetFile, metro: Entry, machine: Machine, index: int, tokens: Sequence[AdminToken]
+    fleet: FleetFile,
+    metro: Entry,
+    machine: Machine,
+    index: int,
+    tokens: Sequence[AdminToken],
+    standby_peers: Sequence[StandbyPeer],
 ) -> bytes:
     ports = machine.ports
     addresses = {each.name: each.link_addresses for each in fleet.all_metros}
@@ -89,6 +94,7 @@ def format_router_config(
         "credentials_directory": f"router-{index}/credentials",
         "api_address": f"127.0.0.1:{ports.router_api + index}",
         "standby_socket_path": f"{machine.state_directory}/standby.sock",
+        "standby_peers": standby_peers,
         "link_address": format_address(machine.listen_host, ports.link + index),
         "advertised_link_address": format_address(machine.public_host, ports.link + index),
         "admin_address": format_address(machine.private_host, ports.admin + index),

@@ -19,12 +19,13 @@ from pathlib import Path
 
 import msgspec
 from cryptography import x509
+from cryptography.hazmat.primitives import hashes
 from msgspec.structs import replace
 
 from hearthline.config import ConfigError, load_config
 from hearthline.deployment import bundle, configs
 from hearthline.deployment.configs import ADMIN_TOKEN_FILE
-from hearthline.deployment.fleet_file import Entry, FleetFile, Machine
+from hearthline.deployment.fleet_file import Entry, FleetFile, Machine, format_address
 from hearthline.deployment.home_addresses import HomeAddresses, update_home_addresses
 from hearthline.deployment.revocation import revoke_holder
 from hearthline.migrations.operator_files import migrate_authority, migrate_manifest
@@ -56,13 +57,22 @@ from hearthline.replica.credentials import (
     JOURNAL_HOSTNAME,
     get_journal_authority_directory,
 )
-from hearthline.router.config import AdminToken
+from hearthline.router.config import AdminToken, StandbyPeer
+from hearthline.standby.table import MAX_PEER_COUNT
 
 _MANIFEST_FILE = "manifest.json"
 _OUTPUT_RECORD_FILE = "last-output-directory"
 _RENEWAL_MARGIN = CREDENTIAL_LIFETIME / 3
 _RELOADED_ROUTER_KEYS = frozenset(
-    ("admin_tokens", "cors_origins", "forwarding_weights", "metros", "models", "tenants")
+    (
+        "admin_tokens",
+        "cors_origins",
+        "forwarding_weights",
+        "metros",
+        "models",
+        "standby_peers",
+        "tenants",
+    )
 )
 _OBJECT_STORE_PATHS = tuple(configs.OBJECT_STORE_FILES.values())
 
@@ -404,8 +414,9 @@ def _build_bundle(
         units.append(bundle.JOURNAL_UNIT)
     if machine.router_count:
         units.append(bundle.STANDBY_UNIT)
+    peers = _list_standby_peers(fleet, metro, machine) if machine.router_count else []
     for index in range(machine.router_count):
-        content = configs.format_router_config(fleet, metro, machine, index, tokens)
+        content = configs.format_router_config(fleet, metro, machine, index, tokens, peers)
         files[f"router-{index}.toml"] = content
         units.append(f"{bundle.ROUTER_UNIT_PREFIX}{index}.service")
     if machine.router_count:
@@ -418,6 +429,17 @@ def _build_bundle(
         units.append(bundle.USAGE_UNIT)
     store_path = fleet.resolve_object_store().sqlite_path if machine.router_count else None
     return files | bundle.build_systemd_files(units, machine.state_directory, store_path)
+
+
+def _list_standby_peers(fleet: FleetFile, metro: Entry, machine: Machine) -> list[StandbyPeer]:
+    """Return the machines with routers that follow `machine` in a ring."""
+    machines = [each for each in metro.machines if each.router_count]
+    index, peers = machines.index(machine), []
+    for each in [*machines[index + 1 :], *machines[:index]][:MAX_PEER_COUNT]:
+        chain = _read_api_certificate(fleet.get_api_paths(metro, each))
+        digest = x509.load_pem_x509_certificate(chain).fingerprint(hashes.SHA256())
+        peers.append(StandbyPeer(format_address(each.public_host, each.ports.api), digest.hex()))
+    return peers
 
 
 def _read_object_store_files(config: ObjectStoreConfig, metro: str) -> bundle.Bundle:

@@ -14,6 +14,7 @@ from hearthline.protocol.addresses import check_addresses, is_loopback_address, 
 from hearthline.protocol.engine_request import ModelName
 from hearthline.registry.models import Model
 from hearthline.registry.state import Scope
+from hearthline.standby.table import MAX_PEER_COUNT
 
 _ORIGIN = re.compile(r"\*|(?!http:.*:80$|https:.*:443$)[a-z-]+://[a-z0-9._:\[\]-]+")
 
@@ -67,6 +68,18 @@ def list_other_metros(
         for name, addresses in link_addresses.items()
         if name != metro
     )
+
+
+class StandbyPeer(Config, frozen=True):
+    """Another machine of the metro, through which the standby can continue a stream."""
+
+    api_address: Address
+    """The address of its API."""
+    certificate_sha256: SecretHash | None = None
+    """The SHA-256 of its API certificate in DER. Without it, the standby uses plain HTTP."""
+
+    def __post_init__(self) -> None:
+        check_addresses(self.api_address)
 
 
 class EnrolmentConfig(Config, frozen=True):
@@ -129,6 +142,8 @@ class RouterConfig(Config, frozen=True):
     """The `--socket` of `hearthline standby`, which runs as the same user. Excludes
     `api_certificate_path`.
     """
+    standby_peers: Annotated[tuple[StandbyPeer, ...], msgspec.Meta(max_length=MAX_PEER_COUNT)] = ()
+    """The machines that the standby asks while no router of its own answers."""
     cors_origins: tuple[str, ...] = ()
     """The origins whose web pages may call the API, or `*`."""
     admin_tls: bool = False
@@ -208,6 +223,12 @@ class RouterConfig(Config, frozen=True):
                 "plain HTTP; set `api_certificate_path` and `api_key_path`, or behind a proxy on a "
                 "private network `api_allows_plain_http = true`"
             )
+        for peer in () if self.api_allows_plain_http else self.standby_peers:
+            if not (peer.certificate_sha256 or is_loopback_address(peer.api_address)):
+                raise ValueError(
+                    f"{peer.api_address} in `standby_peers` is not loopback, so API keys would "
+                    "travel in plain HTTP; set its `certificate_sha256`"
+                )
         if not (self.admin_tls or is_loopback_address(self.admin_address)):
             raise ValueError(
                 f"`admin_address` {self.admin_address} is not loopback, so set `admin_tls = true`"

@@ -151,6 +151,8 @@ def _reload_config(
             api_server.ssl_context = context
         router.registry.credentials.reload_signer_list()
         api_server.set_cors_origins(config.cors_origins)
+        if api_server.gate.standby:
+            api_server.gate.standby.set_peers(config.standby_peers)
         router.apply_config(config)
         _logger.info("configuration reloaded")
     except (ConfigError, OSError, ValueError) as error:
@@ -176,6 +178,7 @@ async def _serve_api(stack: contextlib.AsyncExitStack, router: Router) -> ApiSer
     standby = None
     if path := config.standby_socket_path:
         standby = StandbyClient(path, config.api_address, config.api_connection_limit)
+        standby.set_peers(config.standby_peers)
     meter_child_tasks()
     results = StreamResults(router.metrics.stream_results.counts)
     router.metrics.client_streams.set_function(results.count_open_streams)

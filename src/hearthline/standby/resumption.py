@@ -7,14 +7,15 @@ import socket
 import zlib
 from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from http import HTTPStatus
+from typing import TypeVar
 
 import aiohttp
 import msgspec
 
-from hearthline.standby.table import SECRET_HEADER, Checkpoint, ResumeCall
+from hearthline.standby.table import SECRET_HEADER, Checkpoint, Peer, ResumeCall
 
 RESUME_TIMEOUT_S = 30.0
-"""A machine's only router restarts within this time. Until then the client gets comments."""
+"""The limit on the search for a replay. Until then the client gets comments."""
 
 _KEEP_ALIVE_INTERVAL_S = 5.0
 _REPLY_TIMEOUT_S = 5.0
@@ -22,6 +23,7 @@ _WRITE_TIMEOUT_S = 30.0
 _MIN_RETRY_DELAY_S = 0.05
 _MAX_RETRY_DELAY_S = 0.5
 _FRAME_END = b"\n\n"
+_KEY_STATUSES = (HTTPStatus.UNAUTHORIZED, HTTPStatus.FORBIDDEN)
 _CUT_ERROR = {
     "code": "router_draining",
     "message": "This stream's router has stopped. Resume the stream through another router.",
@@ -29,6 +31,8 @@ _CUT_ERROR = {
     "param": None,
     "is_transient": True,
 }
+
+_T = TypeVar("_T")
 
 _logger = logging.getLogger(__name__)
 
@@ -63,8 +67,13 @@ class Resumption:
         list_routers: Callable[[], Sequence[tuple[str, bytes]]],
         call: ResumeCall,
         checkpoint: Checkpoint,
+        peers: Sequence[Peer] = (),
     ) -> None:
-        """`list_routers` returns the API address and the secret of each router of the machine."""
+        """`list_routers` returns the API address and the secret of each router of the machine.
+
+        `peers` are other machines, which are asked after those.
+        """
+        self._peers = peers
         self._session = session
         self._list_routers = list_routers
         self._call = call
@@ -125,26 +134,41 @@ class Resumption:
         """Return a replay that has passed the checkpoint, and what has been read beyond that."""
         retry_count = 0
         while True:
-            if routers := self._list_routers():
-                index = self._checkpoint.frame_crc + retry_count  # Spreads the streams.
-                with contextlib.suppress(aiohttp.ClientError, TimeoutError):
+            if sources := self._rank_sources():
+                peer, secret = sources[retry_count % len(sources)]
+                # A load balancer's own errors are not JSON.
+                with contextlib.suppress(aiohttp.ClientError, TimeoutError, msgspec.DecodeError):
                     async with asyncio.timeout(_REPLY_TIMEOUT_S):
-                        response = await self._send_call(*routers[index % len(routers)])
+                        response = await self._send_call(peer, secret)
                     await stack.enter_async_context(response)
                     if response.status == HTTPStatus.OK:
                         return response, await self._skip_sent_frames(response.content.iter_any())
-                    self._handle_error(await response.read())
+                    # Only a router of this machine continues the stream of a revoked key.
+                    if secret or response.status not in _KEY_STATUSES:
+                        self._handle_error(await response.read())
                 await stack.aclose()
             await asyncio.sleep(min(_MAX_RETRY_DELAY_S, _MIN_RETRY_DELAY_S * retry_count))
             retry_count += 1
 
-    async def _send_call(self, router_address: str, secret: bytes) -> aiohttp.ClientResponse:
+    def _rank_sources(self) -> list[tuple[Peer, bytes | None]]:
+        """Return the machine's routers with their secrets, and then the other machines."""
+        routers = [(Peer(address), secret) for address, secret in self._list_routers()]
+        crc = self._checkpoint.frame_crc  # Spreads the streams.
+        return [*_rotate_items(routers, crc), *((p, None) for p in _rotate_items(self._peers, crc))]
+
+    async def _send_call(self, peer: Peer, secret: bytes | None) -> aiohttp.ClientResponse:
         query = {"stream": "true", "starting_after": str(self._call.starting_after)}
         query |= {"attempt": str(self._attempt)} if self._attempt else {}
         headers = {k.decode(): value.decode("latin-1") for k, value in self._call.headers.items()}
-        headers[SECRET_HEADER.decode()] = secret.decode()
-        url = f"http://{router_address}{self._call.path}"
-        return await self._session.get(url, params=query, headers=headers)
+        headers |= {SECRET_HEADER.decode(): secret.decode()} if secret else {}
+        digest = peer.certificate_sha256
+        return await self._session.get(
+            f"{'https' if digest else 'http'}://{peer.address}{self._call.path}",
+            params=query,
+            headers=headers,
+            allow_redirects=False,
+            ssl=aiohttp.Fingerprint(bytes.fromhex(digest)) if digest else True,
+        )
 
     def _handle_error(self, body: bytes) -> None:
         error = msgspec.json.decode(body, type=_ErrorBody).error
@@ -178,6 +202,10 @@ class Resumption:
         if (byte_count, crc) != (self._checkpoint.frame_bytes, self._checkpoint.frame_crc):
             raise _ResumeError("the replay differs from what the client has")
         return bytes(pending)
+
+
+def _rotate_items(items: Sequence[_T], offset: int) -> list[_T]:
+    return [items[(offset + index) % len(items)] for index in range(len(items))]
 
 
 def _write_chunk(writer: asyncio.StreamWriter, data: bytes) -> None:

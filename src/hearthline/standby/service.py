@@ -24,11 +24,13 @@ from hearthline.standby.table import (
     SLOT_BYTES,
     SLOT_INDEX,
     TRAILER,
+    decode_peers,
     decode_slot,
     open_socket_address,
 )
 
 _MAX_PACKET_BYTES = 512
+_CONNECT_TIMEOUT_S = 2.0
 _BYTES_ACKED = struct.Struct("120xQ")
 """The position of `tcpi_bytes_acked` in Linux's `struct tcp_info`."""
 _QUEUE_BYTES = struct.Struct("i")
@@ -101,7 +103,9 @@ class Standby:
 
         A router closes its connection only by exiting, so it writes to no socket any more.
         """
-        earlier_count = len(self.resumptions)
+        earlier_count, peers = len(self.resumptions), []
+        if offset := router.trailer_offset:
+            peers = decode_peers(os.pread(router.table_descriptor, SLOT_BYTES, offset - SLOT_BYTES))
         while router.clients:
             index, descriptor = router.clients.popitem()
             with contextlib.ExitStack() as stack, contextlib.suppress(OSError):
@@ -109,7 +113,7 @@ class Standby:
                 slot = os.pread(router.table_descriptor, SLOT_BYTES, index * SLOT_BYTES)
                 if stream := decode_slot(slot, _count_written_bytes(client)):
                     client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _NO_RESET_ON_CLOSE)
-                    resumption = Resumption(self._session, self._list_routers, *stream)
+                    resumption = Resumption(self._session, self._list_routers, *stream, peers)
                     self.resumptions.add(task := self._loop.create_task(resumption.run(client)))
                     task.add_done_callback(self.resumptions.remove)
                     stack.pop_all()
@@ -128,7 +132,7 @@ async def serve_standby(socket_path: Path) -> None:
     """Serve until a signal. SIGTERM then waits for the resumed streams, or for a second signal."""
     stop_signals, connector = watch_stop_signals(), aiohttp.TCPConnector(limit=0, force_close=True)
     async with aiohttp.ClientSession(
-        connector=connector, timeout=aiohttp.ClientTimeout()
+        connector=connector, timeout=aiohttp.ClientTimeout(sock_connect=_CONNECT_TIMEOUT_S)
     ) as session:
         standby = Standby(session)
         with _open_listener(socket_path) as listener:

@@ -3,7 +3,7 @@
 The first packet on the socket has the router's API address and the table's descriptor. Each later
 one has the index of a slot, with a client's socket to hold for it, or without one to release that.
 A slot has a stream's `ResumeCall` and its latest checkpoints. The standby reads it only once the
-router is dead. A `TRAILER` follows the slots.
+router is dead. The last slot lists `Peer`s instead, and a `TRAILER` follows it.
 """
 
 import contextlib
@@ -11,7 +11,7 @@ import mmap
 import os
 import struct
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -19,6 +19,8 @@ import msgspec
 
 SLOT_INDEX = struct.Struct("I")
 SLOT_BYTES = 1024
+MAX_PEER_COUNT = 3
+"""This many fit into a slot, with the longest host names."""
 TRAILER = struct.Struct("d32s")
 """The monotonic time of the standby's latest heartbeat, and the router's secret."""
 HEARTBEAT = struct.Struct("d")
@@ -31,6 +33,7 @@ _CHECKPOINT_COUNT = 8
 """The latest writes may be unsent, or wait in the router's memory for a slow client."""
 _CHECKPOINTS_BYTES = _CHECKPOINT_COUNT * _CHECKPOINT.size
 _CALL = struct.Struct(f"{SLOT_BYTES - _CHECKPOINTS_BYTES}s")
+_PEERS = struct.Struct(f"{SLOT_BYTES}s")
 _EMPTY_SLOT = bytes(SLOT_BYTES)
 
 
@@ -43,6 +46,14 @@ class ResumeCall(msgspec.Struct, frozen=True, array_like=True, gc=False):
     attempt: int | None
     is_fresh: bool
     """The client has seen no earlier stream of the request, so any attempt may be its first."""
+
+
+class Peer(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """An API from which a stream can be replayed."""
+
+    address: str
+    certificate_sha256: str | None = None
+    """The hash of the only certificate that it may present. None selects plain HTTP."""
 
 
 class Checkpoint(NamedTuple):
@@ -100,6 +111,16 @@ def decode_slot(slot: bytes, socket_offset: int) -> tuple[ResumeCall, Checkpoint
                 encoded = slot[_CHECKPOINTS_BYTES:].rstrip(b"\0")
                 return msgspec.json.decode(encoded, type=ResumeCall), checkpoint
     return None
+
+
+def encode_peers(peers: Sequence[Peer]) -> bytes:
+    return _PEERS.pack(msgspec.json.encode(peers))
+
+
+def decode_peers(slot: bytes) -> list[Peer]:
+    with contextlib.suppress(msgspec.DecodeError):
+        return msgspec.json.decode(slot.rstrip(b"\0"), type=list[Peer])
+    return []
 
 
 @contextlib.contextmanager

@@ -9,17 +9,21 @@ import secrets
 import socket
 import time
 from collections import deque
+from collections.abc import Sequence
 from pathlib import Path
 
 from hearthline.protocol.errors import Failure
 from hearthline.router import failures
 from hearthline.router.api.channel import Channel
+from hearthline.router.config import StandbyPeer
 from hearthline.standby.table import (
     SLOT_BYTES,
     SLOT_INDEX,
     TRAILER,
+    Peer,
     ResumeCall,
     SlotWriter,
+    encode_peers,
     open_socket_address,
 )
 
@@ -38,7 +42,7 @@ class StandbyClient:
         self._socket_path = socket_path
         self._api_address = api_address
         self._table_descriptor = os.memfd_create("standby-table")
-        os.ftruncate(self._table_descriptor, max_connection_count * SLOT_BYTES + TRAILER.size)
+        os.ftruncate(self._table_descriptor, (max_connection_count + 1) * SLOT_BYTES + TRAILER.size)
         self._table = mmap.mmap(self._table_descriptor, 0)
         self.secret = secrets.token_hex(16).encode()
         self._table[-TRAILER.size :] = TRAILER.pack(-math.inf, self.secret)
@@ -50,6 +54,11 @@ class StandbyClient:
         """A slot's index with its channel, or with None to release it. It is free only after that,
         or the standby could send one client's stream to an earlier client's socket."""
         self._has_warned = self._is_exiting = False
+
+    def set_peers(self, peers: Sequence[StandbyPeer]) -> None:
+        """Name the other machines from which the standby may replay this router's streams."""
+        encoded = encode_peers([Peer(each.api_address, each.certificate_sha256) for each in peers])
+        self._table[-TRAILER.size - SLOT_BYTES : -TRAILER.size] = encoded
 
     def protect_stream(self, channel: Channel, call: ResumeCall) -> SlotWriter | None:
         """Return where to record each write of the stream that `channel` is about to start."""

@@ -12,7 +12,14 @@ from hearthline.node.config import NodeConfig
 from hearthline.protocol.addresses import is_loopback_address, split_address
 from hearthline.protocol.pki.credentials import hash_secret
 from hearthline.replica.config import ReplicaConfig, SupervisorConfig
-from hearthline.router.config import EnrolmentConfig, RouterConfig, TenantConfig, list_other_metros
+from hearthline.router.config import (
+    EnrolmentConfig,
+    RouterConfig,
+    StandbyPeer,
+    TenantConfig,
+    list_other_metros,
+)
+from hearthline.standby.table import MAX_PEER_COUNT
 from hearthline.testbed.cluster.layout import (
     HomeGroupLayout,
     HomeLayout,
@@ -58,7 +65,9 @@ class ConfigBuilder:
         else:
             journal = JournalConfig(self.state.path / f"{metro.plan.name}.sqlite", **limits)
         weights = self.settings.tenant_weights
-        standby_id = metro.plan.standby_ids.get(metro.plan.server_sites[router.router_id])
+        sites = metro.plan.server_sites
+        standby_id = metro.plan.standby_ids.get(site := sites[router.router_id])
+        peers = [StandbyPeer(r.api_address) for r in metro.routers if sites[r.router_id] != site]
         config = RouterConfig(
             router_id=router.router_id,
             metro=metro.plan.name,
@@ -69,6 +78,7 @@ class ConfigBuilder:
             api_address=router.api_address,
             api_allows_plain_http=not is_loopback_address(router.api_address),
             standby_socket_path=self.get_standby_socket_path(standby_id) if standby_id else None,
+            standby_peers=tuple(peers[:MAX_PEER_COUNT]) if standby_id else (),
             admin_address=router.admin_address,
             admin_tls=router.has_admin_tls,
             link_address=router.link_address,
