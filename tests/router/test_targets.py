@@ -13,6 +13,7 @@ from hearthline.router.metros.metros import RemoteRouter
 
 METROS = ("east", "north", "west")
 ROUTERS = {metro: [RemoteRouter(metro, f"{metro}-{i}") for i in range(2)] for metro in METROS}
+PROMPT = SimpleNamespace(token_count=1)
 UNSUPPORTED = replace(failures.KEY_REUSED, status=400, code=failures.UNSUPPORTED_CODE)
 UNAVAILABLE = failures.describe_unavailable_metro("east")
 
@@ -22,7 +23,7 @@ class Fleet:
         self._limits = limits or {}
         self._down_metros, self._busy_metros = down_metros, busy_metros
 
-    def select_target(self, metro, model, excluded):
+    def select_target(self, metro, model, excluded, prompt_tokens=0):
         routers = (each for each in ROUTERS[metro] if each not in excluded)
         router = None if metro in self._down_metros else next(routers, None)
         return router and Target(metro, router)
@@ -42,7 +43,7 @@ class Fleet:
 
 def try_targets(replies, key=None, fleet=None, reply_s=0.01):
     """Return the addresses that get `replies` in turn, and the client's failure. None is lost."""
-    submission = SimpleNamespace(received_at=0.0, model="model", idempotency_key=key)
+    submission = SimpleNamespace(received_at=0.0, model="model", prompt=PROMPT, idempotency_key=key)
     refusals, fleet = [], fleet or Fleet()
     while target := decide_next_target(
         submission, METROS, refusals, fleet, len(refusals) * reply_s
@@ -121,7 +122,7 @@ def test_unsupported_request_goes_to_each_metro_whose_gpus_can_do_more(limits, e
     metros = [str(index) for index in range(len(limits))]
     fleet = Fleet(limits={str(i): [GpuLimits(frozenset(c), n)] for i, (c, n) in enumerate(limits)})
     fleet.select_target = lambda metro, *_: Target(metro, RemoteRouter(metro, metro))
-    submission, refusals = SimpleNamespace(received_at=0.0, model="model"), []
+    submission, refusals = SimpleNamespace(received_at=0.0, model="model", prompt=PROMPT), []
     while target := decide_next_target(submission, metros, refusals, fleet, 0.0):
         refusals.append(Refusal(target, UNSUPPORTED))
     assert [int(each.target.metro) for each in refusals] == expected_metros

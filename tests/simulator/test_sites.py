@@ -1,5 +1,6 @@
 """A metro whose servers are in three sites, behind an entry."""
 
+import asyncio
 from collections import Counter
 
 import pytest
@@ -30,9 +31,8 @@ def create_stock_requests(count):
     ]
 
 
-@pytest.mark.parametrize(("site_rtt_ms", "lowest", "highest"), [(0, 0.23, 0.43), (30, 0.5, 0.8)])
-def test_entry_prefers_the_router_near_the_homes(site_rtt_ms, lowest, highest):
-    cluster, counts = create_fleet(site_rtt_ms=site_rtt_ms), Counter()
+def measure_first_router_share(cluster, requests, script=None):
+    counts = Counter()
 
     async def count_submissions():
         for router_id in cluster.plan.metros["east"].router_ids:
@@ -43,9 +43,40 @@ def test_entry_prefers_the_router_near_the_homes(site_rtt_ms, lowest, highest):
                 return submit(*arguments)
 
             submitter.submit = submit
+        if script:
+            await script()
 
-    run_requests(cluster, create_stock_requests(200), count_submissions)
-    assert lowest < counts["east-router-0"] / counts.total() < highest
+    run_requests(cluster, requests, count_submissions)
+    return counts["east-router-0"] / counts.total()
+
+
+@pytest.mark.parametrize(("site_rtt_ms", "lowest", "highest"), [(0, 0.23, 0.43), (30, 0.5, 0.8)])
+def test_entry_prefers_the_router_near_the_homes(site_rtt_ms, lowest, highest):
+    cluster = create_fleet(site_rtt_ms=site_rtt_ms)
+    assert lowest < measure_first_router_share(cluster, create_stock_requests(200)) < highest
+
+
+def test_long_prompts_avoid_distant_routers():
+    requests = [
+        replace(each, row=replace(each.row, arrival_ms=2000 + 300 * i, prompt_tokens=4000))
+        for i, each in enumerate(create_requests(60, output_tokens=1))
+    ]
+    assert measure_first_router_share(create_fleet(), requests) > 0.8
+
+
+def test_router_on_a_slow_machine_gets_little_traffic():
+    """K1960."""
+    cluster = create_fleet(site_rtt_ms=0)
+
+    async def withhold_core():
+        for _ in range(120):
+            cluster.routers["east-router-0"].pause()
+            await asyncio.sleep(0.09)
+            cluster.routers["east-router-0"].resume()
+            await asyncio.sleep(0.035)
+
+    requests = create_stock_requests(300)[100:]
+    assert measure_first_router_share(cluster, requests, withhold_core) < 0.1
 
 
 @pytest.mark.parametrize("action", ["kill", "partition"])

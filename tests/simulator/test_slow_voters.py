@@ -188,3 +188,38 @@ def test_polls_of_a_large_fleet_start_gradually_and_with_each_metro():
 
     first, *_, last = cluster.scheduler.run(count_polled_routers())
     assert (min(first), sum(first), last) == (1, 12, [4] * 11)
+
+
+def test_third_voter_is_asked_as_soon_as_a_vote_is_later_than_usual():
+    fleet = Fleet()
+
+    async def slow_down_each_voter_for_a_moment():
+        await fleet.submit_requests(120)
+        calls = []
+        for metro in VOTERS * 3:
+            fleet.delay_journal_replies(0.3, [metro])
+            calls += await fleet.submit_requests(2)
+            fleet.delay_journal_replies(0, [metro])
+            await fleet.submit_requests(15)
+        assert max(call.first_token_at - call.started_at for call in calls) < 0.28
+
+    fleet.run(slow_down_each_voter_for_a_moment)
+
+
+def test_paused_registrar_of_a_key_does_not_hold_its_commit():
+    """K1961."""
+    cluster = create_cluster(links=Links(rtt_ms=20))
+
+    async def submit_beside_paused_router():
+        await cluster.wait_until_ready()
+        owner_id, paused_id, _ = cluster.routers
+        calls = []
+        for request in create_requests(12, output_tokens=2):
+            cluster.routers[paused_id].pause()
+            record = await submit_once(cluster, request, owner_id, idempotency_key=request.label)
+            calls += record.calls
+            cluster.routers[paused_id].resume()
+            await asyncio.sleep(1)
+        assert max(call.first_token_at - call.started_at for call in calls) < 0.2
+
+    cluster.scheduler.run(submit_beside_paused_router())

@@ -10,6 +10,20 @@ from hearthline.runtime import Runtime
 ELECTION_TIMEOUT_S = 1.5
 HEDGE_DELAY_S = 0.2
 """If two voters have not decided within this time, the third is asked. A deadline shortens it."""
+_MIN_HEDGE_DELAY_S = 0.02
+_HEDGED_SHARE = 0.1
+_HEDGE_GAIN = 0.1
+
+
+class HedgeDelay:
+    """Follows the time that `_HEDGED_SHARE` of the elections exceed, up to `HEDGE_DELAY_S`."""
+
+    def __init__(self) -> None:
+        self.delay_s = HEDGE_DELAY_S
+
+    def record_election(self, duration_s: float) -> None:
+        factor = 1 + _HEDGE_GAIN * ((duration_s > self.delay_s) - _HEDGED_SHARE)
+        self.delay_s = min(max(_MIN_HEDGE_DELAY_S, factor * self.delay_s), HEDGE_DELAY_S)
 
 
 class VoteCollector:

@@ -21,6 +21,8 @@ from hearthline.runtime import Runtime
 from hearthline.store.interface import QueueTimeoutError, StoreUnavailableError
 
 _CHECK_TIMEOUT_S = 0.25
+_REGISTRATION_TIMEOUT_S = 0.05
+"""About a search's time. If another router is slower, the commit starts, without an early grant."""
 _HEAD_START_S = 0.15
 """The lead of the first of concurrent calls, which may be granted early and so should commit first.
 """
@@ -89,10 +91,13 @@ class NewClaim:
                     arrival = self._runtime.spawn_task(self._arrivals.register_key(self.key_hash))
                     slot = self._table.assume_free_slot(self.key_hash)
                     is_free = await self._table.is_probably_free(self.key_hash)
-                    if is_free and (first_age_s := await arrival) is not None:
+                    if is_free and not arrival.done():
+                        await asyncio.wait([arrival], timeout=_REGISTRATION_TIMEOUT_S)
+                    first_age_s = arrival.result() if arrival.done() else None
+                    if is_free and first_age_s is not None:
                         await asyncio.sleep(_HEAD_START_S - first_age_s)
                     elif is_free:
-                        is_probably_new, self._assumed_slot = True, slot
+                        is_probably_new, self._assumed_slot = arrival.done(), slot
             handle_result(is_probably_new)
 
         if not self._is_retry:

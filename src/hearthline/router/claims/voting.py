@@ -18,7 +18,12 @@ from hearthline.protocol.errors import RequestError
 from hearthline.protocol.request_ids import parse_metro
 from hearthline.registry.routing import Route
 from hearthline.router import failures
-from hearthline.router.claims.collector import ELECTION_TIMEOUT_S, HEDGE_DELAY_S, VoteCollector
+from hearthline.router.claims.collector import (
+    ELECTION_TIMEOUT_S,
+    HEDGE_DELAY_S,
+    HedgeDelay,
+    VoteCollector,
+)
 from hearthline.router.claims.voter_routers import VoterRouters
 from hearthline.router.metros.metros import RemoteMetros
 from hearthline.router.requests.dependencies import Dependencies
@@ -93,6 +98,7 @@ class Voting:
         self._peers = peers
         self._loop_lag = dependencies.fleet.loop_lag
         self._routers = VoterRouters(self._runtime, peers, metros)
+        self._hedge = HedgeDelay()
         self._failed_at: dict[str, float] = {}
         peers.register_stream_handler(_VOTE, self._answer_proposal)
         peers.register_handler(_GET_KEY_STATUS, self._read_status)
@@ -153,9 +159,11 @@ class Voting:
         proposal = _Proposal(key.key_hash, claim, replaced_ids, version)
         delays_s = self._estimate_delays_s(election)
         needed_metros = election.select_needed_metros(self._metro, delays_s)
-        slack_s = due_at - self._runtime.get_time() - _HEDGE_MARGIN * max(delays_s.values())
-        hedge_s = min(max(0.0, slack_s), HEDGE_DELAY_S)
+        started_at = self._runtime.get_time()
+        slack_s = due_at - started_at - _HEDGE_MARGIN * max(delays_s.values())
+        hedge_s = min(max(0.0, slack_s), self._hedge.delay_s)
         result = await self._collect_votes(election, proposal, votes, needed_metros, hedge_s)
+        self._hedge.record_election(self._runtime.get_time() - started_at)
         timeout_at = self._runtime.get_time() + _TIE_TIMEOUT_S
         # In a tie, the younger request is refused at once, and its votes then go to the older.
         while not result and _is_oldest(claim, votes) and self._runtime.get_time() < timeout_at:

@@ -12,6 +12,10 @@ _NEGLIGIBLE_LAG_S = 0.01
 _STALL_SAMPLE_COUNT = 6
 """A connection that waited in the backlog is read several loop iterations after a stall."""
 _MAX_STALL_COUNT = 32
+_MEAN_TIME_CONSTANT_S = 5.0
+"""Several poll intervals, because all forwarding routers act on the same mean."""
+_MAX_COUNTED_LAG_S = 0.2
+"""One long pause says little about the next seconds."""
 
 
 class LoopLag:
@@ -20,6 +24,8 @@ class LoopLag:
     def __init__(self) -> None:
         self.standing_lag_s = 0.0
         """The median of the last three samples, which a single stall does not raise."""
+        self.mean_lag_s = 0.0
+        """The recent mean over time, in which a stall counts for its whole length."""
         self._recent_lags_s = deque([0.0] * _STALL_SAMPLE_COUNT, _STALL_SAMPLE_COUNT)
         self._due_at = self._caught_up_at = math.inf
         self._stalls = deque[tuple[float, float]](maxlen=_MAX_STALL_COUNT)
@@ -51,6 +57,9 @@ class LoopLag:
         lags_s = self._recent_lags_s
         lags_s.append(lag_s)
         self.standing_lag_s = sorted((lags_s[-3], lags_s[-2], lag_s))[1]
+        counted_s = min(lag_s, _MAX_COUNTED_LAG_S)
+        gain = (SAMPLE_INTERVAL_S + counted_s) / _MEAN_TIME_CONSTANT_S
+        self.mean_lag_s += gain * (counted_s - self.mean_lag_s)
         if lag_s >= SAMPLE_INTERVAL_S:
             self._stalls.append((self._due_at + lag_s, lag_s))
         if max(lags_s) < SAMPLE_INTERVAL_S:

@@ -107,10 +107,14 @@ class Forwarder:
         raise failures.create_client_error(failure, self._runtime.add_jitter)
 
     def select_target(
-        self, metro: str, model: str | None, excluded: Collection[RemoteRouter | None]
+        self,
+        metro: str,
+        model: str | None,
+        excluded: Collection[RemoteRouter | None],
+        prompt_tokens: int = 0,
     ) -> Target | None:
         if metro != self._metro:
-            router = self._metros.select_router(metro, model, excluded)
+            router = self._metros.select_router(metro, model, excluded, prompt_tokens)
             return Target(metro, router) if router else None
         can_serve = model is None or (self._readiness.is_ready and self._fleet.get_pool(model))
         return Target(metro) if can_serve else None

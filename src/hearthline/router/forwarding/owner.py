@@ -166,5 +166,5 @@ class Owner:
 
     def _build_report(self) -> RouterReport:
         now = self._dependencies.runtime.get_time()
-        load = self.load_meter.compute_load(now)
+        load = self.load_meter.compute_load(now, self._dependencies.fleet.loop_lag.mean_lag_s)
         return RouterReport(self._clock_id, now, load, self._dependencies.readiness.is_ready)

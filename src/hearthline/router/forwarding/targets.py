@@ -60,7 +60,11 @@ class FleetView(Protocol):
     """What the entering router knows about the metros, including its own."""
 
     def select_target(
-        self, metro: str, model: str | None, excluded: Collection[RemoteRouter | None]
+        self,
+        metro: str,
+        model: str | None,
+        excluded: Collection[RemoteRouter | None],
+        prompt_tokens: int = 0,
     ) -> Target | None:
         """Return a ready router that serves `model`. Without `model`, an unready one will do."""
 
@@ -206,7 +210,9 @@ def _select_target(
         metros = [*capable_metros, *(metros if len(refusals) == 1 else ())]
     for metro in metros if len(searched_metros) < _MAX_METRO_COUNT else ():
         if metro not in refusing_metros and (
-            target := fleet.select_target(metro, model, failed_routers)
+            target := fleet.select_target(
+                metro, model, failed_routers, submission.prompt.token_count
+            )
         ):
             # A second hop would only delay the refusal of an overloaded fleet, and double its work.
             is_also_busy = searched_metros and fleet.is_busy(metro, submission.model)

@@ -1,5 +1,6 @@
 """How well a router has lately answered submissions. Forwarding routers choose and refuse by it."""
 
+from collections.abc import Sequence
 from http import HTTPStatus
 
 import msgspec
@@ -28,6 +29,8 @@ _BASE_ANSWER_S = 0.05
 _PRIOR_ANSWER_COUNT = 4
 """Each mean includes this many answers of `_BASE_ANSWER_S`, so that one sample moves it little."""
 _MAX_EXCESS_REFUSAL_COUNT = 10
+_HALVING_LAG_S = 0.008
+_MIN_LAG_FACTOR = 0.02
 
 
 def is_router_busy(failure: Failure) -> bool:
@@ -40,11 +43,24 @@ class RouterLoad(msgspec.Struct, frozen=True, array_like=True):
     """The mean time from a submission to its acknowledgement."""
     busy_models: tuple[str, ...] = ()
     """The models of which the router is refusing work. It then gets no second tries."""
+    loop_lag_s: float = 0.0
+    """See `LoopLag.mean_lag_s`. A submission waits that long about ten times."""
 
     @property
     def weight(self) -> float:
         """The router's relative share of its metro's submissions."""
         return 1 / (_BASE_ANSWER_S + self.answer_s)
+
+
+def weigh_loop_lags(lags_s: Sequence[float]) -> list[float]:
+    """Return a factor of at most 1 for each router's share. See journal/slow-routers.md.
+
+    It falls steeply, because a router on a slow machine must get less than saturates it. When all
+    routers lag, their differences count less, so that the load does not swing between them.
+    """
+    least_s = min(lags_s, default=0.0)
+    ratios = ((each - least_s) / (_HALVING_LAG_S + least_s) for each in lags_s)
+    return [max(_MIN_LAG_FACTOR, 1 / (1 + ratio * ratio)) for ratio in ratios]
 
 
 class LoadMeter:
@@ -55,12 +71,13 @@ class LoadMeter:
         self._answer_count = DecayingSum(_ANSWER_TIME_CONSTANT_S)
         self._total_answer_s = DecayingSum(_ANSWER_TIME_CONSTANT_S)
 
-    def compute_load(self, now: float) -> RouterLoad:
+    def compute_load(self, now: float, loop_lag_s: float = 0.0) -> RouterLoad:
         total_s = _PRIOR_ANSWER_COUNT * _BASE_ANSWER_S + self._total_answer_s.get_value(now)
         counts = self._refusal_counts.collect_values(now)
         return RouterLoad(
             total_s / (_PRIOR_ANSWER_COUNT + self._answer_count.get_value(now)),
             tuple(model for model, count in counts.items() if count > _MAX_REFUSAL_COUNT),
+            loop_lag_s,
         )
 
     def record_acceptance(self, model: str, answer_s: float, now: float) -> None:

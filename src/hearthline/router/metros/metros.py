@@ -25,8 +25,8 @@ from hearthline.router.metros.calls import (
     SubmissionEnd,
     SubmissionItem,
 )
-from hearthline.router.metros.load import RouterLoad
-from hearthline.router.metros.proximity import weigh_path_delays
+from hearthline.router.metros.load import RouterLoad, weigh_loop_lags
+from hearthline.router.metros.proximity import compute_preference_exponent, weigh_path_delays
 from hearthline.router.metros.subsets import count_used_routers, rank_routers
 from hearthline.router.requests.interfaces import Submission
 from hearthline.router.rpc.methods import PeerUnavailableError
@@ -203,7 +203,11 @@ class RemoteMetros:
         return model in self._reported_models.get(router.metro, (model,))
 
     def select_router(
-        self, metro: str, model: str | None, excluded: Collection[RemoteRouter | None]
+        self,
+        metro: str,
+        model: str | None,
+        excluded: Collection[RemoteRouter | None],
+        prompt_tokens: int = 0,
     ) -> RemoteRouter | None:
         """Return a random ready router that has `model`. A slow or distant one is less likely.
 
@@ -220,8 +224,13 @@ class RemoteMetros:
             candidates = [router for router in routers if router.status]
         candidates = list(filter(self._is_answering, candidates)) or candidates
         candidates = [router for router in candidates if not router.is_spare] or candidates
-        factors = weigh_path_delays([router.path_delay_s for router in candidates])
-        weights = [r.load.weight * factor for r, factor in zip(candidates, factors, strict=True)]
+        path_factors = weigh_path_delays([router.path_delay_s for router in candidates])
+        lag_factors = weigh_loop_lags([router.load.loop_lag_s for router in candidates])
+        exponent = compute_preference_exponent(prompt_tokens)
+        weights = [
+            router.load.weight * (path * lag) ** exponent
+            for router, path, lag in zip(candidates, path_factors, lag_factors, strict=True)
+        ]
         return self._runtime.rng.choices(candidates, weights)[0] if candidates else None
 
     def _is_answering(self, router: RemoteRouter) -> bool:

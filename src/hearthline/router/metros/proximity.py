@@ -11,6 +11,9 @@ _IGNORED_DELAY_S = 0.02
 """Routers of one site differ by less, and must share their load evenly."""
 _HALVING_DELAY_S = 0.05
 """A stronger preference makes the near site's loss cost more. See journal/sites.md."""
+_SHORT_PROMPT_TOKENS = 2500
+_TOKENS_PER_EXPONENT = 500
+_MAX_EXPONENT = 4.0
 
 
 class HomeDistance:
@@ -25,6 +28,15 @@ class HomeDistance:
             if rtts_s := [node.health.rtt_s for node in local_nodes if node.health.rtt_s]:
                 self._rtt_s, self._measured_at = statistics.median(rtts_s), now
         return self._rtt_s
+
+
+def compute_preference_exponent(prompt_tokens: int) -> float:
+    """Return the power to which a router's factors are raised for one prompt.
+
+    A long prefill leaves no time for a distant or slow router. Short prompts can even the load.
+    """
+    excess_tokens = max(0, prompt_tokens - _SHORT_PROMPT_TOKENS)
+    return min(_MAX_EXPONENT, 1 + excess_tokens / _TOKENS_PER_EXPONENT)
 
 
 def weigh_path_delays(delays_s: Sequence[float | None]) -> list[float]:
