@@ -207,7 +207,7 @@ routers, at least 99.4% of unkeyed requests were on time (`hearthline bench scen
 | It replies busy or 503 | The next metro is tried, unless that is busy too, or too far away to reply in time, or the first one's commit may still succeed |
 | Only some of its routers are busy | Another is tried |
 | The router that got the request dies | 503 `metro_unavailable`, because it may be running. With an `Idempotency-Key`, another router of that metro is tried |
-| No answer has come 0.8 s after the arrival | 503 `metro_unavailable`. The repeat of a key may take 5 s longer |
+| No answer has come 0.8 s after the arrival | 503 `metro_unavailable`. The repeat of a key may take 2.7 s longer |
 
 A silent router may have accepted the request. So the entering router confirms exactly one ID before it sends the 200, and an owner cancels, unbilled, a
 request that stays unconfirmed for 30 s. After such a silence a refusal is 503, never 429.

@@ -93,3 +93,40 @@ def test_refusal_without_a_journal_takes_at_most_800_ms():
 
     (call,) = cluster.scheduler.run(submit_without_journal()).calls
     assert call.ended_at - call.started_at <= 0.8
+
+
+@pytest.mark.parametrize(("pause_s", "expected_code"), [(0.3, None), (1.7, "router_stalled")])
+def test_call_that_waited_for_a_paused_router_is_not_forwarded_late(pause_s, expected_code):
+    """K1563."""
+    cluster = create_fleet()
+
+    async def submit_during_pause():
+        await cluster.wait_until_ready()
+        await cluster.pause("router", ENTRY_ROUTER)
+        call = asyncio.ensure_future(submit(cluster, ENTRY_ROUTER))
+        await asyncio.sleep(pause_s)
+        await cluster.resume("router", ENTRY_ROUTER)
+        return (await call).calls[0]
+
+    assert cluster.scheduler.run(submit_during_pause()).error_code == expected_code
+
+
+def test_wait_in_the_socket_of_a_stalled_entry_counts_against_the_deadline(monkeypatch):
+    cluster = create_fleet()
+    service = cluster.routers[ENTRY_ROUTER].router.service
+    submit_now = service.submit
+    monkeypatch.setattr(service, "submit", lambda each: submit_now(replace(each, waited_s=0.5)))
+
+    async def submit_to_silent_homes_during_pause():
+        await cluster.wait_until_ready()
+        for node_id in cluster.homes:
+            await cluster.pause("node", node_id)
+        await cluster.pause("router", ENTRY_ROUTER)
+        call = asyncio.ensure_future(submit(cluster, ENTRY_ROUTER))
+        await asyncio.sleep(0.5)
+        await cluster.resume("router", ENTRY_ROUTER)
+        return (await call).calls[0]
+
+    call = cluster.scheduler.run(submit_to_silent_homes_during_pause())
+    assert call.http_status == 429
+    assert call.ended_at - call.started_at <= 0.8

@@ -6,6 +6,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from hearthline.protocol.peer_messages import ItemReceipt
 from hearthline.testbed.outcomes import find_first_response
 from hearthline.testbed.scenario import Event, Links, Metro
 from tests.support.simulation.forwarding import create_requests
@@ -89,3 +90,22 @@ def test_lost_site_gives_a_stock_sdk_no_error(action, site):
     assert {response and response.result for response in responses} == {"completed"}
     # The entry stops using a quiet router long before it declares that one silent.
     assert sum(record.calls[0].http_status != 200 for record in run.history.requests) <= 8
+
+
+def test_request_whose_owner_dies_before_the_confirmation_is_confirmed_by_its_adopter():
+    """K1962."""
+    cluster, killed_ids = create_fleet(), []
+
+    def kill_owner(link, message):
+        if isinstance(message, ItemReceipt) and not killed_ids:
+            routers = cluster.routers.items()
+            killed_ids.extend(name for name, each in routers if each.router.requests.by_id)
+            cluster.routers[killed_ids[0]].kill()
+
+    cluster.fabric.observers.append(kill_owner)
+    run = run_requests(cluster, create_requests(1))
+    assert len(killed_ids) == 1
+    assert run.violations == []
+    call = run.history.requests[0].calls[0]
+    assert call.result == "completed"
+    assert call.first_token_at - call.started_at < 0.8

@@ -31,7 +31,8 @@ _MAX_CLAIM_BYTES = 4 << 20
 _UNCLAIMED_RETRY_DELAY_S = 0.5
 _PROBE_TIMEOUT_S = 0.5
 """The time that a probe may take beyond two round trips."""
-_PROBE_POLL_INTERVAL_S = 0.05
+_MIN_PROBE_POLL_S = 0.005
+_MAX_PROBE_POLL_S = 0.05
 
 _logger = logging.getLogger(__name__)
 
@@ -118,8 +119,10 @@ class Recovery:
         sent_at = self._runtime.get_time()
         timeout_at = sent_at + _PROBE_TIMEOUT_S + 2 * node.health.rtt_s
         node.send_ping(sent_at)
-        while node.is_open and self._runtime.get_time() < timeout_at:
-            await asyncio.sleep(_PROBE_POLL_INTERVAL_S)
+        while node.is_open and (now := self._runtime.get_time()) < timeout_at:
+            # The checks are most frequent around the time at which the answer is expected.
+            distance_s = abs(sent_at + node.health.rtt_s - now)
+            await asyncio.sleep(min(max(_MIN_PROBE_POLL_S, distance_s), _MAX_PROBE_POLL_S))
             if node.gpus[0].state_at > sent_at:
                 return node.is_open
         return False

@@ -10,7 +10,7 @@ from hearthline.protocol.parameters import TARGET_FIRST_TOKEN_S
 from hearthline.protocol.request_ids import parse_metro
 from hearthline.registry.routing import Routing
 from hearthline.router import failures
-from hearthline.router.forwarding.owner import Owner
+from hearthline.router.forwarding.owner import Owner, is_submission_overdue
 from hearthline.router.forwarding.remote import ForwardedCall, RemoteHandle
 from hearthline.router.forwarding.shared_openings import SharedOpenings
 from hearthline.router.forwarding.targets import (
@@ -92,10 +92,18 @@ class Forwarder:
         route = self._openings.select_route(submission.route, submission.idempotency_key)
         metros = routing.rank_metros(submission.tenant, route) if routing else [self._metro]
         refusals: list[Refusal] = []
+        loop_lag, received_at = self._fleet.loop_lag, submission.received_at
+        backlog_wait_s = min(submission.waited_s, loop_lag.get_backlog_age_s(received_at))
+        is_overdue = is_submission_overdue(
+            submission, max(backlog_wait_s, loop_lag.get_stall_s(received_at))
+        )
         while target := decide_next_target(submission, metros, refusals, self, get_time()):
+            if target.router and is_overdue:
+                refusals.append(Refusal(Target(self._metro), failures.ROUTER_STALLED))
+                break
             try:
                 if target.router:
-                    return await self._submit_remotely(target.router, submission)
+                    return await self._submit_remotely(target.router, submission, backlog_wait_s)
                 return await self._owner.submit_request(submission)
             except RequestError as error:
                 is_reply_lost = isinstance(error, _MayBeRunningError)
@@ -149,10 +157,18 @@ class Forwarder:
             return list_gpu_limits(self._fleet.get_pool(model))
         return self._metros.list_gpu_limits(metro, model)
 
-    async def _submit_remotely(self, router: RemoteRouter, submission: Submission) -> RequestHandle:
+    async def _submit_remotely(
+        self, router: RemoteRouter, submission: Submission, backlog_wait_s: float
+    ) -> RequestHandle:
+        """`backlog_wait_s` counts against the deadline, because the owner cannot see this stall."""
         if self._readiness.is_draining and not submission.is_drain_exempt:
             raise RequestError(failures.DRAINING)
-        submission = replace(submission, is_drain_exempt=False)
+        forwarded = replace(
+            submission,
+            is_drain_exempt=False,
+            received_at=submission.received_at - backlog_wait_s,
+            waited_s=submission.waited_s - backlog_wait_s,
+        )
         get_time = self._runtime.get_time
         time_left_s = submission.received_at + _compute_answer_timeout_s(submission) - get_time()
         call = ForwardedCall(self._runtime, self._metros, router)
@@ -163,7 +179,7 @@ class Forwarder:
             ):
                 if self._throttle.is_throttled(router.metro, submission, get_time()):
                     raise RequestError(failures.FLEET_BUSY)
-                answer = await call.submit(submission, None if submission.is_flex else time_left_s)
+                answer = await call.submit(forwarded, None if submission.is_flex else time_left_s)
         except (PeerReplyLostError, TimeoutError):
             raise _MayBeRunningError(unavailability) from None
         except PeerUnavailableError:

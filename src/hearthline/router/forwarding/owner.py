@@ -36,6 +36,12 @@ from hearthline.router.rpc.queries import Operation, Query, RelaySink
 from hearthline.router.submission.local import LocalSubmitter
 
 
+def is_submission_overdue(submission: Submission, age_s: float) -> bool:
+    """Return whether it is too late to start a forwarded submission that has waited `age_s`."""
+    due_s = max(TARGET_FIRST_TOKEN_S, (submission.deadline_ms or 0) / 1000)
+    return age_s > due_s and not submission.is_flex
+
+
 class Owner:
     """Runs submissions in this metro, and tells other metros how well that goes."""
 
@@ -142,9 +148,8 @@ class Owner:
         if clock_id != self._clock_id:
             raise RequestError(failures.NOT_READY)
         self._tenants.check_key_proof(submission.key, submission.tenant, caller_metro)
-        due_s = max(TARGET_FIRST_TOKEN_S, (submission.deadline_ms or 0) / 1000)
-        is_late = self._dependencies.runtime.get_time() > submission.received_at + due_s
-        if is_late and not submission.is_flex:
+        age_s = self._dependencies.runtime.get_time() - submission.received_at
+        if is_submission_overdue(submission, age_s):
             raise RequestError(failures.ROUTER_STALLED)
 
     async def _get_status(self, _: None) -> RouterStatus:

@@ -16,7 +16,8 @@ from hearthline.router.rpc.methods import PeerReplyLostError, PeerUnavailableErr
 from hearthline.router.rpc.queries import Operation, RelayedEvents, build_continuation
 from hearthline.runtime import Runtime
 
-_REPEAT_TIMEOUT_S = 5.0
+_REPEAT_TIMEOUT_S = 2.7
+"""Added to the answer's timeout. Every call then has a reply within 3 s of its deadline."""
 
 
 class ForwardedCall:

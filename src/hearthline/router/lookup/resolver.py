@@ -400,11 +400,12 @@ class Resolver:
         addresses.sort(
             key=lambda a: (peers.is_unreachable(a), not is_ready(a), not peers.has_link(a))
         )
+        is_confirmation = query.operation is Operation.DESCRIBE and query.is_continuation
         candidates = collections.deque(addresses)
         tries_left = max_try_count = max(_MAX_METRO_TRIES, len(addresses))
         while tries_left and candidates and not self._readiness.is_stopping:
             started_at, forwarded = runtime.get_time(), self._shorten_wait(query, timeout_at)
-            if query.operation is Operation.FOLLOW:
+            if query.operation is Operation.FOLLOW or is_confirmation:
                 lost_addresses = tuple(filter(peers.is_unreachable, addresses))
                 forwarded = replace(forwarded, unreachable_addresses=lost_addresses)
             start_sequence = query.cursor and query.cursor.next_sequence
